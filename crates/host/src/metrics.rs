@@ -196,9 +196,11 @@ impl Metrics {
 
     /// The sum of a family over its labels. For a histogram, the number of observations.
     pub fn total(&self, family: &str) -> f64 {
-        let metrics = self.0.lock().clone();
-        let members = metrics.iter().filter(|((name, _), _)| name == family);
-        members.fold(0.0, |sum, (_, (_, metric))| sum + metric.value())
+        let metrics = self.0.lock();
+        let members = metrics.range(split_labels(family)..).take_while(|(it, _)| it.0 == family);
+        let members: Vec<_> = members.map(|(_, (_, metric))| metric.clone()).collect();
+        drop(metrics);
+        members.iter().fold(0.0, |sum, metric| sum + metric.value())
     }
 
     /// Everything, in the Prometheus text format.

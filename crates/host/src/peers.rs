@@ -32,6 +32,8 @@ type Delivery = Box<dyn FnOnce() + Send>;
 
 struct Handler {
     name: &'static str,
+    received: Counter,
+    received_bytes: Counter,
     on_frame: OnFrame,
     /// Of the message, and of its response.
     decoders: [Decoder; 2],
@@ -76,6 +78,7 @@ impl Peers {
 
     fn register<M: Message, Response: DeserializeOwned>(
         &self,
+        metrics: &Metrics,
         request: bool,
         on_frame: OnFrame,
         typed: impl Any + Send + Sync,
@@ -84,8 +87,17 @@ impl Peers {
             |body| shared_bytes::decode::<M>(body).is_ok(),
             |body| shared_bytes::decode::<Response>(body).is_ok(),
         ];
-        let handler =
-            Arc::new(Handler { name: M::NAME, on_frame, decoders, typed: Box::new(typed) });
+        let counter = |name, help| {
+            metrics.counter(&format!("tributary_peer_{name}_total{{type=\"{}\"}}", M::NAME), help)
+        };
+        let handler = Arc::new(Handler {
+            name: M::NAME,
+            received: counter("received", "Messages and calls from peers."),
+            received_bytes: counter("received_bytes", "Their bytes."),
+            on_frame,
+            decoders,
+            typed: Box::new(typed),
+        });
         let previous = self.handlers.write().insert((tag_of::<M>(), request), handler);
         if let Some(previous) = previous {
             panic!("the handlers for {} and {} have the same tag", previous.name, M::NAME);
@@ -109,6 +121,8 @@ impl Peers {
         let id = frame.id;
         let handler = self.handlers.read().get(&(frame.tag, request)).cloned();
         if let Some(handler) = handler {
+            handler.received.increment();
+            handler.received_bytes.add(frame.body.len() as u64);
             let Err(error) = (handler.on_frame)(link, frame) else { return };
             tracing::warn!(peer = %link.peer, name = handler.name, %error, "undecodable message");
         }
@@ -181,7 +195,7 @@ impl Host {
             handler(&link.peer, shared_bytes::decode(frame.body)?);
             Ok(())
         });
-        self.0.peers.register::<M, ()>(false, on_frame, typed);
+        self.0.peers.register::<M, ()>(self.metrics(), false, on_frame, typed);
     }
 
     /// Handles every call of type `R`. `handler` must not block: to answer later, it moves the
@@ -197,7 +211,7 @@ impl Host {
             handler(&link.peer, request, Responder(Some(Caller::Remote(link.clone(), frame.id))));
             Ok(())
         });
-        self.0.peers.register::<R, R::Response>(true, on_frame, typed);
+        self.0.peers.register::<R, R::Response>(self.metrics(), true, on_frame, typed);
     }
 
     /// Sends without waiting. The message is dropped if the peer is unreachable or far behind.

@@ -374,6 +374,7 @@ async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let sent = host.metrics().counter("tributary_peer_sent_bytes_total", "Bytes sent to peers.");
+    let writes = host.metrics().counter("tributary_peer_writes_total", "Writes to peers' sockets.");
     let mut buffer = Vec::new();
     loop {
         link.queued().await;
@@ -385,6 +386,7 @@ async fn write_frames(
         writer.write_all(&buffer).await?;
         writer.flush().await?;
         sent.add(buffer.len() as u64);
+        writes.increment();
         if buffer.capacity() > KEPT_WRITE_BYTES {
             buffer = Vec::new();
         }

@@ -6,6 +6,7 @@
 mod demo;
 mod hits;
 mod quillhouse;
+mod ramp;
 mod report;
 mod saturate;
 mod scenario;
@@ -35,6 +36,8 @@ pub struct Bench {
 enum Other {
     /// Only load the data, into --hosts or a local cluster in --dir
     Load(setup::Setup),
+    /// Run at one rate after another, in step with other machines, and record each second
+    Ramp(ramp::Options),
     /// Measure pure hits on one node, against Redis GET
     Hits(hits::Options),
     /// Measure idling, COPY, single-row writes and votes
@@ -68,6 +71,7 @@ impl Bench {
             match self.other {
                 None => self.quillhouse.run().await,
                 Some(Other::Load(setup)) => setup.only_load().await,
+                Some(Other::Ramp(ramp)) => ramp.run().await,
                 Some(Other::Hits(hits)) => hits.run().await,
                 Some(Other::Writes(writes)) => writes.run().await,
                 Some(Other::Scenario(scenario)) => scenario.run().await,

@@ -29,6 +29,15 @@ pub struct Run {
     pub passed: bool,
 }
 
+impl Run {
+    pub fn new(rate: f64, sample: Sample, counters: Counters, limit_ms: f64) -> Run {
+        let kept_up = sample.dropped * 1000 <= sample.offered
+            && sample.per_second(sample.answered()) >= 0.9 * rate;
+        let passed = kept_up && sample.slowest(0.99).1 <= limit_ms;
+        Run { rate, sample, counters, passed }
+    }
+}
+
 /// One point of latency against load.
 #[derive(Serialize)]
 pub struct Step {
@@ -108,10 +117,7 @@ impl Search<'_> {
         // Requests still in flight belong to the run, though the time to finish them does not.
         self.engine.drain().await?;
         sample.add(&Sample { elapsed: Duration::ZERO, ..self.take() });
-        let kept_up = sample.dropped * 1000 <= sample.offered
-            && sample.per_second(sample.answered()) >= 0.9 * rate;
-        let passed = kept_up && sample.slowest(0.99).1 <= self.limit_ms;
-        let run = Run { rate, sample, counters, passed };
+        let run = Run::new(rate, sample, counters, self.limit_ms);
         self.log(&run);
         Ok(run)
     }

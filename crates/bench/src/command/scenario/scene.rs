@@ -80,7 +80,8 @@ pub struct Scene<'a> {
 impl Common {
     pub async fn open(&self, name: &'static str) -> Result<Scene<'_>> {
         ensure!(self.setup.target == System::Tributary, "scenarios are only for Tributary");
-        ensure!(!self.setup.skip_load, "a scenario needs fresh data, to check its answers");
+        let is_fresh_or_remote = !self.setup.skip_load || !self.setup.hosts.is_empty();
+        ensure!(is_fresh_or_remote, "a scenario needs fresh data, to check its answers");
         std::fs::create_dir_all(&self.out)
             .with_context(|| format!("cannot make {}", self.out.display()))?;
         let mut stage = self.setup.start().await?;
