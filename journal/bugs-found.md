@@ -88,6 +88,5 @@ Each entry says what went wrong, what found it, and the fix.
   epochs. Any change before a step's last epoch now makes a version.
 - **An acknowledged write was lost with only one disk** (placement; simulator, seed 2008866 at `73f1235`). A move was
   called off after its newcomer had become a voter, but before the leader had reported that. The newcomer erased its
-  replica, and the leader then lost its disk. A replica that may still be a member is now kept until its group has been
-  healthy without it for 2.5 s, or merely live for 8 s: waiting only for health deadlocked nodes during splits. That rests on a timer; having the sequencer track every node that a move ever named
-  would not. Both seeds pass with the fixes, but neither bug has a scripted test yet.
+  replica, and the leader then lost its disk. The first fix rested on a timer. A replica is now erased only on
+  [proof from its group](recovery.md#erasing-a-replica). The script is in `epoch/tests/cluster/disks.rs`.

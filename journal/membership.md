@@ -14,8 +14,8 @@ and `init` must never make a second cluster out of a node that lost its disk.
   keeps calling on nodes that are down, which is how one that knows nobody is found.
 - **`init` runs on the lowest address that it can find**, so two at once make one cluster. It waits
   for every `--join` peer, and on a node that is all alone for 1.5 s, in case a cluster calls.
-- **The planner only says what is wanted.** A replica is deleted once its group's leader has reported
-  it gone. One replica at a time moves to a node, and at most a quarter of the nodes receive at once.
+- **The planner only says what is wanted.** A replica is deleted once its group has
+  [released](recovery.md#erasing-a-replica) it. One replica at a time moves to a node, and at most a quarter of the nodes receive at once.
 
 ## What the tests found
 
@@ -33,5 +33,4 @@ waits to hear from all members.
 
 ## Not done
 
-The cut carries terms,
-but there is no override yet that uses them to restart a group while a member is missing.
+There is no override that restarts a group while a member is missing. An empty node at its address does the same.

@@ -40,7 +40,30 @@ fails without each. The five-voter story above is only reasoned. Testing found t
 - A restarted replica cannot help while another is missing: with one of three down and a second
   restarted, the group waits for the first. There is no override: an empty node at the missing one's
   address answers the survey, and is safe (see operations.md). A dead learner holds up a survey too.
-- A disk from when its replica was the *only* voter is protected by a wait of 1.2 s and nothing more. If it
-  is cut off for that long, it forks. Nothing on that disk says that others exist.
-- If a majority lose data before any of them has recovered, the group carries on from the best log that is
-  left, without warning.
+- A lone voter has no members to survey. A shard's also surveys the nodes that the placement names, which is current,
+  since its node has just joined. The sequencer's waits for its charter's voters and every `--join` peer. If those
+  name nobody, a wait of 1.2 s is all that protects it: nothing on the disk or the command line says that others exist.
+
+## When a majority have lost their data
+
+At first the group carried on from the best log, and acknowledged writes vanished without a word. Now the survey does
+not end if that log is short of the shard's place in the cut. The cut alone is not enough (reasoned): two disks of three
+take the sequencer's majority too, and the survivor's cut is then as old as its shards. Nothing stands above the
+sequencer, so it stops if most of its voters are blank, even though the survivor may have everything. Shards cannot use
+that rule, since a child of a split rightly has blank voters.
+
+The override is a flag and not a command, because without a sequencer no node has joined to take one. With it, a
+shard's leader pads its log up to the cut, or every read would wait for entries that no longer exist.
+
+## Erasing a replica
+
+The placement learns of a group's voters from its leader, and so can be behind. Erasing on its word lost a write
+([bugs-found](bugs-found.md)). The options were:
+
+- **Wait until the group has been healthy for a while.** The first fix. It trusted a timer, and waiting for `up` could
+  deadlock, since a spare parent keeps its node from opening the child.
+- **Have the sequencer remember every node that a move named**, until a later report lacks it (reasoned). A leader with
+  an old goal can still promote the node after that report, so reports would have to say which goal they had seen.
+- **Chosen: the spare asks the group** for a committed entry at or past the end of its own log, as of which it has no
+  seat. The argument is in `crates/replica/src/replica/release.rs`, and needs no freshness. Only the parent's own members
+  have to answer, and they wait only for older ancestors, so there is no cycle.

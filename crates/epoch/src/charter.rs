@@ -8,20 +8,23 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::time::sleep;
 use tributary_host::{Address, Host, Lane, Message, Request};
 use tributary_replica::GroupId;
 use tributary_store::{Batch, Store};
 
+use crate::relay::HEARTBEAT;
 use crate::{Epoch, Refusal};
 
 /// No group has this id, so its keys are free for the node's own use.
 const LOCAL: GroupId = GroupId(u32::MAX - 1);
 const FORMAT: u32 = 1;
 pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
+const ROUNDS_PER_WARNING: u64 = 100;
 const MAX_CALLERS: usize = 1 << 14;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,6 +206,32 @@ impl Registry {
         }
         self.known.lock().standing = Standing::Checked;
         Ok(())
+    }
+
+    /// If the disk says that this node is the sequencer's only voter, waits until every `--join`
+    /// peer has answered, or one has said otherwise. The cluster may have grown since.
+    pub async fn confirm_solitude(&self) {
+        let is_alone =
+            || self.charter().is_some_and(|it| it.voters == [self.host.address().clone()]);
+        let mut silent = self.seeds.clone();
+        silent.retain(|seed| seed != self.host.address());
+        for round in 0_u64.. {
+            if silent.is_empty() || !is_alone() {
+                return;
+            }
+            if round % ROUNDS_PER_WARNING == 1 {
+                tracing::warn!(
+                    ?silent,
+                    "waiting for --join peers, which may know of a larger cluster"
+                );
+            }
+            let greetings = join_all(silent.iter().map(|seed| self.greet(seed, false)));
+            let (greetings, ()) = join(greetings, sleep(HEARTBEAT)).await;
+            // One that is still checking its disk has a charter, but has not let us take it.
+            let told = |it: Greeting| it.standing > Standing::Unchecked;
+            let mut answers = greetings.into_iter();
+            silent.retain(|_| !answers.next().flatten().is_some_and(told));
+        }
     }
 
     /// Makes the charter durable, and returns it.

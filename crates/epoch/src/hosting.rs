@@ -15,12 +15,11 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use tributary_host::Address;
-use tributary_replica::{Goal, GroupId, Machine};
+use tributary_replica::{EntryId, Evidence, GroupId, Machine};
 use tributary_store::Result;
 
 use crate::relay::HEARTBEAT;
-use crate::spares::Spares;
-use crate::steward::{Steward, addresses, goal, steer};
+use crate::steward::{Steward, addresses, goal};
 use crate::{Group, Membership, Position, ShardId, ShardInfo};
 
 /// The first pause while a replica is in the way of another, or has yet to split. It grows.
@@ -51,13 +50,12 @@ pub struct Opening {
 struct Hosting<H: ShardHost> {
     steward: Arc<Steward>,
     shards: H,
-    open: BTreeMap<ShardId, (tributary_replica::Group<H::Machine>, Goal)>,
-    spares: Spares,
+    open: BTreeMap<ShardId, tributary_replica::Group<H::Machine>>,
 }
 
 pub(crate) async fn follow(steward: Arc<Steward>, shards: impl ShardHost) {
     let mut memberships = steward.node.membership.watchers.subscribe();
-    let mut hosting = Hosting { steward, shards, open: BTreeMap::new(), spares: Spares::default() };
+    let mut hosting = Hosting { steward, shards, open: BTreeMap::new() };
     let mut pause = PAUSE;
     loop {
         let membership = memberships.borrow_and_update().clone();
@@ -91,20 +89,26 @@ impl<H: ShardHost> Hosting<H> {
                 finished = false;
             }
             finished &= involved || !self.open.contains_key(&id);
-            let may_erase = self.open.get(&id).is_some_and(|(group, _)| {
-                self.spares.may_erase(&self.steward.node, membership, Group::Shard(id), group)
-            });
-            if may_erase && let Some((group, _)) = self.open.remove(&id) {
+            let is_released = self.open.get(&id).is_some_and(|group| group.set_wanted(involved));
+            if is_released && let Some(group) = self.open.remove(&id) {
                 tracing::info!(shard = id.0, "removing a replica");
                 self.steward.untrack(Group::Shard(id));
                 self.shards.close(id);
                 group.remove().await;
                 finished = false;
-            } else if let Some((group, steered)) = self.open.get_mut(&id) {
-                steer(group, steered, goal(membership, &shard.replication));
+            } else if let Some(group) = self.open.get(&id) {
+                group.steer(goal(membership, &shard.replication, self.evidence(id)));
             }
         }
         Ok(finished)
+    }
+
+    /// The cut says how far a shard has got, whatever its replicas remember.
+    fn evidence(&self, shard: ShardId) -> Evidence {
+        let timeline = self.steward.node.timeline.read();
+        timeline.state().shards.get(&shard).map_or(Evidence::Nothing, |cut| {
+            Evidence::Reached(EntryId { term: cut.term, index: cut.position.0 })
+        })
     }
 
     async fn try_open(&mut self, membership: &Membership, shard: &ShardInfo) -> Result<()> {
@@ -116,7 +120,7 @@ impl<H: ShardHost> Hosting<H> {
         }
         let group = self.shards.open(shard, opening);
         self.steward.track(Group::Shard(shard.id), group.watch());
-        self.open.insert(shard.id, (group, Goal::default()));
+        self.open.insert(shard.id, group);
         Ok(())
     }
 

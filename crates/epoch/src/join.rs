@@ -2,14 +2,15 @@
 //!
 //! Invariant: a node has a [`Cluster`] only once the sequencer has committed its request to join,
 //! and starts from a state at least that new. So nothing on its disk, old or missing, can make it
-//! serve the past.
+//! serve the past. The one disk that could admit itself is from when its node was the sequencer's only
+//! voter, so that node first hears from every other that it knows of.
 
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tributary_host::{Address, Host, Responder};
-use tributary_replica::Replicas;
+use tributary_replica::{Evidence, Goal, Replicas};
 use tributary_store::Store;
 
 use crate::charter::Registry;
@@ -75,12 +76,15 @@ impl Cluster {
 impl Boot {
     async fn join(&self) -> Result<Cluster, Refusal> {
         self.registry.check().await?;
+        self.registry.confirm_solitude().await;
         let mut pause = HEARTBEAT / 8;
         loop {
             self.registry.greet_all();
             if let Some(charter) = self.registry.save().await? {
                 if charter.voters.contains(self.host.address()) || self.sequencer.is_stored() {
-                    self.sequencer.open(charter.founders());
+                    let (holders, evidence) = (charter.voters.clone(), Evidence::NoVoterWasBlank);
+                    let goal = Goal { holders, evidence, ..Goal::default() };
+                    self.sequencer.open(charter.founders()).steer(goal);
                 }
                 if let Some(node) = self.ask_to_join(&charter.voters).await {
                     return Ok(self.serve(charter.cluster, node));

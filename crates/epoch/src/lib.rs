@@ -38,7 +38,6 @@ mod relay;
 mod report;
 mod reporter;
 mod sequencer;
-mod spares;
 mod state;
 mod steward;
 mod timeline;

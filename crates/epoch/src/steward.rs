@@ -1,7 +1,7 @@
 //! Makes this node's replicas follow the placement, and the membership follow what they do.
 //!
-//! Invariant: a replica is removed only when it is neither wanted nor among the voters that its
-//! group's leader last reported, and [`Spares`] has ruled out that the report is behind.
+//! Invariant: a replica is removed only once its group has released it. The placement decides no
+//! more than that it asks, since what a leader last reported can be behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,13 +11,12 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tributary_host::Address;
 use tributary_host::watch;
-use tributary_replica::{Goal, Machine, Replicas, Status};
+use tributary_replica::{Evidence, Goal, Replicas, Status};
 
 use crate::charter::{Charter, Registry};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Claim, Parcel};
-use crate::spares::Spares;
 use crate::{Group, Membership, NodeId, NodeState, Replication, ShardId};
 
 /// How many nodes that are down the sequencer's leader calls on at each heartbeat.
@@ -74,7 +73,6 @@ impl Steward {
     async fn follow_sequencer(self: Arc<Self>) {
         let (node, sequencer) = (&self.node, &self.node.sequencer);
         let mut memberships = node.membership.watchers.subscribe();
-        let (mut steered, mut spares) = (Goal::default(), Spares::default());
         loop {
             memberships.mark_unchanged();
             let (epoch, membership) = {
@@ -95,20 +93,19 @@ impl Steward {
             if let Err(error) = self.registry.save().await {
                 return node.host.fail(error);
             }
-            if replication.involves(node.id) {
-                sequencer.open(&[]);
-            }
-            let may_erase = |group| spares.may_erase(node, &membership, Group::Sequencer, &group);
-            if sequencer.replica().is_some_and(may_erase) {
+            let is_wanted = replication.involves(node.id);
+            if sequencer.replica().is_some_and(|group| group.set_wanted(is_wanted)) {
                 self.untrack(Group::Sequencer);
                 sequencer.remove().await;
-                steered = Goal::default();
+            }
+            if is_wanted {
+                sequencer.open(&[]);
             }
             if let Some(group) = sequencer.replica() {
                 self.track(Group::Sequencer, group.watch());
-                steer(&group, &mut steered, goal(&membership, replication));
+                group.steer(goal(&membership, replication, Evidence::NoVoterWasBlank));
             }
-            if !replication.involves(node.id) && sequencer.replica().is_some() {
+            if !is_wanted && sequencer.replica().is_some() {
                 _ = timeout(HEARTBEAT, memberships.changed()).await;
             } else if memberships.changed().await.is_err() {
                 return;
@@ -210,19 +207,13 @@ pub(crate) fn addresses(membership: &Membership, nodes: &[NodeId]) -> Vec<Addres
     addresses
 }
 
-pub(crate) fn goal(membership: &Membership, replication: &Replication) -> Goal {
+pub(crate) fn goal(membership: &Membership, replication: &Replication, evidence: Evidence) -> Goal {
     let up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
     let leader = replication.wanted_leader.filter(up).and_then(|id| membership.address(id));
-    Goal { voters: addresses(membership, &replication.wanted), leader: leader.cloned() }
-}
-
-pub(crate) fn steer<M: Machine>(
-    group: &tributary_replica::Group<M>,
-    steered: &mut Goal,
-    goal: Goal,
-) {
-    if *steered != goal {
-        group.steer(goal.clone());
-        *steered = goal;
+    Goal {
+        voters: addresses(membership, &replication.wanted),
+        leader: leader.cloned(),
+        holders: addresses(membership, &replication.replicas),
+        evidence,
     }
 }

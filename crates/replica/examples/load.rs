@@ -66,7 +66,11 @@ fn start_node(
     let open = |number: usize| {
         let (id, leader) = (GroupId(number as u32), &nodes[number % nodes.len()]);
         let group = replicas.open(id, nodes, Table(id, store.clone()));
-        group.steer(Goal { voters: nodes.to_vec(), leader: Some(leader.clone()) });
+        group.steer(Goal {
+            voters: nodes.to_vec(),
+            leader: Some(leader.clone()),
+            ..Goal::default()
+        });
         (leader == host.address()).then_some(group)
     };
     (0..groups).filter_map(open).collect()

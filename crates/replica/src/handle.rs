@@ -18,7 +18,7 @@ use crate::rounds::{Crowd, Presence};
 use crate::shared::{Node, Outcome, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
-use crate::{Haste, Log, Machine, driver};
+use crate::{Evidence, Haste, Log, Machine, driver};
 
 /// Names a group across the cluster, and is never reused. `u32::MAX` is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +58,10 @@ pub struct Goal {
     pub voters: Vec<Address>,
     /// Takes over whenever it is up and has caught up.
     pub leader: Option<Address>,
+    /// Other nodes that are thought to hold a replica. A replica that believes itself alone waits
+    /// to hear from them and from `voters`, and a spare one asks them for its release.
+    pub holders: Vec<Address>,
+    pub evidence: Evidence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +95,9 @@ pub struct Options {
     pub snapshot_chunk_bytes: usize,
     /// Shared by all the snapshots that the node sends.
     pub snapshot_bytes_per_second: usize,
+    /// An operator's override: a group goes on from the best log that is left, whatever the
+    /// [`Evidence`] that it is not all there.
+    pub accepts_loss: bool,
 }
 
 impl Default for Options {
@@ -103,6 +110,7 @@ impl Default for Options {
             retained_bytes: 128 << 20,
             snapshot_chunk_bytes: 512 << 10,
             snapshot_bytes_per_second: 128 << 20,
+            accepts_loss: false,
         }
     }
 }
@@ -250,13 +258,20 @@ impl<M: Machine> Group<M> {
         self.shared.status.subscribe()
     }
 
-    /// Tell every replica, since any may come to lead.
+    /// Tell every replica, since any may come to lead. None ends its survey before it has been told.
     pub fn steer(&self, goal: Goal) {
-        *self.shared.goal.lock() = goal;
+        *self.shared.goal.lock() = Some(goal);
     }
 
-    /// Stops the replica and deletes its state, after which the group may be opened again. Call it
-    /// only once a leader's status has listed this node as neither voter nor learner.
+    /// A replica that is not wanted asks the group to release it. Returns whether that has happened,
+    /// in which case it must be removed, even if it is wanted again.
+    #[must_use]
+    pub fn set_wanted(&self, is_wanted: bool) -> bool {
+        self.shared.set_wanted(is_wanted)
+    }
+
+    /// Stops the replica and deletes its state, after which the group may be opened again. Unless it
+    /// has been [released](Group::set_wanted), that is as good as losing its disk.
     pub async fn remove(&self) {
         if self.shared.close() {
             self.shared.enqueue(Job::Remove);

@@ -20,6 +20,8 @@
 //! by then: the birth came after this boot's barrier, so there is nothing to have forgotten.
 //!
 //! These hold as long as the replicas that have lost data and not yet recovered are a minority.
+//! Where there is [`Evidence`] that they are not, the survey does not end, and the group stays
+//! stopped rather than go on without writes that it acknowledged.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +50,19 @@ impl Rule {
     }
 }
 
+/// How a survey can tell that too many replicas have lost their data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Evidence {
+    #[default]
+    Nothing,
+    /// It is known from elsewhere that the group committed an entry of this term, and one at this
+    /// index.
+    Reached(EntryId),
+    /// Nothing is known from elsewhere, but each voter was given entries before it was needed. So
+    /// a blank one has lost them.
+    NoVoterWasBlank,
+}
+
 /// A replica's answer to a survey.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -67,6 +82,8 @@ enum Phase {
 pub struct Recovery {
     phase: Phase,
     reports: BTreeMap<Address, Report>,
+    /// Whether the survey is complete, but shows a loss.
+    bereft: bool,
     barrier: Option<EntryId>,
     /// The newest membership heard of. It may be ahead of our log.
     pub newest: Membership,
@@ -74,11 +91,21 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(newest: Membership) -> Self {
-        Self { phase: Phase::Surveying, reports: BTreeMap::new(), barrier: None, newest }
+        Self {
+            phase: Phase::Surveying,
+            reports: BTreeMap::new(),
+            bereft: false,
+            barrier: None,
+            newest,
+        }
     }
 
     pub fn is_surveying(&self) -> bool {
         self.phase == Phase::Surveying
+    }
+
+    pub fn is_bereft(&self) -> bool {
+        self.bereft && !self.is_over()
     }
 
     pub fn is_over(&self) -> bool {
@@ -106,14 +133,20 @@ impl Recovery {
 
     /// Ends the survey if every member and each of `others` has reported, returning the term to
     /// adopt. After that it only revises the best log, whose unsynced end may have died since.
-    pub fn conclude<'a>(&'a mut self, others: impl Iterator<Item = &'a Address>) -> Option<u64> {
+    pub fn conclude<'a>(
+        &'a mut self,
+        others: impl Iterator<Item = &'a Address>,
+        evidence: Evidence,
+    ) -> Option<u64> {
         let mut everyone = self.newest.seats.keys().chain(others);
         if !self.newest.is_known() || !everyone.all(|node| self.reports.contains_key(node)) {
             return None;
         }
         // A learner's log decides nothing, and waiting to equal it could be waiting forever.
         let best = self.newest.with(Seat::Voter).map(|node| self.reports[node].last).max()?;
+        self.bereft = self.shows_loss(best, evidence);
         match self.phase {
+            _ if self.bereft => {}
             Phase::Surveying => {
                 let term = self.reports.values().map(|report| report.term).max()?;
                 self.phase = Phase::Surveyed { term, best };
@@ -123,6 +156,18 @@ impl Recovery {
             Phase::Recovered => {}
         }
         None
+    }
+
+    fn shows_loss(&self, best: EntryId, evidence: Evidence) -> bool {
+        match evidence {
+            Evidence::Nothing => false,
+            Evidence::Reached(known) => best.term < known.term || best.index < known.index,
+            Evidence::NoVoterWasBlank => {
+                let voters = self.newest.with(Seat::Voter);
+                let blank = voters.clone().filter(|node| self.reports[node].last.index == 0);
+                self.newest.is_logged() && 2 * blank.count() > voters.count()
+            }
+        }
     }
 
     /// Takes an entry that was appended during this boot.

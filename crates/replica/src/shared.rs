@@ -120,13 +120,23 @@ impl Queue {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tenure {
+    Wanted,
+    Spare,
+    /// There is no way back from this.
+    Released,
+}
+
 /// One replica, from its opening to its removal.
 pub struct Shared {
     pub id: GroupId,
     pub urgent: bool,
     /// See [`crate::Replicas::open_from`].
     pub floor: u64,
-    pub goal: Mutex<Goal>,
+    /// `None` until the group is first steered.
+    pub goal: Mutex<Option<Goal>>,
+    tenure: Mutex<Tenure>,
     pub status: watch::Sender<Status>,
     pub removed: watch::Sender<bool>,
     /// The bytes that are committed and waiting for the machine.
@@ -159,6 +169,7 @@ impl Shared {
             urgent,
             floor,
             goal: Mutex::default(),
+            tenure: Mutex::new(Tenure::Wanted),
             status: watch::Sender::new(status),
             removed: watch::Sender::new(false),
             backlog: AtomicUsize::new(0),
@@ -172,6 +183,28 @@ impl Shared {
     /// Whether a replica that has applied this much may not go on by applying entries.
     pub fn needs_snapshot(&self, applied: EntryId) -> bool {
         applied.index == 0 && self.floor > 0
+    }
+
+    /// Returns whether it has been released.
+    pub fn set_wanted(&self, is_wanted: bool) -> bool {
+        let mut tenure = self.tenure.lock();
+        if *tenure != Tenure::Released {
+            *tenure = if is_wanted { Tenure::Wanted } else { Tenure::Spare };
+        }
+        *tenure == Tenure::Released
+    }
+
+    pub fn is_spare(&self) -> bool {
+        *self.tenure.lock() == Tenure::Spare
+    }
+
+    /// False if it is no longer a spare.
+    pub fn release(&self) -> bool {
+        let mut tenure = self.tenure.lock();
+        if *tenure == Tenure::Spare {
+            *tenure = Tenure::Released;
+        }
+        *tenure == Tenure::Released
     }
 
     pub fn enqueue(&self, job: Job) {

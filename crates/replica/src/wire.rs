@@ -48,6 +48,10 @@ pub enum Body {
     Report(Report),
     /// An entry that the leader appended after learning of the receiver's boot.
     Barrier(EntryId),
+    /// Asks for a release.
+    Spare,
+    /// A committed entry, as of which the receiver has no seat.
+    Release(EntryId),
 }
 
 /// The kinds that cross the network. A kind's number on the wire is its place here.

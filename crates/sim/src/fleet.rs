@@ -79,7 +79,8 @@ pub(crate) struct Machine {
 pub struct Fleet {
     pub network: Network,
     pub(crate) operator: Host,
-    pub(crate) layout: Layout,
+    /// A change takes effect on each machine at its next boot.
+    pub layout: Layout,
     machines: RefCell<Vec<Rc<Machine>>>,
 }
 
@@ -163,6 +164,10 @@ impl Fleet {
     pub fn cut_power(&self, index: usize) {
         let image = self.machine(index).disk.borrow().image();
         self.swap_disk(index, image);
+    }
+
+    pub fn empty_disk(&self, index: usize) {
+        self.swap_disk(index, Disk::default());
     }
 
     pub(crate) fn swap_disk(&self, index: usize, disk: Disk) {

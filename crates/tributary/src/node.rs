@@ -88,6 +88,9 @@ pub struct Options {
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, value_name = "SECONDS", default_value_t = Config::default().cluster.rebuild_after.as_secs(), env = "TRIBUTARY_REBUILD_AFTER")]
     rebuild_after: u64,
+    /// Go on from what is left when a majority of a group's disks are lost. Read the runbook first
+    #[arg(long, env = "TRIBUTARY_ACCEPT_DATA_LOSS")]
+    accept_data_loss: bool,
     /// The least time between epochs under load. More saves CPU, and makes writes wait longer
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
     epoch_spacing: u16,
@@ -171,6 +174,7 @@ impl Options {
         config.cluster.rebuild_after = Duration::from_secs(self.rebuild_after);
         config.cluster.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
         config.replicas.beat = Duration::from_millis(self.write_beat.into());
+        config.replicas.accepts_loss = self.accept_data_loss;
         config.replicas.apply_threads = self.threads().min(MAX_APPLY_THREADS);
         config.cluster.inline_bytes = self.inline_size.0;
         let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };

@@ -151,14 +151,16 @@ impl Sequencer {
         self.replicas.stored().contains(&GROUP)
     }
 
-    /// Does nothing if the replica is open.
-    pub fn open(self: &Arc<Self>, founders: &[Address]) {
-        self.replica.lock().get_or_insert_with(|| {
+    /// Opens the replica, unless it is open.
+    pub fn open(self: &Arc<Self>, founders: &[Address]) -> Group<SequencerMachine> {
+        let mut replica = self.replica.lock();
+        let (group, _) = replica.get_or_insert_with(|| {
             let machine =
                 SequencerMachine { store: self.store.clone(), ledger: self.ledger.clone() };
             let group = self.replicas.open(GROUP, founders, machine);
             (group.clone(), self.host.spawn(self.clone().run(group)))
         });
+        group.clone()
     }
 
     pub async fn remove(&self) {

@@ -2,6 +2,7 @@
 //! speed of the machine.
 
 mod chaos;
+mod disks;
 mod epochs;
 mod harness;
 mod lifecycle;

@@ -65,6 +65,7 @@ impl Replica {
     pub(super) fn may_campaign(&self) -> bool {
         let raft = &self.raft.raft;
         raft.promotable()
+            && !self.released
             && self.unsynced.is_empty()
             && self.restoring.is_none()
             && raft.raft_log.persisted == raft.raft_log.last_index()
@@ -89,7 +90,8 @@ impl Replica {
     /// Our place in the line to succeed the leader.
     fn rank(&self) -> usize {
         let raft = &self.raft.raft;
-        let preferred = self.group.goal.lock().leader.as_ref().map(raft_id);
+        let preferred =
+            self.group.goal.lock().as_ref().and_then(|it| it.leader.as_ref().map(raft_id));
         let seed = u64::from(self.group.id.0) << 32 ^ raft.term;
         let place = |id: u64| (Some(id) != preferred, xxh3_64_with_seed(&id.to_le_bytes(), seed));
         let voters = self.applied.membership.with(Seat::Voter).map(raft_id);

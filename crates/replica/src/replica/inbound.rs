@@ -11,18 +11,18 @@ use raft::{Progress, StateRole};
 use tributary_host::Address;
 
 use super::{MAX_UNSYNCED_TURNS, Peer, Replica, SILENCE_TICKS};
-use crate::EntryId;
 use crate::apply::Job;
 use crate::driver::Turn;
 use crate::membership::raft_id;
 use crate::recovery::{Report, Rule};
 use crate::snapshot::Applied;
 use crate::wire::{Body, Envelope, Standing};
+use crate::{EntryId, Evidence};
 
 /// A follower takes no entries while more than this waits for its machine.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// Nobody can vouch for a replica that believes itself alone. If its disk is from before the group
-/// grew, the only sign is that the others call, which they do by their first election at the latest.
+/// If a disk is from before its group grew, and the node knows of no witness, the only sign is that
+/// the others call. They do by their first election at the latest.
 const LONE_WAIT_TICKS: u64 = 12;
 
 impl Replica {
@@ -30,6 +30,12 @@ impl Replica {
         let id = raft_id(from);
         if id == self.raft.raft.id {
             return;
+        }
+        match envelope.body {
+            Body::Spare => return self.answer_spare(from, turn),
+            Body::Release(entry) => return self.take_release(entry),
+            Body::Raft(_) if self.released => return,
+            _ => {}
         }
         if self.meet(from, envelope.from_boot, envelope.standing) && self.recovery.is_surveying() {
             self.send(id, Body::Survey(self.recovery.newest.clone()), turn);
@@ -59,7 +65,7 @@ impl Replica {
                 self.heed_newest_membership();
             }
             Body::Barrier(barrier) if for_this_boot => self.recovery.set_barrier(barrier),
-            Body::Report(_) | Body::Barrier(_) => {}
+            Body::Report(_) | Body::Barrier(_) | Body::Spare | Body::Release(_) => {}
         }
         if matches!(envelope.standing, Standing::Surveying | Standing::CatchingUp) {
             self.raise_barrier(id, turn);
@@ -156,9 +162,15 @@ impl Replica {
         if lone && self.now < LONE_WAIT_TICKS {
             return;
         }
+        let Some(witnesses) = self.witnesses() else { return };
+        let evidence = match &*self.group.goal.lock() {
+            Some(goal) if !self.node.options.accepts_loss => goal.evidence,
+            _ => Evidence::Nothing,
+        };
         self.recovery.record(self.address().clone(), report);
         let in_touch = self.peers.values().filter(|peer| peer.in_touch(self.now, SILENCE_TICKS));
-        if let Some(term) = self.recovery.conclude(in_touch.map(|peer| &peer.address)) {
+        let others = in_touch.map(|peer| &peer.address).chain(&witnesses);
+        if let Some(term) = self.recovery.conclude(others, evidence) {
             if term > self.raft.raft.term {
                 self.raft.raft.become_follower(term, raft::INVALID_ID);
             }
@@ -168,7 +180,9 @@ impl Replica {
 
     /// Shows Raft a snapshot that is staged and flushed.
     pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied) {
-        if self.group.needs_snapshot(self.applied.entry) && applied.entry.index < self.group.floor {
+        let is_too_old =
+            self.group.needs_snapshot(self.applied.entry) && applied.entry.index < self.group.floor;
+        if is_too_old || self.released {
             return self.group.enqueue(Job::Settle { install: false });
         }
         let raft = &self.raft.raft;

@@ -12,7 +12,7 @@ use crate::driver::{Event, Turn};
 use crate::membership::{Seat, Step, raft_id};
 use crate::shared::Proposed;
 use crate::wire::{Body, Standing};
-use crate::{ProposeError, format, snapshot};
+use crate::{Evidence, ProposeError, format, snapshot};
 
 /// Commands queue while this many batches are uncommitted, so batches grow with the load.
 pub const PIPELINE_BATCHES: usize = 2;
@@ -33,6 +33,8 @@ const HAND_OVER_RETRY_TICKS: u64 = 50;
 const FIT_LAG_ENTRIES: u64 = 256;
 /// How many more flushes' worth of log is kept for a follower that is catching up.
 const EXTRA_FLUSHES: usize = 64;
+/// How many lost entries are replaced at a time.
+const PADDING_ENTRIES: u64 = 4096;
 const SNAPSHOT_RETRY: Duration = Duration::from_millis(300);
 
 impl Replica {
@@ -90,9 +92,31 @@ impl Replica {
     fn has_room(&self) -> bool {
         let (raft, oldest) = (&self.raft.raft, self.pipeline[0]);
         raft.lead_transferee.is_none()
+            && self.lost_entries() == 0
             && (oldest.term < raft.term || oldest.index <= raft.raft_log.committed)
             && self.unsynced.len() < MAX_UNSYNCED_TURNS
             && self.group.backlog.load(Relaxed) <= MAX_BACKLOG_BYTES
+    }
+
+    /// How far the log falls short of where the group is known to have got, if that is accepted.
+    fn lost_entries(&self) -> u64 {
+        if !self.node.options.accepts_loss {
+            return 0;
+        }
+        match self.group.goal.lock().as_ref().map(|goal| goal.evidence) {
+            Some(Evidence::Reached(known)) => known.index.saturating_sub(self.last_entry().index),
+            _ => 0,
+        }
+    }
+
+    /// Puts empty entries in the places of lost ones, for which readers would otherwise wait.
+    fn pad_log(&mut self) {
+        let (count, log) = (self.lost_entries().min(PADDING_ENTRIES), &self.raft.raft.raft_log);
+        if count > 0 && self.is_leader() && log.last_index() - log.committed < PADDING_ENTRIES {
+            let mut entries = vec![Entry::default(); count as usize];
+            assert!(self.raft.raft.append_entry(&mut entries), "Raft has no limit of its own");
+            self.raft.raft.bcast_append();
+        }
     }
 
     /// Appends an entry for a recovering peer to reach, unless it has one from this term.
@@ -131,6 +155,7 @@ impl Replica {
             }
         }
         self.raft.tick();
+        self.pad_log();
         self.avoid_stragglers();
         self.steer();
     }
@@ -177,8 +202,9 @@ impl Replica {
             return heir.into_iter().for_each(|heir| self.raft.transfer_leader(heir));
         }
         let goal = self.group.goal.lock();
-        let step =
-            self.applied.membership.next_step(&goal, self.address(), |node| self.is_fit(node));
+        let step = goal.as_ref().and_then(|goal| {
+            self.applied.membership.next_step(goal, self.address(), |node| self.is_fit(node))
+        });
         drop(goal);
         match step {
             Some(Step::Reseat(seats)) => {

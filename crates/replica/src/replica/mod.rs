@@ -1,16 +1,17 @@
 //! One group's Raft state, wrapped in the rules that the library lacks.
 //!
 //! The library replicates and counts votes. We decide when to campaign (`election`), which
-//! messages it may see and send while recovering (`inbound`, `outbound`), and what a leader
-//! proposes (`lead`). Nothing here waits: writes and messages go into the driver's [`Turn`], and
-//! committed entries to the applier.
+//! messages it may see and send while recovering (`inbound`, `outbound`), what a leader
+//! proposes (`lead`), and when a replica may go (`release`). Nothing here waits: writes and messages
+//! go into the driver's [`Turn`], and committed entries to the applier.
 
 mod election;
 mod inbound;
 mod lead;
 mod outbound;
+mod release;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use raft::{Config, RawNode, StateRole};
@@ -36,6 +37,7 @@ const SILENCE_TICKS: u64 = 20;
 const ORPHAN_TICKS: u64 = 10;
 /// A replica takes no more entries while this many of its writes wait for the disk.
 const MAX_UNSYNCED_TURNS: usize = 128;
+const COMPLAINT_TICKS: u64 = 600;
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
 pub struct Replica {
@@ -46,6 +48,10 @@ pub struct Replica {
     /// Ticks since opening.
     now: u64,
     recovery: Recovery,
+    /// For how many ticks the survey has shown that committed entries are gone.
+    bereft_ticks: u64,
+    /// It is about to be erased, and only answers surveys.
+    released: bool,
     /// The last entry handed to the applier, and the membership as of then.
     applied: Applied,
     /// Every other member, and any stranger heard from lately, by Raft id.
@@ -158,6 +164,8 @@ impl Replica {
             boot: node.host.random().max(1),
             now: 0,
             recovery,
+            bereft_ticks: 0,
+            released: false,
             applied: Applied { entry, membership },
             peers: BTreeMap::new(),
             surveyors: Vec::new(),
@@ -184,6 +192,11 @@ impl Replica {
 
     pub fn tick(&mut self, turn: &mut Turn) {
         self.now += 1;
+        self.seek_release(turn);
+        if self.released {
+            return;
+        }
+        self.complain_of_loss();
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
             peer.acknowledged = None;
@@ -206,6 +219,11 @@ impl Replica {
 
     /// Asks every peer for a report.
     pub fn survey(&mut self, turn: &mut Turn) {
+        for address in self.witnesses().unwrap_or_default() {
+            if address != *self.address() {
+                self.peers.entry(raft_id(&address)).or_insert_with(|| Peer::new(address));
+            }
+        }
         for &id in self.peers.keys() {
             self.send(id, Body::Survey(self.recovery.newest.clone()), turn);
         }
@@ -214,6 +232,32 @@ impl Replica {
     /// The write that deletes the log.
     pub fn erase(mut self) -> LogWrite {
         self.raft.mut_store().erase(self.recovery.newest)
+    }
+
+    /// Every node that is thought to hold a replica. `None` until the group has been steered.
+    fn holders(&self) -> Option<BTreeSet<Address>> {
+        let goal = self.group.goal.lock();
+        goal.as_ref().map(|goal| goal.voters.iter().chain(&goal.holders).cloned().collect())
+    }
+
+    /// Those who must report besides the members. A replica that believes itself alone has nobody
+    /// else to tell it that its disk is from before the group grew.
+    fn witnesses(&self) -> Option<BTreeSet<Address>> {
+        let is_alone = self.recovery.newest.seats.keys().eq([self.address()]);
+        self.holders().map(|holders| if is_alone { holders } else { BTreeSet::new() })
+    }
+
+    fn complain_of_loss(&mut self) {
+        let is_stopped = self.recovery.is_bereft() && self.leader().is_none();
+        self.bereft_ticks = if is_stopped { self.bereft_ticks + 1 } else { 0 };
+        // Reports can be a little older than the evidence, so a moment of this means nothing.
+        if self.bereft_ticks % COMPLAINT_TICKS == SILENCE_TICKS {
+            tracing::error!(
+                group = self.group.id.0,
+                "a majority of this group's replicas have lost their data, so it stays stopped; \
+                 bring back one of their disks, or see --accept-data-loss in the runbook"
+            );
+        }
     }
 
     fn is_leader(&self) -> bool {

@@ -87,7 +87,7 @@ impl Cluster {
         let founders: Vec<_> = nodes[..founders].iter().map(|node| node.address.clone()).collect();
         Self {
             histories: (0..groups).map(|_| Arc::default()).collect(),
-            goal: Goal { voters: founders.clone(), leader: None },
+            goal: Goal { voters: founders.clone(), ..Goal::default() },
             founders,
             next_command: AtomicU64::new(0),
             network,
@@ -159,6 +159,7 @@ impl Cluster {
         self.goal = Goal {
             voters: self.addresses(voters),
             leader: leader.map(|node| self.address(node).clone()),
+            ..Goal::default()
         };
         for running in self.nodes.iter().filter_map(|node| node.running.as_ref()) {
             running.groups.iter().for_each(|group| group.steer(self.goal.clone()));

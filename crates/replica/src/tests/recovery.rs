@@ -180,6 +180,49 @@ fn a_disk_from_when_it_was_alone_rejoins_the_group() {
 }
 
 #[test]
+fn a_disk_from_when_it_was_alone_waits_for_those_that_it_is_told_of() {
+    simulate(async {
+        let mut cluster = Cluster::new(1, 1, 2, 1);
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.settle().await;
+        let old = cluster.nodes[0].disk.image();
+        cluster.steer(&[0, 1, 2], Some(0));
+        cluster.settle().await;
+        cluster.network.isolate(cluster.address(0));
+        cluster.restart_on(0, old);
+        sleep(10 * SECOND).await;
+        assert!(cluster.recovering(0));
+        cluster.write(10).await;
+        cluster.network.heal();
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_spare_is_released_only_by_a_membership_that_is_as_new_as_its_log() {
+    simulate(async {
+        let mut cluster = Cluster::new(1, 3, 1, 1);
+        (0..4).for_each(|node| cluster.start(node));
+        cluster.settle().await;
+        // It will go on knowing only of a group without the newcomer.
+        cluster.network.isolate(cluster.address(2));
+        cluster.steer(&[0, 1, 3], None);
+        cluster.settle().await;
+        cluster.network.heal();
+        cluster.network.partition(&cluster.addresses(&[0, 1]), &cluster.addresses(&[2, 3]));
+        cluster.steer(&[0, 1, 2], None);
+        let is_released = |cluster: &Cluster| cluster.running(3).groups[0].set_wanted(false);
+        assert!(!is_released(&cluster));
+        sleep(20 * SECOND).await;
+        assert!(!is_released(&cluster));
+        cluster.network.heal();
+        cluster.until("its release", is_released).await;
+        cluster.recycle(3, 0).await;
+        cluster.settle().await;
+    });
+}
+
+#[test]
 fn a_store_and_a_log_from_different_times_are_an_old_disk() {
     simulate(async {
         let mut cluster = Cluster::settled(1, 3).await;

@@ -2,6 +2,7 @@
 
 mod costs;
 mod hazards;
+mod losses;
 mod outages;
 mod seeds;
 mod stage;

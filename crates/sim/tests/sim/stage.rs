@@ -65,6 +65,11 @@ impl Stage {
         Ok(shown)
     }
 
+    /// Later statements need not see the earlier ones.
+    pub fn forget_epoch(&self) {
+        self.epoch.take();
+    }
+
     pub async fn on(&self, node: usize, script: &str) -> String {
         self.try_on(node, script).await.unwrap_or_else(|error| panic!("{script}: {error}"))
     }

@@ -1,0 +1,131 @@
+//! Old and empty disks, at the moments when a replica's own view of its group is misleading.
+
+use tokio::time::sleep;
+use tributary_epoch::*;
+use tributary_host::Address;
+use tributary_schema::KeyHash;
+
+use crate::harness::*;
+use crate::shard::{Append, Entry, SOURCE};
+
+fn addresses(nodes: impl IntoIterator<Item = usize>) -> Vec<Address> {
+    nodes.into_iter().map(address).collect()
+}
+
+fn replication(harness: &Harness, at: usize, shard: ShardId) -> Replication {
+    harness.cluster(at).membership().shard(shard).unwrap().replication.clone()
+}
+
+/// Whichever of `nodes` gets a majority to hold the write, whether or not the sequencer hears of it.
+async fn commit_among(harness: &Harness, nodes: &[usize], shard: ShardId, key: u64) -> usize {
+    for &node in nodes.iter().cycle() {
+        let append = Append(shard, Entry::Write(KeyHash(key)));
+        if let Ok(Some(_)) = harness.operator.call(&address(node), append, millis(500)).await {
+            return node;
+        }
+    }
+    unreachable!("there is a node")
+}
+
+fn was_sequenced(harness: &Harness, key: u64) -> bool {
+    let notice = Notice::Key { source: SOURCE, hash: KeyHash(key) };
+    let frames = harness.frames.lock();
+    frames.values().flat_map(|frame| &frame.advances).any(|it| it.notices.contains(&notice))
+}
+
+/// Returns false if the first move off `leaver` takes too many of the sequencer's voters with it.
+async fn call_off_a_move_that_has_happened(leaver: usize) -> bool {
+    let config = Config { rebuild_after: millis(2000), ..Config::default() };
+    let harness = Harness::up(1, 9, config).await;
+    let moving = |at: usize| {
+        let membership = harness.cluster(at).membership().clone();
+        membership.shards().find(|it| it.replication.is_moving()).map(|it| it.id)
+    };
+    let asked = address(leaver);
+    tokio::select! {
+        biased;
+        () = until(5000, "all hear of a move", || (1..=9).all(|at| moving(at).is_some())) => {}
+        _ = drain(&harness.operator, &asked, NodeId(leaver as u32)) => return false,
+    }
+    let shard = moving(leaver).unwrap();
+    let Replication { replicas, wanted, .. } = replication(&harness, leaver, shard);
+    let membership = harness.cluster(leaver).membership().clone();
+    if wanted.iter().all(|node| membership.sequencer().involves(*node)) {
+        return false;
+    }
+    let newcomer = wanted.iter().find(|node| !replicas.contains(node)).unwrap().0 as usize;
+    let movers: Vec<_> = wanted.iter().map(|node| node.0 as usize).collect();
+
+    // The group finishes its move where the sequencer cannot hear, and the sequencer calls it off.
+    let others = (1..=9).filter(|node| !movers.contains(node));
+    harness.network.partition(&addresses(movers.clone()), &addresses(others));
+    sleep(millis(8000)).await;
+    assert!(!replication(&harness, leaver, shard).involves(NodeId(newcomer as u32)));
+
+    // Only the newcomer and one other hold the write, and that other loses its disk.
+    let leader = within(5000, commit_among(&harness, &movers, shard, 1)).await;
+    let mut stayers: Vec<_> = movers.iter().copied().filter(|node| *node != newcomer).collect();
+    stayers.sort_by_key(|node| *node != leader);
+    let [loser, laggard] = stayers[..] else { panic!("three replicas were wanted") };
+    harness.network.isolate(&address(laggard));
+    within(5000, commit_among(&harness, &[loser, newcomer], shard, 2)).await;
+    harness.kill(loser);
+    harness.network.heal();
+    harness.network.isolate(&address(laggard));
+    sleep(millis(20_000)).await;
+
+    harness.start(loser, Disk::default());
+    harness.network.heal();
+    harness.all_up().await;
+    within(10_000, harness.write(laggard, shard.0, 3)).await;
+    assert!(was_sequenced(&harness, 2), "a write that a majority held is lost");
+    true
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_keeps_its_replica_though_its_move_was_called_off() {
+    let mut staged = 0;
+    for leaver in 6..=9 {
+        staged += usize::from(call_off_a_move_that_has_happened(leaver).await);
+    }
+    assert!(staged > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_when_the_cluster_was_one_node_waits_for_its_join_peers() {
+    let mut harness = Harness::up(1, 1, Config::default()).await;
+    let old = harness.member(1).disk.crash_image();
+    (2..=3).for_each(|node| harness.start(node, Disk::default()));
+    harness.all_up().await;
+    let replicated =
+        || harness.cluster(2).membership().groups().all(|(_, it)| it.replicas.len() == 3);
+    until(60_000, "all have three replicas", replicated).await;
+    let written = harness.write(2, 1, 1).await;
+
+    harness.kill(1);
+    harness.config.join = addresses(1..=3);
+    harness.network.isolate(&address(1));
+    harness.start(1, old);
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(1).is_none());
+    harness.network.heal();
+    harness.all_up().await;
+    assert!(within(5000, harness.write(1, 1, 2)).await > written);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_of_one_restarts_alone_or_once_its_join_peers_know_no_better() {
+    let mut harness = Harness::up(1, 1, Config::default()).await;
+    let disk = harness.kill(1);
+    harness.start(1, disk);
+    harness.all_up().await;
+    let written = within(5000, harness.write(1, 1, 1)).await;
+
+    let disk = harness.kill(1);
+    harness.config.join = addresses(1..=2);
+    harness.start(1, disk);
+    sleep(millis(5000)).await;
+    harness.start(2, Disk::default());
+    harness.all_up().await;
+    assert!(within(5000, harness.write(2, 1, 2)).await > written);
+}

@@ -1,0 +1,62 @@
+//! When a replica that is no longer wanted may be erased.
+//!
+//! Whoever stopped wanting it can be behind. A move may be called off after its newcomer has become
+//! a voter, and that replica may then hold the only copy left of a write. So it asks the group, and
+//! goes on as a member in every way until it has a *release*: a committed entry that is no earlier
+//! than the end of its own log, and as of which it has no seat.
+//!
+//! Voters leave by way of a learner's seat, so that entry was committed by a majority without us,
+//! and they hold all that comes before it. Whatever else our log holds is of no later term, so it
+//! will never be committed. Both stay true however old the release is, and any replica can give one.
+//!
+//! Invariant: a released replica acknowledges nothing more. If a leader with an old goal seats it
+//! again, it is only a member that is away.
+
+use tributary_host::Address;
+
+use super::Replica;
+use crate::EntryId;
+use crate::driver::Turn;
+use crate::wire::{Body, Envelope, Standing};
+
+impl Replica {
+    pub(super) fn seek_release(&mut self, turn: &mut Turn) {
+        if !self.group.is_spare() {
+            return;
+        }
+        if let Some(entry) = self.release_for(self.address()) {
+            self.take_release(entry);
+        }
+        let mut others = self.holders().unwrap_or_default();
+        others.extend(self.recovery.newest.seats.keys().cloned());
+        others.remove(self.address());
+        others.into_iter().for_each(|other| self.tell(other, Body::Spare, turn));
+    }
+
+    pub(super) fn answer_spare(&self, spare: &Address, turn: &mut Turn) {
+        if let Some(entry) = self.release_for(spare) {
+            self.tell(spare.clone(), Body::Release(entry), turn);
+        }
+    }
+
+    /// The last entry that we know to be committed, if `node` has no seat as of then.
+    fn release_for(&self, node: &Address) -> Option<EntryId> {
+        let membership = &self.applied.membership;
+        // A snapshot's membership takes effect before its entry does.
+        let entry = self.applied.entry.max(membership.entry);
+        (membership.is_logged() && !membership.seats.contains_key(node)).then_some(entry)
+    }
+
+    pub(super) fn take_release(&mut self, entry: EntryId) {
+        if entry >= self.last_entry() && self.group.release() {
+            self.released = true;
+            self.step_down();
+        }
+    }
+
+    /// For one who need not be a peer, and does not become one.
+    fn tell(&self, to: Address, body: Body, turn: &mut Turn) {
+        let (group, from_boot, standing) = (self.group.id, self.boot, Standing::Surveying);
+        turn.send(to, Envelope { group, from_boot, to_boot: 0, standing, body });
+    }
+}
