@@ -319,8 +319,19 @@ impl Cluster {
         self.node().timeline.read().moment(shard, epoch)
     }
 
+    /// `true` proves that nothing in `(after, through]` changed a key. It takes a few loads.
+    pub fn is_untouched(
+        &self,
+        source: SourceId,
+        hash: KeyHash,
+        after: Epoch,
+        through: Epoch,
+    ) -> bool {
+        through <= self.newest() && self.node().touched.last(source, hash).min(through) <= after
+    }
+
     /// The advances in `(after, through]` that may have changed a key, oldest first. Usually there
-    /// are none, which takes a few loads and no lock. `through` must not be past `newest`.
+    /// are none, which takes no lock. `through` must not be past `newest`.
     pub fn touches(
         &self,
         source: SourceId,

@@ -233,7 +233,10 @@ impl Timeline {
             return Err(Gone);
         }
         let moments = self.moments.get(&shard).ok_or(Gone)?;
-        let at = moments.partition_point(|moment| moment.epoch <= epoch).checked_sub(1);
+        // Nearly every caller wants one of the last few, and the rest are cold in memory.
+        let is_due = |moment: &Moment| moment.epoch <= epoch;
+        let recent = (0..moments.len()).rev().take(4).find(|at| is_due(&moments[*at]));
+        let at = recent.or_else(|| moments.partition_point(is_due).checked_sub(1));
         Ok(Moment { epoch, ..moments[at.ok_or(Gone)?].clone() })
     }
 

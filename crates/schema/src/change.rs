@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tributary_value::{Value, key, row};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Change, Definition, Entry, KeyHash, SourceId, Window};
+use crate::{Blob, Change, Definition, Entry, KeyHash, SourceId, Window};
 
 impl KeyHash {
     pub fn of(source: SourceId, key: &[u8]) -> Self {
@@ -32,7 +32,7 @@ impl Change {
 
 impl Definition {
     /// The row at the change's place, given the one that was there.
-    pub fn apply(&self, current: Option<&Bytes>, change: &Change) -> Option<Bytes> {
+    pub fn apply(&self, current: Option<&[u8]>, change: &Change) -> Option<Bytes> {
         if self.tally.is_none() {
             return change.new.clone();
         }
@@ -67,9 +67,10 @@ impl Window {
     /// start, which it does not know.
     pub fn apply(&mut self, definition: &Definition, change: &Change) {
         if self.covers(&change.place) {
-            let current = self.find(&change.place).ok().map(|at| &self.entries[at].row);
+            let place = Blob::from(&change.place);
+            let current = self.find(&place).ok().map(|at| &*self.entries[at].row);
             let row = definition.apply(current, change);
-            self.set(&change.place, row);
+            self.set(place, row.map(Blob::from));
         }
     }
 
@@ -79,16 +80,16 @@ impl Window {
     }
 
     /// Puts `row` at `place`, or empties the place.
-    pub fn set(&mut self, place: &Bytes, row: Option<Bytes>) {
-        match (self.find(place), row) {
+    pub fn set(&mut self, place: Blob, row: Option<Blob>) {
+        match (self.find(&place), row) {
             (Ok(at), Some(row)) => self.entries[at].row = row,
             (Ok(at), None) => drop(self.entries.remove(at)),
-            (Err(at), Some(row)) => self.entries.insert(at, Entry { place: place.clone(), row }),
+            (Err(at), Some(row)) => self.entries.insert(at, Entry { place, row }),
             (Err(_), None) => {}
         }
     }
 
-    fn find(&self, place: &Bytes) -> Result<usize, usize> {
+    fn find(&self, place: &Blob) -> Result<usize, usize> {
         self.entries.binary_search_by(|entry| entry.place.cmp(place))
     }
 }
@@ -130,11 +131,11 @@ impl Amount {
     }
 
     fn add_change(&mut self, definition: &Definition, change: &Change) {
-        self.add_encoded(definition, change.new.as_ref(), 1);
-        self.add_encoded(definition, change.old.as_ref(), -1);
+        self.add_encoded(definition, change.new.as_deref(), 1);
+        self.add_encoded(definition, change.old.as_deref(), -1);
     }
 
-    fn add_encoded(&mut self, definition: &Definition, amount: Option<&Bytes>, sign: i128) {
+    fn add_encoded(&mut self, definition: &Definition, amount: Option<&[u8]>, sign: i128) {
         let Some(amount) = amount else { return };
         let mut fields = row::fields(amount).map_while(Result::ok);
         let columns = fields.by_ref().take(definition.columns.len());

@@ -4,6 +4,7 @@
 //! [`Mutation`]s, the planner turns a [`Rel`] into [`Source`]s for the shards to keep and a
 //! [`Plan`] for the views to run, and the sequencer replicates the [`Catalog`] that holds them.
 
+mod blob;
 mod catalog;
 mod change;
 mod copy;
@@ -17,6 +18,7 @@ mod system;
 mod texts;
 mod walk;
 
+pub use blob::Blob;
 pub use catalog::*;
 pub use change::Amount;
 pub use copy::*;

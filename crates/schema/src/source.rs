@@ -9,9 +9,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tributary_value::Expr;
 
-use crate::{SortKey, SourceId, TableId};
+use crate::{Blob, SortKey, SourceId, TableId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
@@ -74,8 +75,8 @@ pub enum Placement {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    pub place: Bytes,
-    pub row: Bytes,
+    pub place: Blob,
+    pub row: Blob,
 }
 
 /// A delta to one place of one key.
@@ -88,13 +89,16 @@ pub struct Change {
     pub new: Option<Bytes>,
 }
 
+/// Most keys have one at most.
+pub type Entries = SmallVec<[Entry; 1]>;
+
 /// A run of one key's entries, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
     /// The window holds every requested entry up to and including this place, and says nothing
     /// about those after it. `None` means that there are no more.
-    pub boundary: Option<Bytes>,
+    pub boundary: Option<Blob>,
 }
 
 /// Names a source key in a notice. The high half is the shard hash of the key's first value, so it

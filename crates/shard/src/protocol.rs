@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, Span, Split, Transaction, Unresolved};
 use tributary_schema::{
-    Catalog, Change, Definition, KeyHash, SourceId, Table, TableId, Upsert, Window,
+    Blob, Catalog, Change, Definition, KeyHash, SourceId, Table, TableId, Upsert, Window,
 };
 use tributary_value::{Expr, Row, SqlError, Value, key};
 
@@ -261,15 +261,15 @@ pub enum Target {
 /// The first `limit` entries of `key` with places in `(after, through]`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyRange {
-    pub key: Bytes,
-    pub after: Option<Bytes>,
-    pub through: Option<Bytes>,
+    pub key: Blob,
+    pub after: Option<Blob>,
+    pub through: Option<Blob>,
     pub limit: usize,
 }
 
 impl KeyRange {
     /// Every entry of `key`.
-    pub fn all(key: Bytes) -> Self {
+    pub fn all(key: Blob) -> Self {
         Self { key, after: None, through: None, limit: usize::MAX }
     }
 }

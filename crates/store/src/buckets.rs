@@ -13,17 +13,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use rustc_hash::FxBuildHasher;
 
+use crate::table::Table;
 use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Reader, Result, Store, Visitor};
 
 /// The most that is kept of one bucket.
 const BUCKET_BYTES: usize = 16 << 10;
-/// The cache's own entry, its slot in a table, and an allocation's header.
-const OVERHEAD: u64 = 80;
-const STRIPES: usize = 1024;
 
 type Prefix = u64;
 
@@ -32,23 +27,12 @@ pub struct BucketCache(Lookups);
 
 struct Lookups {
     store: Arc<dyn Store>,
-    buckets: Cache<Prefix, Bucket, Weigher, FxBuildHasher>,
-    /// Each counts the writes to the buckets of its stripe, and is held while one is changed.
-    writes: Box<[Mutex<u64>]>,
+    buckets: Table,
 }
 
 /// A flags byte, then for each key in order: the lengths of its suffix and value, and both.
-#[derive(Clone)]
-struct Bucket(Arc<[u8]>);
-
-#[derive(Clone)]
-struct Weigher;
-
-impl quick_cache::Weighter<Prefix, Bucket> for Weigher {
-    fn weight(&self, _: &Prefix, bucket: &Bucket) -> u64 {
-        OVERHEAD + bucket.0.len() as u64
-    }
-}
+#[derive(Clone, Copy)]
+struct Bucket<'a>(&'a [u8]);
 
 /// The bucket that a key belongs to. Space 0, the groups' private state, is in none.
 fn prefix_of(key: &[u8]) -> Option<Prefix> {
@@ -90,13 +74,9 @@ impl Builder {
         self.0.extend_from_slice(value);
         ControlFlow::Continue(())
     }
-
-    fn finish(self) -> Bucket {
-        Bucket(self.0.into())
-    }
 }
 
-impl Bucket {
+impl<'a> Bucket<'a> {
     const REVERSED: u8 = 1;
     /// The store may have more keys after the last one here.
     const CUT_SHORT: u8 = 2;
@@ -105,26 +85,26 @@ impl Bucket {
     const ONE_KEY: u8 = 4;
     const ABSENT: u8 = 8;
 
-    fn of_one_key(suffix: &[u8], value: Option<&[u8]>) -> Option<Bucket> {
+    fn of_one_key(suffix: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {
         let mut builder = Builder::new(Order::Forward, false);
         builder.0[0] = Self::ONE_KEY | (u8::from(value.is_none()) * Self::ABSENT);
-        builder.push(suffix, value.unwrap_or_default()).is_continue().then(|| builder.finish())
+        builder.push(suffix, value.unwrap_or_default()).is_continue().then_some(builder.0)
     }
 
-    fn only_key(&self) -> Option<(&[u8], Option<&[u8]>)> {
-        let (suffix, value) = self.entries().next().filter(|_| self.0[0] & Self::ONE_KEY != 0)?;
+    fn only_key(self) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+        let (suffix, value) = (self.0[0] & Self::ONE_KEY != 0).then(|| self.entries().next())??;
         Some((suffix, (self.0[0] & Self::ABSENT == 0).then_some(value)))
     }
 
-    fn order(&self) -> Order {
+    fn order(self) -> Order {
         if self.0[0] & Self::REVERSED == 0 { Order::Forward } else { Order::Reverse }
     }
 
-    fn is_cut_short(&self) -> bool {
+    fn is_cut_short(self) -> bool {
         self.0[0] & Self::CUT_SHORT != 0
     }
 
-    fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+    fn entries(self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
         let mut rest = &self.0[1..];
         std::iter::from_fn(move || {
             let (&[a, b, c, d], body) = rest.split_first_chunk()?;
@@ -136,7 +116,7 @@ impl Bucket {
     }
 
     /// `None` if the key lies beyond what is kept.
-    fn get(&self, wanted: &[u8]) -> Option<Option<Bytes>> {
+    fn get(self, wanted: &[u8]) -> Option<Option<Bytes>> {
         if let Some((suffix, value)) = self.only_key() {
             return (suffix == wanted).then(|| value.map(Bytes::copy_from_slice));
         }
@@ -150,7 +130,7 @@ impl Bucket {
     }
 
     /// With `writes`, which are in ascending order. `None` if too little would be left of a large one.
-    fn patched(&self, writes: &[(&[u8], Option<&[u8]>)]) -> Option<Bucket> {
+    fn patched(self, writes: &[(&[u8], Option<&[u8]>)]) -> Option<Vec<u8>> {
         if let Some((suffix, value)) = self.only_key() {
             let write = writes.iter().find(|(written, _)| *written == suffix);
             return Self::of_one_key(suffix, write.map_or(value, |(_, value)| *value));
@@ -181,70 +161,86 @@ impl Bucket {
             writes.by_ref().filter(|_| !self.is_cut_short()).try_for_each(&mut push)
         };
         _ = merge();
-        let bucket = builder.finish();
-        (!bucket.is_cut_short() || bucket.0.len() >= BUCKET_BYTES / 2).then_some(bucket)
+        let is_useful = !Bucket(&builder.0).is_cut_short() || builder.0.len() >= BUCKET_BYTES / 2;
+        is_useful.then_some(builder.0)
     }
+
+    /// Visits what it has of `scan`, which is within it. `key` is left as the last one that it passed.
+    fn scan(self, scan: Scan, key: &mut Vec<u8>, visit: &mut Visitor) -> Scanned {
+        key.clear();
+        if self.order() != scan.order {
+            return Scanned::Partly;
+        }
+        let (low, high) =
+            (&scan.start[PREFIX_LEN..], scan.end.strip_prefix(&scan.start[..PREFIX_LEN]));
+        let Some(high) = high else { return Scanned::Wholly };
+        key.extend_from_slice(&scan.start[..PREFIX_LEN]);
+        let mut is_empty = true;
+        for (suffix, value) in self.entries() {
+            key.truncate(PREFIX_LEN);
+            key.extend_from_slice(suffix);
+            let (is_low, is_high) = (suffix < low, suffix >= high);
+            let is_past = if scan.order == Order::Forward { is_high } else { is_low };
+            if is_past || !is_low && !is_high && visit(key, value).is_break() {
+                return Scanned::Wholly;
+            }
+            is_empty = false;
+        }
+        if is_empty {
+            key.clear();
+        }
+        if self.is_cut_short() { Scanned::Partly } else { Scanned::Wholly }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Scan<'a> {
+    start: &'a [u8],
+    end: &'a [u8],
+    order: Order,
+}
+
+enum Scanned {
+    Wholly,
+    Partly,
 }
 
 impl BucketCache {
     pub fn new(store: Arc<dyn Store>, bytes: usize) -> Self {
-        let options = quick_cache::OptionsBuilder::new()
-            .shards((bytes >> 20).clamp(1, 64))
-            .estimated_items_capacity((bytes / 512).max(64))
-            .weight_capacity(bytes as u64)
-            .build()
-            .expect("both capacities are given");
-        let buckets =
-            Cache::with_options(options, Weigher, FxBuildHasher, DefaultLifecycle::default());
-        let writes = std::iter::repeat_with(Mutex::default).take(STRIPES).collect();
-        Self(Lookups { store, buckets, writes })
+        Self(Lookups { store, buckets: Table::new(bytes) })
     }
 }
 
 impl Lookups {
-    fn stripe(&self, prefix: Prefix) -> &Mutex<u64> {
-        &self.writes[(prefix ^ prefix >> 32) as usize % STRIPES]
-    }
-
-    fn bucket(&self, prefix: Prefix, order: Order) -> Result<Bucket> {
-        if let Some(bucket) = self.buckets.get(&prefix).filter(|it| it.only_key().is_none()) {
-            return Ok(bucket);
-        }
-        let writes_before = *self.stripe(prefix).lock();
-        let (start, end) = (prefix.to_be_bytes(), end_of(prefix));
-        let mut builder = Builder::new(order, false);
-        self.store
-            .scan(&start, &end, order, &mut |key, value| builder.push(&key[PREFIX_LEN..], value))?;
-        let bucket = builder.finish();
-        self.insert(prefix, bucket.clone(), writes_before);
-        Ok(bucket)
-    }
-
-    fn load_key(&self, prefix: Prefix, key: &[u8]) -> Result<Option<Bytes>> {
-        let writes_before = *self.stripe(prefix).lock();
-        let value = self.store.get(key)?;
-        if let Some(bucket) = Bucket::of_one_key(&key[PREFIX_LEN..], value.as_deref()) {
-            self.insert(prefix, bucket, writes_before);
-        }
-        Ok(value)
-    }
-
-    fn insert(&self, prefix: Prefix, bucket: Bucket, writes_before: u64) {
-        let writes = self.stripe(prefix).lock();
-        if *writes == writes_before {
-            self.buckets.insert(prefix, bucket);
-        }
+    /// [`Bucket::scan`], loading the bucket if need be.
+    fn scan_bucket(
+        &self,
+        prefix: Prefix,
+        scan: Scan,
+        key: &mut Vec<u8>,
+        visit: &mut Visitor,
+    ) -> Result<Scanned> {
+        let read = |bytes: &[u8]| {
+            Bucket(bytes).only_key().is_none().then(|| Bucket(bytes).scan(scan, key, visit))
+        };
+        self.buckets.get(prefix, read).or_else(|version| {
+            let mut builder = Builder::new(scan.order, false);
+            self.store.scan(
+                &prefix.to_be_bytes(),
+                &end_of(prefix),
+                scan.order,
+                &mut |key, value| builder.push(&key[PREFIX_LEN..], value),
+            )?;
+            self.buckets.insert(prefix, &builder.0, version);
+            Ok(Bucket(&builder.0).scan(scan, key, visit))
+        })
     }
 
     fn patch(&self, batch: &Batch) {
         if batch.ranges.iter().any(|range| range.end[..] > [0, 0, 0, 1][..]) {
-            self.writes.iter().for_each(|writes| *writes.lock() += 1);
-            self.buckets.retain(|prefix, _| {
-                let (start, end) = (prefix.to_be_bytes(), end_of(*prefix));
-                batch
-                    .ranges
-                    .iter()
-                    .all(|range| range.end[..] <= start[..] || end[..] <= range.start[..])
+            self.buckets.remove_where(|prefix| {
+                let (start, end) = (prefix.to_be_bytes(), end_of(prefix));
+                batch.ranges.iter().any(|it| start[..] < it.end[..] && it.start[..] < end[..])
             });
         }
         let mut keys = batch
@@ -258,15 +254,7 @@ impl Lookups {
             while let Some((_, key, value)) = keys.next_if(|(next, ..)| *next == prefix) {
                 writes.push((&key[PREFIX_LEN..], value.as_deref()));
             }
-            let mut count = self.stripe(prefix).lock();
-            *count += 1;
-            let Some(bucket) = self.buckets.peek(&prefix) else { continue };
-            if bucket
-                .patched(&writes)
-                .is_none_or(|new| self.buckets.replace(prefix, new, true).is_err())
-            {
-                self.buckets.remove(&prefix);
-            }
+            self.buckets.update(prefix, |bytes| Bucket(bytes).patched(&writes));
         }
     }
 }
@@ -274,12 +262,26 @@ impl Lookups {
 impl Reader for Lookups {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         let Some(prefix) = prefix_of(key) else { return self.store.get(key) };
-        let Some(bucket) = self.buckets.get(&prefix) else { return self.load_key(prefix, key) };
-        bucket.get(&key[PREFIX_LEN..]).map_or_else(|| self.store.get(key), Ok)
+        let suffix = &key[PREFIX_LEN..];
+        match self.buckets.get(prefix, |bytes| Some(Bucket(bytes).get(suffix))) {
+            Ok(Some(value)) => Ok(value),
+            Ok(None) => self.store.get(key),
+            Err(version) => {
+                let value = self.store.get(key)?;
+                if let Some(bucket) = Bucket::of_one_key(suffix, value.as_deref()) {
+                    self.buckets.insert(prefix, &bucket, version);
+                }
+                Ok(value)
+            }
+        }
+    }
+
+    fn prefetch(&self, prefixes: &[u64]) {
+        self.buckets.prefetch(prefixes);
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
-        Box::new(CachedCursor { lookups: self, key: Vec::new() })
+        Box::new(CachedCursor { lookups: self, key: Vec::with_capacity(64) })
     }
 }
 
@@ -291,32 +293,17 @@ struct CachedCursor<'a> {
 
 impl Cursor for CachedCursor<'_> {
     fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
-        let store = &self.lookups.store;
+        let (store, key) = (&self.lookups.store, &mut self.key);
         let Some(prefix) = prefix_of(start).filter(|prefix| *end <= end_of(*prefix)[..]) else {
             return store.scan(start, end, order, visit);
         };
-        let bucket = self.lookups.bucket(prefix, order)?;
-        if bucket.order() != order {
-            return store.scan(start, end, order, visit);
-        }
-        self.key.clear();
-        for (suffix, value) in bucket.entries() {
-            self.key.clear();
-            self.key.extend_from_slice(&start[..PREFIX_LEN]);
-            self.key.extend_from_slice(suffix);
-            let (is_low, is_high) = (self.key[..] < *start, self.key[..] >= *end);
-            let is_past = if order == Order::Forward { is_high } else { is_low };
-            if is_past || !is_low && !is_high && visit(&self.key, value).is_break() {
-                return Ok(());
-            }
-        }
-        match order {
-            _ if !bucket.is_cut_short() => Ok(()),
-            _ if self.key.is_empty() => store.scan(start, end, order, visit),
-            Order::Reverse => store.scan(start, end.min(&self.key), order, visit),
-            Order::Forward => {
-                self.key.push(0);
-                store.scan(start.max(&self.key), end, order, visit)
+        match (self.lookups.scan_bucket(prefix, Scan { start, end, order }, key, visit)?, order) {
+            (Scanned::Wholly, _) => Ok(()),
+            _ if key.is_empty() => store.scan(start, end, order, visit),
+            (_, Order::Reverse) => store.scan(start, end.min(key), order, visit),
+            (_, Order::Forward) => {
+                key.push(0);
+                store.scan(start.max(key), end, order, visit)
             }
         }
     }
@@ -325,10 +312,9 @@ impl Cursor for CachedCursor<'_> {
 impl Reader for BucketCache {
     /// Uses a bucket that happens to be cached, but loads none: most such reads are for a write.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let bucket = prefix_of(key).and_then(|prefix| self.0.buckets.peek(&prefix));
-        bucket
-            .and_then(|bucket| bucket.get(&key[PREFIX_LEN..]))
-            .map_or_else(|| self.0.store.get(key), Ok)
+        let read = |bytes: &[u8]| Bucket(bytes).get(&key[PREFIX_LEN..]);
+        let cached = prefix_of(key).and_then(|prefix| self.0.buckets.get(prefix, read).ok());
+        cached.map_or_else(|| self.0.store.get(key), Ok)
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {

@@ -14,6 +14,7 @@ pub mod corruption;
 mod memory;
 mod range;
 mod rocks;
+mod table;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -57,6 +58,9 @@ pub trait Reader: Send + Sync {
     fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
         keys.iter().map(|key| self.get(key)).collect()
     }
+
+    /// Says that keys with these prefixes, as big-endian numbers, are about to be read.
+    fn prefetch(&self, _prefixes: &[u64]) {}
 
     /// A cursor for a burst of scans, which share the cost of setting up. It pins memory and
     /// files, so do not keep it.

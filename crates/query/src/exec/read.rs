@@ -6,8 +6,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use tributary_schema::Blob;
 use tributary_schema::{Index, Table};
 use tributary_shard::KeyRange;
 use tributary_value::{Direction, Expr, Row, SqlResult, Value, key};
@@ -163,7 +163,7 @@ impl<'a> Operator<'a, '_> {
         low: &Bound<Expr>,
         high: &Bound<Expr>,
         descending: bool,
-    ) -> SqlResult<(Option<Bytes>, Option<Bytes>)> {
+    ) -> SqlResult<(Option<Blob>, Option<Blob>)> {
         let (first, last, direction) = match descending {
             true => (high, low, Direction::DESCENDING),
             false => (low, high, Direction::ASCENDING),
@@ -183,7 +183,7 @@ impl<'a> Operator<'a, '_> {
             Bound::Excluded(value) => Some(encode(value)?),
             Bound::Unbounded => None,
         };
-        Ok((after.map(Bytes::from), through.map(Bytes::from)))
+        Ok((after.map(Blob::from), through.map(Blob::from)))
     }
 }
 

@@ -11,13 +11,13 @@ mod witness;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 pub use memory::MemoryTables;
 pub(crate) use overlay::{Edit, Overlaid, Overlay};
 use rustc_hash::FxHashSet;
 pub(crate) use stored::Stored;
+use tributary_schema::Blob;
 use tributary_schema::{Catalog, Index, SourceId, Table, TableId};
 use tributary_shard::{Expect, KeyRange, Op, Verb};
 use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value, key};
@@ -110,7 +110,7 @@ impl KeyOrder {
 pub(crate) struct Page {
     pub rows: Vec<Row>,
     /// If there may be more, they follow this place.
-    pub boundary: Option<Bytes>,
+    pub boundary: Option<Blob>,
 }
 
 /// Guards on one state of the tables, each kept once however often its rows are read.

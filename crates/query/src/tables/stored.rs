@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Definition, Index, Input, Placement, SortKey, SourceId, Window};
@@ -39,7 +38,7 @@ impl Selection {
     }
 
     /// Puts the columns of an entry of [`Selection::definition`] back in their places.
-    fn decode(&self, entry: &Bytes) -> SqlResult<Row> {
+    fn decode(&self, entry: &[u8]) -> SqlResult<Row> {
         let mut row = vec![Value::Null; self.width];
         for (column, field) in self.columns.iter().zip(row::fields(entry)) {
             row[*column] = field?.to_value()?;
@@ -48,7 +47,7 @@ impl Selection {
     }
 }
 
-fn pages(windows: Vec<Window>, decode: impl Fn(&Bytes) -> SqlResult<Row>) -> SqlResult<Vec<Page>> {
+fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlResult<Vec<Page>> {
     let page = |Window { entries, boundary }| {
         let rows = entries.iter().map(|entry| decode(&entry.row)).collect::<SqlResult<_>>()?;
         Ok(Page { rows, boundary })
@@ -95,7 +94,7 @@ impl Tables for Stored<'_> {
         async move {
             let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
             let windows = self.shards.lookup(source, self.epoch, ranges, Lane::Uncached).await?;
-            pages(windows, |entry| row::decode(entry))
+            pages(windows, row::decode)
         }
         .boxed()
     }

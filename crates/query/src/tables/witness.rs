@@ -8,9 +8,9 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tributary_schema::Blob;
 use tributary_schema::{Index, SourceId, Table};
 use tributary_shard::{KeyRange, Op};
 use tributary_value::{Comparison, Expr, Row, SqlResult, Value, key};
@@ -64,7 +64,7 @@ pub(crate) struct Witness<'a> {
     scrutiny: Scrutiny,
     evidence: Mutex<&'a mut Evidence>,
     /// Where pages have ended. A range that starts anywhere else starts where its filter does.
-    boundaries: Mutex<BTreeSet<Bytes>>,
+    boundaries: Mutex<BTreeSet<Blob>>,
 }
 
 impl<'a> Witness<'a> {

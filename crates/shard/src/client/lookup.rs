@@ -10,14 +10,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
+use smallvec::SmallVec;
 use tokio::time::timeout;
 use tributary_epoch::{Epoch, FetchError, Moment, Notice, ShardId, Touch};
-use tributary_schema::{Change, Definition, Entry, KeyHash, Placement, Source, SourceId, Window};
+use tributary_schema::{
+    Change, Definition, Entry, Input, KeyHash, Placement, Source, SourceId, Window,
+};
 use tributary_value::key;
 
 use super::{Client, Lane, ReadError, Shards, Trail};
+use crate::machine::Bucket;
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, KeyRange, Selection, Target};
 
@@ -191,7 +194,9 @@ impl Lookup<'_> {
             let (label, found) = answer.into_windows(run.len())?;
             for (&(_, slot), window) in run.iter().zip(found) {
                 windows[slot] = window;
-                if let Some(label) = label {
+                if let Some(label) =
+                    label.filter(|label| self.may_differ(&ranges[slot].key, *label))
+                {
                     self.plan_roll(slot, &ranges[slot].key, label, &mut rolls).await?;
                 }
             }
@@ -202,11 +207,21 @@ impl Lookup<'_> {
         Ok(windows)
     }
 
-    /// Each range's shard and position, sorted.
-    fn homes(&self, ranges: &[KeyRange]) -> Vec<(ShardId, usize)> {
+    /// Each range's shard and position, sorted. The store gets ready for them meanwhile.
+    fn homes(&self, ranges: &[KeyRange]) -> SmallVec<[(ShardId, usize); 4]> {
+        let space = match (self.definition.placement, self.definition.base, &self.target) {
+            (Placement::Table, Input::Table { table, .. }, _) => table.0,
+            (.., Target::Source(source)) => source.0,
+            (.., Target::Table(_)) => 0,
+        };
+        let bucket = |range: &KeyRange| Bucket::new(space, key::shard_hash_encoded(&range.key)).0;
+        let buckets: SmallVec<[u64; 4]> = ranges.iter().map(bucket).collect();
+        if buckets.len() > 1 {
+            self.client.store.for_lookups().prefetch(&buckets);
+        }
         let membership = self.client.cluster.membership();
-        let home = |range: &KeyRange| membership.shard_of(key::shard_hash_encoded(&range.key));
-        let mut homes: Vec<_> = ranges.iter().map(home).zip(0..).collect();
+        let home = |bucket: &u64| membership.shard_of(Bucket(*bucket).hash());
+        let mut homes: SmallVec<_> = buckets.iter().map(home).zip(0..).collect();
         homes.sort_unstable();
         homes
     }
@@ -245,11 +260,18 @@ impl Lookup<'_> {
         Ok(windows)
     }
 
-    /// Notes what the timeline says of `key` between `label` and the epoch. Nearly always nothing.
+    /// Whether `key` may have changed between `label` and the epoch. It nearly never has.
+    fn may_differ(&self, key: &[u8], label: Epoch) -> bool {
+        let Target::Source(source) = self.target else { return false };
+        let (after, through) = (label.min(self.epoch), label.max(self.epoch));
+        !self.client.cluster.is_untouched(source, KeyHash::of(source, key), after, through)
+    }
+
+    /// Notes what the timeline says of `key` between `label` and the epoch.
     async fn plan_roll(
         &self,
         slot: usize,
-        key: &Bytes,
+        key: &[u8],
         label: Epoch,
         rolls: &mut Vec<Roll>,
     ) -> Result<(), ReadError> {
@@ -287,7 +309,7 @@ impl Lookup<'_> {
         let Target::Source(source) = self.target else { return Ok(()) };
         let mut pulls = Vec::new();
         for roll in rolls.iter().filter(|roll| roll.trail.inline.is_none()) {
-            let selection = Selection::Keys(vec![(source, ranges[roll.slot].key.clone())]);
+            let selection = Selection::Keys(vec![(source, ranges[roll.slot].key.clone().into())]);
             let span = roll.trail.span.clone();
             pulls.push((span.shard, Question::Changes { span, selection }));
         }
@@ -337,15 +359,16 @@ fn fit(window: &mut Window, range: &KeyRange) -> Option<KeyRange> {
 /// Makes one window of the entries of several, given the least of their boundaries.
 fn merge(window: &mut Window, definition: &Definition) {
     let Window { entries, boundary } = window;
-    entries.retain(|entry| boundary.as_ref().is_none_or(|boundary| entry.place <= boundary));
+    entries.retain(|entry| boundary.as_ref().is_none_or(|boundary| entry.place <= *boundary));
     entries.sort_by(|a, b| a.place.cmp(&b.place));
     // Only a tally has the same place on several shards.
     entries.dedup_by(|Entry { place, row }, sum| {
         if *place != sum.place {
             return false;
         }
-        let share = Change { place: place.clone(), old: None, new: Some(row.clone()) };
-        sum.row = definition.apply(Some(&sum.row), &share).expect("adding rows leaves some");
+        let share =
+            Change { place: place.clone().into(), old: None, new: Some(row.clone().into()) };
+        sum.row = definition.apply(Some(&sum.row), &share).expect("adding rows leaves some").into();
         true
     });
 }
@@ -358,10 +381,10 @@ fn apply(
     found: Vec<KeyChanges>,
     backward: bool,
 ) {
-    let ours = found.into_iter().filter(|found| found.key == range.key);
+    let ours = found.into_iter().filter(|found| *found.key == *range.key);
     let changes = ours.flat_map(|found| found.changes).filter(|change| {
-        range.after.as_ref().is_none_or(|after| change.place > after)
-            && range.through.as_ref().is_none_or(|through| change.place <= through)
+        range.after.as_ref().is_none_or(|after| *change.place > **after)
+            && range.through.as_ref().is_none_or(|through| *change.place <= **through)
     });
     if backward {
         changes.rev().for_each(|change| window.apply(definition, &change.inverse()));

@@ -56,6 +56,7 @@ struct Client {
     cluster: Cluster,
     /// This node's own replicas.
     service: Arc<Service>,
+    store: Arc<dyn Store>,
     suspects: fetch::Suspects,
     pace: fetch::Pace,
     gatherings: gather::Gatherings,
@@ -73,6 +74,7 @@ impl Shards {
         let metrics = host.metrics();
         let shards = Shards(Arc::new(Client {
             service: service.clone(),
+            store: store.clone(),
             suspects: fetch::Suspects::default(),
             pace: fetch::Pace::default(),
             gatherings: gather::Gatherings::default(),

@@ -265,7 +265,7 @@ pub(super) fn store(
             Some(_) => edits.versions(&stored)?.new,
             None => change.old.clone(),
         };
-        let new = source.definition.apply(current.as_ref(), change);
+        let new = source.definition.apply(current.as_deref(), change);
         edits.set(stored.into(), current, new);
     }
     Ok(())

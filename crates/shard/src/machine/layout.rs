@@ -23,7 +23,7 @@ use tributary_value::key;
 
 /// A space and a shard hash: the first bytes of a key.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Bucket(pub u64);
+pub(crate) struct Bucket(pub u64);
 
 impl Bucket {
     pub fn new(space: u32, hash: u32) -> Self {

@@ -9,12 +9,13 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use smallvec::SmallVec;
 use tributary_epoch::Position;
-use tributary_schema::{Catalog, Definition, Entry, Input, Placement, Source, Table, Window};
+use tributary_schema::{Blob, Catalog, Definition, Entry, Input, Placement, Source, Table, Window};
 use tributary_store::{self as store, Cursor, Order, PREFIX_LEN, successor};
 use tributary_value::{Expr, Row, Scope, SqlResult, key, row};
 
-use super::layout::{Bucket, just_after};
+use super::layout::Bucket;
 use super::log::Record;
 use super::ops::passes;
 use super::reader::{Answer, Shared, nonsense};
@@ -24,8 +25,13 @@ use crate::{KeyRange, ReadFailure};
 /// A run ends after this many stored rows or bytes, however few of them passed the filter.
 const RUN_ROWS: usize = 4096;
 const RUN_BYTES: usize = 1 << 20;
+/// Room for this many is made as soon as a run has two.
+const USUAL_ENTRIES: usize = 16;
 /// The length of a space, which is all that the keys of a whole table share.
 const SPACE_LEN: usize = 4;
+
+/// A stored key, or part of one.
+type Key = SmallVec<[u8; 48]>;
 
 /// Where entries come from.
 pub(super) enum Shape<'a> {
@@ -65,7 +71,7 @@ impl<'a> Shape<'a> {
     }
 
     /// The entry's row for a stored value, unless it is filtered out.
-    fn row(&self, stored: &[u8], scratch: &mut Scratch) -> Answer<Option<Bytes>> {
+    fn row(&self, stored: &[u8], scratch: &mut Scratch) -> Answer<Option<Blob>> {
         match self {
             Shape::Table(it) => it.project(stored, scratch).map_err(ReadFailure::Error),
             _ => Ok(Some(scratch.arena.keep(stored))),
@@ -80,32 +86,26 @@ struct Scratch {
     arena: Arena,
 }
 
-/// Lets the entries of a lookup share a few allocations.
+/// Lets the long rows of a lookup share a few allocations.
 #[derive(Default)]
 struct Arena(BytesMut);
 
 impl Arena {
-    const CHUNK: usize = 1024;
+    const CHUNK: usize = 2048;
 
-    fn keep(&mut self, bytes: &[u8]) -> Bytes {
-        self.keep_with(bytes, |_| {})
-    }
-
-    fn keep_with(&mut self, bytes: &[u8], edit: impl FnOnce(&mut [u8])) -> Bytes {
-        if bytes.is_empty() {
-            return Bytes::new();
-        }
-        if self.0.capacity() < bytes.len() {
-            self.0 = BytesMut::with_capacity(bytes.len().max(Self::CHUNK));
-        }
-        self.0.extend_from_slice(bytes);
-        edit(&mut self.0);
-        self.0.split().freeze()
+    fn keep(&mut self, bytes: &[u8]) -> Blob {
+        Blob::inline_or(bytes, || {
+            if self.0.capacity() < bytes.len() {
+                self.0 = BytesMut::with_capacity(bytes.len().max(Self::CHUNK));
+            }
+            self.0.extend_from_slice(bytes);
+            self.0.split().freeze()
+        })
     }
 }
 
 impl Projection<'_> {
-    fn project(&self, stored: &[u8], scratch: &mut Scratch) -> SqlResult<Option<Bytes>> {
+    fn project(&self, stored: &[u8], scratch: &mut Scratch) -> SqlResult<Option<Blob>> {
         let Scratch { values, encoded, arena } = scratch;
         values.clear();
         if self.definition.filter.is_some()
@@ -114,6 +114,7 @@ impl Projection<'_> {
             return Ok(None);
         }
         encoded.clear();
+        encoded.reserve(stored.len());
         for expr in &self.definition.columns {
             // A bare column is copied without being decoded.
             if let Expr::Column(column) = expr
@@ -143,59 +144,67 @@ impl Projection<'_> {
 
 /// The stored keys under one prefix, seen as places.
 struct Run<'a> {
-    prefix: Vec<u8>,
+    prefix: Key,
     /// Whether `prefix` is a whole key, whose place is empty.
     single: bool,
     /// Whether a place is the complement of what follows the prefix.
     descending: bool,
-    after: Option<Bytes>,
-    through: Option<&'a Bytes>,
+    after: Option<Blob>,
+    through: Option<&'a Blob>,
 }
 
 impl Run<'_> {
-    fn place(&self, key: &[u8], arena: &mut Arena) -> Bytes {
-        let flip = |place: &mut [u8]| place.iter_mut().for_each(|byte| *byte = !*byte);
+    fn place(&self, key: &[u8], arena: &mut Arena) -> Blob {
         let rest = &key[self.prefix.len()..];
-        if self.descending { arena.keep_with(rest, flip) } else { arena.keep(rest) }
+        if self.descending { arena.keep(&complement(rest)) } else { arena.keep(rest) }
     }
 
-    fn starts_before(&self, place: &Bytes) -> bool {
+    fn starts_before(&self, place: &Blob) -> bool {
         self.after.as_ref().is_none_or(|after| after < place)
     }
 
-    fn reaches(&self, place: &Bytes) -> bool {
+    fn reaches(&self, place: &Blob) -> bool {
         self.through.is_none_or(|through| place <= through)
     }
 
-    fn includes(&self, place: &Bytes) -> bool {
+    fn includes(&self, place: &Blob) -> bool {
         self.starts_before(place) && self.reaches(place)
     }
 
     /// Whether a stored key is in the run, and no further than `boundary`. It does not allocate,
     /// since it is asked of many keys while apply waits.
-    fn holds(&self, key: &[u8], boundary: Option<&Bytes>) -> bool {
+    fn holds(&self, key: &[u8], boundary: Option<&Blob>) -> bool {
         let flip = if self.descending { 0xff } else { 0 };
         let place = key[self.prefix.len()..].iter().map(|byte| byte ^ flip);
-        let passes = |bound: &Bytes| place.clone().gt(bound.iter().copied());
+        let passes = |bound: &Blob| place.clone().gt(bound.iter().copied());
         self.after.as_ref().is_none_or(passes) && !boundary.or(self.through).is_some_and(passes)
     }
 
     /// Stored keys that take in at least the run's places. A caller's bounds are any bytes, and
     /// complementing does not reverse the order of two strings if one is a prefix of the other.
-    fn keys(&self) -> (Vec<u8>, Vec<u8>) {
-        let joined = |rest: &[u8]| [&self.prefix, rest].concat();
+    fn keys(&self) -> (Key, Key) {
+        let joined = |parts: [&[u8]; 2]| {
+            let mut key = self.prefix.clone();
+            parts.into_iter().for_each(|part| key.extend_from_slice(part));
+            key
+        };
+        let past = |key: &Key| match key.split_last() {
+            Some((last @ ..=0xfe, rest)) => rest.iter().copied().chain([last + 1]).collect(),
+            _ => successor(key).into(),
+        };
+        let after = self.after.as_deref().unwrap_or_default();
         if self.descending {
-            let after = self.after.as_deref().unwrap_or_default();
-            return (self.prefix.clone(), successor(&joined(&complement(after))));
+            return (self.prefix.clone(), past(&joined([&complement(after), &[]])));
         }
-        let start = joined(self.after.as_deref().unwrap_or_default());
-        let end = self.through.map(|through| just_after(&joined(through)));
-        (start, end.unwrap_or_else(|| successor(&self.prefix)))
+        let end = self.through.map(|through| joined([through, &[0]]));
+        (joined([after, &[]]), end.unwrap_or_else(|| past(&self.prefix)))
     }
 }
 
-fn complement(bytes: &[u8]) -> Vec<u8> {
-    bytes.iter().map(|byte| !byte).collect()
+fn complement(bytes: &[u8]) -> Key {
+    let mut flipped = Key::from_slice(bytes);
+    key::complement(&mut flipped);
+    flipped
 }
 
 /// A replica as it was at one position, plus some committed prepares.
@@ -218,10 +227,18 @@ impl<'a> View<'a> {
         Self { shared, undo, position, committed, cursor: None, scratch: Scratch::default() }
     }
 
-    pub fn window(&mut self, shape: &Shape, range: &KeyRange) -> Answer<Window> {
+    pub fn windows(&mut self, shape: &Shape, ranges: &[KeyRange]) -> Answer<Vec<Window>> {
+        let mut windows = Vec::with_capacity(ranges.len());
+        for range in ranges {
+            windows.push(self.window(shape, range)?);
+        }
+        Ok(windows)
+    }
+
+    fn window(&mut self, shape: &Shape, range: &KeyRange) -> Answer<Window> {
         if range.limit == 0 {
             let boundary = Some(range.after.clone().unwrap_or_default());
-            return Ok(Window { entries: Vec::new(), boundary });
+            return Ok(Window { boundary, ..Window::default() });
         }
         let (bucket, definition, descending) = match shape {
             Shape::Empty => return Ok(Window::default()),
@@ -245,8 +262,9 @@ impl<'a> View<'a> {
             _ => definition.order.is_empty(),
         };
         let (after, through) = (range.after.clone(), range.through.as_ref());
-        let mut run =
-            Run { prefix: bucket.key(&range.key, &[]), single, descending, after, through };
+        let mut prefix = Key::from_slice(&bucket.0.to_be_bytes());
+        prefix.extend_from_slice(&range.key);
+        let mut run = Run { prefix, single, descending, after, through };
 
         let mut window = self.read(shape, &run, range.limit)?;
         while window.entries.len() < range.limit && window.boundary.is_some() {
@@ -260,15 +278,15 @@ impl<'a> View<'a> {
     }
 
     /// A run of a whole table in stored order, in which a place is a shard hash and a primary key.
-    pub fn page(&mut self, shape: &Shape, after: Option<&Bytes>, limit: usize) -> Answer<Window> {
+    pub fn page(&mut self, shape: &Shape, after: Option<&Blob>, limit: usize) -> Answer<Window> {
         let Shape::Table(it) = shape else { return Ok(Window::default()) };
         let space = self.shared.layout.space(it.table.id.0);
-        let first = space.start.slice(SPACE_LEN..);
+        let first = Blob::copy(&space.start[SPACE_LEN..]);
         // No primary key starts with 0xff.
         let last =
-            Bytes::from([&self.shared.layout.hashes().end().to_be_bytes()[..], &[0xff]].concat());
+            Blob::from([&self.shared.layout.hashes().end().to_be_bytes()[..], &[0xff]].concat());
         let run = Run {
-            prefix: space.start[..SPACE_LEN].to_vec(),
+            prefix: space.start[..SPACE_LEN].into(),
             single: false,
             descending: false,
             after: Some(after.unwrap_or(&first).max(&first).clone()),
@@ -280,7 +298,7 @@ impl<'a> View<'a> {
     /// A table is stored by hash, so its first rows by key can be anywhere.
     fn whole_table(&mut self, shape: &Shape, descending: bool, range: &KeyRange) -> Answer<Window> {
         let (after, through) = (range.after.clone(), range.through.as_ref());
-        let hash = vec![0; PREFIX_LEN - SPACE_LEN];
+        let hash = Key::from_elem(0, PREFIX_LEN - SPACE_LEN);
         let by_key = Run { prefix: hash, single: false, descending, after, through };
         let (mut window, mut next) = (Window::default(), None);
         loop {
@@ -317,9 +335,13 @@ impl<'a> View<'a> {
     }
 
     fn get(&mut self, shape: &Shape, run: &Run) -> Answer<Window> {
-        let (mut window, stored) =
-            (Window::default(), self.shared.store.for_lookups().get(&run.prefix)?);
-        patch(&mut window, shape, run, &run.prefix, stored.as_ref(), &mut self.scratch)?;
+        let mut window = Window::default();
+        if let Some(stored) = self.shared.store.for_lookups().get(&run.prefix)?
+            && run.includes(&Blob::default())
+            && let Some(row) = shape.row(&stored, &mut self.scratch)?
+        {
+            window.entries.push(Entry { place: Blob::default(), row });
+        }
         Ok(window)
     }
 
@@ -348,7 +370,12 @@ impl<'a> View<'a> {
             let entries = window.entries.len() + usize::from(row.is_some());
             let full = entries >= limit || rows >= RUN_ROWS || bytes >= RUN_BYTES;
             window.boundary = full.then(|| place.clone());
-            window.entries.extend(row.map(|row| Entry { place, row }));
+            if let Some(row) = row {
+                if window.entries.len() == 1 {
+                    window.entries.reserve(limit.min(USUAL_ENTRIES) - 1);
+                }
+                window.entries.push(Entry { place, row });
+            }
             if full || failure.is_err() {
                 ControlFlow::Break(())
             } else {
@@ -364,7 +391,8 @@ impl<'a> View<'a> {
                 let key = &run.prefix[PREFIX_LEN..];
                 let keys = prepared.changes.iter();
                 let keys = keys.filter(|it| it.source == source.id && it.key == key);
-                let changes = keys.flat_map(|it| &it.changes).filter(|it| run.includes(&it.place));
+                let changes =
+                    keys.flat_map(|it| &it.changes).filter(|it| run.includes(&(&it.place).into()));
                 changes.for_each(|change| window.apply(&source.definition, change));
                 continue;
             }
@@ -388,11 +416,8 @@ fn patch(
     scratch: &mut Scratch,
 ) -> Answer<()> {
     if run.holds(key, window.boundary.as_ref()) {
-        let row = match (shape, stored) {
-            (Shape::Table(_), Some(stored)) => shape.row(stored, scratch)?,
-            _ => stored.cloned(),
-        };
-        window.set(&run.place(key, &mut scratch.arena), row);
+        let row = stored.map(|stored| shape.row(stored, scratch)).transpose()?.flatten();
+        window.set(run.place(key, &mut scratch.arena), row);
     }
     Ok(())
 }

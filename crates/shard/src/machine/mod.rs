@@ -42,6 +42,7 @@ use self::apply::Applier;
 use self::derive::{Deriver, derivers};
 use self::edits::HotRows;
 pub use self::frozen::Frozen;
+pub(crate) use self::layout::Bucket;
 use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
 pub use self::ops::{check_constraints, duplicate};

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tributary_epoch::{Moment, Position, Report, Span};
-use tributary_schema::{Change, Definition, KeyHash, Placement, Source, SourceId, Window};
+use tributary_schema::{Blob, Change, Definition, KeyHash, Placement, Source, SourceId, Window};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
@@ -129,8 +129,7 @@ impl Reader {
             if shape.is_shard_wide() {
                 check_whole(moment, status)?;
             }
-            let mut view = self.view(moment)?;
-            ranges.iter().map(|range| view.window(&shape, range)).collect()
+            self.view(moment)?.windows(&shape, ranges)
         })
     }
 
@@ -145,8 +144,10 @@ impl Reader {
         self.serve(moment.position, |status| {
             let shape = Shape::table(definition, &status.catalog)?;
             check_whole(moment, status)?;
-            let Window { entries, boundary } = self.view(moment)?.page(&shape, from, limit)?;
-            Ok(Page { rows: entries.into_iter().map(|entry| entry.row).collect(), next: boundary })
+            let Window { entries, boundary } =
+                self.view(moment)?.page(&shape, from.map(Blob::from).as_ref(), limit)?;
+            let rows = entries.into_iter().map(|entry| entry.row.into()).collect();
+            Ok(Page { rows, next: boundary.map(Bytes::from) })
         })
     }
 
@@ -164,7 +165,7 @@ impl Reader {
                 return Err(ReadFailure::Owed);
             }
             let mut view = View::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
-            match ranges.iter().map(|range| view.window(&shape, range)).collect() {
+            match view.windows(&shape, ranges) {
                 // Ingestion overtook this call, and the next will start from a newer label.
                 Err(ReadFailure::TooOld) => Err(ReadFailure::Behind),
                 windows => Ok(Labelled { label: progress.label, windows: windows? }),

@@ -30,6 +30,8 @@ pub(super) type Images = BTreeMap<Bytes, Option<Bytes>>;
 pub(super) struct Undo {
     /// The last position that wrote to each slot.
     touched: Box<[AtomicU64]>,
+    /// The last of those. Unlike them, it is likely to be in the processor's cache.
+    newest: AtomicU64,
     chains: RwLock<Chains>,
     max_bytes: usize,
 }
@@ -86,7 +88,7 @@ impl Undo {
             block: BytesMut::new(),
         };
         let touched = (0..1 << SLOT_BITS).map(|_| AtomicU64::new(0)).collect();
-        Self { touched, chains: RwLock::new(chains), max_bytes }
+        Self { touched, newest: AtomicU64::new(0), chains: RwLock::new(chains), max_bytes }
     }
 
     /// Starts again, knowing only that nothing was overwritten after `position`.
@@ -98,6 +100,7 @@ impl Undo {
         chains.bytes = 0;
         chains.floor = position;
         chains.lost.clear();
+        self.newest.store(position.0, Ordering::SeqCst);
         self.touched.iter().for_each(|slot| slot.store(position.0, Ordering::SeqCst));
     }
 
@@ -111,6 +114,7 @@ impl Undo {
         while chains.bytes > self.max_bytes && chains.items[0].position < position {
             chains.pop();
         }
+        self.newest.store(position.0, Ordering::Release);
         for (key, before) in overwritten {
             let slot = slot(Bucket::of(key));
             chains.push(slot, position, key, before);
@@ -149,8 +153,9 @@ impl Undo {
                 images.insert(data.slice(..split), existed.then(|| data.slice(split..)));
             }
         };
+        let is_older = |last: &AtomicU64| last.load(Ordering::Acquire) <= position.0;
         match (prefix.len() >= PREFIX_LEN).then(|| slot(Bucket::of(prefix))) {
-            Some(slot) if self.touched[slot].load(Ordering::Acquire) <= position.0 => {}
+            Some(slot) if is_older(&self.newest) || is_older(&self.touched[slot]) => {}
             Some(slot) => self.chains.read().walk(slot, position, &mut visit)?,
             None => self.chains.read().walk_all(space_of(prefix), position, &mut visit)?,
         }

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tributary_epoch::Epoch;
+use tributary_schema::Blob;
 use tributary_schema::{Definition, Entry, Input, Source, Window};
 use tributary_shard::testing::TestNode;
 use tributary_shard::{KeyRange, Lane, ReadError};
@@ -46,7 +46,7 @@ impl Books {
     }
 
     /// A source, computed from nothing: entries by key.
-    pub fn recompute(&self, definition: &Definition) -> BTreeMap<Bytes, Vec<Entry>> {
+    pub fn recompute(&self, definition: &Definition) -> BTreeMap<Blob, Vec<Entry>> {
         let is_marks = matches!(definition.base, Input::Table { table: MARKS, .. });
         let mut places = BTreeMap::<_, (Row, Vec<i64>)>::new();
         for base in if is_marks { &self.marks } else { &self.accounts } {
@@ -64,7 +64,7 @@ impl Books {
                 totals.iter_mut().zip(amounts).for_each(|(total, amount)| *total += amount);
             }
         }
-        let mut keys = BTreeMap::<Bytes, Vec<Entry>>::new();
+        let mut keys = BTreeMap::<Blob, Vec<Entry>>::new();
         for ((key, place), (mut columns, totals)) in places {
             columns.extend(totals.into_iter().map(Value::Int));
             let entry = Entry { place: place.into(), row: row::encode(&columns).into() };
@@ -104,12 +104,12 @@ impl Books {
 
 fn check_window(window: &Window, range: &KeyRange, entries: &[Entry], context: &str) {
     let inside = |entry: &&Entry| {
-        range.after.as_ref().is_none_or(|after| entry.place > after)
-            && range.through.as_ref().is_none_or(|through| entry.place <= through)
+        range.after.as_ref().is_none_or(|after| entry.place > *after)
+            && range.through.as_ref().is_none_or(|through| entry.place <= *through)
     };
     let inside: Vec<_> = entries.iter().filter(inside).cloned().collect();
     let (wanted, rest) = inside.split_at(range.limit.min(inside.len()));
-    assert_eq!(window.entries, wanted, "{context}");
+    assert_eq!(&window.entries[..], wanted, "{context}");
     assert!(wanted.iter().all(|entry| window.covers(&entry.place)), "{context}: {window:?}");
     assert!(!rest.iter().any(|entry| window.covers(&entry.place)), "{context}: {window:?}");
 }

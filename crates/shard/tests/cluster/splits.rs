@@ -162,7 +162,7 @@ async fn a_childs_changes_do_not_overtake_its_parents_debt() {
     cluster.network.heal();
     sleep(Duration::from_secs(10)).await;
     let windows = node.shards.lookup(&source, node.cluster.newest(), &ranges, Lane::Fill).await;
-    assert_eq!(windows.unwrap()[0].entries, []);
+    assert_eq!(windows.unwrap()[0].entries[..], []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -186,7 +186,8 @@ impl Generator {
             _ => key::encode(&self.key(definition.key.len())).into(),
         };
         let limit = self.pick([1, 2, 3, usize::MAX]).unwrap();
-        KeyRange { key, after: self.bound(entries), through: self.bound(entries), limit }
+        let [after, through] = [(); 2].map(|()| self.bound(entries).map(Into::into));
+        KeyRange { key: key.into(), after, through, limit }
     }
 
     /// A place, or something just to one side of one.

@@ -174,13 +174,13 @@ pub fn entries(definition: &Definition, tables: &Tables, catalog: &Catalog) -> E
 
 /// Checks a window against every entry that there is.
 pub fn check_window(window: &Window, range: &KeyRange, entries: &Entries) {
-    let places = entries.get(&range.key).into_iter().flatten();
+    let places = entries.get(&*range.key).into_iter().flatten();
     let wanted: Vec<Entry> = places
-        .filter(|(place, _)| range.after.as_ref().is_none_or(|after| *place > after))
-        .filter(|(place, _)| range.through.as_ref().is_none_or(|through| *place <= through))
-        .map(|(place, row)| Entry { place: place.clone(), row: row.clone() })
+        .filter(|(place, _)| range.after.as_ref().is_none_or(|after| place[..] > after[..]))
+        .filter(|(place, _)| range.through.as_ref().is_none_or(|through| place[..] <= through[..]))
+        .map(|(place, row)| Entry { place: place.into(), row: row.into() })
         .collect();
-    assert_eq!(window.entries, wanted[..wanted.len().min(range.limit)], "{range:?}");
+    assert_eq!(window.entries[..], wanted[..wanted.len().min(range.limit)], "{range:?}");
     match &window.boundary {
         None => assert!(wanted.len() <= range.limit, "there were more in {range:?}"),
         Some(boundary) => {
@@ -196,8 +196,8 @@ pub fn roll(entries: &mut Entries, definition: &Definition, key: &Bytes, changes
     for change in changes {
         let current = places.remove(&change.place);
         assert!(definition.tally.is_some() || current == change.old, "{change:?} met {current:?}");
-        let row = definition.apply(current.as_ref(), change);
-        assert_eq!(definition.apply(row.as_ref(), &change.inverse()), current);
+        let row = definition.apply(current.as_deref(), change);
+        assert_eq!(definition.apply(row.as_deref(), &change.inverse()), current);
         places.extend(row.map(|row| (change.place.clone(), row)));
     }
     entries.retain(|_, places| !places.is_empty());

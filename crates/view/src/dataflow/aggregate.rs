@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Aggregate, AggregateFunction, Operator};
+use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
 use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, row};
 
 use super::rows::{Bag, Rows, Sorter, consolidate, prefix_length};
-use super::{Horizon, Opened, State, Upstream};
+use super::{Env, Horizon, Opened, State, Upstream};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Groups {
@@ -39,16 +38,16 @@ enum Accumulator {
 }
 
 /// An input row, encoded and decoded, and its count.
-type Input = (Bytes, Row, i64);
+type Input = (Blob, Row, i64);
 
 pub async fn open(
     operator: &Operator,
     input: &Operator,
-    envs: &[Row],
+    envs: &[Env],
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
     let inputs = super::open(input, envs, &mut Horizon::default(), upstream).await?;
-    let instance = |(input, env): (Opened, &Row)| {
+    let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
         let mut rows = groups.apply(operator, input.rows, env)?;
         rows.extend(Group::default().output(operator, env)?.map(|empty| (empty, 1)));
@@ -107,7 +106,7 @@ impl Group {
         let (groups, aggregates) = shape(operator);
         let width = if matches!(operator, Operator::First { .. }) { usize::MAX } else { groups };
         let member =
-            |(row, _, count): &Input| Ok((row.slice(..prefix_length(row, width)?), *count));
+            |(row, _, count): &Input| Ok((row.part(&row[..prefix_length(row, width)?]), *count));
         self.members.apply(inputs.iter().map(member).collect::<SqlResult<_>>()?);
         if self.accumulators.is_empty() {
             self.accumulators = aggregates.iter().map(Accumulator::new).collect();
@@ -119,9 +118,9 @@ impl Group {
     }
 
     /// An aggregate without groups has a row even when its input has none.
-    fn output(&self, operator: &Operator, env: &[Value]) -> SqlResult<Option<Bytes>> {
+    fn output(&self, operator: &Operator, env: &[Value]) -> SqlResult<Option<Blob>> {
         if let Operator::First { order, .. } = operator {
-            return Ok(Sorter::new(order, env).sort(&self.members)?.into_iter().next());
+            return Ok(Sorter::new(order, env).sort(self.members[..].into())?.into_iter().next());
         }
         let (groups, aggregates) = shape(operator);
         let mut out = match self.members.first() {

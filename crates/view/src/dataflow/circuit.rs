@@ -4,11 +4,10 @@
 //! revisit them. One vote may show in 100,000 pages, so what has changed since is kept once for
 //! all of them, in the [cells](crate::cells).
 
-use bytes::Bytes;
 use futures::future::try_join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use tributary_schema::{KeyHash, Plan, Scan};
+use tributary_schema::{Blob, KeyHash, Plan, Scan, Window};
 use tributary_shard::KeyRange;
 use tributary_value::{SqlResult, Value};
 
@@ -25,7 +24,7 @@ pub struct Circuit(Top);
 pub struct Page {
     pub rows: usize,
     /// For each row, the fields of the plan's body and then those of each decoration.
-    pub fields: Bytes,
+    pub fields: Blob,
     /// For each row, the source key of each decoration.
     pub slots: Box<[KeyHash]>,
 }
@@ -80,17 +79,21 @@ impl Circuit {
 
 impl Page {
     /// Each row's body, with the whole row.
-    fn split(&self, plan: &Plan) -> SqlResult<Vec<(Bytes, Decorated<'_>)>> {
+    fn split(&self, plan: &Plan) -> SqlResult<Vec<(Blob, Decorated<'_>)>> {
         let (width, slots) = (plan.body.width(), plan.decorations.len());
         let decorations = plan.decorations.iter().map(Scan::width).sum();
         let mut start = 0;
-        let mut next = |row: usize| {
+        let mut next = |row: usize| -> SqlResult<_> {
             let middle = start + prefix_length(&self.fields[start..], width)?;
             let end = middle + prefix_length(&self.fields[middle..], decorations)?;
             let whole = (&self.fields[start..end], &self.slots[row * slots..][..slots]);
-            Ok((self.fields.slice(std::mem::replace(&mut start, end)..middle), whole))
+            Ok((self.fields.part(&self.fields[std::mem::replace(&mut start, end)..middle]), whole))
         };
-        (0..self.rows).map(&mut next).collect()
+        let mut rows = Vec::with_capacity(self.rows);
+        for row in 0..self.rows {
+            rows.push(next(row)?);
+        }
+        Ok(rows)
     }
 }
 
@@ -98,60 +101,68 @@ impl Page {
 async fn decorate(
     plan: &Plan,
     args: &[Value],
-    rows: &[Bytes],
+    rows: &[Blob],
     known: &FxHashMap<&[u8], Decorated<'_>>,
     upstream: &impl Upstream,
 ) -> SqlResult<Page> {
-    let new: Vec<&Bytes> = rows.iter().filter(|row| !known.contains_key(&row[..])).collect();
-    let lookups: Vec<_> =
-        plan.decorations.iter().map(|scan| look_up(scan, args, &new, upstream)).collect();
-    let mut found: Vec<_> = try_join_all(lookups).await?.into_iter().map(Vec::into_iter).collect();
+    let earlier: Vec<_> = rows.iter().map(|row| known.get(&row[..])).collect();
+    let new: Vec<&Blob> =
+        rows.iter().zip(&earlier).filter_map(|(row, it)| it.is_none().then_some(row)).collect();
+    let found = match &plan.decorations[..] {
+        [scan] => vec![look_up(scan, args, &new, upstream).await?],
+        scans => {
+            let lookups = scans.iter().map(|scan| look_up(scan, args, &new, upstream));
+            try_join_all(lookups.collect::<Vec<_>>()).await?
+        }
+    };
     let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * found.len()).sum());
-    let mut slots = Vec::with_capacity(rows.len() * found.len());
-    for row in rows {
-        if let Some((whole, hashes)) = known.get(&row[..]) {
+    let (mut slots, mut next) = (Vec::with_capacity(rows.len() * found.len()), 0);
+    for (row, earlier) in rows.iter().zip(earlier) {
+        if let Some((whole, hashes)) = earlier {
             fields.extend_from_slice(whole);
             slots.extend_from_slice(hashes);
             continue;
         }
         fields.extend_from_slice(row);
-        for (scan, found) in plan.decorations.iter().zip(&mut found) {
-            let (hash, decoration) = found.next().expect("one answer for each new row");
+        for (scan, found) in plan.decorations.iter().zip(&found) {
+            let (hash, window) = found.keys[next];
             slots.push(hash);
-            match decoration {
-                Some(decoration) => fields.extend_from_slice(&decoration),
+            match window.and_then(|window| found.windows[window].entries.first()) {
+                Some(entry) => fields.extend_from_slice(&entry.row),
                 None => write_nulls(&mut fields, scan.width()),
             }
         }
+        next += 1;
     }
-    Ok(Page { rows: rows.len(), fields: fields.into_boxed_slice().into(), slots: slots.into() })
+    Ok(Page { rows: rows.len(), fields: Blob::copy(&fields), slots: slots.into() })
 }
 
-/// One decoration of each of `rows`, asking once for each distinct key.
+/// One decoration of some rows.
+struct Found {
+    /// For each row, its key and which window is that key's.
+    keys: Vec<(KeyHash, Option<usize>)>,
+    windows: Vec<Window>,
+}
+
+/// Asks once for each distinct key.
 async fn look_up(
     scan: &Scan,
     args: &[Value],
-    rows: &[&Bytes],
+    rows: &[&Blob],
     upstream: &impl Upstream,
-) -> SqlResult<Vec<(KeyHash, Option<Bytes>)>> {
+) -> SqlResult<Found> {
     let mut decoder = Decoder::new(&scan.key);
-    let key = |row: &&Bytes| Ok(key_of(scan, decoder.decode(row)?, args)?.map(Bytes::from));
-    let keys: Vec<Option<Bytes>> = rows.iter().map(key).collect::<SqlResult<_>>()?;
-    let mut distinct: Vec<&Bytes> = keys.iter().flatten().collect();
-    distinct.sort_unstable();
-    distinct.dedup();
-    let ranges: Vec<_> = distinct.iter().map(|key| KeyRange::all((*key).clone())).collect();
+    let (mut keys, mut ranges) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
+    let mut distinct = FxHashMap::with_capacity_and_hasher(rows.len(), FxBuildHasher);
+    for row in rows {
+        keys.push(key_of(scan, decoder.decode(row)?, args)?.map_or((NO_KEY, None), |key| {
+            *distinct.entry(key).or_insert_with_key(|key| {
+                ranges.push(KeyRange::all(key.clone()));
+                (KeyHash::of(scan.source.id, key), Some(ranges.len() - 1))
+            })
+        }));
+    }
     let windows =
-        if ranges.is_empty() { Vec::new() } else { upstream.lookup(&scan.source, ranges).await? };
-    let answer = |key: &Option<Bytes>| match key {
-        None => (NO_KEY, None),
-        Some(key) => {
-            let window = &windows[distinct.binary_search(&key).expect("every key was asked for")];
-            (
-                KeyHash::of(scan.source.id, key),
-                window.entries.first().map(|entry| entry.row.clone()),
-            )
-        }
-    };
-    Ok(keys.iter().map(answer).collect())
+        if ranges.is_empty() { Vec::new() } else { upstream.lookup(&scan.source, &ranges).await? };
+    Ok(Found { keys, windows })
 }

@@ -9,13 +9,12 @@
 //! opens its right side at the new epoch. An outer join is not linear in its right side, so there
 //! the first term is the difference between the group's old and new output.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Join, KeyHash, Matching};
-use tributary_value::{Row, Scope, SqlError, SqlResult, SqlState, Value, row};
+use tributary_schema::{Blob, Join, KeyHash, Matching};
+use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, row};
 
-use super::rows::{Bag, Decoder, Rows, consolidate, negated, write_nulls};
-use super::{Horizon, Opened, State, Upstream};
+use super::rows::{Bag, Builder, Decoder, Rows, consolidate, size_of_rows, write_nulls};
+use super::{Env, Horizon, Opened, State, Upstream};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct JoinState {
@@ -26,7 +25,7 @@ pub struct JoinState {
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Group {
-    key: Bytes,
+    key: Blob,
     left_rows: Bag,
     right: State,
     /// Empty unless the join [`keeps_right_rows`].
@@ -39,35 +38,35 @@ fn keeps_right_rows(join: &Join) -> bool {
     !join.right.is_windowed()
 }
 
-fn right_env(env: &[Value], key: &[u8]) -> Row {
-    let mut inner = Row::with_capacity(env.len() + 1);
-    inner.extend_from_slice(env);
-    row::decode_into(key, &mut inner).expect("a key is made of fields that were just parsed");
+fn right_env(env: &[Value], key: &[u8]) -> Env {
+    let mut inner = Env::from(env);
+    let values = row::fields(key).map(|field| field?.to_value());
+    inner.extend(values.map(|it| it.expect("a key is made of fields that were just parsed")));
     inner
 }
 
 /// `rows` grouped by the join's key, in order of key.
-fn by_key(join: &Join, rows: Rows) -> SqlResult<Vec<(Bytes, Rows)>> {
+fn by_key(join: &Join, rows: Rows) -> SqlResult<Vec<(Blob, Rows)>> {
     let mut keyed = Vec::with_capacity(rows.len());
     for (row, count) in rows {
         keyed.push((key_in(&row, &join.key)?, (row, count)));
     }
     keyed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    let mut groups: Vec<(Bytes, Rows)> = Vec::with_capacity(keyed.len());
+    let mut groups: Vec<(Blob, Rows)> = Vec::with_capacity(keyed.len());
     for (key, counted) in keyed {
         match groups.last_mut() {
             Some((last, rows)) if *last == key => rows.push(counted),
-            _ => groups.push((key, vec![counted])),
+            _ => groups.push((key, Rows::from_buf([counted]))),
         }
     }
     Ok(groups)
 }
 
-fn key_in(encoded: &Bytes, columns: &[usize]) -> SqlResult<Bytes> {
+fn key_in(encoded: &Blob, columns: &[usize]) -> SqlResult<Blob> {
     let field =
         |column: usize| row::fields(encoded).nth(column).ok_or_else(|| SqlError::corrupt("row"))?;
     if let [column] = columns {
-        return Ok(encoded.slice_ref(field(*column)?.encoded()));
+        return Ok(encoded.part(field(*column)?.encoded()));
     }
     let fields = columns.iter().map(|column| Ok(field(*column)?.encoded()));
     Ok(fields.collect::<SqlResult<Vec<_>>>()?.concat().into())
@@ -87,28 +86,27 @@ impl<'a> Pairing<'a> {
     /// Unless the join is inner, `right` must be all the right rows and not a delta.
     fn pair(
         &mut self,
-        left: &[(Bytes, i64)],
-        right: &[(Bytes, i64)],
+        left: &[(Blob, i64)],
+        right: &[(Blob, i64)],
         env: &[Value],
-        out: &mut Rows,
+        out: &mut Builder,
     ) -> SqlResult<()> {
         for (left, times) in left {
             let mut matches = 0;
             for (right, count) in right {
-                let joined = if left.is_empty() {
-                    right.clone()
-                } else {
-                    [&left[..], right].concat().into()
-                };
-                if self.holds(&joined, env)? {
+                out.bytes.extend_from_slice(left);
+                out.bytes.extend_from_slice(right);
+                if self.holds(out.row(), env)? {
                     matches += count;
-                    out.push((joined, times * count));
+                    out.keep(times * count);
+                } else {
+                    out.discard();
                 }
             }
             if matches == 0 && self.join.matching != Matching::Inner {
-                let mut padded = left.to_vec();
-                write_nulls(&mut padded, self.join.right.width());
-                out.push((padded.into(), *times));
+                out.bytes.extend_from_slice(left);
+                write_nulls(&mut out.bytes, self.join.right.width());
+                out.keep(*times);
             } else if matches > 1 && self.join.matching == Matching::Scalar {
                 let message = "more than one row returned by a subquery used as an expression";
                 return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
@@ -124,7 +122,7 @@ impl<'a> Pairing<'a> {
 }
 
 impl Group {
-    fn new(join: &Join, key: Bytes, left_rows: Rows, right: Opened) -> Self {
+    fn new(join: &Join, key: Blob, left_rows: Rows, right: Opened) -> Self {
         let right_rows = if keeps_right_rows(join) { Bag::of(right.rows) } else { Bag::default() };
         Self { key, left_rows: Bag::of(left_rows), right: right.state, right_rows }
     }
@@ -135,7 +133,7 @@ impl Group {
         pairing: &mut Pairing,
         delta: Rows,
         env: &[Value],
-        out: &mut Rows,
+        out: &mut Builder,
     ) -> SqlResult<()> {
         if pairing.join.matching == Matching::Inner {
             pairing.pair(&self.left_rows, &delta, env, out)?;
@@ -144,9 +142,9 @@ impl Group {
             }
             return Ok(());
         }
-        let mut old = Rows::new();
-        pairing.pair(&self.left_rows, &self.right_rows, env, &mut old)?;
-        out.extend(negated(old));
+        let leaving: Rows =
+            self.left_rows.iter().map(|(row, count)| (row.clone(), -count)).collect();
+        pairing.pair(&leaving, &self.right_rows, env, out)?;
         self.right_rows.apply(delta);
         pairing.pair(&self.left_rows, &self.right_rows, env, out)
     }
@@ -154,7 +152,7 @@ impl Group {
 
 pub async fn open(
     join: &Join,
-    envs: &[Row],
+    envs: &[Env],
     horizon: &mut Horizon,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
@@ -171,11 +169,19 @@ pub async fn open(
     let mut instances = Vec::with_capacity(envs.len());
     for ((left, groups), env) in grouped.into_iter().zip(envs) {
         let mut state = JoinState { left, groups: Vec::with_capacity(groups.len()) };
-        let mut rows = Rows::with_capacity(groups.len());
+        let matched = &rights.as_slice()[..groups.len()];
+        let count = matched.iter().map(|right| right.rows.len()).sum();
+        let sizes = groups.iter().zip(matched).map(|((_, left), right)| {
+            size_of_rows(left) * right.rows.len() + size_of_rows(&right.rows) * left.len()
+        });
+        // A condition may turn away nearly all of a large product.
+        let mut joined = Builder::with_capacity(count, sizes.sum::<usize>().min(1 << 20));
         for ((key, left_rows), right) in groups.into_iter().zip(&mut rights) {
-            pairing.pair(&left_rows, &right.rows, env, &mut rows)?;
+            pairing.pair(&left_rows, &right.rows, env, &mut joined)?;
             state.groups.push(Group::new(join, key, left_rows, right));
         }
+        let mut rows = Rows::new();
+        joined.finish(&mut rows);
         instances.push(Opened { state: State::Join(Box::new(state)), rows });
     }
     Ok(instances)
@@ -190,7 +196,7 @@ impl JoinState {
         upstream: &impl Upstream,
     ) -> SqlResult<Rows> {
         let mut pairing = Pairing::new(join);
-        let mut out = Rows::new();
+        let mut out = Builder::default();
         for group in &mut self.groups {
             let inner = right_env(env, &group.key);
             let mut is_touched = false;
@@ -206,8 +212,10 @@ impl JoinState {
         let mut delta = super::step(&join.left, &mut self.left, env, horizon, upstream).await?;
         consolidate(&mut delta);
         self.apply_left(&mut pairing, delta, env, horizon, upstream, &mut out).await?;
-        consolidate(&mut out);
-        Ok(out)
+        let mut rows = Rows::new();
+        out.finish(&mut rows);
+        consolidate(&mut rows);
+        Ok(rows)
     }
 
     /// `ΔL ⋈ R(new)`.
@@ -218,13 +226,13 @@ impl JoinState {
         env: &[Value],
         horizon: &mut Horizon,
         upstream: &impl Upstream,
-        out: &mut Rows,
+        out: &mut Builder,
     ) -> SqlResult<()> {
         let join = pairing.join;
         let deltas = by_key(join, delta)?;
-        let lacks_rows = |key: &Bytes| !keeps_right_rows(join) || self.find(key).is_err();
+        let lacks_rows = |key: &Blob| !keeps_right_rows(join) || self.find(key).is_err();
         let lacking = deltas.iter().filter(|(key, _)| lacks_rows(key));
-        let inner: Vec<Row> = lacking.map(|(key, _)| right_env(env, key)).collect();
+        let inner: Vec<Env> = lacking.map(|(key, _)| right_env(env, key)).collect();
         let mut opened = super::open(&join.right, &inner, horizon, upstream).await?.into_iter();
         let mut next_opened = || opened.next().expect("one instance for each key that lacks rows");
         for (key, delta) in deltas {
@@ -250,7 +258,7 @@ impl JoinState {
         Ok(())
     }
 
-    fn find(&self, key: &Bytes) -> Result<usize, usize> {
+    fn find(&self, key: &Blob) -> Result<usize, usize> {
         self.groups.binary_search_by(|group| group.key.cmp(key))
     }
 

@@ -2,13 +2,12 @@
 //!
 //! A map is linear, so its delta rule is the map itself, applied to the delta.
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use tributary_value::row::{self, Field};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key};
 
-use super::Opened;
-use super::rows::{Decoder, Rows};
+use super::rows::{Builder, Decoder, Rows, size_of_rows};
+use super::{Env, Opened};
 
 pub struct Map<'a> {
     filter: Option<&'a Expr>,
@@ -23,31 +22,43 @@ impl<'a> Map<'a> {
     }
 
     pub fn apply(&mut self, rows: &mut Rows, env: &[Value]) -> SqlResult<()> {
-        for (row, count) in std::mem::replace(rows, Rows::with_capacity(rows.len())) {
-            rows.extend(self.map(&row, &Scope::new(env))?.map(|mapped| (mapped, count)));
+        let mut mapped = Builder::with_capacity(rows.len(), size_of_rows(rows));
+        for (row, count) in rows.iter() {
+            self.map(row, *count, &Scope::new(env), &mut mapped)?;
         }
+        rows.clear();
+        mapped.finish(rows);
         Ok(())
     }
 
-    fn map(&mut self, encoded: &[u8], scope: &Scope) -> SqlResult<Option<Bytes>> {
+    fn map(
+        &mut self,
+        encoded: &[u8],
+        count: i64,
+        scope: &Scope,
+        out: &mut Builder,
+    ) -> SqlResult<()> {
         let decoded = self.decoder.decode(encoded)?;
         if !self.filter.map_or(Ok(true), |filter| filter.holds(decoded, scope))? {
-            return Ok(None);
+            return Ok(());
         }
-        let fields: SmallVec<[Field; 16]> = row::fields(encoded).collect::<SqlResult<_>>()?;
-        let mut mapped = Vec::with_capacity(encoded.len());
+        let mut fields = SmallVec::<[Field; 16]>::new();
+        for field in row::fields(encoded) {
+            fields.push(field?);
+        }
         for column in self.columns {
             match column {
-                Expr::Column(column) => mapped.extend_from_slice(fields[*column].encoded()),
-                computed => row::write(&mut mapped, &computed.eval(decoded, scope)?),
+                Expr::Column(column) => out.bytes.extend_from_slice(fields[*column].encoded()),
+                computed => row::write(&mut out.bytes, &computed.eval(decoded, scope)?),
             }
         }
-        Ok(Some(mapped.into()))
+        out.keep(count);
+        Ok(())
     }
 }
 
-pub fn values(rows: &[Vec<Expr>], envs: &[Row]) -> SqlResult<Vec<Opened>> {
-    let instance = |env: &Row| {
+pub fn values(rows: &[Vec<Expr>], envs: &[Env]) -> SqlResult<Vec<Opened>> {
+    let instance = |env: &Env| {
         let evaluate = |exprs: &Vec<Expr>| {
             let values = exprs.iter().map(|expr| expr.eval(&[], &Scope::new(env)));
             Ok((row::encode(&values.collect::<SqlResult<Row>>()?).into(), 1))
@@ -60,8 +71,8 @@ pub fn values(rows: &[Vec<Expr>], envs: &[Row]) -> SqlResult<Vec<Opened>> {
     envs.iter().map(instance).collect()
 }
 
-pub fn unnest(array: &Expr, distinct: bool, envs: &[Row]) -> SqlResult<Vec<Opened>> {
-    let instance = |env: &Row| {
+pub fn unnest(array: &Expr, distinct: bool, envs: &[Env]) -> SqlResult<Vec<Opened>> {
+    let instance = |env: &Env| {
         let array = array.eval(&[], &Scope::new(env))?;
         let mut elements: Vec<&Value> = array.as_array().unwrap_or_default().iter().collect();
         if distinct {

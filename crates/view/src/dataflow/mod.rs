@@ -27,21 +27,25 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
 use tributary_shard::KeyRange;
-use tributary_value::{Row, SqlResult, Value};
+use tributary_value::{SqlResult, Value};
 
 pub use self::circuit::{Circuit, Page};
 use self::rows::Rows;
 pub use self::scan::key_of;
 use self::top::Horizon;
 
+/// What an instance's expressions read as their parameters.
+type Env = SmallVec<[Value; 3]>;
+
 /// The sources, at the epoch that an open or a step leads to.
 pub trait Upstream: Sync {
     fn lookup(
         &self,
         source: &Arc<Source>,
-        ranges: Vec<KeyRange>,
+        ranges: &[KeyRange],
     ) -> impl Future<Output = SqlResult<Vec<Window>>> + Send;
 
     /// What has happened to a key since the epoch that the step starts from, in order.
@@ -73,7 +77,7 @@ struct Opened {
 /// Opens one instance for each environment.
 fn open<'a>(
     operator: &'a Operator,
-    envs: &'a [Row],
+    envs: &'a [Env],
     horizon: &'a mut Horizon,
     upstream: &'a impl Upstream,
 ) -> BoxFuture<'a, SqlResult<Vec<Opened>>> {
@@ -104,7 +108,7 @@ fn open<'a>(
 
 async fn open_union(
     inputs: &[Operator],
-    envs: &[Row],
+    envs: &[Env],
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
     let mut instances: Vec<(Vec<State>, Rows)> = envs.iter().map(|_| Default::default()).collect();

@@ -3,16 +3,67 @@
 //! Rows stay encoded. Joining and picking columns copy bytes, and only the columns that an
 //! expression reads are ever decoded.
 
-use bytes::Bytes;
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
-use tributary_schema::SortKey;
+use smallvec::SmallVec;
+use tributary_schema::{Blob, SortKey};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, row};
 
+/// Up to this many changed rows, moving the tail for each is cheaper than sorting everything.
+const FEW: usize = 8;
+
 /// In any order, and a row may appear more than once.
-pub type Rows = Vec<(Bytes, i64)>;
+pub type Rows = SmallVec<[(Blob, i64); 1]>;
+
+/// Makes rows that share one allocation.
+#[derive(Default)]
+pub struct Builder {
+    /// The rows so far, and then the one that is being written.
+    pub bytes: Vec<u8>,
+    /// Where each row ends, and its count.
+    ends: SmallVec<[(usize, i64); 4]>,
+}
+
+impl Builder {
+    pub fn with_capacity(rows: usize, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ends: SmallVec::with_capacity(rows) }
+    }
+
+    fn start(&self) -> usize {
+        self.ends.last().map_or(0, |(end, _)| *end)
+    }
+
+    /// The row that is being written.
+    pub fn row(&self) -> &[u8] {
+        &self.bytes[self.start()..]
+    }
+
+    pub fn keep(&mut self, count: i64) {
+        self.ends.push((self.bytes.len(), count));
+    }
+
+    pub fn discard(&mut self) {
+        self.bytes.truncate(self.start());
+    }
+
+    /// Appends the rows to `rows`.
+    pub fn finish(self, rows: &mut Rows) {
+        let (all, mut start) = (Blob::from(self.bytes), 0);
+        let row = |(end, count)| (all.part(&all[std::mem::replace(&mut start, end)..end]), count);
+        rows.extend(self.ends.into_iter().map(row));
+    }
+}
+
+pub fn size_of_rows(rows: &[(Blob, i64)]) -> usize {
+    rows.iter().map(|(row, _)| row.len()).sum()
+}
 
 /// Sorts, sums the counts of equal rows, and drops those that cancel.
 pub fn consolidate(rows: &mut Rows) {
+    if let [] | [(_, ..=-1 | 1..)] = rows[..] {
+        return;
+    }
     rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     rows.dedup_by(|next, kept| {
         let is_equal = next.0 == kept.0;
@@ -22,10 +73,6 @@ pub fn consolidate(rows: &mut Rows) {
         is_equal
     });
     rows.retain(|(_, count)| *count != 0);
-}
-
-pub fn negated(rows: Rows) -> impl Iterator<Item = (Bytes, i64)> {
-    rows.into_iter().map(|(row, count)| (row, -count))
 }
 
 /// Consolidated rows, all with positive counts.
@@ -40,8 +87,6 @@ impl Bag {
     }
 
     pub fn apply(&mut self, mut delta: Rows) {
-        /// Up to this many rows, moving the tail for each is cheaper than sorting everything.
-        const FEW: usize = 8;
         if delta.len() > FEW {
             delta.append(&mut self.0);
             *self = Self::of(delta);
@@ -63,7 +108,7 @@ impl Bag {
 }
 
 impl std::ops::Deref for Bag {
-    type Target = [(Bytes, i64)];
+    type Target = [(Blob, i64)];
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -93,10 +138,29 @@ impl Decoder {
     pub fn decode(&mut self, encoded: &[u8]) -> SqlResult<&[Value]> {
         self.row.clear();
         if self.wanted != 0 {
-            row::decode_selected(encoded, |column| self.wanted & bit(column) != 0, &mut self.row)?;
+            let width =
+                if self.wanted >> 63 == 1 { usize::MAX } else { self.wanted.ilog2() as usize + 1 };
+            for (column, field) in row::fields(encoded).take(width).enumerate() {
+                let (field, is_wanted) = (field?, self.wanted & bit(column) != 0);
+                self.row.push(if is_wanted { field.to_value()? } else { Value::Null });
+            }
         }
         Ok(&self.row)
     }
+}
+
+/// Most keys are a bare column or parameter, which need not be copied.
+#[inline]
+pub fn evaluate<'a>(expr: &Expr, row: &'a [Value], env: &'a [Value]) -> SqlResult<Cow<'a, Value>> {
+    let bare = match expr {
+        Expr::Column(column) => row.get(*column),
+        Expr::Param(param) => env.get(*param),
+        _ => None,
+    };
+    bare.map_or_else(
+        || expr.eval(row, &Scope::new(env)).map(Cow::Owned),
+        |it| Ok(Cow::Borrowed(it)),
+    )
 }
 
 fn bit(column: usize) -> u64 {
@@ -108,35 +172,76 @@ pub struct Sorter<'a> {
     order: &'a [SortKey],
     decoder: Decoder,
     env: &'a [Value],
+    key: Vec<u8>,
 }
 
 impl<'a> Sorter<'a> {
     pub fn new(order: &'a [SortKey], env: &'a [Value]) -> Self {
-        Self { order, decoder: Decoder::new(order.iter().map(|key| &key.expr)), env }
+        Self {
+            order,
+            decoder: Decoder::new(order.iter().map(|key| &key.expr)),
+            env,
+            key: Vec::new(),
+        }
     }
 
-    pub fn write_key(&mut self, encoded: &[u8], out: &mut Vec<u8>) -> SqlResult<()> {
+    fn key(&mut self, encoded: &[u8]) -> SqlResult<&[u8]> {
+        self.key.clear();
         let row = self.decoder.decode(encoded)?;
         for SortKey { expr, direction } in self.order {
-            key::write(out, &expr.eval(row, &Scope::new(self.env))?, *direction);
+            key::write(&mut self.key, &*evaluate(expr, row, self.env)?, *direction);
+        }
+        Ok(&self.key)
+    }
+
+    /// Each row as often as it counts, which must be at least once. Ties go by the rows' bytes, so
+    /// that they break the same way each time.
+    pub fn sort(&mut self, mut rows: Rows) -> SqlResult<Vec<Blob>> {
+        let mut ranked = Vec::with_capacity(rows.len());
+        for (position, (row, _)) in rows.iter().enumerate() {
+            ranked.push((Blob::copy(self.key(row)?), position));
+        }
+        ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| rows[a.1].0.cmp(&rows[b.1].0)));
+        let mut sorted = Vec::with_capacity(rows.len());
+        for (_, position) in ranked {
+            let (row, count) = std::mem::take(&mut rows[position]);
+            sorted.extend(std::iter::repeat_n(row, count as usize));
+        }
+        Ok(sorted)
+    }
+
+    /// Applies a delta to rows that [`sort`](Self::sort) gave.
+    pub fn apply(&mut self, sorted: &mut Vec<Blob>, mut delta: Rows) -> SqlResult<()> {
+        if delta.len() > FEW {
+            delta.extend(sorted.drain(..).map(|row| (row, 1)));
+            *sorted = self.sort(Bag::of(delta).0)?;
+            return Ok(());
+        }
+        consolidate(&mut delta);
+        for (row, count) in delta {
+            let (start, times) = (self.position(sorted, &row)?, count.unsigned_abs() as usize);
+            if count > 0 {
+                sorted.splice(start..start, std::iter::repeat_n(row, times));
+            } else {
+                let last = sorted.get(start + times - 1);
+                assert!(last == Some(&row), "a delta removes only rows that exist");
+                sorted.drain(start..start + times);
+            }
         }
         Ok(())
     }
 
-    /// Each row as often as it counts. Ties go by the rows' bytes, so that they break the same way
-    /// each time.
-    pub fn sort(&mut self, rows: &Bag) -> SqlResult<Vec<Bytes>> {
-        let mut keys = Vec::with_capacity(rows.len() * 16);
-        let mut spans = Vec::with_capacity(rows.len());
-        for counted in rows.iter() {
-            let start = keys.len();
-            self.write_key(&counted.0, &mut keys)?;
-            spans.push((start..keys.len(), counted));
+    /// How many of `sorted` come before `row`.
+    fn position(&mut self, sorted: &[Blob], row: &[u8]) -> SqlResult<usize> {
+        let (key, mut low, mut high) = (Blob::copy(self.key(row)?), 0, sorted.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            match (self.key(&sorted[middle])?, &*sorted[middle]) < (&*key, row) {
+                true => low = middle + 1,
+                false => high = middle,
+            }
         }
-        spans.sort_by(|a, b| keys[a.0.clone()].cmp(&keys[b.0.clone()]));
-        let repeat =
-            |(row, count): &(Bytes, i64)| std::iter::repeat_n(row.clone(), *count as usize);
-        Ok(spans.into_iter().flat_map(|(_, counted)| repeat(counted)).collect())
+        Ok(low)
     }
 }
 

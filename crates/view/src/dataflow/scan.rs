@@ -8,36 +8,36 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use tributary_schema::{Entry, Scan};
+use tributary_schema::{Blob, Entries, Scan};
 use tributary_shard::KeyRange;
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, key};
+use tributary_value::{Expr, Scope, SqlResult, Value, key};
 
-use super::rows::{Rows, consolidate};
-use super::{Horizon, Opened, State, Upstream};
+use super::rows::{Rows, consolidate, evaluate};
+use super::{Env, Horizon, Opened, State, Upstream};
 
 /// A tally's rows, by place.
-pub type Totals = BTreeMap<Bytes, Bytes>;
+pub type Totals = BTreeMap<Blob, Blob>;
 
 /// The most entries of one key that one upquery asks for.
 const PAGE: usize = 4096;
 
 /// The encoded key of a scan for `row`. None if a part is null, since null equals nothing.
-pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Vec<u8>>> {
-    let mut key = Vec::with_capacity(16);
+pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blob>> {
+    let mut key = Vec::with_capacity(32);
     for part in &scan.key {
-        match part.eval(row, &Scope::new(env))? {
-            Value::Null => return Ok(None),
-            value => key::write_all(&mut key, [&value]),
+        let value = evaluate(part, row, env)?;
+        if value.is_null() {
+            return Ok(None);
         }
+        key::write_all(&mut key, [&*value]);
     }
-    Ok(Some(key))
+    Ok(Some(key.into()))
 }
 
 /// The places of an instance, whatever the horizon. None if it can have no entries.
 fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
     let Some(key) = key_of(scan, &[], env)? else { return Ok(None) };
-    let mut range = KeyRange::all(key.into());
+    let mut range = KeyRange::all(key);
     let Some(first) = scan.source.definition.order.first() else { return Ok(Some(range)) };
     let encode = |bound: &Option<Expr>| {
         // A bound that cannot be evaluated is left to the filter, which may never get to it.
@@ -56,7 +56,7 @@ fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
 }
 
 /// Less than every place that starts with `prefix`, and not by much.
-fn just_before(mut prefix: Vec<u8>) -> Option<Bytes> {
+fn just_before(mut prefix: Vec<u8>) -> Option<Blob> {
     let last = prefix.iter().rposition(|byte| *byte > 0)?;
     prefix[last] -= 1;
     prefix[last + 1..].fill(u8::MAX);
@@ -64,42 +64,49 @@ fn just_before(mut prefix: Vec<u8>) -> Option<Bytes> {
 }
 
 /// Greater than every place that starts with `prefix`.
-fn just_after(mut prefix: Vec<u8>) -> Option<Bytes> {
+fn just_after(mut prefix: Vec<u8>) -> Option<Blob> {
     let last = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
     prefix[last] += 1;
     prefix.truncate(last + 1);
     Some(prefix.into())
 }
 
-fn is_within(place: &Bytes, through: &Option<Bytes>) -> bool {
+fn is_within(place: &Blob, through: &Option<Blob>) -> bool {
     through.as_ref().is_none_or(|through| place <= through)
 }
 
 /// One instance while it is being read.
 struct Cursor {
-    entries: Vec<Entry>,
+    entries: Entries,
     /// What is still to be read.
     rest: Option<KeyRange>,
 }
 
 impl Cursor {
     /// What it may have up to `horizon` and has not read.
-    fn request(&self, horizon: &Option<Bytes>, limit: usize) -> Option<KeyRange> {
+    fn request(&self, horizon: &Option<Blob>, limit: usize) -> Option<KeyRange> {
         let rest = self.rest.as_ref()?;
         let through = rest.through.iter().chain(horizon).min().cloned();
         let is_past = rest.after.as_ref().zip(through.as_ref()).is_some_and(|(a, t)| a >= t);
-        (!is_past).then(|| KeyRange { through, limit, ..rest.clone() })
+        (!is_past).then(|| KeyRange {
+            key: rest.key.clone(),
+            after: rest.after.clone(),
+            through,
+            limit,
+        })
     }
 }
 
 pub async fn open(
     scan: &Scan,
-    envs: &[Row],
+    envs: &[Env],
     horizon: &mut Horizon,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let cursor = |env: &Row| Ok(Cursor { entries: Vec::new(), rest: range_of(scan, env)? });
-    let mut cursors = envs.iter().map(cursor).collect::<SqlResult<Vec<_>>>()?;
+    let mut cursors = Vec::with_capacity(envs.len());
+    for env in envs {
+        cursors.push(Cursor { entries: Entries::new(), rest: range_of(scan, env)? });
+    }
     if !scan.windowed {
         while read_more(scan, &mut cursors, &None, PAGE, upstream).await? {}
     } else if horizon.is_chosen {
@@ -119,12 +126,12 @@ async fn merge(
     cursors: &mut [Cursor],
     wanted: usize,
     upstream: &impl Upstream,
-) -> SqlResult<Option<Bytes>> {
+) -> SqlResult<Option<Blob>> {
     let most = wanted.min(PAGE);
     let mut limit = (most * 2 / cursors.len() + 2).min(most);
     let mut horizon = None;
     while read_more(scan, cursors, &horizon, limit, upstream).await? {
-        let mut places: Vec<&Bytes> =
+        let mut places: Vec<&Blob> =
             cursors.iter().flat_map(|c| &c.entries).map(|e| &e.place).collect();
         if places.len() >= wanted {
             horizon = Some((*places.select_nth_unstable(wanted - 1).1).clone());
@@ -132,7 +139,8 @@ async fn merge(
         limit = (limit * 4).min(most);
     }
     for cursor in cursors {
-        cursor.entries.retain(|entry| is_within(&entry.place, &horizon));
+        let within = cursor.entries.partition_point(|entry| is_within(&entry.place, &horizon));
+        cursor.entries.truncate(within);
     }
     Ok(horizon)
 }
@@ -141,28 +149,35 @@ async fn merge(
 async fn read_more(
     scan: &Scan,
     cursors: &mut [Cursor],
-    horizon: &Option<Bytes>,
+    horizon: &Option<Blob>,
     limit: usize,
     upstream: &impl Upstream,
 ) -> SqlResult<bool> {
-    let requests = cursors.iter_mut().filter_map(|c| Some((c.request(horizon, limit)?, c)));
-    let (ranges, asked): (Vec<_>, Vec<_>) = requests.unzip();
+    let (mut ranges, mut asked) =
+        (Vec::with_capacity(cursors.len()), Vec::with_capacity(cursors.len()));
+    for cursor in cursors {
+        if let Some(range) = cursor.request(horizon, limit) {
+            ranges.push(range);
+            asked.push(cursor);
+        }
+    }
     if ranges.is_empty() {
         return Ok(false);
     }
-    for (cursor, mut window) in asked.into_iter().zip(upstream.lookup(&scan.source, ranges).await?)
-    {
-        if cursor.entries.is_empty() {
-            std::mem::swap(&mut cursor.entries, &mut window.entries);
+    for (cursor, window) in asked.into_iter().zip(upstream.lookup(&scan.source, &ranges).await?) {
+        match cursor.entries.is_empty() {
+            true => cursor.entries = window.entries,
+            false => cursor.entries.extend(window.entries),
         }
-        cursor.entries.append(&mut window.entries);
-        let rest = cursor.rest.take().zip(window.boundary);
-        cursor.rest = rest.map(|(rest, boundary)| KeyRange { after: Some(boundary), ..rest });
+        match (&mut cursor.rest, window.boundary) {
+            (Some(rest), Some(boundary)) => rest.after = Some(boundary),
+            (rest, _) => *rest = None,
+        }
     }
     Ok(true)
 }
 
-fn instance(scan: &Scan, entries: Vec<Entry>) -> Opened {
+fn instance(scan: &Scan, entries: Entries) -> Opened {
     let state = match scan.source.definition.tally {
         Some(_) => State::Tally(entries.iter().map(|e| (e.place.clone(), e.row.clone())).collect()),
         None => State::None,
@@ -179,20 +194,24 @@ pub fn step(
 ) -> SqlResult<Rows> {
     let mut delta = Rows::new();
     let Some(range) = range_of(scan, env)? else { return Ok(delta) };
-    let holds = |place: &Bytes| {
+    let holds = |place: &Blob| {
         range.after.as_ref().is_none_or(|after| place > after)
             && is_within(place, &range.through)
             && (!scan.windowed || is_within(place, &horizon.through))
     };
-    for change in upstream.changes(scan.source.id, &range.key).filter(|c| holds(&c.place)) {
+    for change in upstream.changes(scan.source.id, &range.key) {
+        let place = Blob::from(&change.place);
+        if !holds(&place) {
+            continue;
+        }
         let (old, new) = match state {
             State::Tally(totals) => {
-                let old = totals.remove(&change.place);
-                let new = scan.source.definition.apply(old.as_ref(), change);
-                totals.extend(new.clone().map(|row| (change.place.clone(), row)));
+                let old = totals.remove(&place);
+                let new = scan.source.definition.apply(old.as_deref(), change).map(Blob::from);
+                totals.extend(new.clone().map(|row| (place, row)));
                 (old, new)
             }
-            _ => (change.old.clone(), change.new.clone()),
+            _ => (change.old.as_ref().map(Blob::from), change.new.as_ref().map(Blob::from)),
         };
         delta.extend(old.map(|row| (row, -1)).into_iter().chain(new.map(|row| (row, 1))));
     }

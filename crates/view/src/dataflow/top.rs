@@ -11,19 +11,18 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Operator, Ranking};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_schema::{Blob, Operator, Ranking};
+use tributary_value::{Expr, Scope, SqlError, SqlResult, SqlState, Value};
 
-use super::rows::{Bag, Rows, Sorter, consolidate};
-use super::{Opened, State, Upstream};
+use super::rows::{Rows, Sorter, consolidate};
+use super::{Env, Opened, State, Upstream};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Horizon {
     /// `None` holds everything.
-    pub through: Option<Bytes>,
+    pub through: Option<Blob>,
     /// Until it is chosen, the windowed scan sets `through` to take in this many entries.
     pub wanted: usize,
     pub is_chosen: bool,
@@ -43,7 +42,7 @@ pub struct Top {
     pub input: State,
     horizon: Horizon,
     /// In order, except while a caller has [taken](Top::take_shown) some.
-    rows: Vec<Bytes>,
+    rows: Vec<Blob>,
     shown: Range<usize>,
     /// With more rows than this, the window is narrowed.
     capacity: usize,
@@ -64,11 +63,11 @@ impl Top {
         let shown = shown_range(ranking, env)?;
         let needed = shown.end;
         let mut wanted = needed.saturating_add(spare(needed));
-        let envs = [env.to_vec()];
+        let envs = [env.into()];
         loop {
             let mut horizon = Horizon { wanted, ..Horizon::default() };
             let opened = super::open(input, &envs, &mut horizon, upstream).await?.remove(0);
-            let rows = Sorter::new(&ranking.order, env).sort(&Bag::of(opened.rows))?;
+            let rows = Sorter::new(&ranking.order, env).sort(opened.rows)?;
             if rows.len() >= needed || horizon.through.is_none() {
                 horizon.is_chosen = true;
                 let capacity =
@@ -86,14 +85,12 @@ impl Top {
         env: &[Value],
         upstream: &impl Upstream,
     ) -> SqlResult<()> {
-        let mut rows =
-            super::step(input, &mut self.input, env, &mut self.horizon, upstream).await?;
+        let delta = super::step(input, &mut self.input, env, &mut self.horizon, upstream).await?;
         if !self.horizon.is_crowded {
-            if rows.is_empty() {
+            if delta.is_empty() {
                 return Ok(());
             }
-            rows.extend(self.rows.drain(..).map(|row| (row, 1)));
-            self.rows = Sorter::new(&ranking.order, env).sort(&Bag::of(rows))?;
+            Sorter::new(&ranking.order, env).apply(&mut self.rows, delta)?;
         }
         let is_short = self.rows.len() < self.shown.end && self.horizon.through.is_some();
         let is_long = self.rows.len() > self.capacity && input.is_windowed();
@@ -107,17 +104,17 @@ impl Top {
         self.shown.start.min(self.rows.len())..self.shown.end.min(self.rows.len())
     }
 
-    pub fn shown(&self) -> &[Bytes] {
+    pub fn shown(&self) -> &[Blob] {
         &self.rows[self.shown_positions()]
     }
 
     /// Hands the shown rows to a caller that keeps them anyway, so that they are not held twice.
-    pub fn take_shown(&mut self) -> Vec<Bytes> {
+    pub fn take_shown(&mut self) -> Vec<Blob> {
         let shown = self.shown_positions();
         self.rows.drain(shown).collect()
     }
 
-    pub fn restore_shown(&mut self, rows: impl IntoIterator<Item = Bytes>) {
+    pub fn restore_shown(&mut self, rows: impl IntoIterator<Item = Blob>) {
         let start = self.shown_positions().start;
         self.rows.splice(start..start, rows);
     }
@@ -137,7 +134,7 @@ fn shown_range(ranking: &Ranking, env: &[Value]) -> SqlResult<Range<usize>> {
     Ok(offset..offset.saturating_add(limit))
 }
 
-fn counted(rows: &[Bytes], count: i64) -> impl Iterator<Item = (Bytes, i64)> {
+fn counted(rows: &[Blob], count: i64) -> impl Iterator<Item = (Blob, i64)> {
     rows.iter().map(move |row| (row.clone(), count))
 }
 
@@ -145,7 +142,7 @@ fn counted(rows: &[Bytes], count: i64) -> impl Iterator<Item = (Bytes, i64)> {
 pub async fn open(
     input: &Operator,
     ranking: &Ranking,
-    envs: &[Row],
+    envs: &[Env],
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
     let opening: Vec<_> = envs.iter().map(|env| Top::open(input, ranking, env, upstream)).collect();

@@ -114,7 +114,7 @@ pub type Backlog = Vec<(KeyHash, Arc<KeyChanges>)>;
 type Lookup = Shared<BoxFuture<'static, Result<Vec<Window>, ReadError>>>;
 
 /// The upqueries of one step. When a write reaches many results they all ask the same thing, such
-/// as who wrote a new post, so equal upqueries are made once.
+/// as who wrote a new post, so equal upqueries that may leave the node are made once.
 pub struct Upqueries {
     shards: Shards,
     epoch: Epoch,
@@ -129,8 +129,11 @@ impl Upqueries {
     pub async fn lookup(
         &self,
         source: &Arc<Source>,
-        ranges: Vec<KeyRange>,
+        ranges: &[KeyRange],
     ) -> SqlResult<Vec<Window>> {
+        if self.shards.are_all_local() {
+            return Ok(self.shards.lookup(source, self.epoch, ranges, Lane::Maintenance).await?);
+        }
         let make = |(_, ranges): &(SourceId, Vec<KeyRange>)| {
             let (shards, source, epoch, ranges) =
                 (self.shards.clone(), source.clone(), self.epoch, ranges.clone());
@@ -138,7 +141,8 @@ impl Upqueries {
                 .boxed()
                 .shared()
         };
-        let lookup = self.made.lock().entry((source.id, ranges)).or_insert_with_key(make).clone();
+        let lookup =
+            self.made.lock().entry((source.id, ranges.to_vec())).or_insert_with_key(make).clone();
         Ok(lookup.await?)
     }
 }
@@ -163,7 +167,7 @@ impl<'a> Since<'a> {
 }
 
 impl Upstream for Since<'_> {
-    async fn lookup(&self, source: &Arc<Source>, ranges: Vec<KeyRange>) -> SqlResult<Vec<Window>> {
+    async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         self.upqueries.lookup(source, ranges).await
     }
 

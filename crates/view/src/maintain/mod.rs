@@ -74,7 +74,10 @@ impl Resting {
         let packed = postcard::to_stdvec(&circuit).expect("a circuit is plain data");
         match packed.len() {
             ..=Self::MOST_PACKED => Self::Packed(packed.into()),
-            length => Self::Live(Box::new(circuit), length * Self::INFLATION),
+            // Unpacked, its rows no longer keep alive the buffers that they were read into.
+            length => {
+                Self::Live(Box::new(Self::Packed(packed.into()).wake()), length * Self::INFLATION)
+            }
         }
     }
 

@@ -263,20 +263,21 @@ impl Maintainer {
                     let mut new =
                         changes.since(*hash, step.start).flat_map(|(_, c)| &c.changes).peekable();
                     if new.peek().is_some() {
-                        let row =
-                            new.fold(cell.row(), |row, c| source.definition.apply(row.as_ref(), c));
+                        let row = new
+                            .fold(cell.row(), |row, c| source.definition.apply(row.as_deref(), c));
                         updates.push((*hash, Some((key.clone(), row))));
                     }
                 }
             }
         }
         let look_up = move |(source, keys): (SourceId, Vec<(KeyHash, Bytes)>)| async move {
-            let ranges = keys.iter().map(|(_, key)| KeyRange::all(key.clone())).collect();
+            let ranges: Vec<_> = keys.iter().map(|(_, key)| KeyRange::all(key.into())).collect();
             let found =
-                timeout_at(deadline, upqueries.lookup(&catalog.sources[&source], ranges)).await;
+                timeout_at(deadline, upqueries.lookup(&catalog.sources[&source], &ranges)).await;
             let mut windows = found.ok().and_then(Result::ok).into_iter().flatten();
-            let mut row =
-                || windows.next().map(|w| w.entries.into_iter().next().map(|entry| entry.row));
+            let mut row = || {
+                windows.next().map(|w| w.entries.into_iter().next().map(|entry| entry.row.into()))
+            };
             keys.into_iter()
                 .map(|(hash, key)| (hash, row().map(|row| (key, row))))
                 .collect::<Vec<_>>()

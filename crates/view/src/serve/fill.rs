@@ -33,7 +33,7 @@ const MOST_BYTES: usize = 512 << 20;
 /// A fill lets other tasks run each time that it has read this much.
 const TURN_BYTES: usize = 128 << 10;
 /// Or has made this many local lookups.
-const TURN_LOOKUPS: usize = 48;
+const TURN_LOOKUPS: usize = 256;
 
 type Filled = (Epoch, SqlResult<Arc<Page>>);
 pub type FillFlight = Flight<Filled>;
@@ -61,10 +61,16 @@ struct Upqueries<'a> {
 impl Upqueries<'_> {
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        let turn = if self.shards.are_all_local() { TURN_LOOKUPS } else { usize::MAX };
-        let mut windows = Vec::with_capacity(ranges.len());
+        let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
+        let turn = if is_wide && self.shards.are_all_local() { TURN_LOOKUPS } else { usize::MAX };
+        let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
-            windows.extend(self.shards.lookup(source, self.epoch, part, Lane::Fill).await?);
+            let found = self.shards.lookup(source, self.epoch, part, Lane::Fill).await?;
+            if windows.is_empty() {
+                windows = found
+            } else {
+                windows.extend(found)
+            }
             let before = self.lookups.fetch_add(part.len(), Relaxed);
             if before / turn != (before + part.len()) / turn {
                 tokio::task::yield_now().await;
@@ -75,8 +81,8 @@ impl Upqueries<'_> {
 }
 
 impl Upstream for Upqueries<'_> {
-    async fn lookup(&self, source: &Arc<Source>, ranges: Vec<KeyRange>) -> SqlResult<Vec<Window>> {
-        let windows = self.in_turns(source, &ranges).await?;
+    async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+        let windows = self.in_turns(source, ranges).await?;
         let entries = windows.iter().flat_map(|window| &window.entries);
         let read: usize = entries.map(|entry| entry.place.len() + entry.row.len() + 32).sum();
         if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {

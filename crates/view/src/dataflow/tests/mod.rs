@@ -99,9 +99,8 @@ fn outputs(cache: &Arc<Cache>, args: &[Value], page: &Page, model: &Model) -> Ve
         let mut row = fields[number * width..][..plan.body.width()].to_vec();
         for scan in &plan.decorations {
             let key = super::key_of(scan, &row, args).unwrap();
-            let ranges =
-                key.map(|key| tributary_shard::KeyRange::all(key.into())).into_iter().collect();
-            let entry = block_on(model.lookup(&scan.source, ranges))
+            let range = key.map(tributary_shard::KeyRange::all);
+            let entry = block_on(model.lookup(&scan.source, range.as_slice()))
                 .unwrap()
                 .pop()
                 .and_then(|mut w| w.entries.pop());

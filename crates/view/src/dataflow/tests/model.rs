@@ -52,19 +52,22 @@ impl Model {
 }
 
 impl Upstream for Model {
-    async fn lookup(&self, source: &Arc<Source>, ranges: Vec<KeyRange>) -> SqlResult<Vec<Window>> {
-        let window = |range: KeyRange| {
-            let places = self.entries.get(&(source.id, range.key)).into_iter().flatten();
-            let entries: Vec<_> = places
-                .filter(|(place, _)| range.after.as_ref().is_none_or(|after| *place > after))
-                .filter(|(place, _)| range.through.as_ref().is_none_or(|through| *place <= through))
+    async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+        let window = |range: &KeyRange| {
+            let places =
+                self.entries.get(&(source.id, range.key.clone().into())).into_iter().flatten();
+            let entries: Entries = places
+                .filter(|(place, _)| range.after.as_ref().is_none_or(|after| place[..] > after[..]))
+                .filter(|(place, _)| {
+                    range.through.as_ref().is_none_or(|through| place[..] <= through[..])
+                })
                 .take(range.limit)
-                .map(|(place, row)| Entry { place: place.clone(), row: row.clone() })
+                .map(|(place, row)| Entry { place: place.into(), row: row.into() })
                 .collect();
             let last = entries.last().filter(|_| entries.len() == range.limit);
             Window { boundary: last.map(|last| last.place.clone()), entries }
         };
-        Ok(ranges.into_iter().map(window).collect())
+        Ok(ranges.iter().map(window).collect())
     }
 
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change> {

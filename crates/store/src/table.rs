@@ -1,0 +1,227 @@
+//! The table under the bucket cache: byte strings by a 64-bit key, within a budget.
+//!
+//! Its keys are read at random from far more memory than the processor caches, so a probe costs
+//! what its cache misses cost. There are two, one for the key's *set* and one for the bytes, and
+//! since a set's address follows from the key alone, a batch can have all of its misses at once.
+//!
+//! A key lives in one of the ways of its set. A hand sweeps the sets to keep the budget, and takes
+//! what has no credit left from being read.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicUsize};
+
+use parking_lot::RwLock;
+use prefetch_index::prefetch_index;
+
+const WAYS: usize = 6;
+/// The share of the budget that the sets take.
+const SETS_ONE_IN: usize = 8;
+const KEY_BYTES: usize = size_of::<u64>();
+const LINE: usize = 64;
+/// The processor reads ahead by itself from there.
+const PREFETCHED_BYTES: usize = 6 * LINE;
+/// Reloading costs about the same whatever the size, so a small value is worth more for its room.
+const SMALL: usize = 256;
+const MOST_CREDIT: u8 = 7;
+
+pub struct Table {
+    sets: Box<[Lines]>,
+    capacity: usize,
+    used: AtomicUsize,
+    hand: AtomicUsize,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Lines(RwLock<Set>);
+
+const _: () = assert!(size_of::<Lines>() == 2 * LINE);
+
+#[derive(Default)]
+struct Set {
+    /// Each is a key and its value, or empty.
+    ways: [Box<[u8]>; WAYS],
+    tags: [u16; WAYS],
+    credits: [AtomicU8; WAYS],
+    version: Version,
+}
+
+/// It moves whenever a key of the set is [updated](Table::update), whether it is held or not.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Version(u32);
+
+fn mix(key: u64) -> u64 {
+    (key ^ key >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+fn tag(key: u64) -> u16 {
+    (mix(key) >> 16) as u16
+}
+
+fn key_of(way: &[u8]) -> Option<u64> {
+    way.first_chunk().copied().map(u64::from_le_bytes)
+}
+
+/// The allocator rounds sizes up to its classes.
+fn weight(way: &[u8]) -> usize {
+    (way.len() + way.len() / 8).next_multiple_of(16)
+}
+
+fn credit_for_a_read(way: &[u8]) -> u8 {
+    if way.len() <= SMALL { 3 } else { 1 }
+}
+
+impl Set {
+    fn tagged(&self, key: u64) -> impl Iterator<Item = usize> {
+        (0..WAYS).filter(move |way| self.tags[*way] == tag(key))
+    }
+
+    fn find(&self, key: u64) -> Option<usize> {
+        self.tagged(key).find(|way| key_of(&self.ways[*way]) == Some(key))
+    }
+
+    fn least_deserving(&self) -> usize {
+        let worth = |way: &usize| (!self.ways[*way].is_empty(), self.credits[*way].load(Relaxed));
+        (0..WAYS).min_by_key(worth).expect("a set has ways")
+    }
+}
+
+impl Table {
+    pub fn new(bytes: usize) -> Self {
+        let sets = (bytes / SETS_ONE_IN / size_of::<Lines>()).max(1);
+        Self {
+            sets: std::iter::repeat_with(Lines::default).take(sets).collect(),
+            capacity: bytes - bytes / SETS_ONE_IN,
+            used: AtomicUsize::new(0),
+            hand: AtomicUsize::new(0),
+        }
+    }
+
+    fn index(&self, key: u64) -> usize {
+        (((mix(key) >> 32) * self.sets.len() as u64) >> 32) as usize
+    }
+
+    fn set(&self, key: u64) -> &RwLock<Set> {
+        &self.sets[self.index(key)].0
+    }
+
+    /// Starts to bring the values of `keys` into the processor's cache.
+    pub fn prefetch(&self, keys: &[u64]) {
+        keys.iter().for_each(|key| prefetch_index(&self.sets, self.index(*key)));
+        for key in keys {
+            let set = self.set(*key).read();
+            for way in set.tagged(*key).map(|way| &set.ways[way]) {
+                let end = way.len().min(PREFETCHED_BYTES);
+                let lines = (0..end).step_by(LINE).chain(end.checked_sub(1));
+                lines.for_each(|offset| prefetch_index(way, offset));
+            }
+        }
+    }
+
+    /// What `read` makes of the key's value. Failing that, the version for an [`insert`](Self::insert).
+    /// Writers of the set wait for `read`.
+    pub fn get<T>(&self, key: u64, read: impl FnOnce(&[u8]) -> Option<T>) -> Result<T, Version> {
+        let set = self.set(key).read();
+        let way = set.find(key).ok_or(set.version)?;
+        let credit = set.credits[way].load(Relaxed);
+        if credit < MOST_CREDIT {
+            let raised = credit + credit_for_a_read(&set.ways[way]);
+            set.credits[way].store(raised.min(MOST_CREDIT), Relaxed);
+        }
+        read(&set.ways[way][KEY_BYTES..]).ok_or(set.version)
+    }
+
+    /// Does nothing if the key may have been updated since `version`.
+    pub fn insert(&self, key: u64, value: &[u8], version: Version) {
+        let mut set = self.set(key).write();
+        if set.version == version {
+            let way = set.find(key).unwrap_or_else(|| set.least_deserving());
+            self.put(&mut set, way, key, Some(value));
+            set.credits[way] = (credit_for_a_read(&set.ways[way]) / 2).into();
+        }
+        drop(set);
+        self.make_room();
+    }
+
+    /// Replaces or removes the key's value, if it is held.
+    pub fn update(&self, key: u64, change: impl FnOnce(&[u8]) -> Option<Vec<u8>>) {
+        let mut set = self.set(key).write();
+        set.version.0 = set.version.0.wrapping_add(1);
+        let Some(way) = set.find(key) else { return };
+        let value = change(&set.ways[way][KEY_BYTES..]);
+        self.put(&mut set, way, key, value.as_deref());
+        drop(set);
+        self.make_room();
+    }
+
+    /// Counts as an update of every key.
+    pub fn remove_where(&self, is_doomed: impl Fn(u64) -> bool) {
+        for Lines(set) in &self.sets {
+            let mut set = set.write();
+            set.version.0 = set.version.0.wrapping_add(1);
+            for way in 0..WAYS {
+                if key_of(&set.ways[way]).is_some_and(&is_doomed) {
+                    self.put(&mut set, way, 0, None);
+                }
+            }
+        }
+    }
+
+    fn put(&self, set: &mut Set, way: usize, key: u64, value: Option<&[u8]>) {
+        let new: Box<[u8]> =
+            value.map_or_else(Box::default, |value| [&key.to_le_bytes(), value].concat().into());
+        let growth = weight(&new).wrapping_sub(weight(&set.ways[way]));
+        if growth != 0 {
+            self.used.fetch_add(growth, Relaxed);
+        }
+        (set.ways[way], set.tags[way]) = (new, tag(key));
+    }
+
+    /// It stops early rather than hold up its caller while every credit runs down.
+    fn make_room(&self) {
+        const MOST_SETS: usize = 256;
+        for _ in 0..MOST_SETS {
+            if self.used.load(Relaxed) <= self.capacity {
+                return;
+            }
+            let mut set = self.sets[self.hand.fetch_add(1, Relaxed) % self.sets.len()].0.write();
+            for way in 0..WAYS {
+                match set.credits[way].get_mut() {
+                    0 => self.put(&mut set, way, 0, None),
+                    credit => *credit -= 1,
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(table: &Table, key: u64, length: usize) -> bool {
+        let held = table.get(key, |value| Some(value == vec![key as u8; length]));
+        assert!(held != Ok(false));
+        held.inspect_err(|version| table.insert(key, &vec![key as u8; length], *version)).is_ok()
+    }
+
+    #[test]
+    fn a_stream_of_cold_keys_neither_passes_the_budget_nor_flushes_the_hot_ones() {
+        let (table, mut hits) = (Table::new(1 << 20), 0);
+        for cold in 1000..21_000 {
+            load(&table, cold, 3000);
+            hits += usize::from(load(&table, cold % 200, 20));
+            assert!(table.used.load(Relaxed) <= table.capacity + 16_000);
+        }
+        assert!(hits > 19_500, "{hits}");
+    }
+
+    #[test]
+    fn a_value_that_was_read_before_an_update_is_not_let_in() {
+        let table = Table::new(1 << 20);
+        let version = table.get(7, |_| Some(())).unwrap_err();
+        table.update(7, |_| unreachable!("it is not held"));
+        table.insert(7, b"old", version);
+        assert!(table.get(7, |_| Some(())).is_err());
+    }
+}
