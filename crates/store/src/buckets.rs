@@ -13,6 +13,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::table::Table;
 use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Reader, Result, Store, Visitor};
@@ -21,6 +22,7 @@ use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Reader, Result, Store, V
 const BUCKET_BYTES: usize = 16 << 10;
 
 type Prefix = u64;
+type Key = SmallVec<[u8; 64]>;
 
 /// A store whose [`Store::for_lookups`] is cached.
 pub struct BucketCache(Lookups);
@@ -116,15 +118,13 @@ impl<'a> Bucket<'a> {
     }
 
     /// `None` if the key lies beyond what is kept.
-    fn get(self, wanted: &[u8]) -> Option<Option<Bytes>> {
+    fn get(self, wanted: &[u8]) -> Option<Option<&'a [u8]>> {
         if let Some((suffix, value)) = self.only_key() {
-            return (suffix == wanted).then(|| value.map(Bytes::copy_from_slice));
+            return (suffix == wanted).then_some(value);
         }
         let order = self.order();
         match self.entries().find(|(suffix, _)| compare(order, suffix, wanted).is_ge()) {
-            Some((suffix, value)) => {
-                Some((suffix == wanted).then(|| Bytes::copy_from_slice(value)))
-            }
+            Some((suffix, value)) => Some((suffix == wanted).then_some(value)),
             None => (!self.is_cut_short()).then_some(None),
         }
     }
@@ -166,7 +166,7 @@ impl<'a> Bucket<'a> {
     }
 
     /// Visits what it has of `scan`, which is within it. `key` is left as the last one that it passed.
-    fn scan(self, scan: Scan, key: &mut Vec<u8>, visit: &mut Visitor) -> Scanned {
+    fn scan(self, scan: Scan, key: &mut Key, visit: &mut Visitor) -> Scanned {
         key.clear();
         if self.order() != scan.order {
             return Scanned::Partly;
@@ -217,7 +217,7 @@ impl Lookups {
         &self,
         prefix: Prefix,
         scan: Scan,
-        key: &mut Vec<u8>,
+        key: &mut Key,
         visit: &mut Visitor,
     ) -> Result<Scanned> {
         let read = |bytes: &[u8]| {
@@ -261,17 +261,25 @@ impl Lookups {
 
 impl Reader for Lookups {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let Some(prefix) = prefix_of(key) else { return self.store.get(key) };
+        let mut value = None;
+        self.peek(key, &mut |found| value = Some(Bytes::copy_from_slice(found)))?;
+        Ok(value)
+    }
+
+    fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
+        let Some(prefix) = prefix_of(key) else { return self.store.peek(key, visit) };
         let suffix = &key[PREFIX_LEN..];
-        match self.buckets.get(prefix, |bytes| Some(Bucket(bytes).get(suffix))) {
-            Ok(Some(value)) => Ok(value),
-            Ok(None) => self.store.get(key),
+        let read = |bytes: &[u8]| Some(Bucket(bytes).get(suffix).map(|it| it.map(&mut *visit)));
+        match self.buckets.get(prefix, read) {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) => self.store.peek(key, visit),
             Err(version) => {
                 let value = self.store.get(key)?;
                 if let Some(bucket) = Bucket::of_one_key(suffix, value.as_deref()) {
                     self.buckets.insert(prefix, &bucket, version);
                 }
-                Ok(value)
+                value.as_deref().map(visit);
+                Ok(())
             }
         }
     }
@@ -281,38 +289,37 @@ impl Reader for Lookups {
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
-        Box::new(CachedCursor { lookups: self, key: Vec::with_capacity(64) })
+        Box::new(self)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
+        let Some(prefix) = prefix_of(start).filter(|prefix| *end <= end_of(*prefix)[..]) else {
+            return self.store.scan(start, end, order, visit);
+        };
+        let mut key = Key::new();
+        match (self.scan_bucket(prefix, Scan { start, end, order }, &mut key, visit)?, order) {
+            (Scanned::Wholly, _) => Ok(()),
+            _ if key.is_empty() => self.store.scan(start, end, order, visit),
+            (_, Order::Reverse) => self.store.scan(start, end.min(&key), order, visit),
+            (_, Order::Forward) => {
+                key.push(0);
+                self.store.scan(start.max(&key), end, order, visit)
+            }
+        }
     }
 }
 
-struct CachedCursor<'a> {
-    lookups: &'a Lookups,
-    /// The key last visited.
-    key: Vec<u8>,
-}
-
-impl Cursor for CachedCursor<'_> {
+impl Cursor for &Lookups {
     fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
-        let (store, key) = (&self.lookups.store, &mut self.key);
-        let Some(prefix) = prefix_of(start).filter(|prefix| *end <= end_of(*prefix)[..]) else {
-            return store.scan(start, end, order, visit);
-        };
-        match (self.lookups.scan_bucket(prefix, Scan { start, end, order }, key, visit)?, order) {
-            (Scanned::Wholly, _) => Ok(()),
-            _ if key.is_empty() => store.scan(start, end, order, visit),
-            (_, Order::Reverse) => store.scan(start, end.min(key), order, visit),
-            (_, Order::Forward) => {
-                key.push(0);
-                store.scan(start.max(key), end, order, visit)
-            }
-        }
+        Reader::scan(*self, start, end, order, visit)
     }
 }
 
 impl Reader for BucketCache {
     /// Uses a bucket that happens to be cached, but loads none: most such reads are for a write.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let read = |bytes: &[u8]| Bucket(bytes).get(&key[PREFIX_LEN..]);
+        let read =
+            |bytes: &[u8]| Some(Bucket(bytes).get(&key[PREFIX_LEN..])?.map(Bytes::copy_from_slice));
         let cached = prefix_of(key).and_then(|prefix| self.0.buckets.get(prefix, read).ok());
         cached.map_or_else(|| self.0.store.get(key), Ok)
     }

@@ -48,12 +48,17 @@ pub enum Order {
     Reverse,
 }
 
-/// Called with each key and value of a scan, until it breaks.
+/// Called with each key and value of a scan, until it breaks. It must not use the store.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// Something to read: the live store, a snapshot, or either under an unwritten batch.
 pub trait Reader: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
+
+    /// [`Reader::get`] without a copy. `visit` must not use the store.
+    fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
+        self.get(key).map(|value| value.iter().for_each(|value| visit(value)))
+    }
 
     fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
         keys.iter().map(|key| self.get(key)).collect()

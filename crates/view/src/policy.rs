@@ -54,12 +54,14 @@ pub struct Saving(f32);
 impl Saving {
     /// For the key's owner, which would have to fill it.
     pub fn of_fill(lookups: usize, bytes_read: usize) -> Self {
-        Self(3.0 + 1.5 * lookups as f32 + bytes_read as f32 / 300.0)
+        // The first few lookups go to different shards, and find their code and data cold.
+        let first = lookups.min(12) as f32;
+        Self(16.0 + 6.0 * first + 1.2 * lookups as f32 + bytes_read as f32 / 400.0)
     }
 
     /// For any other node, which would have to ask the owner.
     pub fn of_hop(reply_bytes: usize) -> Self {
-        Self(10.0 + reply_bytes as f32 / 1000.0)
+        Self(28.0 + reply_bytes as f32 / 1000.0)
     }
 
     pub fn score(self, reads: u8, bytes: usize) -> f32 {

@@ -20,7 +20,7 @@ use tributary_schema::{
 use tributary_value::key;
 
 use super::{Client, Lane, ReadError, Shards, Trail};
-use crate::machine::Bucket;
+use crate::machine::{Bucket, Sheet};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, KeyRange, Selection, Target};
 
@@ -122,6 +122,11 @@ struct Lookup<'a> {
     lane: Lane,
 }
 
+/// A range's shard, and its position among the ranges.
+type Home = (ShardId, usize);
+/// A window's position, and the label from which it has to be rolled.
+type Stale = (usize, Epoch);
+
 /// One shard's changes to one key, between an index's label and the epoch.
 struct Roll {
     slot: usize,
@@ -154,61 +159,113 @@ impl Lookup<'_> {
     async fn read(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         match self.definition.placement {
             Placement::Scattered => self.gather(ranges).boxed().await,
-            Placement::Table if self.definition.key.is_empty() => self.scatter(ranges).await,
+            Placement::Table if self.definition.key.is_empty() => {
+                self.scatter(ranges).boxed().await
+            }
             Placement::Table | Placement::Summary | Placement::Index => self.route(ranges).await,
         }
     }
 
     fn question(&self, shard: ShardId, mut ranges: Vec<KeyRange>) -> Result<Question, ReadError> {
         ranges.iter_mut().for_each(|range| range.limit = range.limit.min(MAX_ENTRIES));
-        Ok(match self.target {
-            Target::Source(source) if self.definition.placement == Placement::Index => {
-                let schema = self.client.cluster.schema();
-                let built = schema.sources.get(&source).and_then(|state| state.backfilled);
-                // A replica that has lost touch with its leader may be too old to roll at all.
-                let retained = self.client.cluster.horizon(shard).epoch;
-                let recent = Epoch(self.epoch.0.saturating_sub(MAX_ROLL)).max(retained);
-                Question::Index { source, floor: built.ok_or(ReadError::Gone)?.max(recent), ranges }
-            }
-            _ => {
+        Ok(match self.index(shard)? {
+            Some((source, floor)) => Question::Index { source, floor, ranges },
+            None => {
                 let moment = self.client.moment(shard, self.epoch)?;
                 Question::Lookup { target: self.target.clone(), moment, ranges }
             }
         })
     }
 
+    /// If an index is being read: which, and the oldest label that will do.
+    fn index(&self, shard: ShardId) -> Result<Option<(SourceId, Epoch)>, ReadError> {
+        let (&Target::Source(source), Placement::Index) = (&self.target, self.definition.placement)
+        else {
+            return Ok(None);
+        };
+        let schema = self.client.cluster.schema();
+        let built = schema.sources.get(&source).and_then(|state| state.backfilled);
+        // A replica that has lost touch with its leader may be too old to roll at all.
+        let retained = self.client.cluster.horizon(shard).epoch;
+        let recent = Epoch(self.epoch.0.saturating_sub(MAX_ROLL)).max(retained);
+        Ok(Some((source, built.ok_or(ReadError::Gone)?.max(recent))))
+    }
+
     /// Asks each key's own shard.
     async fn route(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         let homes = self.homes(ranges);
-        let runs = || homes.chunk_by(same_shard);
-        let mut questions = Vec::with_capacity(runs().count());
-        for run in runs() {
-            let ranges = run.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
-            questions.push((run[0].0, self.question(run[0].0, ranges)?));
-        }
-        let answers = self.client.fetch(questions, self.lane).await?;
-
-        let mut windows = vec![Window::default(); ranges.len()];
-        let mut rolls = Vec::new();
-        for (run, answer) in runs().zip(answers) {
-            let (label, found) = answer.into_windows(run.len())?;
-            for (&(_, slot), window) in run.iter().zip(found) {
-                windows[slot] = window;
-                if let Some(label) =
-                    label.filter(|label| self.may_differ(&ranges[slot].key, *label))
-                {
-                    self.plan_roll(slot, &ranges[slot].key, label, &mut rolls).await?;
-                }
+        let Some(&(first, _)) = homes.first() else { return Ok(Vec::new()) };
+        let (index, mut sheet) = (self.index(first)?, Sheet::new(ranges, MAX_ENTRIES));
+        let (mut elsewhere, mut stale) = (Vec::new(), Vec::new());
+        for run in homes.chunk_by(same_shard) {
+            match self.read_here(run, index, &mut sheet) {
+                Some(label) => self.note_stale(run, label, ranges, &mut stale),
+                None => elsewhere.push(run),
             }
         }
-        if !rolls.is_empty() {
-            self.roll(rolls, ranges, &mut windows).await?;
+        let mut windows = sheet.windows;
+        if !elsewhere.is_empty() {
+            Box::pin(self.ask_around(&elsewhere, ranges, &mut windows, &mut stale)).await?;
+        }
+        if !stale.is_empty() {
+            Box::pin(self.roll(&stale, ranges, &mut windows)).await?;
         }
         Ok(windows)
     }
 
-    /// Each range's shard and position, sorted. The store gets ready for them meanwhile.
-    fn homes(&self, ranges: &[KeyRange]) -> SmallVec<[(ShardId, usize); 4]> {
+    /// Returns the epoch at which the run's windows are exact, if a replica here could fill them in.
+    fn read_here(
+        &self,
+        run: &[Home],
+        index: Option<(SourceId, Epoch)>,
+        sheet: &mut Sheet,
+    ) -> Option<Epoch> {
+        let (shard, slots) = (run[0].0, run.iter().map(|(_, slot)| *slot));
+        self.client.service.look_up(shard, self.lane, run.len(), |reader| match index {
+            Some((source, floor)) => {
+                reader.fill_in_index(source, sheet, slots).ok().filter(|label| *label >= floor)
+            }
+            None => {
+                let moment = self.client.moment(shard, self.epoch).ok()?;
+                reader.fill_in(&self.target, &moment, sheet, slots).ok().map(|()| self.epoch)
+            }
+        })
+    }
+
+    async fn ask_around(
+        &self,
+        runs: &[&[Home]],
+        ranges: &[KeyRange],
+        windows: &mut [Window],
+        stale: &mut Vec<Stale>,
+    ) -> Result<(), ReadError> {
+        let mut questions = Vec::with_capacity(runs.len());
+        for run in runs {
+            let ranges = run.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
+            questions.push((run[0].0, self.question(run[0].0, ranges)?));
+        }
+        for (run, answer) in runs.iter().zip(self.client.fetch(questions, self.lane).await?) {
+            let (label, found) = answer.into_windows(run.len())?;
+            run.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
+            self.note_stale(run, label.unwrap_or(self.epoch), ranges, stale);
+        }
+        Ok(())
+    }
+
+    /// Notes the keys that may have changed between `label` and the epoch. Nearly always, none has.
+    fn note_stale(&self, run: &[Home], label: Epoch, ranges: &[KeyRange], stale: &mut Vec<Stale>) {
+        let (&Target::Source(source), false) = (&self.target, label == self.epoch) else { return };
+        let (after, through) = (label.min(self.epoch), label.max(self.epoch));
+        for &(_, slot) in run {
+            let hash = KeyHash::of(source, &ranges[slot].key);
+            if !self.client.cluster.is_untouched(source, hash, after, through) {
+                stale.push((slot, label));
+            }
+        }
+    }
+
+    /// Sorted. The store gets ready for them meanwhile.
+    fn homes(&self, ranges: &[KeyRange]) -> SmallVec<[Home; 4]> {
         let space = match (self.definition.placement, self.definition.base, &self.target) {
             (Placement::Table, Input::Table { table, .. }, _) => table.0,
             (.., Target::Source(source)) => source.0,
@@ -222,7 +279,7 @@ impl Lookup<'_> {
         let membership = self.client.cluster.membership();
         let home = |bucket: &u64| membership.shard_of(Bucket(*bucket).hash());
         let mut homes: SmallVec<_> = buckets.iter().map(home).zip(0..).collect();
-        homes.sort_unstable();
+        homes.sort_unstable_by_key(|(shard, _)| *shard);
         homes
     }
 
@@ -238,9 +295,8 @@ impl Lookup<'_> {
         let (Target::Source(source), [range]) = (&self.target, ranges) else { return None };
         let (label, window) =
             self.client.ask_gatherer(*source, self.epoch, range, self.lane).await?;
-        let (mut windows, mut rolls) = (vec![window], Vec::new());
-        self.plan_roll(0, &range.key, label, &mut rolls).await.ok()?;
-        self.roll(rolls, ranges, &mut windows).await.ok()?;
+        let mut windows = vec![window];
+        self.roll(&[(0, label)], ranges, &mut windows).await.ok()?;
         Some(windows)
     }
 
@@ -258,13 +314,6 @@ impl Lookup<'_> {
         }
         windows.iter_mut().for_each(|window| merge(window, self.definition));
         Ok(windows)
-    }
-
-    /// Whether `key` may have changed between `label` and the epoch. It nearly never has.
-    fn may_differ(&self, key: &[u8], label: Epoch) -> bool {
-        let Target::Source(source) = self.target else { return false };
-        let (after, through) = (label.min(self.epoch), label.max(self.epoch));
-        !self.client.cluster.is_untouched(source, KeyHash::of(source, key), after, through)
     }
 
     /// Notes what the timeline says of `key` between `label` and the epoch.
@@ -302,12 +351,15 @@ impl Lookup<'_> {
     /// other in between. So it is enough to take them in the order of their first changes.
     async fn roll(
         &self,
-        rolls: Vec<Roll>,
+        stale: &[Stale],
         ranges: &[KeyRange],
         windows: &mut [Window],
     ) -> Result<(), ReadError> {
         let Target::Source(source) = self.target else { return Ok(()) };
-        let mut pulls = Vec::new();
+        let (mut rolls, mut pulls) = (Vec::new(), Vec::new());
+        for &(slot, label) in stale {
+            self.plan_roll(slot, &ranges[slot].key, label, &mut rolls).await?;
+        }
         for roll in rolls.iter().filter(|roll| roll.trail.inline.is_none()) {
             let selection = Selection::Keys(vec![(source, ranges[roll.slot].key.clone().into())]);
             let span = roll.trail.span.clone();
@@ -325,7 +377,7 @@ impl Lookup<'_> {
     }
 }
 
-fn same_shard(a: &(ShardId, usize), b: &(ShardId, usize)) -> bool {
+fn same_shard(a: &Home, b: &Home) -> bool {
     a.0 == b.0
 }
 

@@ -37,7 +37,9 @@ impl Reader {
                     return Err(ReadFailure::Gone);
                 }
                 let space = table.0.to_be_bytes();
-                corrections.extend(self.0.undo.images(&space, moment.position, |_| true)?);
+                corrections.extend(
+                    self.0.undo.images(&space, moment.position, |_| true)?.unwrap_or_default(),
+                );
             }
             for record in self.prepares(&moment.committed)? {
                 corrections.extend(record.prepared.iter().flat_map(|it| it.rows.iter().cloned()));

@@ -12,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_epoch::Position;
 use tributary_schema::{Blob, Catalog, Definition, Entry, Input, Placement, Source, Table, Window};
-use tributary_store::{self as store, Cursor, Order, PREFIX_LEN, successor};
+use tributary_store::{Order, PREFIX_LEN, successor};
 use tributary_value::{Expr, Row, Scope, SqlResult, key, row};
 
 use super::layout::Bucket;
@@ -76,6 +76,23 @@ impl<'a> Shape<'a> {
             Shape::Table(it) => it.project(stored, scratch).map_err(ReadFailure::Error),
             _ => Ok(Some(scratch.arena.keep(stored))),
         }
+    }
+}
+
+/// Ranges and their windows. One replica after another may fill in its part, which spares each
+/// the buffers of its own.
+pub struct Sheet<'a> {
+    pub ranges: &'a [KeyRange],
+    /// No window is longer, whatever its range's limit.
+    most: usize,
+    pub windows: Vec<Window>,
+    scratch: Scratch,
+}
+
+impl<'a> Sheet<'a> {
+    pub fn new(ranges: &'a [KeyRange], most: usize) -> Self {
+        let windows = std::iter::repeat_with(Window::default).take(ranges.len()).collect();
+        Self { ranges, most, windows, scratch: Scratch::default() }
     }
 }
 
@@ -154,9 +171,9 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn place(&self, key: &[u8], arena: &mut Arena) -> Blob {
+    fn place(&self, key: &[u8]) -> Blob {
         let rest = &key[self.prefix.len()..];
-        if self.descending { arena.keep(&complement(rest)) } else { arena.keep(rest) }
+        if self.descending { Blob::copy(&complement(rest)) } else { Blob::copy(rest) }
     }
 
     fn starts_before(&self, place: &Blob) -> bool {
@@ -213,8 +230,6 @@ pub(super) struct View<'a> {
     undo: &'a Undo,
     position: Position,
     committed: Vec<Arc<Record>>,
-    cursor: Option<Box<dyn Cursor + 'a>>,
-    scratch: Scratch,
 }
 
 impl<'a> View<'a> {
@@ -224,29 +239,42 @@ impl<'a> View<'a> {
         position: Position,
         committed: Vec<Arc<Record>>,
     ) -> Self {
-        Self { shared, undo, position, committed, cursor: None, scratch: Scratch::default() }
+        Self { shared, undo, position, committed }
     }
 
-    pub fn windows(&mut self, shape: &Shape, ranges: &[KeyRange]) -> Answer<Vec<Window>> {
-        let mut windows = Vec::with_capacity(ranges.len());
-        for range in ranges {
-            windows.push(self.window(shape, range)?);
-        }
-        Ok(windows)
+    /// Fills in the windows at `slots`, which must be empty. After an error they are of no use.
+    pub fn fill_in(
+        &self,
+        shape: &Shape,
+        Sheet { ranges, most, windows, scratch }: &mut Sheet,
+        mut slots: impl Iterator<Item = usize>,
+    ) -> Answer<()> {
+        slots.try_for_each(|slot| {
+            let limit = ranges[slot].limit.min(*most);
+            self.window(shape, &ranges[slot], limit, &mut windows[slot], scratch)
+        })
     }
 
-    fn window(&mut self, shape: &Shape, range: &KeyRange) -> Answer<Window> {
-        if range.limit == 0 {
-            let boundary = Some(range.after.clone().unwrap_or_default());
-            return Ok(Window { boundary, ..Window::default() });
+    fn window(
+        &self,
+        shape: &Shape,
+        range: &KeyRange,
+        limit: usize,
+        window: &mut Window,
+        scratch: &mut Scratch,
+    ) -> Answer<()> {
+        if limit == 0 {
+            window.boundary = Some(range.after.clone().unwrap_or_default());
+            return Ok(());
         }
         let (bucket, definition, descending) = match shape {
-            Shape::Empty => return Ok(Window::default()),
+            Shape::Empty => return Ok(()),
             Shape::Stored(source) => {
                 (self.shared.layout.bucket(source, &range.key), &source.definition, false)
             }
             Shape::Table(it) if it.definition.key.is_empty() => {
-                return self.whole_table(shape, it.is_descending(), range);
+                *window = self.whole_table(shape, it.is_descending(), range, limit)?;
+                return Ok(());
             }
             Shape::Table(it) => {
                 let bucket = Bucket::new(it.table.id.0, key::shard_hash_encoded(&range.key));
@@ -266,19 +294,20 @@ impl<'a> View<'a> {
         prefix.extend_from_slice(&range.key);
         let mut run = Run { prefix, single, descending, after, through };
 
-        let mut window = self.read(shape, &run, range.limit)?;
-        while window.entries.len() < range.limit && window.boundary.is_some() {
-            run.after = window.boundary;
-            let more = self.read(shape, &run, range.limit - window.entries.len())?;
+        self.read(shape, &run, limit, window, scratch)?;
+        while window.entries.len() < limit && window.boundary.is_some() {
+            run.after = window.boundary.take();
+            let mut more = Window::default();
+            self.read(shape, &run, limit - window.entries.len(), &mut more, scratch)?;
             window.entries.extend(more.entries);
             window.boundary = more.boundary;
         }
-        truncate(&mut window, range.limit);
-        Ok(window)
+        truncate(window, limit);
+        Ok(())
     }
 
     /// A run of a whole table in stored order, in which a place is a shard hash and a primary key.
-    pub fn page(&mut self, shape: &Shape, after: Option<&Blob>, limit: usize) -> Answer<Window> {
+    pub fn page(&self, shape: &Shape, after: Option<&Blob>, limit: usize) -> Answer<Window> {
         let Shape::Table(it) = shape else { return Ok(Window::default()) };
         let space = self.shared.layout.space(it.table.id.0);
         let first = Blob::copy(&space.start[SPACE_LEN..]);
@@ -292,11 +321,19 @@ impl<'a> View<'a> {
             after: Some(after.unwrap_or(&first).max(&first).clone()),
             through: Some(&last),
         };
-        self.read(shape, &run, limit.max(1))
+        let mut window = Window::default();
+        self.read(shape, &run, limit.max(1), &mut window, &mut Scratch::default())?;
+        Ok(window)
     }
 
     /// A table is stored by hash, so its first rows by key can be anywhere.
-    fn whole_table(&mut self, shape: &Shape, descending: bool, range: &KeyRange) -> Answer<Window> {
+    fn whole_table(
+        &self,
+        shape: &Shape,
+        descending: bool,
+        range: &KeyRange,
+        limit: usize,
+    ) -> Answer<Window> {
         let (after, through) = (range.after.clone(), range.through.as_ref());
         let hash = Key::from_elem(0, PREFIX_LEN - SPACE_LEN);
         let by_key = Run { prefix: hash, single: false, descending, after, through };
@@ -304,15 +341,12 @@ impl<'a> View<'a> {
         loop {
             let page = self.page(shape, next.as_ref(), usize::MAX)?;
             let entries = page.entries.into_iter();
-            let entries = entries.map(|it| Entry {
-                place: by_key.place(&it.place, &mut self.scratch.arena),
-                row: it.row,
-            });
+            let entries = entries.map(|it| Entry { place: by_key.place(&it.place), row: it.row });
             window.entries.extend(entries.filter(|entry| by_key.includes(&entry.place)));
             next = page.boundary;
-            if next.is_none() || window.entries.len() / 2 > range.limit {
+            if next.is_none() || window.entries.len() / 2 > limit {
                 window.entries.sort_unstable_by(|a, b| a.place.cmp(&b.place));
-                truncate(&mut window, range.limit);
+                truncate(&mut window, limit);
             }
             if next.is_none() {
                 return Ok(window);
@@ -321,71 +355,92 @@ impl<'a> View<'a> {
     }
 
     /// The start of `run`: about `limit` entries, and a boundary past `run.after` if there is one.
-    fn read(&mut self, shape: &Shape, run: &Run, limit: usize) -> Answer<Window> {
-        let mut window = match run.single {
-            true => self.get(shape, run)?,
-            false => self.scan(shape, run, limit)?,
-        };
-        let covered = |key: &[u8]| run.holds(key, window.boundary.as_ref());
-        for (key, stored) in self.undo.images(&run.prefix, self.position, covered)? {
-            patch(&mut window, shape, run, &key, stored.as_ref(), &mut self.scratch)?;
+    fn read(
+        &self,
+        shape: &Shape,
+        run: &Run,
+        limit: usize,
+        window: &mut Window,
+        scratch: &mut Scratch,
+    ) -> Answer<()> {
+        match run.single {
+            true => self.get(shape, run, window, scratch)?,
+            false => self.scan(shape, run, limit, window, scratch)?,
         }
-        self.redo(&mut window, shape, run)?;
-        Ok(window)
+        let covered = |key: &[u8]| run.holds(key, window.boundary.as_ref());
+        if let Some(images) = self.undo.images(&run.prefix, self.position, covered)? {
+            for (key, stored) in images {
+                patch(window, shape, run, &key, stored.as_ref(), scratch)?;
+            }
+        }
+        self.redo(window, shape, run, scratch)
     }
 
-    fn get(&mut self, shape: &Shape, run: &Run) -> Answer<Window> {
-        let mut window = Window::default();
-        if let Some(stored) = self.shared.store.for_lookups().get(&run.prefix)?
-            && run.includes(&Blob::default())
-            && let Some(row) = shape.row(&stored, &mut self.scratch)?
-        {
+    fn get(
+        &self,
+        shape: &Shape,
+        run: &Run,
+        window: &mut Window,
+        scratch: &mut Scratch,
+    ) -> Answer<()> {
+        let mut row = Ok(None);
+        if run.includes(&Blob::default()) {
+            let mut visit = |stored: &[u8]| row = shape.row(stored, scratch);
+            self.shared.store.for_lookups().peek(&run.prefix, &mut visit)?;
+        }
+        if let Some(row) = row? {
             window.entries.push(Entry { place: Blob::default(), row });
         }
-        Ok(window)
+        Ok(())
     }
 
-    fn scan(&mut self, shape: &Shape, run: &Run, limit: usize) -> Answer<Window> {
+    fn scan(
+        &self,
+        shape: &Shape,
+        run: &Run,
+        limit: usize,
+        window: &mut Window,
+        scratch: &mut Scratch,
+    ) -> Answer<()> {
         let (start, end) = run.keys();
-        let order = if run.descending { Order::Reverse } else { Order::Forward };
-        let (mut window, mut failure) = (Window::default(), Ok(()));
         if start >= end {
-            return Ok(window);
+            return Ok(());
         }
-        let (mut rows, mut bytes) = (0, 0);
-        let store: &'a dyn store::Reader = self.shared.store.for_lookups();
-        let cursor = self.cursor.get_or_insert_with(|| store.cursor());
-        cursor.scan(&start, &end, order, &mut |key, stored| {
-            let place = run.place(key, &mut self.scratch.arena);
+        let order = if run.descending { Order::Reverse } else { Order::Forward };
+        let (mut rows, mut bytes, mut failure) = (0, 0, None);
+        self.shared.store.for_lookups().scan(&start, &end, order, &mut |key, stored| {
+            let place = run.place(key);
             if !run.starts_before(&place) {
                 return ControlFlow::Continue(());
             } else if !run.reaches(&place) {
                 return ControlFlow::Break(());
             }
-            let row = shape.row(stored, &mut self.scratch).unwrap_or_else(|error| {
-                failure = Err(error);
-                None
-            });
+            let Ok(row) = shape.row(stored, scratch).map_err(|error| failure = Some(error)) else {
+                return ControlFlow::Break(());
+            };
             (rows, bytes) = (rows + 1, bytes + stored.len());
             let entries = window.entries.len() + usize::from(row.is_some());
-            let full = entries >= limit || rows >= RUN_ROWS || bytes >= RUN_BYTES;
-            window.boundary = full.then(|| place.clone());
+            if entries >= limit || rows >= RUN_ROWS || bytes >= RUN_BYTES {
+                window.boundary = Some(place.clone());
+            }
             if let Some(row) = row {
                 if window.entries.len() == 1 {
                     window.entries.reserve(limit.min(USUAL_ENTRIES) - 1);
                 }
                 window.entries.push(Entry { place, row });
             }
-            if full || failure.is_err() {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
+            window.boundary.as_ref().map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
         })?;
-        failure.map(|()| window)
+        failure.map_or(Ok(()), Err)
     }
 
-    fn redo(&mut self, window: &mut Window, shape: &Shape, run: &Run) -> Answer<()> {
+    fn redo(
+        &self,
+        window: &mut Window,
+        shape: &Shape,
+        run: &Run,
+        scratch: &mut Scratch,
+    ) -> Answer<()> {
         for prepared in self.committed.iter().flat_map(|record| &record.prepared) {
             if let Shape::Stored(source) = shape {
                 let key = &run.prefix[PREFIX_LEN..];
@@ -399,7 +454,7 @@ impl<'a> View<'a> {
             let start = prepared.rows.partition_point(|(key, _)| key[..] < run.prefix[..]);
             let rows = prepared.rows[start..].iter();
             for (key, stored) in rows.take_while(|(key, _)| key.starts_with(&run.prefix)) {
-                patch(window, shape, run, key, stored.as_ref(), &mut self.scratch)?;
+                patch(window, shape, run, key, stored.as_ref(), scratch)?;
             }
         }
         Ok(())
@@ -417,7 +472,7 @@ fn patch(
 ) -> Answer<()> {
     if run.holds(key, window.boundary.as_ref()) {
         let row = stored.map(|stored| shape.row(stored, scratch)).transpose()?.flatten();
-        window.set(run.place(key, &mut scratch.arena), row);
+        window.set(run.place(key), row);
     }
     Ok(())
 }

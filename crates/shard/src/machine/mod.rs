@@ -45,6 +45,7 @@ pub use self::frozen::Frozen;
 pub(crate) use self::layout::Bucket;
 use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
+pub(crate) use self::lookup::Sheet;
 pub use self::ops::{check_constraints, duplicate};
 pub use self::reader::Reader;
 use self::reader::Shared;

@@ -13,14 +13,14 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
-use tributary_epoch::{Moment, Position, Report, Span};
+use tributary_epoch::{Epoch, Moment, Position, Report, Span};
 use tributary_schema::{Blob, Change, Definition, KeyHash, Placement, Source, SourceId, Window};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
 use super::layout::{Layout, decode};
 use super::log::{Record, Tail};
-use super::lookup::{Shape, View};
+use super::lookup::{Shape, Sheet, View};
 use super::report::Reporter;
 use super::status::{Stage, Status};
 use super::undo::Undo;
@@ -121,6 +121,19 @@ impl Reader {
         moment: &Moment,
         ranges: &[KeyRange],
     ) -> Answer<Vec<Window>> {
+        let mut sheet = Sheet::new(ranges, usize::MAX);
+        self.fill_in(target, moment, &mut sheet, 0..ranges.len())?;
+        Ok(sheet.windows)
+    }
+
+    /// [`Reader::lookup`] for some of a sheet's ranges.
+    pub(crate) fn fill_in(
+        &self,
+        target: &Target,
+        moment: &Moment,
+        sheet: &mut Sheet,
+        slots: impl Iterator<Item = usize>,
+    ) -> Answer<()> {
         self.serve(moment.position, |status| {
             let shape = match target {
                 Target::Table(definition) => Shape::table(definition, &status.catalog)?,
@@ -129,7 +142,7 @@ impl Reader {
             if shape.is_shard_wide() {
                 check_whole(moment, status)?;
             }
-            self.view(moment)?.windows(&shape, ranges)
+            self.view(moment)?.fill_in(&shape, sheet, slots)
         })
     }
 
@@ -153,22 +166,34 @@ impl Reader {
 
     /// [`Reader::lookup`] for an index, at the label that this replica has reached.
     pub fn lookup_index(&self, source: SourceId, ranges: &[KeyRange]) -> Answer<Labelled> {
+        let mut sheet = Sheet::new(ranges, usize::MAX);
+        let label = self.fill_in_index(source, &mut sheet, 0..ranges.len())?;
+        Ok(Labelled { label, windows: sheet.windows })
+    }
+
+    /// [`Reader::lookup_index`] for some of a sheet's ranges. Returns their label.
+    pub(crate) fn fill_in_index(
+        &self,
+        source: SourceId,
+        sheet: &mut Sheet,
+        slots: impl Iterator<Item = usize> + Clone,
+    ) -> Answer<Epoch> {
         self.serve(Position(0), |status| {
             let shape = Shape::Stored(known(source, status)?);
             let progress = &status.sources[&source];
-            let owed = |range: &KeyRange| {
+            let owed = |slot: usize| {
+                let hash = || KeyHash::of(source, &sheet.ranges[slot].key);
                 let mut debts = progress.debts.iter().map(|debt| debt.keys.as_ref());
-                debts
-                    .any(|keys| keys.is_none_or(|it| it.contains(&KeyHash::of(source, &range.key))))
+                debts.any(|keys| keys.is_none_or(|it| it.contains(&hash())))
             };
-            if ranges.iter().any(owed) {
+            if slots.clone().any(owed) {
                 return Err(ReadFailure::Owed);
             }
-            let mut view = View::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
-            match view.windows(&shape, ranges) {
+            let view = View::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
+            match view.fill_in(&shape, sheet, slots) {
                 // Ingestion overtook this call, and the next will start from a newer label.
                 Err(ReadFailure::TooOld) => Err(ReadFailure::Behind),
-                windows => Ok(Labelled { label: progress.label, windows: windows? }),
+                filled => filled.map(|()| progress.label),
             }
         })
     }

@@ -139,13 +139,18 @@ impl Undo {
     }
 
     /// The values at `position` of the keys that have changed since and that `wanted` accepts. They
-    /// all start with `prefix`, which is at least a space.
+    /// all start with `prefix`, which is at least a space. `None` is the quick way to say that none has.
     pub fn images(
         &self,
         prefix: &[u8],
         position: Position,
         wanted: impl Fn(&[u8]) -> bool,
-    ) -> Result<Images, ReadFailure> {
+    ) -> Result<Option<Images>, ReadFailure> {
+        let slot = (prefix.len() >= PREFIX_LEN).then(|| slot(Bucket::of(prefix)));
+        let is_older = |last: &AtomicU64| last.load(Ordering::Acquire) <= position.0;
+        if slot.is_some_and(|slot| is_older(&self.newest) || is_older(&self.touched[slot])) {
+            return Ok(None);
+        }
         let mut images = Images::new();
         let mut visit = |Item { data, key_length, existed, .. }: &Item| {
             let split = *key_length as usize;
@@ -153,13 +158,11 @@ impl Undo {
                 images.insert(data.slice(..split), existed.then(|| data.slice(split..)));
             }
         };
-        let is_older = |last: &AtomicU64| last.load(Ordering::Acquire) <= position.0;
-        match (prefix.len() >= PREFIX_LEN).then(|| slot(Bucket::of(prefix))) {
-            Some(slot) if is_older(&self.newest) || is_older(&self.touched[slot]) => {}
+        match slot {
             Some(slot) => self.chains.read().walk(slot, position, &mut visit)?,
             None => self.chains.read().walk_all(space_of(prefix), position, &mut visit)?,
         }
-        Ok(images)
+        Ok(Some(images))
     }
 }
 

@@ -37,12 +37,16 @@ impl ReadCounters {
         }
     }
 
-    fn count(&self, question: &Question, lane: Lane) {
-        let lookups = match lane {
+    fn lookups(&self, lane: Lane) -> &Counter {
+        match lane {
             Lane::Fill => &self.fills,
             Lane::Maintenance => &self.maintenance,
             Lane::Uncached => &self.uncached,
-        };
+        }
+    }
+
+    fn count(&self, question: &Question, lane: Lane) {
+        let lookups = self.lookups(lane);
         match question {
             Question::Lookup { ranges, .. } | Question::Index { ranges, .. } => {
                 lookups.add(ranges.len() as u64);
@@ -68,6 +72,23 @@ impl Service {
     ) -> Result<Answer, Unanswered> {
         let replicas = self.replicas.load();
         self.answer_from(replicas.get(&shard).ok_or(Unanswered::Absent)?, question, lane)
+    }
+
+    /// Has the replica here, if there is one, look up this many keys. To learn why it could not,
+    /// [ask](Self::answer) it.
+    pub fn look_up<T>(
+        &self,
+        shard: ShardId,
+        lane: Lane,
+        keys: usize,
+        read: impl FnOnce(&Reader) -> Option<T>,
+    ) -> Option<T> {
+        let replicas = self.replicas.load();
+        let replica = replicas.get(&shard)?;
+        let found = read(&replica.reader)?;
+        self.counters.lookups(lane).add(keys as u64);
+        replica.lookups.fetch_add(keys as u64, Relaxed);
+        Some(found)
     }
 
     fn answer_from(

@@ -56,6 +56,8 @@ pub struct Held {
     saving: Saving,
     /// Of its state, its routes and its latest page.
     size: usize,
+    /// How many its latest page has.
+    slots: u32,
 }
 
 enum Superseding {
@@ -65,11 +67,8 @@ enum Superseding {
 
 impl Held {
     pub fn score(&self) -> f32 {
-        self.saving.score(self.resident.reads.get(), self.size + self.watch_size())
-    }
-
-    fn watch_size(&self) -> usize {
-        self.resident.history.latest().value.page.slots.len() * WATCH_SIZE / 2
+        self.saving
+            .score(self.resident.reads.get(), self.size + self.slots as usize * WATCH_SIZE / 2)
     }
 
     pub fn backlog_length(&self) -> usize {
@@ -170,10 +169,19 @@ impl Ledger {
         self.bytes += size;
         cache.bytes.fetch_add(size, Relaxed);
         cache.keys.fetch_add(1, Relaxed);
+        let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
         let resident = Arc::new(Resident::new(cache, key, history));
         resident.reads.raise_to(reads);
-        self.results.insert(Held { resident, state: Some(state), keys, parked: None, saving, size })
+        self.results.insert(Held {
+            resident,
+            state: Some(state),
+            keys,
+            parked: None,
+            saving,
+            size,
+            slots,
+        })
     }
 
     /// Records what a step made of a result.
@@ -188,6 +196,7 @@ impl Ledger {
         let resident = self.results[slot].resident.clone();
         if let Some(page) = page {
             self.watch(&page);
+            self.results[slot].slots = page.slots.len() as u32;
             self.superseded_bytes += least_size(&resident.history.latest().value.page);
             let version = resident.history.push(step, Shown::new(page));
             self.superseding.push_back(Superseding::Page(version));
