@@ -361,9 +361,11 @@ impl Lane<'_> {
     }
 }
 
-/// In half of all runs, splits shards whatever else is going on. Placement then moves the halves.
-pub async fn split_shards(fleet: &Fleet, mut dice: Dice, until: Instant) {
-    let (is_wanted, longest_rest) = (dice.chance(0.5), dice.pick(&[300, 1500, 3000]));
+/// In some runs, splits shards whatever else is going on. Placement then moves the halves.
+pub async fn split_shards(world: &World, mut dice: Dice, until: Instant) {
+    let World { scenario, fleet, .. } = world;
+    let (is_wanted, longest_rest) =
+        (dice.chance(scenario.split_chance), dice.pick(&[300, 1500, 3000]));
     for _ in 0..if is_wanted { MOST_SPLITS } else { 0 } {
         sleep(dice.millis(0..longest_rest)).await;
         let Some(membership) = fleet.membership().filter(|_| Instant::now() < until) else {

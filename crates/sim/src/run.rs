@@ -107,7 +107,7 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Report {
 
 async fn simulate(seed: u64, bug: Option<Bug>) -> Report {
     let mut dice = Dice::new(seed);
-    let mut scenario = Scenario::draw(&mut dice);
+    let mut scenario = Scenario::draw(seed, &mut dice);
     scenario.layout.bug = bug;
     tracing::info!("{scenario:?}");
     let fleet = match timeout(calm::PATIENCE, Fleet::start(seed, scenario.layout.clone())).await {
@@ -188,7 +188,7 @@ async fn storm(world: &World, dice: &mut Dice) -> Verdict {
     for _ in 0..scenario.lanes {
         actors.push(Lane { world, fleet, damage, dice: dice.fork() }.run(until).boxed_local());
     }
-    actors.push(faults::split_shards(fleet, dice.fork(), until).map(Ok).boxed_local());
+    actors.push(faults::split_shards(world, dice.fork(), until).map(Ok).boxed_local());
     let ended = timeout(2 * scenario.duration + calm::PATIENCE, actors.try_collect::<()>()).await;
     ended.map_err(|_| format!("a drain does not end: {:?}", fleet.ailment()))??;
     fleet.network.set_stalls(Stalls::default());

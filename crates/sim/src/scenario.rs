@@ -1,6 +1,7 @@
 //! What a seed decides before the run: the cluster, the workload, and the kinds of fault.
 //!
 //! Each seed takes only some of the faults and queries, and so spends longer on how those combine.
+//! Seeds from [`UPHEAVALS`] on all go where the rarest bugs were: moves, splits and lost disks at once.
 
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::queries::CACHEABLE;
 use crate::tables::Scale;
+
+pub const UPHEAVALS: u64 = 1_000_000_000;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -33,10 +36,32 @@ pub struct Scenario {
     pub queries: Vec<usize>,
     pub changes_caches: bool,
     pub loads_in_bulk: bool,
+    pub split_chance: f64,
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Scenario {
+    pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
+        let scenario = Scenario::draw_any(dice);
+        if seed < UPHEAVALS { scenario } else { scenario.into_upheaval(dice) }
+    }
+
+    /// Few clients, since they take most of a run's time, and nodes that are soon given up for lost.
+    fn into_upheaval(mut self, dice: &mut Dice) -> Scenario {
+        use Fault::*;
+        let outages = [Kill, PowerLoss, RestartAll, Pause, Isolate, Minority, OneWay, SlowDisk];
+        self.faults = outages.into_iter().filter(|_| dice.chance(0.4)).collect();
+        self.faults.extend([Join, Drain, BadNetwork].into_iter().filter(|_| dice.chance(0.5)));
+        self.faults.extend([0; 2].map(|_| dice.pick(&[EmptyDisk, OldDisk, Amnesia])));
+        (self.lanes, self.duration) = (dice.pick(&[2, 3, 4]), dice.millis(4000..10_000));
+        (self.clients, self.rest_millis, self.write_share) = (3, dice.pick(&[60, 200]), 0.6);
+        (self.loads_in_bulk, self.split_chance) = (false, 0.9);
+        let Layout { nodes, shards, replicas, config, .. } = &mut self.layout;
+        (*nodes, *shards, *replicas) = (dice.pick(&[3, 4, 4, 5, 6, 7]), dice.pick(&[1, 1, 2]), 3);
+        config.cluster.rebuild_after = Duration::from_millis(dice.pick(&[100, 500, 1500]));
+        self
+    }
+
+    fn draw_any(dice: &mut Dice) -> Scenario {
         let share = dice.pick(&[0.15, 0.3, 0.6]);
         let faults = Fault::ALL.into_iter().filter(|_| dice.chance(share)).collect();
         let mut queries: Vec<_> = (0..2 + dice.below(6)).map(|_| dice.below(CACHEABLE)).collect();
@@ -68,6 +93,7 @@ impl Scenario {
             queries,
             changes_caches: dice.chance(0.5),
             loads_in_bulk: dice.chance(0.06),
+            split_chance: 0.5,
         }
     }
 }
