@@ -90,3 +90,8 @@ Each entry says what went wrong, what found it, and the fix.
   called off after its newcomer had become a voter, but before the leader had reported that. The newcomer erased its
   replica, and the leader then lost its disk. The first fix rested on a timer. A replica is now erased only on
   [proof from its group](recovery.md#erasing-a-replica). The script is in `epoch/tests/cluster/disks.rs`.
+- **A burst of writes made a healthy cluster rebuild its indexes** (sequencer; simulator, seed 1019719 at `2458dd2`). The
+  limit on the frames kept for indexes that lag also took frames that were milliseconds old. We first blamed the check,
+  since that run's limit was tiny, but it was right. The last second is now always kept.
+- **A statement could outlive its timeout** (gateway; found by reviewing a change to the history check). `Parse`, `Bind`
+  and `Execute` each got a whole one, and so did the `Sync` that sends a write. They now share it.

@@ -52,3 +52,6 @@ end of the healthy time, for Fresh and for Resident. That history now breaks bot
 It was the session's first use of that statement, just after a token was set on a node that was cut off. The node caught
 up 3.3 s later, which is what preparing waits for; the read then needed a shard without a majority. The split is
 inferred, since the driver's two exchanges were timed as one. Each is now held to the timeout by itself.
+A second reader agreed with that, since PostgreSQL also ends a timeout at `Sync`, but found two things. The new limit let
+preparing take twice the timeout if running was quick, which the old one caught; neither now lends time to the other. And
+the server began a new timeout at every *message*, so a statement sent in one piece could take two or three.

@@ -20,7 +20,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// How long an epoch stays readable even if no index needs it.
     pub retention: Duration,
-    /// The most that the sequencer keeps on disk of old frames for indexes that lag.
+    /// The most that the sequencer keeps on disk of old frames for indexes that lag. It
+    /// overrides `retention`, except for the last second.
     pub retained_bytes: u64,
     /// The most that this node keeps in memory of recent frames.
     pub timeline_bytes: usize,

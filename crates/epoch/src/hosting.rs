@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use tributary_host::Address;
-use tributary_replica::{EntryId, Evidence, GroupId, Machine};
+use tributary_replica::{EntryId, Evidence, Machine};
 use tributary_store::Result;
 
 use crate::relay::HEARTBEAT;
 use crate::steward::{Steward, addresses, goal};
-use crate::{Group, Membership, Position, ShardId, ShardInfo};
+use crate::{Group, Membership, NodeId, Position, ShardId, ShardInfo};
 
 /// The first pause while a replica is in the way of another, or has yet to split. It grows.
 const PAUSE: Duration = Duration::from_millis(2);
@@ -112,7 +112,8 @@ impl<H: ShardHost> Hosting<H> {
     }
 
     async fn try_open(&mut self, membership: &Membership, shard: &ShardInfo) -> Result<()> {
-        let Some(opening) = self.opening(membership, shard)? else { return Ok(()) };
+        let opening = self.holdings()?.opening(self.steward.node.id, membership, shard);
+        let Some(opening) = opening else { return Ok(()) };
         // Its log must never be durable without the state that it starts from.
         if shard.birth > Position(0) && !self.steward.replicas.stored().contains(&shard.id.group())
         {
@@ -124,35 +125,83 @@ impl<H: ShardHost> Hosting<H> {
         Ok(())
     }
 
-    /// `None` if the shard has to wait.
-    fn opening(&self, membership: &Membership, shard: &ShardInfo) -> Result<Option<Opening>> {
-        let open = self.open.keys().filter_map(|id| membership.shard(*id));
-        let in_the_way = |other: &ShardInfo| {
-            other.is_ancestor_of(shard)
-                && self.shards.last_hash(other.id).is_none_or(|last| last >= *shard.hashes.start())
-        };
+    fn holdings(&self) -> Result<Holdings> {
         let mut in_store = self.steward.replicas.in_store()?;
         in_store.retain(|group| *group != crate::sequencer::GROUP);
-        let known = |group: &GroupId| membership.shard(ShardId(group.0));
+        Ok(Holdings {
+            open: self.open.keys().map(|id| (*id, self.shards.last_hash(*id))).collect(),
+            in_store: in_store.into_iter().map(|group| ShardId(group.0)).collect(),
+        })
+    }
+}
+
+/// The shards that are on a node.
+struct Holdings {
+    /// Each with [`ShardHost::last_hash`].
+    open: BTreeMap<ShardId, Option<u32>>,
+    in_store: Vec<ShardId>,
+}
+
+impl Holdings {
+    /// `None` if the shard has to wait.
+    fn opening(&self, me: NodeId, membership: &Membership, shard: &ShardInfo) -> Option<Opening> {
         // An ancestor in the store may itself be waiting to open, and will then replay its past.
-        if open.clone().chain(in_store.iter().filter_map(known)).any(in_the_way) {
-            return Ok(None);
+        let mut here =
+            self.open.keys().chain(&self.in_store).filter_map(|id| membership.shard(*id));
+        let in_the_way = |other: &ShardInfo| {
+            let last = self.open.get(&other.id).copied().flatten();
+            other.is_ancestor_of(shard) && last.is_none_or(|last| last >= *shard.hashes.start())
+        };
+        if here.clone().any(in_the_way) {
+            return None;
         }
         // A shard that the membership has yet to hear of may be a descendant.
-        if !in_store.contains(&shard.id.group()) && in_store.iter().any(|it| known(it).is_none()) {
-            return Ok(None);
+        let is_unknown = |id: &ShardId| membership.shard(*id).is_none();
+        if !self.in_store.contains(&shard.id) && self.in_store.iter().any(is_unknown) {
+            return None;
         }
         let replication = &shard.replication;
-        let unborn = replication.involves(self.steward.node.id)
-            && replication.term == 0
-            && !replication.is_moving();
+        let unborn = replication.involves(me) && replication.term == 0 && !replication.is_moving();
         let founders = addresses(membership, if unborn { &replication.replicas } else { &[] });
-        if !open.chain(in_store.iter().filter_map(known)).any(|it| shard.is_ancestor_of(it)) {
-            return Ok(Some(Opening { founders, floor: Position(0), last_hash: shard.first_end }));
+        if !here.any(|it| shard.is_ancestor_of(it)) {
+            return Some(Opening { founders, floor: Position(0), last_hash: shard.first_end });
         }
         let last_hash = *shard.hashes.end();
         let youngest = membership.shard(membership.shard_of(last_hash + 1));
         let floor = youngest.expect("every hash has a shard").birth;
-        Ok(Some(Opening { founders: Vec::new(), floor, last_hash }))
+        Some(Opening { founders: Vec::new(), floor, last_hash })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Amendment, Replication};
+
+    #[test]
+    fn a_grandchild_waits_for_a_child_that_is_only_stored() {
+        let [parent, child, grandchild] = [1, 2, 3].map(ShardId);
+        let mut membership = Membership::default();
+        for (id, start) in [(parent, 0), (child, 100), (grandchild, 200)] {
+            membership.amend(&Amendment::Shard(ShardInfo {
+                id,
+                hashes: start..=u32::MAX,
+                replication: Replication::default(),
+                first_end: u32::MAX,
+                birth: Position(start.into()),
+                splitting: None,
+            }));
+        }
+        let may_open = |shard, open: &[(ShardId, Option<u32>)]| {
+            let holdings =
+                Holdings { open: open.iter().copied().collect(), in_store: vec![parent, child] };
+            holdings.opening(NodeId(1), &membership, membership.shard(shard).unwrap()).is_some()
+        };
+        // The parent finishes loading between the child's turn and the grandchild's.
+        assert!(!may_open(child, &[(parent, None)]));
+        assert!(!may_open(grandchild, &[(parent, Some(99))]));
+        assert!(may_open(child, &[(parent, Some(99))]));
+        assert!(!may_open(grandchild, &[(parent, Some(99)), (child, Some(u32::MAX))]));
+        assert!(may_open(grandchild, &[(parent, Some(99)), (child, Some(199))]));
     }
 }

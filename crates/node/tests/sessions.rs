@@ -317,3 +317,34 @@ async fn a_copy_repeats_a_batch_that_was_refused() {
     assert_eq!(receive(&mut client, b"CE").await, (b'C', "COPY 2\0".into()));
     assert_eq!(insist(&mut other, COUNT).await, Value::Int(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_timeout_covers_all_the_messages_of_a_statement() {
+    let (network, nodes) = start(12).await;
+    let leader = nodes[0].cluster.membership().sequencer().leader;
+    let [near, far] = [true, false].map(|leads| {
+        nodes.iter().find(|node| (Some(node.cluster.node_id()) == leader) == leads).unwrap()
+    });
+    let (mut writer, mut client) = (near.gateway.session(), connect(far).await);
+    network.isolate(far.host.address());
+    run(&mut writer, "CREATE TABLE late (id int PRIMARY KEY)").await;
+    let token = run(&mut writer, "SHOW tributary.token").await;
+    let token = token.as_str().unwrap();
+    let set = format!("SET statement_timeout = 1000; SET tributary.token = '{token}'\0");
+    send(&mut client, b'Q', &set).await;
+    assert_eq!(receive(&mut client, b"ZE").await.0, b'Z');
+
+    // Parsing waits for the table, and the write then waits for its shard.
+    let sent = tokio::time::Instant::now();
+    send(&mut client, b'P', "\0INSERT INTO late VALUES (1)\0\0\0").await;
+    for (kind, zeros) in [(b'B', 8), (b'E', 5), (b'S', 0)] {
+        send(&mut client, kind, &"\0".repeat(zeros)).await;
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    network.heal();
+    far.cluster.wait_epoch(writer.epoch()).await;
+    network.isolate(far.host.address());
+    assert_eq!(receive(&mut client, b"1E").await.0, b'1');
+    assert_eq!(receive(&mut client, b"CE").await.0, b'E');
+    assert!(sent.elapsed() < Duration::from_millis(1100), "{:?}", sent.elapsed());
+}

@@ -251,9 +251,11 @@ impl Session {
             Err(_) => Reply::Hung,
         };
         let span = self.load.recorder.since(start);
-        // Preparing is an exchange of its own, with its own timeout. It leaves none over for the rest.
-        let preparing = std::mem::take(&mut self.preparing).min(each);
-        let limit = if statements == Some(1) { Some(each + preparing) } else { limit };
+        // Preparing is an exchange of its own, with its own timeout. Neither lends time to the other.
+        let preparing = std::mem::take(&mut self.preparing);
+        let running = (span.end - span.start).saturating_sub(preparing);
+        let apart = each + preparing.min(running).min(each);
+        let limit = if statements == Some(1) { Some(apart) } else { limit };
         self.broken |= matches!(reply, Reply::Lost | Reply::Hung);
         let (session, node) = (self.id, self.node);
         let call = Call { session, node, span, limit, request, reply: reply.clone() };

@@ -24,6 +24,8 @@ use crate::{
 };
 
 const MARK_INTERVAL: Duration = Duration::from_secs(1);
+/// Healthy nodes and indexes may be this far behind, so no burst of frames pushes out younger ones.
+const LEAST_RETENTION: Duration = Duration::from_secs(1);
 /// Bounds the deletions of one epoch when a lagging index lets go of a long history.
 const MARKS_PER_STEP: usize = 8;
 /// Bounds the frames that loading has to replay.
@@ -137,11 +139,12 @@ impl Ledger {
     }
 
     /// How far the horizon may move: past what is older than `retention` and not `needed` by an
-    /// index, and past whatever exceeds `limit` bytes.
+    /// index, and past whatever exceeds `limit` bytes and is not still in use.
     pub fn next_horizon(&self, needed: Epoch, retention: Duration, limit: u64) -> Epoch {
         let expendable = |mark: &&Mark| {
             let unwanted = mark.time + retention <= self.counters.clock && mark.epoch <= needed;
-            unwanted || self.counters.bytes - mark.bytes > limit
+            let is_recent = mark.time + LEAST_RETENTION > self.counters.clock;
+            unwanted || !is_recent && self.counters.bytes - mark.bytes > limit
         };
         let passed = self.marks.iter().take(MARKS_PER_STEP).take_while(expendable);
         passed.last().map_or(self.state.horizon, |mark| mark.epoch)

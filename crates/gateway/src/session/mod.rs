@@ -20,6 +20,7 @@ mod statements;
 mod write;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::Notify;
 use tributary_epoch::Epoch;
@@ -132,7 +133,18 @@ impl Session {
 
     /// Starts the `statement_timeout` of whatever runs next.
     pub(crate) fn start_clock(&mut self) {
-        self.locals.deadline = tokio::time::Instant::now() + self.locals.settings.timeout();
+        self.resume_clock(Duration::ZERO);
+    }
+
+    /// The same for a statement that has `spent` some of it already.
+    pub(crate) fn resume_clock(&mut self, spent: Duration) {
+        let left = self.locals.settings.timeout().saturating_sub(spent);
+        self.locals.deadline = tokio::time::Instant::now() + left;
+    }
+
+    pub(crate) fn time_spent(&self) -> Duration {
+        let left = self.locals.deadline - tokio::time::Instant::now();
+        self.locals.settings.timeout().saturating_sub(left)
     }
 
     /// Whether nothing has to be waited for before a statement is bound or read.

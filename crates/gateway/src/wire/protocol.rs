@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tributary_sql::Parsed;
@@ -43,6 +44,8 @@ pub struct Protocol {
     script: Option<VecDeque<Parsed>>,
     /// Whether the unsent output holds a `ReadyForQuery`.
     finished_reply: bool,
+    /// How long the earlier messages of the statement under way have taken of its timeout.
+    spent: Duration,
 }
 
 enum Mode {
@@ -55,7 +58,14 @@ enum Mode {
 impl Protocol {
     pub fn new(session: Session) -> Protocol {
         let portals = Portals::default();
-        Protocol { session, portals, mode: Mode::Normal, script: None, finished_reply: false }
+        Protocol {
+            session,
+            portals,
+            mode: Mode::Normal,
+            script: None,
+            finished_reply: false,
+            spent: Duration::ZERO,
+        }
     }
 
     /// Nothing is sent while writes are deferred, since their results belong in the middle.
@@ -86,7 +96,7 @@ impl Protocol {
         match tag {
             BIND => self.bind(Body(body)).is_ok(),
             DESCRIBE => self.describe(Body(body)).is_ok(),
-            EXECUTE => self.execute_hit(Body(body)).is_some(),
+            EXECUTE => self.execute_hit(Body(body)).map(|()| self.spent = Duration::ZERO).is_some(),
             PARSE => self.parse_known(Body(body)).is_some(),
             CLOSE => self.close(Body(body)).is_ok(),
             SYNC if !self.session.in_implicit_block() => {
@@ -99,7 +109,10 @@ impl Protocol {
 
     pub(super) async fn handle(&mut self, tag: u8, body: &[u8]) -> Result<(), Closed> {
         self.session.renew_login()?;
-        self.session.start_clock();
+        let spent = std::mem::take(&mut self.spent);
+        let spent =
+            if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };
+        self.session.resume_clock(spent);
         let result = match (&self.mode, tag) {
             (_, TERMINATE) => return Err(Closed::ByClient),
             (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body)).await,
@@ -113,6 +126,10 @@ impl Protocol {
         if let Err(error) = result {
             Box::pin(self.session.fail(error)).await;
             self.mode = Mode::Skipping;
+        } else if matches!(tag, PARSE | BIND | DESCRIBE)
+            || tag == EXECUTE && self.session.has_deferred()
+        {
+            self.spent = self.session.time_spent();
         }
         let finished = |script: &VecDeque<Parsed>| match self.mode {
             Mode::Normal => script.is_empty(),
@@ -166,7 +183,7 @@ impl Protocol {
             self.portals.close_all();
         }
         self.session.ready();
-        self.finished_reply = true;
+        (self.finished_reply, self.spent) = (true, Duration::ZERO);
     }
 
     async fn query(&mut self, mut body: Body<'_>) -> SqlResult<()> {

@@ -81,6 +81,41 @@ async fn a_result_that_changes_and_changes_back_within_one_step_is_right_in_betw
     assert_eq!(rows, [[Value::text(if reader.epoch() < writer.epoch() { "b" } else { "a" })]]);
 }
 
+/// Only the first write changes anything that the result reads. What it joins to is looked up at
+/// the end of the step, and is gone by then.
+#[tokio::test(start_paused = true)]
+async fn a_row_that_comes_and_goes_within_one_step_shows_in_between() {
+    let stage = Stage::with(Layout { shards: 1, ..Layout::default() }).await;
+    stage.run("INSERT INTO users VALUES (1, 'a')").await;
+    let voters = "SELECT u.name FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread =";
+    stage.run(&format!("CREATE CACHE c AS {voters} $1")).await;
+    let voters = &format!("{voters} 7");
+    for _ in 0..10 {
+        stage.expect(voters, "").await;
+    }
+    let (fleet, delay) = (&stage.fleet, Duration::from_millis(1));
+    fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    sleep(Duration::from_secs(2)).await;
+    let membership = fleet.membership().unwrap();
+    let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+    let idle = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+    let [mut reader, mut writer] = [idle, (idle + 1) % 3].map(|it| fleet.connect(it).unwrap());
+
+    fleet.pause(idle);
+    writer.execute("SET synchronous_commit = local", &[]).await.unwrap();
+    let mut tokens = Vec::new();
+    for write in ["INSERT INTO votes VALUES (7, 1)", "DELETE FROM users WHERE id = 1"] {
+        writer.execute(write, &[]).await.unwrap();
+        let token = writer.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
+        tokens.push(format!("SET tributary.token = '{}'", token[0].as_str().unwrap()));
+    }
+    sleep(2 * delay).await;
+    fleet.resume(idle);
+    reader.execute(&tokens[0], &[]).await.unwrap();
+    let rows = reader.execute(voters, &[]).await.unwrap().rows;
+    assert_eq!(rows.len(), usize::from(reader.epoch() < writer.epoch()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_dead_node_is_noticed_while_every_epoch_is_slow() {
     for millis in [200, 400, 800] {

@@ -298,3 +298,16 @@ fn an_index_holds_the_horizon_only_up_to_the_size_limit() {
     assert_eq!(model.ledger.next_horizon(horizon, Duration::ZERO, 10), Epoch(epoch.0 - 1));
     assert_eq!(model.ledger.next_horizon(epoch, Duration::ZERO, u64::MAX), epoch);
 }
+
+#[test]
+fn a_burst_over_the_size_limit_leaves_the_last_second_readable() {
+    let mut model = Model::new();
+    for millis in [1000, 10] {
+        model.next.requests.push(Request::Announce(vec![0; 1000].into()));
+        model.commit(millis);
+    }
+    let before_the_burst = Epoch(model.ledger.state.epoch.0 - 1);
+    assert!(model.ledger.next_horizon(Epoch(0), Duration::MAX, 10) < before_the_burst);
+    model.commit(1000);
+    assert_eq!(model.ledger.next_horizon(Epoch(0), Duration::MAX, 10), before_the_burst);
+}
