@@ -95,3 +95,8 @@ Each entry says what went wrong, what found it, and the fix.
   since that run's limit was tiny, but it was right. The last second is now always kept.
 - **A statement could outlive its timeout** (gateway; found by reviewing a change to the history check). `Parse`, `Bind`
   and `Execute` each got a whole one, and so did the `Sync` that sends a write. They now share it.
+- **A new shard could be left on one disk** (splits; found by reasoning, then staged in `shard/tests/cluster/splits.rs`). A
+  child's first state is safe only because a majority of the parent's logs hold the split. A follower that held it, but
+  crashed before hearing that it had committed, could later give up its log for a snapshot of the parent, or be erased. If
+  the third replica had missed the split, one lost disk then lost the child. Snapshots and releases now name the splits, and a
+  replica applies any that it holds first.

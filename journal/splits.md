@@ -31,9 +31,10 @@ adds the child to the cut and the membership together.
 | The child waits for a founder that is down | It needs no survey where the parent had recovered, since no earlier boot can have met it. |
 | A slow or old parent still owns the child's rows | The child is not opened on that node until the parent has caught up. |
 | A blank parent replays its past over a child that was there first | It asks for a snapshot from after its last split, and takes no entries before. |
+| A follower drops the split unapplied, for a snapshot | Snapshots name their group's splits, and one that is in the log is applied first. |
 | The child's log outlives its first state | The store is flushed before the child opens. |
 
-The last three come of sharing one store, and took most of the thought.
+The last four come of sharing one store, and took most of the thought.
 
 ## Triggers and placement
 

@@ -143,6 +143,8 @@ pub struct Shared {
     pub backlog: AtomicUsize,
     /// The last index whose writes the store holds, flushed or not.
     pub written: AtomicU64,
+    /// The committed entries at which other groups began. It has all of those through `written`.
+    pub births: Mutex<BTreeSet<EntryId>>,
     queue: Mutex<Queue>,
     applier: Applier,
     events: mpsc::UnboundedSender<Event>,
@@ -174,6 +176,7 @@ impl Shared {
             removed: watch::Sender::new(false),
             backlog: AtomicUsize::new(0),
             written: AtomicU64::new(0),
+            births: Mutex::default(),
             queue: Mutex::default(),
             applier,
             events,

@@ -3,6 +3,7 @@
 //! The sender reads a snapshot of the store, off the driver, and has one chunk in flight. If any
 //! chunk fails, the whole transfer does, and Raft asks for another.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,8 @@ pub struct Chunk {
     checksum: u64,
     /// Only on the last chunk.
     pub completes: Option<Applied>,
+    /// See [`Shared::births`]. Also only on the last chunk.
+    pub births: BTreeSet<EntryId>,
 }
 
 impl Message for Chunk {
@@ -132,8 +135,10 @@ pub async fn send(
         let pairs = pairs.map_err(|error| node.host.fail(error)).ok()?;
         let due = started + Duration::from_secs_f64(pairs.len() as f64 / rate);
         let completes = capture.ranges.is_empty().then(|| capture.applied.clone());
+        let births = completes.as_ref().map(|_| group.births.lock().clone()).unwrap_or_default();
         let checksum = xxh3_64(&pairs);
-        let chunk = Chunk { group: group.id, term, transfer, sequence, pairs, checksum, completes };
+        let chunk =
+            Chunk { group: group.id, term, transfer, sequence, pairs, checksum, completes, births };
         node.host.call(to, chunk, CHUNK_TIMEOUT).await.ok().filter(|&taken| taken)?;
         if capture.ranges.is_empty() {
             break;

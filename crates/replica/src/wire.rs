@@ -3,6 +3,8 @@
 //! All that a node has for one peer in one turn, over all groups, is one [`Packet`]. Peer input
 //! never reaches the protobuf parser, and an append's indexes are gapless by construction.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -50,8 +52,9 @@ pub enum Body {
     Barrier(EntryId),
     /// Asks for a release.
     Spare,
-    /// A committed entry, as of which the receiver has no seat.
-    Release(EntryId),
+    /// A committed entry, as of which the receiver has no seat, and the births that the receiver
+    /// may have taken part in.
+    Release(EntryId, BTreeSet<EntryId>),
 }
 
 /// The kinds that cross the network. A kind's number on the wire is its place here.

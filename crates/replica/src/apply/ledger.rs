@@ -5,6 +5,7 @@
 //! that ends the copy, the record says [`Record::Replacing`], and a restart copies again. So a
 //! replica always has either its old state and log, or all that it needs to build the new.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use serde::de::DeserializeOwned;
@@ -12,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use tributary_store::{Batch, Error, KeyRange, Order, Result, Store};
 
 use crate::snapshot::{self, Applied, Chunk};
-use crate::{GroupId, format};
+use crate::{EntryId, GroupId, format};
 
 const RECORD: &[u8] = &[0];
 const STAGING: &[u8] = &[1];
 const MANIFEST: &[u8] = &[1, 0];
 const CHUNKS: &[u8] = &[1, 1];
+const BIRTHS: &[u8] = &[2];
 
 /// Written in the same batch as what it describes.
 #[derive(Serialize, Deserialize)]
@@ -76,12 +78,21 @@ impl Ledger {
         self.read(store, MANIFEST)
     }
 
+    pub fn births(self, store: &dyn Store) -> Result<BTreeSet<EntryId>> {
+        Ok(self.read(store, BIRTHS)?.unwrap_or_default())
+    }
+
+    pub fn put_births(self, births: &BTreeSet<EntryId>, batch: &mut Batch) {
+        batch.put(self.key(BIRTHS), format::encode(births));
+    }
+
     pub fn put_record(self, record: &Record, batch: &mut Batch) {
         batch.put(self.key(RECORD), format::encode(record));
     }
 
     pub fn delete_record(self, batch: &mut Batch) {
         batch.delete(self.key(RECORD));
+        batch.delete(self.key(BIRTHS));
     }
 
     pub fn delete_staging(self, store: &dyn Store, batch: &mut Batch) -> Result<()> {
@@ -92,8 +103,7 @@ impl Ledger {
     }
 
     /// The first chunk replaces whatever was staged.
-    pub fn stage(self, store: &dyn Store, chunk: &Chunk) -> Result<()> {
-        let mut batch = Batch::new();
+    pub fn stage(self, store: &dyn Store, chunk: &Chunk, mut batch: Batch) -> Result<()> {
         if chunk.sequence == 0 {
             self.delete_staging(store, &mut batch)?;
         }

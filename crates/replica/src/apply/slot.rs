@@ -3,7 +3,7 @@
 //! Invariant: between turns, unless a snapshot is being copied, the store holds the machine's
 //! state at exactly `applied`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
@@ -20,7 +20,7 @@ use crate::replica::Replica;
 use crate::shared::{Node, Shared};
 use crate::snapshot::{Applied, Capture, Chunk};
 use crate::storage::{LogState, Storage};
-use crate::{GroupId, Status};
+use crate::{EntryId, GroupId, Status};
 
 /// A turn ends after about this much, and its writes become one batch.
 const TURN_BYTES: usize = 64 << 10;
@@ -71,6 +71,7 @@ impl Slot {
             group,
             machine,
         };
+        *slot.group.births.lock() = slot.ledger.births(&*slot.node.store)?;
         slot.load(&mut state)?;
         slot.seat();
 
@@ -205,9 +206,18 @@ impl Slot {
         membership.entry = entry;
         membership.seats.retain(|_, seat| *seat == Seat::Voter);
         Ledger(offspring).put_record(&Record::Applied(Applied { entry, membership }), batch);
+        self.note_births(&[entry].into(), batch);
         // The entry follows this boot's barrier, so no earlier boot can have met the group.
         if !self.role.recovering {
             self.node.newborn.lock().insert(offspring);
+        }
+    }
+
+    fn note_births(&self, news: &BTreeSet<EntryId>, batch: &mut Batch) {
+        let mut births = self.group.births.lock();
+        if !births.is_superset(news) {
+            births.extend(news);
+            self.ledger.put_births(&births, batch);
         }
     }
 
@@ -248,7 +258,9 @@ impl Slot {
             responder.reply(false);
             return Ok(());
         }
-        self.ledger.stage(&*self.node.store, &chunk)?;
+        let mut batch = Batch::new();
+        self.note_births(&chunk.births, &mut batch);
+        self.ledger.stage(&*self.node.store, &chunk, batch)?;
         let Chunk { term, transfer, sequence, completes, .. } = chunk;
         let Some(applied) = completes else {
             self.incoming = Incoming::Staging { term, transfer, next: sequence + 1 };

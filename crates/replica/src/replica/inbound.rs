@@ -4,6 +4,7 @@
 //! late message from an earlier boot switches back to that one, which is safe: `recovery` lets
 //! old acknowledgements count, and what we then send is not addressed to the new boot.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use raft::eraftpb::{Message, MessageType};
@@ -33,7 +34,7 @@ impl Replica {
         }
         match envelope.body {
             Body::Spare => return self.answer_spare(from, turn),
-            Body::Release(entry) => return self.take_release(entry),
+            Body::Release(entry, births) => return self.take_release(entry, &births),
             Body::Raft(_) if self.released => return,
             _ => {}
         }
@@ -65,7 +66,7 @@ impl Replica {
                 self.heed_newest_membership();
             }
             Body::Barrier(barrier) if for_this_boot => self.recovery.set_barrier(barrier),
-            Body::Report(_) | Body::Barrier(_) | Body::Spare | Body::Release(_) => {}
+            Body::Report(_) | Body::Barrier(_) | Body::Spare | Body::Release(..) => {}
         }
         if matches!(envelope.standing, Standing::Surveying | Standing::CatchingUp) {
             self.raise_barrier(id, turn);
@@ -136,11 +137,27 @@ impl Replica {
     /// log without our knowing that it made us a voter; nobody could then be elected.
     fn heed_newest_membership(&mut self) {
         self.meet_members();
-        let EntryId { term, index } = self.recovery.newest.entry;
+        self.commit(self.recovery.newest.entry);
+    }
+
+    /// Takes word that an entry is committed, if our log has it.
+    fn commit(&mut self, EntryId { term, index }: EntryId) {
         let (leads, follows) = (self.is_leader(), self.raft.raft.state == StateRole::Follower);
         if !leads && term != 0 && self.raft.raft.raft_log.maybe_commit(index, term) && !follows {
             self.step_down();
         }
+    }
+
+    /// Whether our log has one of these entries and has yet to apply it, which it will now do.
+    /// It must not be given up before: a majority of *our* logs is all that holds the new group's
+    /// first state, and no snapshot of ours includes that.
+    pub(super) fn owes_a_birth(&mut self, births: &BTreeSet<EntryId>) -> bool {
+        let (log, applied) = (&self.raft.raft.raft_log, self.applied.entry.index);
+        let is_owed = |it: &&EntryId| {
+            (applied + 1..=log.last_index()).contains(&it.index)
+                && log.match_term(it.index, it.term)
+        };
+        births.iter().rfind(is_owed).map(|birth| self.commit(*birth)).is_some()
     }
 
     /// Answers surveys and tries to end our own, once we know every membership that our log has
@@ -182,7 +199,8 @@ impl Replica {
     pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied) {
         let is_too_old =
             self.group.needs_snapshot(self.applied.entry) && applied.entry.index < self.group.floor;
-        if is_too_old || self.released {
+        let births = self.group.births.lock().clone();
+        if is_too_old || self.released || self.owes_a_birth(&births) {
             return self.group.enqueue(Job::Settle { install: false });
         }
         let raft = &self.raft.raft;

@@ -12,6 +12,9 @@
 //! Invariant: a released replica acknowledges nothing more. If a leader with an old goal seats it
 //! again, it is only a member that is away.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Acquire;
+
 use tributary_host::Address;
 
 use super::Replica;
@@ -25,7 +28,7 @@ impl Replica {
             return;
         }
         if let Some(entry) = self.release_for(self.address()) {
-            self.take_release(entry);
+            self.take_release(entry, &BTreeSet::new());
         }
         let mut others = self.holders().unwrap_or_default();
         others.extend(self.recovery.newest.seats.keys().cloned());
@@ -35,7 +38,7 @@ impl Replica {
 
     pub(super) fn answer_spare(&self, spare: &Address, turn: &mut Turn) {
         if let Some(entry) = self.release_for(spare) {
-            self.tell(spare.clone(), Body::Release(entry), turn);
+            self.tell(spare.clone(), Body::Release(entry, self.group.births.lock().clone()), turn);
         }
     }
 
@@ -44,11 +47,13 @@ impl Replica {
         let membership = &self.applied.membership;
         // A snapshot's membership takes effect before its entry does.
         let entry = self.applied.entry.max(membership.entry);
-        (membership.is_logged() && !membership.seats.contains_key(node)).then_some(entry)
+        let knows_births = self.group.written.load(Acquire) >= membership.entry.index;
+        let is_out = membership.is_logged() && !membership.seats.contains_key(node);
+        (is_out && knows_births).then_some(entry)
     }
 
-    pub(super) fn take_release(&mut self, entry: EntryId) {
-        if entry >= self.last_entry() && self.group.release() {
+    pub(super) fn take_release(&mut self, entry: EntryId, births: &BTreeSet<EntryId>) {
+        if entry >= self.last_entry() && !self.owes_a_birth(births) && self.group.release() {
             self.released = true;
             self.step_down();
         }

@@ -204,6 +204,7 @@ fn a_spare_is_released_only_by_a_membership_that_is_as_new_as_its_log() {
         let mut cluster = Cluster::new(1, 3, 1, 1);
         (0..4).for_each(|node| cluster.start(node));
         cluster.settle().await;
+        sleep(SECOND).await;
         // It will go on knowing only of a group without the newcomer.
         cluster.network.isolate(cluster.address(2));
         cluster.steer(&[0, 1, 3], None);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Config, Membership, ShardId, Splitting};
 use tributary_host::memory::Conditions;
+use tributary_replica::Options;
 use tributary_schema::Placement;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
 use tributary_shard::{Lane, ReadError, Verb};
@@ -269,4 +270,56 @@ async fn the_halves_of_a_large_scattered_source_follow_writes_while_they_fill() 
     };
     futures::join!(splitting, writing);
     audit(&node, node.cluster.newest()).await;
+}
+
+/// The split is committed by the leader and a witness, which dies before it hears so. Both followers
+/// are then far enough behind for a snapshot of the parent, in which the child has no part.
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_holds_a_split_applies_it_before_it_takes_a_snapshot() {
+    let options = Options { flush_bytes: 1 << 10, retained_bytes: 1 << 10, ..Options::default() };
+    let setup = Setup { nodes: 5, shards: 1, options, ..Setup::default() };
+    let (mut cluster, bank) = Bank::open(setup, 40, vec![ranking(Placement::Scattered)]).await;
+    sleep(Duration::from_secs(2)).await;
+    let (parent, delay) = (ShardId(1), Duration::from_millis(5));
+    let keeper = leader(&cluster.node(0).await, parent);
+    let node = cluster.node(keeper).await;
+    let membership = node.cluster.membership().clone();
+    let holders = replicas(&membership, parent).iter().map(|id| id.0 as usize - 1);
+    let followers: Vec<_> = holders.filter(|holder| *holder != keeper).collect();
+    let [laggard, witness] = followers[..] else { panic!("there are three replicas") };
+    let outrun_the_log = async || {
+        for _ in 0..30 {
+            let accounts = bank.accounts_on(&node, parent).into_iter();
+            bank.commit(&node, accounts.map(|id| bank.deposit(id, 0)).collect()).await;
+        }
+    };
+    cluster.network.isolate(&TestCluster::address(laggard));
+    sleep(Duration::from_secs(3)).await;
+    pay_everyone(&bank, &node).await;
+    outrun_the_log().await;
+
+    cluster.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    let has_split = async {
+        let (source, ranges) = (bank.source(&ranking(Placement::Scattered)), [whole_key(&[0])]);
+        let look_up = || node.shards.lookup(&source, node.cluster.newest(), &ranges, Lane::Fill);
+        while look_up().await != Err(ReadError::TooOld) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = has_split => cluster.network.kill(&TestCluster::address(witness)),
+        _ = split(&node, parent) => panic!("no read came between the split and its epoch"),
+    }
+    cluster.network.heal();
+    sleep(Duration::from_secs(3)).await;
+    outrun_the_log().await;
+
+    cluster.network.isolate(&TestCluster::address(laggard));
+    cluster.restart(witness);
+    sleep(Duration::from_secs(3)).await;
+    cluster.replace(keeper);
+    cluster.network.heal();
+    timeout(PATIENCE, cluster.wait_up()).await.expect("one lost disk loses no shard");
+    assert_balances(&cluster.node(keeper).await, 40, OPENING_BALANCE + 1).await;
 }
