@@ -12,6 +12,7 @@ mod client;
 mod command;
 mod data;
 mod engine;
+mod ideal;
 mod import;
 mod job;
 mod keys;

@@ -6,7 +6,8 @@
 //! flush hotter ones.
 //!
 //! Counts saturate, so the hottest keys are read without writing to shared memory, and all are
-//! halved from time to time, so that a key that has cooled is soon forgotten.
+//! halved from time to time. A key that was hot would outlast many halvings, so a result's count
+//! is also believed only as far as the time since its last read bears it out.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
@@ -16,17 +17,17 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
 pub struct Frequency(AtomicU8);
 
 impl Frequency {
-    pub fn get(&self) -> u8 {
+    fn get(&self) -> u8 {
         self.0.load(Relaxed)
     }
 
-    pub fn raise_to(&self, count: u8) {
+    fn raise_to(&self, count: u8) {
         if count > self.get() {
             self.0.store(count, Relaxed);
         }
     }
 
-    pub fn record(&self) -> u8 {
+    fn record(&self) -> u8 {
         let count = self.get().saturating_add(1);
         self.raise_to(count);
         count
@@ -36,6 +37,40 @@ impl Frequency {
         let count = self.get() / 2;
         self.0.store(count, Relaxed);
         count
+    }
+}
+
+/// Time, counted in misses. It wraps, but only after every count has been halved away.
+#[derive(Clone, Copy)]
+pub struct Tick(pub u8);
+
+const TICKS_TO_A_HALVING: usize = 32;
+
+/// Recent reads of a resident result.
+#[derive(Default)]
+pub struct Popularity {
+    pub count: Frequency,
+    last_read: AtomicU8,
+}
+
+impl Popularity {
+    /// A count, times the ticks for which a key with that count goes unread one time in thirty.
+    const SUSPICIOUS: u8 = 160;
+
+    pub fn new(count: u8, Tick(now): Tick) -> Self {
+        Self { count: Frequency(count.into()), last_read: now.into() }
+    }
+
+    pub fn record(&self, Tick(now): Tick) -> u8 {
+        if self.last_read.load(Relaxed) != now {
+            self.last_read.store(now, Relaxed);
+        }
+        self.count.record()
+    }
+
+    pub fn get(&self, Tick(now): Tick) -> u8 {
+        let idle = now.wrapping_sub(self.last_read.load(Relaxed));
+        self.count.get().min(Self::SUSPICIOUS.checked_div(idle).unwrap_or(u8::MAX))
     }
 }
 
@@ -122,11 +157,19 @@ impl Policy {
         self.counters(hash).iter().for_each(|counter| counter.raise_to(count));
     }
 
-    /// Halves the sketch if it is due, and says whether residents' counts must be halved too.
-    pub fn age(&self) -> bool {
-        let is_due = self.recorded.load(Relaxed) > self.sketch.len();
+    /// Moves `now` on if a tick is due. Says whether that halved the sketch, in which case
+    /// residents' counts must be halved too.
+    pub fn age(&self, now: &mut Tick) -> bool {
+        let tick = self.sketch.len() / TICKS_TO_A_HALVING;
+        let left = TICKS_TO_A_HALVING - usize::from(now.0) % TICKS_TO_A_HALVING;
+        let ticks = left.min(self.recorded.load(Relaxed) / tick);
+        if ticks == 0 {
+            return false;
+        }
+        self.recorded.store(0, Relaxed);
+        now.0 = now.0.wrapping_add(ticks as u8);
+        let is_due = ticks == left;
         if is_due {
-            self.recorded.store(0, Relaxed);
             self.sketch.iter().for_each(|counter| _ = counter.halve());
         }
         is_due

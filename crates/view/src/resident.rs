@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::cells::{Cells, Content};
 use crate::dataflow::Page;
 use crate::history::History;
-use crate::policy::Frequency;
+use crate::policy::{Popularity, Tick};
 use crate::render::{Overrides, render};
 use crate::{At, CacheHandle, Formats, Request, Served};
 
@@ -47,7 +47,7 @@ impl Key {
 pub struct Resident {
     pub cache: CacheHandle,
     pub key: Key,
-    pub reads: Frequency,
+    pub reads: Popularity,
     pub history: History<Shown>,
     /// Whether it has changes that are [put off](crate::maintain) until someone wants it.
     is_parked: AtomicBool,
@@ -55,8 +55,8 @@ pub struct Resident {
 }
 
 impl Resident {
-    pub fn new(cache: CacheHandle, key: Key, history: History<Shown>) -> Self {
-        let (reads, is_parked, is_wanted) = Default::default();
+    pub fn new(cache: CacheHandle, key: Key, reads: Popularity, history: History<Shown>) -> Self {
+        let (is_parked, is_wanted) = Default::default();
         Self { cache, key, reads, history, is_parked, is_wanted }
     }
 
@@ -128,6 +128,7 @@ pub struct Residents {
     table: papaya::HashMap<u64, Arc<Resident>, FxBuildHasher>,
     pub cells: Cells,
     done: AtomicU64,
+    now: AtomicU8,
     reply_bytes: Arc<AtomicUsize>,
     /// How many bytes of replies the budget has room for.
     reply_allowance: AtomicUsize,
@@ -139,6 +140,7 @@ impl Residents {
             table: papaya::HashMap::default(),
             cells: Cells::new(budget),
             done: AtomicU64::new(done.0),
+            now: AtomicU8::new(0),
             reply_bytes: Arc::default(),
             reply_allowance: AtomicUsize::new(0),
         }
@@ -151,6 +153,14 @@ impl Residents {
 
     pub fn set_done(&self, epoch: Epoch) {
         self.done.store(epoch.0, Release);
+    }
+
+    pub fn now(&self) -> Tick {
+        Tick(self.now.load(Relaxed))
+    }
+
+    pub fn set_now(&self, Tick(now): Tick) {
+        self.now.store(now, Relaxed);
     }
 
     pub fn insert(&self, resident: Arc<Resident>) {
@@ -193,7 +203,7 @@ impl Residents {
         if !is_ours || resident.is_parked() {
             return None;
         }
-        let is_hot = resident.reads.record() >= HOT;
+        let is_hot = resident.reads.record(self.now()) >= HOT;
         let start = out.len();
         let mut at = if let At::Latest(_) = request.at { done } else { floor };
         loop {

@@ -10,6 +10,7 @@ use super::search::Search;
 use super::setup::{Setup, Stage};
 use crate::client::System;
 use crate::engine::{Engine, Sample, Settings};
+use crate::ideal::best_hit_rate;
 use crate::verify::verify;
 
 /// Where the warm-up starts, in requests per second for each server core.
@@ -92,6 +93,11 @@ impl Options {
         let peak_memory = servers.peak_memory(&run.counters);
         let Search { engine, total, steps, strict, .. } = search;
         drop(engine);
+        let (address, used) = (&servers.target.sql[0], run.counters.cache_bytes);
+        let best_hit_rate = match run.counters.hit_rate().filter(|_| used > 0.0) {
+            Some(_) => Some(best_hit_rate(address, &model.data, facts.zipf, used).await?),
+            None => None,
+        };
         eprintln!("checking");
         let verified =
             verify(&servers.target, &model, self.check_keys, facts.generator_cores).await?;
@@ -103,6 +109,7 @@ impl Options {
             searched: rate.is_none(),
             void,
             measured: Measured::new(&facts, &run, peak_memory),
+            best_hit_rate,
             setup: facts,
             checks,
             steps,

@@ -28,6 +28,8 @@ pub struct Report {
     pub void: bool,
     #[serde(flatten)]
     pub measured: Measured,
+    /// Of the best fixed choice of keys for the same view memory.
+    pub best_hit_rate: Option<f64>,
     pub checks: Checks,
     pub steps: Vec<Step>,
 }
@@ -187,7 +189,11 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}\n\n{}{}", self.setup, self.measured, self.checks)
+        write!(f, "{}\n\n{}", self.setup, self.measured)?;
+        if let Some(best) = self.best_hit_rate {
+            writeln!(f, "ideal      {:.2}% hits with the best fixed choice of keys", best * 100.0)?;
+        }
+        write!(f, "{}", self.checks)
     }
 }
 

@@ -19,7 +19,7 @@ use super::{Candidate, RESULT_OVERHEAD, Resting, least_size};
 use crate::cells::Content;
 use crate::dataflow::Page;
 use crate::history::{History, Step, Version};
-use crate::policy::Saving;
+use crate::policy::{Popularity, Saving, Tick};
 use crate::resident::{Resident, Residents, Shown};
 
 /// A route in a B-tree that is two thirds full, and the result's own copy of the hash.
@@ -66,9 +66,9 @@ enum Superseding {
 }
 
 impl Held {
-    pub fn score(&self) -> f32 {
+    pub fn score(&self, now: Tick) -> f32 {
         self.saving
-            .score(self.resident.reads.get(), self.size + self.slots as usize * WATCH_SIZE / 2)
+            .score(self.resident.reads.get(now), self.size + self.slots as usize * WATCH_SIZE / 2)
     }
 
     pub fn backlog_length(&self) -> usize {
@@ -171,8 +171,8 @@ impl Ledger {
         cache.keys.fetch_add(1, Relaxed);
         let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
-        let resident = Arc::new(Resident::new(cache, key, history));
-        resident.reads.raise_to(reads);
+        let reads = Popularity::new(reads, self.residents.now());
+        let resident = Arc::new(Resident::new(cache, key, reads, history));
         self.results.insert(Held {
             resident,
             state: Some(state),

@@ -358,7 +358,10 @@ impl Maintainer {
 
     fn evict(&mut self, slot: Slot) {
         let resident = self.ledger.remove(slot);
-        self.views.0.policy.remember(resident.key.hash, resident.reads.get());
+        self.views
+            .0
+            .policy
+            .remember(resident.key.hash, resident.reads.get(self.views.0.residents.now()));
         self.overdue.remove(&resident.key.hash);
         self.evictions.increment();
     }
@@ -375,12 +378,15 @@ impl Maintainer {
         let (residents, policy, budget) =
             (&views.0.residents, &views.0.policy, views.0.config.budget);
         self.ledger.forget_before(views.0.cluster.settled().min(residents.done()));
-        if policy.age() {
+        let mut now = residents.now();
+        let is_halved = policy.age(&mut now);
+        residents.set_now(now);
+        if is_halved {
             let cooled = self
                 .ledger
                 .results()
                 .iter()
-                .filter(|(_, held)| held.resident.reads.halve() < HOT / 2);
+                .filter(|(_, held)| held.resident.reads.count.halve() < HOT / 2);
             cooled.for_each(|(_, held)| held.resident.history.latest().value.drop_reply());
         }
         let fixed = policy.fixed_size() + residents.cells.fixed_size();
@@ -432,7 +438,8 @@ impl Maintainer {
             first + (self.random >> 33) as usize % (last - first + 1)
         };
         let drawn = (0..SAMPLE * 8).map(|_| draw()).chain([first]);
-        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score())));
+        let now = self.views.0.residents.now();
+        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
         scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }
 }

@@ -176,7 +176,7 @@ impl Maintainer {
     /// next one, and every write's acknowledgement is waiting for this step. So only the most read
     /// results take their changes now. The others keep them for when they are next wanted.
     fn park_the_cold(&mut self, work: &mut BTreeMap<Slot, Work>, arrivals: &Arrivals) {
-        let mut optional = Vec::new();
+        let (mut optional, now) = (Vec::new(), self.views.0.residents.now());
         for (slot, work) in work.iter() {
             let held = &self.ledger.results()[*slot];
             let is_small = held.backlog_length() + work.backlog.len() <= MOST_PUT_OFF
@@ -184,7 +184,7 @@ impl Maintainer {
             let is_awaited = arrivals.filled_at.contains_key(slot)
                 || arrivals.wanted.contains(&held.resident.key.hash);
             if is_small && !is_awaited {
-                optional.push((!held.resident.is_parked(), held.resident.reads.get(), *slot));
+                optional.push((!held.resident.is_parked(), held.resident.reads.get(now), *slot));
             }
         }
         optional.sort_unstable();
