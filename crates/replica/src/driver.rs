@@ -62,6 +62,9 @@ pub struct Turn {
     pub rounds: Rounds,
     /// Handed to the appliers since the last flush began.
     pub unflushed_bytes: usize,
+    /// The groups whose appliers have new entries. One that was woken for each would take the
+    /// driver's core as many times.
+    pub fed: Vec<Arc<Shared>>,
     packets: BTreeMap<Address, Vec<Envelope>>,
 }
 
@@ -110,6 +113,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
             writes: Vec::new(),
             rounds: Rounds::new(&node.options),
             unflushed_bytes: 0,
+            fed: Vec::new(),
             packets: BTreeMap::new(),
         },
         touched: BTreeSet::new(),
@@ -295,6 +299,7 @@ impl Driver {
         for (to, envelopes) in std::mem::take(packets) {
             self.node.host.send(&to, Packet(envelopes));
         }
+        self.turn.fed.drain(..).for_each(|group| group.applier.wake());
         if !self.flushing && self.turn.unflushed_bytes >= self.node.options.flush_bytes {
             (self.flushing, self.turn.unflushed_bytes) = (true, 0);
             let groups = self.replicas.values().map(|replica| &replica.group);

@@ -146,7 +146,7 @@ pub struct Shared {
     /// The committed entries at which other groups began. It has all of those through `written`.
     pub births: Mutex<BTreeSet<EntryId>>,
     queue: Mutex<Queue>,
-    applier: Applier,
+    pub applier: Applier,
     events: mpsc::UnboundedSender<Event>,
 }
 
@@ -212,6 +212,7 @@ impl Shared {
 
     pub fn enqueue(&self, job: Job) {
         self.applier.enqueue(self.id, job);
+        self.applier.wake();
     }
 
     pub fn propose(&self, proposed: Proposed) {

@@ -4,6 +4,7 @@
 //! drops the single keys in it, so that this equals the order of the calls.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
@@ -14,7 +15,17 @@ use crate::{Cursor, KeyRange, Order, Reader, Result, Visitor};
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
     pub(crate) ranges: Vec<KeyRange>,
-    pub(crate) keys: BTreeMap<Bytes, Option<Bytes>>,
+    pub(crate) keys: BTreeMap<Bytes, Write>,
+}
+
+/// What a batch does to one key.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// `None` deletes it.
+    pub value: Option<Bytes>,
+    /// A promise that the key is absent until now. If it is deleted again soon, the disk need never
+    /// hear of it.
+    pub is_new: bool,
 }
 
 impl Batch {
@@ -23,19 +34,28 @@ impl Batch {
     }
 
     pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
-        self.keys.insert(key.into(), Some(value.into()));
+        self.set(key.into(), Write { value: Some(value.into()), is_new: false });
     }
 
     pub fn delete(&mut self, key: impl Into<Bytes>) {
-        self.keys.insert(key.into(), None);
+        self.set(key.into(), Write { value: None, is_new: false });
+    }
+
+    fn set(&mut self, key: Bytes, write: Write) {
+        match self.keys.entry(key) {
+            Entry::Occupied(mut earlier) => earlier.get_mut().value = write.value,
+            Entry::Vacant(slot) => _ = slot.insert(write),
+        }
     }
 
     /// Puts or deletes many keys. That takes linear time if they are in order.
-    pub fn set_all(&mut self, writes: impl ExactSizeIterator<Item = (Bytes, Option<Bytes>)>) {
-        if writes.len() > self.keys.len().max(16) {
-            self.keys.append(&mut writes.collect());
-        } else {
-            self.keys.extend(writes);
+    pub fn set_all(&mut self, writes: impl ExactSizeIterator<Item = (Bytes, Write)>) {
+        if writes.len() <= self.keys.len().max(16) {
+            return writes.for_each(|(key, write)| self.set(key, write));
+        }
+        for (key, earlier) in std::mem::replace(&mut self.keys, writes.collect()) {
+            let is_new = earlier.is_new;
+            self.keys.entry(key).or_insert(earlier).is_new = is_new;
         }
     }
 
@@ -53,7 +73,7 @@ impl Batch {
     /// Adds the writes of `later`, as if they were made after this batch's own.
     pub fn extend(&mut self, later: Batch) {
         later.ranges.into_iter().for_each(|range| self.delete_range(range));
-        self.keys.extend(later.keys);
+        self.set_all(later.keys.into_iter());
     }
 
     pub fn is_empty(&self) -> bool {
@@ -85,7 +105,7 @@ pub struct Overlay<'a> {
 impl Reader for Overlay<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match self.batch.keys.get(key) {
-            Some(written) => Ok(written.clone()),
+            Some(written) => Ok(written.value.clone()),
             None if self.batch.erases(key) => Ok(None),
             None => self.base.get(key),
         }
@@ -107,41 +127,58 @@ impl Cursor for OverlayCursor<'_> {
             return Ok(());
         }
         let batch = self.batch;
-        let mut written =
-            batch.keys.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
-        let mut written = std::iter::from_fn(|| match order {
-            Order::Forward => written.next(),
-            Order::Reverse => written.next_back(),
+        let written = batch.keys.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
+        let written = written.map(|(key, write)| (&key[..], write.value.as_deref()));
+        merge(written, order, visit, |visit| {
+            self.base.scan(start, end, order, &mut |key, value| match batch.erases(key) {
+                true => ControlFlow::Continue(()),
+                false => visit(key, value),
+            })
         })
-        .peekable();
-        let reached = |ours: &[u8], stored: &[u8]| match order {
-            Order::Forward => ours <= stored,
-            Order::Reverse => ours >= stored,
-        };
-
-        let mut merge = |stored: Option<(&[u8], &[u8])>| {
-            let mut shadowed = false;
-            while let Some((key, value)) =
-                written.next_if(|(key, _)| stored.is_none_or(|(stored, _)| reached(key, stored)))
-            {
-                shadowed = stored.is_some_and(|(stored, _)| stored == key);
-                if let Some(value) = value {
-                    visit(key, value)?;
-                }
-            }
-            match stored {
-                Some((key, value)) if !shadowed && !batch.erases(key) => visit(key, value),
-                _ => ControlFlow::Continue(()),
-            }
-        };
-        let mut flow = ControlFlow::Continue(());
-        self.base.scan(start, end, order, &mut |key, value| {
-            flow = merge(Some((key, value)));
-            flow
-        })?;
-        if flow.is_continue() {
-            let _ = merge(None);
-        }
-        Ok(())
     }
+}
+
+/// Visits what the scan `below` finds, as changed by `written`, which is in ascending order.
+pub(crate) fn merge<'a>(
+    mut written: impl DoubleEndedIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    order: Order,
+    visit: &mut Visitor,
+    below: impl FnOnce(&mut Visitor) -> Result<()>,
+) -> Result<()> {
+    let mut written = std::iter::from_fn(|| match order {
+        Order::Forward => written.next(),
+        Order::Reverse => written.next_back(),
+    })
+    .peekable();
+    if written.peek().is_none() {
+        return below(visit);
+    }
+    let reached = |ours: &[u8], stored: &[u8]| match order {
+        Order::Forward => ours <= stored,
+        Order::Reverse => ours >= stored,
+    };
+    let mut advance = |stored: Option<(&[u8], &[u8])>| {
+        let mut shadowed = false;
+        while let Some((key, value)) =
+            written.next_if(|(key, _)| stored.is_none_or(|(stored, _)| reached(key, stored)))
+        {
+            shadowed = stored.is_some_and(|(stored, _)| stored == key);
+            if let Some(value) = value {
+                visit(key, value)?;
+            }
+        }
+        match stored {
+            Some((key, value)) if !shadowed => visit(key, value),
+            _ => ControlFlow::Continue(()),
+        }
+    };
+    let mut flow = ControlFlow::Continue(());
+    below(&mut |key, value| {
+        flow = advance(Some((key, value)));
+        flow
+    })?;
+    if flow.is_continue() {
+        _ = advance(None);
+    }
+    Ok(())
 }

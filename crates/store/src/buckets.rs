@@ -246,7 +246,7 @@ impl Lookups {
         let mut keys = batch
             .keys
             .iter()
-            .filter_map(|(key, value)| Some((prefix_of(key)?, key, value)))
+            .filter_map(|(key, write)| Some((prefix_of(key)?, key, &write.value)))
             .peekable();
         let mut writes = Vec::new();
         while let Some(&(prefix, ..)) = keys.peek() {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use batch::{Batch, Overlay};
+pub use batch::{Batch, Overlay, Write};
 pub use buckets::BucketCache;
 pub use memory::MemoryStore;
 pub use range::{KeyRange, successor};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
-use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
+use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, Write};
 
 /// A handle to an imaginary disk. Clones share it.
 #[derive(Clone, Default)]
@@ -61,11 +61,12 @@ impl Store for MemoryStore {
                 map.remove(key);
             }
         }
-        for (key, value) in &batch.keys {
-            match value {
+        for (key, Write { value, is_new }) in &batch.keys {
+            let old = match value {
                 Some(value) => map.insert(key.clone(), value.clone()),
                 None => map.remove(key),
             };
+            assert!(!is_new || old.is_none(), "{key:?} was promised to be new");
         }
         Ok(())
     }

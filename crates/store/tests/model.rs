@@ -40,8 +40,11 @@ fn stage(writes: &[Write], model: &mut Model) -> Batch {
             Write::Put(key, value) => {
                 // Some are large, so that a cached bucket is cut short.
                 let value = vec![value; if value < 128 { 1 } else { usize::from(value) * 40 }];
-                model.insert(key.clone(), value.clone());
-                batch.put(key, value);
+                let is_new = model.insert(key.clone(), value.clone()).is_none();
+                // A writer need not say that a key is new.
+                let is_new = is_new && value[0] % 4 != 0;
+                let write = tributary_store::Write { value: Some(value.into()), is_new };
+                batch.set_all([(key.into(), write)].into_iter());
             }
             Write::Delete(key) => {
                 model.remove(&key);
@@ -88,9 +91,11 @@ proptest! {
         rounds in vec((vec(write(), 0..30), vec(write(), 0..10), any::<bool>()), 1..8),
         probes in vec((key(), key(), 1..20usize), 30),
     ) {
-        let dir = tempfile::tempdir().unwrap();
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        // The small one's buffer keeps filling, and some batches count as bulk writes.
+        let [small, large] = [(0, 128 << 10), (1, 16 << 20)].map(|(n, bytes)| RocksStore::open(dirs[n].path(), bytes).unwrap());
         let cached = BucketCache::new(std::sync::Arc::new(MemoryStore::new()), 1 << 20);
-        let stores: [&dyn Store; 3] = [&MemoryStore::new(), &cached, &RocksStore::open(dir.path(), 1 << 20).unwrap()];
+        let stores: [&dyn Store; 4] = [&MemoryStore::new(), &cached, &small, &large];
         for store in stores {
             let mut model = Model::new();
             for (first, second, flush) in &rounds {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use tributary_store::{
-    Batch, BucketCache, KeyRange, MemoryStore, Order, Reader, RocksStore, Store,
+    Batch, BucketCache, KeyRange, MemoryStore, Order, Reader, RocksStore, Store, Write,
 };
 
 const BUCKETS: u8 = 24;
@@ -95,4 +95,86 @@ fn writers_that_meet_lose_nothing_when_batches_also_delete_ranges() {
             });
         }
     });
+}
+
+/// Moves one entry along, as a ranking does, and leaves a trail that is trimmed. Some rounds come
+/// with enough ballast to be bulk writes.
+fn advance(store: &RocksStore, writer: u8, round: u64) {
+    let key = |suffix, round: u64| [&key(writer, suffix)[..], &round.to_be_bytes()].concat();
+    let mut batch = Batch::default();
+    let value = Some(round.to_be_bytes().to_vec().into());
+    batch.set_all([(key(1, round).into(), Write { value, is_new: true })].into_iter());
+    batch.delete(key(1, round.wrapping_sub(1)));
+    batch.put(self::key(writer, 0), round.to_be_bytes().to_vec());
+    batch.put(key(2, round), vec![0; if round % 1000 > 990 { 70 << 10 } else { 500 }]);
+    if round % 400 == 399 {
+        batch.delete_range(KeyRange::new(key(2, 0), key(2, round - 100)));
+    }
+    store.write(&batch).unwrap();
+}
+
+/// The round of `advance` that a reader shows, all of it.
+fn round_of(reader: &dyn Reader, writer: u8, order: Order) -> u64 {
+    let mut found = Vec::new();
+    let mut visit = |_: &[u8], value: &[u8]| {
+        found.push(number(value));
+        ControlFlow::Continue(())
+    };
+    reader.scan(&key(writer, 0), &key(writer, 2), order, &mut visit).unwrap();
+    assert!(matches!(found[..], [a, b] if a == b), "{found:?}");
+    found[0]
+}
+
+#[test]
+fn batches_stay_whole_while_buffers_are_saved() {
+    const LAST: u64 = 4 * ROUNDS;
+    let dir = tempfile::tempdir().unwrap();
+    let store = &RocksStore::open(dir.path(), 1 << 20).unwrap();
+    let written = [const { AtomicU64::new(0) }; 2];
+    std::thread::scope(|scope| {
+        for (writer, written) in (0..).zip(&written) {
+            advance(store, writer, 0);
+            scope.spawn(move || {
+                for round in 1..=LAST {
+                    advance(store, writer, round);
+                    written.store(round, SeqCst);
+                    if round % 700 == 0 {
+                        store.flush().unwrap();
+                    }
+                }
+            });
+            scope.spawn(move || {
+                while let least @ ..LAST = written.load(SeqCst) {
+                    assert!(round_of(store, writer, Order::Forward) >= least);
+                    assert!(round_of(store, writer, Order::Reverse) >= least);
+                    assert!(round_of(&*store.snapshot(), writer, Order::Forward) >= least);
+                    assert!(number(&store.get(&key(writer, 0)).unwrap().unwrap()) >= least);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn what_is_left_after_a_stop_is_a_prefix_of_the_batches() {
+    let (dir, mut next) = (tempfile::tempdir().unwrap(), 0);
+    for length in [300, 1200, 50, 2500, 995, 700] {
+        let store = RocksStore::open(dir.path(), 1 << 20).unwrap();
+        let flushed = next + length / 3;
+        for round in next..next + length {
+            (0..2).for_each(|writer| advance(&store, writer, round));
+            if round == flushed {
+                store.flush().unwrap();
+            }
+        }
+        drop(store);
+        let store = RocksStore::open(dir.path(), 1 << 20).unwrap();
+        let [first, second] = [0, 1].map(|writer| round_of(&store, writer, Order::Forward));
+        assert!(second >= flushed && (second..=second + 1).contains(&first), "{first} {second}");
+        if second < first {
+            advance(&store, 1, first);
+            store.flush().unwrap();
+        }
+        next = first + 1;
+    }
 }

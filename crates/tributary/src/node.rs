@@ -45,9 +45,9 @@ const PROBE_PERIOD: Duration = Duration::from_millis(250);
 /// A hand-over takes a tenth of a second, unless there is nobody to hand over to.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
 const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
-/// The scrub takes 0.2% of a core.
-const SCRUB_TURN: Duration = Duration::from_millis(4);
-const SCRUB_PAUSE: Duration = Duration::from_secs(2);
+/// The scrub takes 0.2% of a core, in turns too short to hold up a read.
+const SCRUB_TURN: Duration = Duration::from_micros(400);
+const SCRUB_PAUSE: Duration = Duration::from_millis(250);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -160,7 +160,7 @@ impl Options {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
 
-    /// RocksDB's share of the storage cache, which must at least hold its indexes and filters.
+    /// RocksDB's share of the storage cache, for its write buffer, indexes, filters and blocks.
     fn block_cache(&self) -> usize {
         self.storage_cache.0 / 8 * 3
     }

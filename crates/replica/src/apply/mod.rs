@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tributary_host::{Address, Responder};
 use tributary_store::{Batch, KeyRange, Result};
@@ -130,36 +131,54 @@ enum Input {
 
 /// A handle to one loop, which ends when the last handle is dropped.
 #[derive(Clone)]
-pub struct Applier(mpsc::UnboundedSender<Input>);
+pub struct Applier {
+    inbox: Arc<Mutex<Vec<Input>>>,
+    bell: mpsc::Sender<()>,
+}
 
 impl Applier {
     pub fn open(&self, group: Arc<Shared>, founders: Vec<Address>, machine: Box<dyn AnyMachine>) {
-        _ = self.0.send(Input::Open(group, founders, machine));
+        self.inbox.lock().push(Input::Open(group, founders, machine));
+        self.wake();
     }
 
+    /// The job may wait until [`Applier::wake`].
     pub fn enqueue(&self, group: GroupId, job: Job) {
-        _ = self.0.send(Input::Job(group, job));
+        self.inbox.lock().push(Input::Job(group, job));
+    }
+
+    pub fn wake(&self) {
+        if !self.inbox.lock().is_empty() {
+            _ = self.bell.try_send(());
+        }
     }
 }
 
 pub fn start(node: &Arc<Node>) -> Applier {
-    let (sender, inputs) = mpsc::unbounded_channel();
-    let owned = node.clone();
-    node.host.spawn_dedicated("apply", async move { owned.supervise(run(&owned, inputs)).await });
-    Applier(sender)
+    let (bell, rings) = mpsc::channel(1);
+    let applier = Applier { inbox: Arc::default(), bell };
+    let (owned, inbox) = (node.clone(), applier.inbox.clone());
+    let work = async move { owned.supervise(run(&owned, &inbox, rings)).await };
+    node.host.spawn_dedicated("apply", work);
+    applier
 }
 
-async fn run(node: &Arc<Node>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+async fn run(
+    node: &Arc<Node>,
+    inbox: &Mutex<Vec<Input>>,
+    mut rings: mpsc::Receiver<()>,
+) -> Result<()> {
     let mut slots = BTreeMap::<GroupId, Slot>::new();
     let (mut received, mut busy) = (Vec::new(), Vec::new());
     loop {
-        if busy.is_empty() || !inputs.is_empty() {
-            if inputs.recv_many(&mut received, usize::MAX).await == 0 {
+        if busy.is_empty() || !rings.is_empty() {
+            if rings.recv().await.is_none() {
                 return Ok(());
             }
         } else {
             tokio::task::yield_now().await;
         }
+        std::mem::swap(&mut received, &mut inbox.lock());
         for input in received.drain(..) {
             match input {
                 Input::Open(group, founders, machine) => {

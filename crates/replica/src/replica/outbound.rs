@@ -120,13 +120,9 @@ impl Replica {
         self.group.backlog.fetch_add(cost, Relaxed);
         turn.unflushed_bytes += cost;
         let commands = entry.data;
-        self.group.enqueue(Job::Apply(Committed {
-            entry: id,
-            commands,
-            membership,
-            waiters,
-            cost,
-        }));
+        let committed = Committed { entry: id, commands, membership, waiters, cost };
+        self.group.applier.enqueue(self.group.id, Job::Apply(committed));
+        turn.fed.push(self.group.clone());
         Ok(())
     }
 

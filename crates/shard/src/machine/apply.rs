@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Placement, SourceId};
-use tributary_store::{Batch, KeyRange, Order, Reader, Result};
+use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 
 use super::derive;
 use super::edits::{Edit, Edits};
@@ -147,9 +147,9 @@ impl<'a> Applier<'a> {
             undo.record(self.position, changed().map(|(key, edit)| (key, edit.old.as_ref())));
         }
         let mut writes = Vec::with_capacity(edits.len());
-        for (key, Edit { new, .. }) in edits.into_iter().filter(|(_, edit)| edit.is_change()) {
+        for (key, Edit { old, new }) in edits.into_iter().filter(|(_, edit)| edit.is_change()) {
             self.state.hot.update(&key, &new);
-            writes.push((key, new));
+            writes.push((key, Write { value: new, is_new: old.is_none() }));
         }
         self.batch.set_all(writes.into_iter());
         true

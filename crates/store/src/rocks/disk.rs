@@ -1,0 +1,378 @@
+//! RocksDB itself: its options, and the ways in and out.
+//!
+//! There is one column family and no write-ahead log. Memtables reach the disk oldest first, a write
+//! never spans two, and a file is ingested only after they have all been flushed. So what survives a
+//! crash is a prefix of what was written.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
+use rocksdb::{
+    BlockBasedOptions, BlockBasedTablePinningTier, Cache, DB, DBCompressionType, DBRawIterator,
+    DataBlockIndexType, Env, ErrorKind, IngestExternalFileOptions, Options, ReadOptions,
+    SliceTransform, Snapshot, SstFileWriter, WriteBatch, WriteOptions, properties,
+};
+
+use super::buffer::Buffer;
+use super::pace::{self, Hurry, Pace};
+use crate::corruption::{self, noting};
+use crate::{Cursor, Error, KeyRange, Order, PREFIX_LEN, Result, Visitor};
+
+const MEMTABLE_BYTES: usize = 32 << 20;
+/// Keys are hashed, so a compaction of level 0 rewrites all of the next level however little it
+/// adds, and every read has to ask each of its files.
+pub const LEVEL_0_FILES: u64 = 5;
+/// Where a buffer is written before RocksDB takes it.
+const NEW_FILE: &str = "buffer.new";
+
+/// A scan that steps over this many dead entries in the memtable has it flushed. The flush drops
+/// the overwritten ones, and a few flushes bring on the compaction that drops the rest.
+const DEAD_ENTRIES_PER_SCAN: usize = 4096;
+
+pub struct Disk {
+    db: Arc<DB>,
+    cache: Cache,
+    cache_bytes: usize,
+    for_files: Options,
+    unlogged: WriteOptions,
+}
+
+impl Disk {
+    pub fn open(dir: &Path, cache_bytes: usize, hurry: &Hurry) -> Result<Self> {
+        std::fs::create_dir_all(dir).map_err(io)?;
+        corruption::check(dir)?;
+        let cache = Cache::new_hyper_clock_cache(cache_bytes, 0);
+        let mut options = options(&cache)?;
+        let for_files = options.clone();
+        options.set_compaction_filter_factory(hurry.clone());
+        // Levels are sized dynamically, so these are level 0, the first level in use, and the rest.
+        let (plain, lz4) = (DBCompressionType::None, DBCompressionType::Lz4);
+        options.set_compression_per_level(&[plain, plain, lz4]);
+        let mut unlogged = WriteOptions::default();
+        unlogged.disable_wal(true);
+        // No insert hints: RocksDB shares one between a batch's keys and its ranges, and loses keys.
+        let db = Arc::new(DB::open(&options, dir)?);
+        Ok(Self { db, cache, cache_bytes, for_files, unlogged })
+    }
+
+    pub fn verify(&self, start: &[u8], time: Duration) -> Result<Vec<u8>> {
+        let (started, mut options) = (Instant::now(), ReadOptions::default());
+        options.set_total_order_seek(true);
+        options.fill_cache(false);
+        let mut iterator = self.db.raw_iterator_opt(options);
+        iterator.seek(start);
+        while iterator.valid() {
+            iterator.next();
+            if started.elapsed() >= time {
+                break;
+            }
+        }
+        noting(self.db.path(), iterator.status())?;
+        Ok(iterator.key().unwrap_or_default().to_vec())
+    }
+
+    /// Fails if a flush or a compaction has.
+    pub fn check(&self) -> Result<()> {
+        match self.db.property_int_value(properties::BACKGROUND_ERRORS)? {
+            None | Some(0) => Ok(()),
+            // Only a write says what the error was.
+            Some(_) => self.write(std::iter::empty(), std::iter::empty(), 0),
+        }
+    }
+
+    pub fn level_0_files(&self) -> Result<u64> {
+        Ok(self.db.property_int_value(properties::num_files_at_level(0))?.unwrap_or(0))
+    }
+
+    pub fn compact_level_0_at(&self, files: u64) -> Result<()> {
+        Ok(self.db.set_options(&[("level0_file_num_compaction_trigger", &files.to_string())])?)
+    }
+
+    /// The share of the cache that whole filters and indexes hold.
+    pub fn pinned_share(&self) -> f64 {
+        self.cache.get_pinned_usage() as f64 / self.cache_bytes as f64
+    }
+
+    /// Whether new files get their filters and indexes in pages, which are cached like any other.
+    pub fn set_paged(&self, paged: bool) -> Result<()> {
+        let table = match paged {
+            true => "{partition_filters=true;index_type=kTwoLevelIndexSearch}",
+            false => "{partition_filters=false;index_type=kBinarySearch}",
+        };
+        Ok(self.db.set_options(&[("block_based_table_factory", table)])?)
+    }
+
+    /// Deletes the ranges and then sets the keys, atomically, in the memtable.
+    pub fn write<'a>(
+        &self,
+        ranges: impl Iterator<Item = (&'a Bytes, &'a Bytes)>,
+        keys: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        most_bytes: usize,
+    ) -> Result<()> {
+        stop_counting();
+        let mut writes = WriteBatch::with_capacity_bytes(most_bytes);
+        ranges.for_each(|(start, end)| writes.delete_range(start, end));
+        for (key, value) in keys {
+            match value {
+                Some(value) => writes.put(key, value),
+                None => writes.delete(key),
+            }
+        }
+        noting(self.db.path(), self.db.write_opt(writes, &self.unlogged))
+    }
+
+    /// Adds a buffer as one file, atomically and durably. One thread at a time may call this.
+    pub fn ingest(&self, buffer: &Buffer, pace: &mut Pace) -> Result<()> {
+        let path = self.db.path().join(NEW_FILE);
+        // One left by a crash may be another name for a live file, and must not be overwritten.
+        if path.try_exists().map_err(io)? {
+            std::fs::remove_file(&path).map_err(io)?;
+        }
+        let mut file = SstFileWriter::create(&self.for_files);
+        file.open(&path)?;
+        // A file's ranges do not delete its own keys.
+        buffer.ranges().try_for_each(|(start, end)| file.delete_range(start, end))?;
+        for (key, value) in buffer.keys() {
+            match value {
+                Some(value) => file.put(key, value)?,
+                None => file.delete(key)?,
+            }
+            pace.step();
+        }
+        file.finish()?;
+        read_back(&path, pace).map_err(io)?;
+        self.flush()?;
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        noting(self.db.path(), self.db.ingest_external_file_opts(&options, vec![path]))
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        noting(self.db.path(), self.db.flush())
+    }
+
+    pub fn approximate_bytes(&self, ranges: &[KeyRange]) -> u64 {
+        let ranges: Vec<_> =
+            ranges.iter().map(|it| rocksdb::Range::new(&it.start, &it.end)).collect();
+        self.db.get_approximate_sizes(&ranges).into_iter().sum()
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        stop_counting();
+        let value = noting(self.db.path(), self.db.get_pinned(key))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    /// For scans within `start..end`, of the disk as it is now.
+    pub fn cursor(&self, start: &[u8], end: &[u8]) -> impl Cursor {
+        Bounded::new(&self.db, ReadOptions::default(), start, end)
+    }
+
+    /// For scans that [stay within a prefix](seeks_within_prefix), of the disk as it was at some
+    /// time since `idle` was made.
+    pub fn borrow_cursor(&self, idle: &Arc<Iterators>) -> impl Cursor + use<> {
+        let iterator = idle.0.lock().pop();
+        let iterator = iterator.unwrap_or_else(|| {
+            stop_counting();
+            let mut options = ReadOptions::default();
+            options.set_prefix_same_as_start(true);
+            PrefixIterator::new(self.db.clone(), |db| db.raw_iterator_opt(options))
+        });
+        Borrowed { iterator: Some(iterator), owner: idle.clone() }
+    }
+
+    pub fn snapshot(&self) -> DiskSnapshot {
+        DiskSnapshot::new(self.db.clone(), |db| db.snapshot())
+    }
+}
+
+/// RocksDB drops a file that it writes for us from the kernel's cache, though it holds the hottest keys.
+fn read_back(path: &Path, pace: &mut Pace) -> std::io::Result<()> {
+    let (mut file, mut piece) = (File::open(path)?, vec![0; 128 << 10]);
+    while file.read(&mut piece)? > 0 {
+        pace.stride();
+    }
+    Ok(())
+}
+
+fn options(cache: &Cache) -> Result<Options> {
+    let mut options = Options::default().get_options_from_string(format!(
+        "memtable_op_scan_flush_trigger={DEAD_ENTRIES_PER_SCAN};memtable_max_range_deletions=256"
+    ))?;
+    options.create_if_missing(true);
+    options.set_keep_log_file_num(4);
+    options.set_max_log_file_size(4 << 20);
+    options.set_max_background_jobs(3);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_env(&background_threads()?);
+    // Steady writeback, so that a flush does not leave the Raft log's fsync a backlog to wait for.
+    options.set_bytes_per_sync(1 << 20);
+    // Copying more at once would be a long stretch.
+    options.set_writable_file_max_buffer_size(256 << 10);
+    options.set_compaction_readahead_size(512 << 10);
+
+    options.set_write_buffer_size(MEMTABLE_BYTES);
+    options.set_max_write_buffer_number(4);
+    // A writer that waits for another would otherwise spin, on a core that has reads to serve.
+    options.set_enable_write_thread_adaptive_yield(false);
+    options.set_level_zero_file_num_compaction_trigger(LEVEL_0_FILES as i32);
+    options.set_max_bytes_for_level_base(LEVEL_0_FILES * MEMTABLE_BYTES as u64);
+    options.set_target_file_size_base(MEMTABLE_BYTES as u64);
+    options.set_compression_type(DBCompressionType::None);
+
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(PREFIX_LEN));
+    options.set_memtable_prefix_bloom_ratio(0.05);
+    options.set_memtable_whole_key_filtering(true);
+
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(cache);
+    table.set_bloom_filter(10.0, false);
+    table.set_whole_key_filtering(true);
+    table.set_cache_index_and_filter_blocks(true);
+    // A whole filter is megabytes, which no read should have to fetch. `Upkeep` bounds their sum.
+    table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+    table.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
+    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    options.set_block_based_table_factory(&table);
+    Ok(options)
+}
+
+/// Flushes keep a larger share of a core than compactions, since writes soon stop without them.
+fn background_threads() -> Result<Env> {
+    let mut env = Env::new()?;
+    env.lower_thread_pool_cpu_priority();
+    pace::humbly(|| env.set_high_priority_background_threads(1));
+    Ok(env)
+}
+
+/// Each thread counts what it does for RocksDB, until it is told not to.
+fn stop_counting() {
+    set_perf_stats(PerfStatsLevel::Disable);
+}
+
+pub fn io(error: std::io::Error) -> Error {
+    Error::Io(error.to_string())
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Self {
+        match error.kind() {
+            ErrorKind::Corruption => Self::Corrupt(error.into_string()),
+            _ => Self::Io(error.into_string()),
+        }
+    }
+}
+
+self_cell::self_cell!(
+    pub struct DiskSnapshot {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+impl DiskSnapshot {
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let value = noting(self.borrow_owner().path(), self.borrow_dependent().get_pinned(key))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    /// For scans within `start..end`.
+    pub fn cursor(&self, start: &[u8], end: &[u8]) -> impl Cursor {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        Bounded::new(self.borrow_owner(), options, start, end)
+    }
+}
+
+/// An iterator's bounds are fixed, so one that has them serves no other scan.
+struct Bounded<'a>(&'a DB, DBRawIterator<'a>);
+
+impl<'a> Bounded<'a> {
+    fn new(db: &'a DB, mut options: ReadOptions, start: &[u8], end: &[u8]) -> Self {
+        options.set_total_order_seek(true);
+        options.set_iterate_range(start..end);
+        Self(db, db.raw_iterator_opt(options))
+    }
+}
+
+impl Cursor for Bounded<'_> {
+    fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
+        noting(self.0.path(), walk(&mut self.1, start, end, order, visit))
+    }
+}
+
+self_cell::self_cell!(
+    /// It skips files by their prefix filters, and stops at the prefix's end.
+    struct PrefixIterator {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: DBRawIterator,
+    }
+);
+
+/// Iterators between scans, at most one for each thread. Making one costs about as much as a seek.
+#[derive(Default)]
+pub struct Iterators(Mutex<Vec<PrefixIterator>>);
+
+struct Borrowed {
+    iterator: Option<PrefixIterator>,
+    owner: Arc<Iterators>,
+}
+
+impl Cursor for Borrowed {
+    fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
+        let mut iterator = self.iterator.take().expect("a cursor is not used after it has failed");
+        iterator
+            .with_dependent_mut(|db, it| noting(db.path(), walk(it, start, end, order, visit)))?;
+        self.iterator = Some(iterator);
+        Ok(())
+    }
+}
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        self.owner.0.lock().extend(self.iterator.take());
+    }
+}
+
+/// Whether all of `start..end` has the prefix of the key that the scan seeks to.
+pub fn seeks_within_prefix(start: &[u8], end: &[u8], order: Order) -> bool {
+    let Some(prefix) = start.get(..PREFIX_LEN) else { return false };
+    end.starts_with(prefix)
+        || order == Order::Forward && prefix[0] != 0xff && *end <= *crate::successor(prefix)
+}
+
+fn walk(
+    iterator: &mut DBRawIterator,
+    start: &[u8],
+    end: &[u8],
+    order: Order,
+    visit: &mut Visitor,
+) -> Result<()> {
+    match order {
+        Order::Forward => iterator.seek(start),
+        Order::Reverse => {
+            iterator.seek_for_prev(end);
+            if iterator.key() == Some(end) {
+                iterator.prev();
+            }
+        }
+    }
+    while let Some((key, value)) = iterator.item() {
+        if key < start || key >= end || visit(key, value).is_break() {
+            break;
+        }
+        match order {
+            Order::Forward => iterator.next(),
+            Order::Reverse => iterator.prev(),
+        }
+    }
+    Ok(iterator.status()?)
+}

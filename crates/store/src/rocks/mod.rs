@@ -1,0 +1,300 @@
+//! The store on RocksDB, behind a write buffer of our own.
+//!
+//! Small batches only change the *active* buffer, which nets out counters, rankings and bookkeeping.
+//! When it is full it is *frozen*, and saved as one file. Bulk writes go straight to a memtable.
+//!
+//! Invariants:
+//! - The store is the disk, under the frozen buffer, under the active one. That holds whether or not
+//!   the disk has the frozen one yet, so a reader only has to take all three under one lock.
+//! - A buffer reaches the disk whole, and after all that was written before it. So what survives a
+//!   crash is a prefix of the batches.
+
+mod buffer;
+mod disk;
+mod pace;
+mod upkeep;
+
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
+
+use self::buffer::{Buffer, Buffered};
+use self::disk::{Disk, DiskSnapshot, Iterators, seeks_within_prefix};
+use self::pace::Hurry;
+use self::upkeep::Upkeep;
+use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, corruption};
+
+/// A batch this large is a bulk write, if enough of them come.
+const BULK_BYTES: usize = 64 << 10;
+const MAX_BUFFER_BYTES: usize = 64 << 20;
+const CHORES_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct RocksStore {
+    shared: Arc<Shared>,
+    saver: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    disk: Disk,
+    layers: RwLock<Layers>,
+    /// Held from freezing a buffer until the disk has it.
+    saving: Mutex<()>,
+    buffer_bytes: usize,
+    hurry: Hurry,
+    /// What the saver met, for the next writer to report.
+    failure: OnceLock<Error>,
+    closing: AtomicBool,
+}
+
+#[derive(Default)]
+struct Layers {
+    active: Buffer,
+    frozen: Option<Arc<Buffer>>,
+    /// Replaced whenever the disk has been written.
+    iterators: Arc<Iterators>,
+    /// The weight of recent large batches, which the saver wears down.
+    bulk: usize,
+}
+
+impl RocksStore {
+    /// Opens or creates a store. `memory` caps the write buffer together with the block cache, which
+    /// also holds indexes and filters. During bulk writes, memtables take up to 128 MiB more.
+    pub fn open(dir: &Path, memory: usize) -> Result<Self> {
+        let (hurry, buffer_bytes) = (Hurry::default(), (memory / 4).min(MAX_BUFFER_BYTES));
+        let disk = Disk::open(dir, memory - buffer_bytes, &hurry)?;
+        disk.verify(&[], corruption::VERIFY_FOR)?;
+        let shared = Arc::new(Shared {
+            disk,
+            layers: RwLock::default(),
+            saving: Mutex::default(),
+            buffer_bytes,
+            hurry,
+            failure: OnceLock::new(),
+            closing: AtomicBool::new(false),
+        });
+        let saver = std::thread::Builder::new().name("saver".into());
+        let theirs = shared.clone();
+        let saver = saver.spawn(move || theirs.run_saver()).map_err(disk::io)?;
+        Ok(Self { shared, saver: Some(saver) })
+    }
+
+    /// Reads from `start` on for about `time`, only to check checksums. Returns where to go on,
+    /// which after the last key is the beginning.
+    pub fn verify(&self, start: &[u8], time: Duration) -> Result<Vec<u8>> {
+        self.shared.disk.verify(start, time)
+    }
+}
+
+impl Drop for RocksStore {
+    fn drop(&mut self) {
+        self.shared.closing.store(true, SeqCst);
+        if let Some(saver) = self.saver.take() {
+            saver.thread().unpark();
+            _ = saver.join();
+        }
+    }
+}
+
+impl Shared {
+    fn run_saver(&self) {
+        pace::give_way();
+        let (mut upkeep, mut last_chores) = (Upkeep::default(), Instant::now());
+        while !self.closing.load(SeqCst) {
+            let mut done = Ok(());
+            if self.layers.read().active.bytes() >= self.buffer_bytes {
+                done = self.save();
+            }
+            if last_chores.elapsed() >= CHORES_INTERVAL {
+                last_chores = Instant::now();
+                done = done.and_then(|()| self.do_chores(&mut upkeep));
+            }
+            if let Err(error) = done {
+                _ = self.failure.set(error);
+                return;
+            }
+            std::thread::park_timeout(CHORES_INTERVAL);
+        }
+    }
+
+    fn do_chores(&self, upkeep: &mut Upkeep) -> Result<()> {
+        let mut layers = self.layers.write();
+        layers.bulk = layers.bulk.saturating_sub(self.buffer_bytes / 2);
+        let is_bulk = self.is_bulk(&layers);
+        drop(layers);
+        self.hurry.set(upkeep.round(&self.disk, is_bulk)?);
+        // Idle iterators would pin files that have been compacted away.
+        self.renew_iterators();
+        Ok(())
+    }
+
+    fn is_bulk(&self, layers: &Layers) -> bool {
+        layers.bulk >= self.buffer_bytes / 2
+    }
+
+    fn renew_iterators(&self) {
+        let fresh = Arc::default();
+        let stale = std::mem::replace(&mut self.layers.write().iterators, fresh);
+        drop(stale);
+    }
+
+    /// Moves all that is buffered to the disk, though not always durably.
+    fn save(&self) -> Result<()> {
+        let saving = self.saving.lock();
+        self.failure.get().cloned().map_or(Ok(()), Err)?;
+        if self.layers.read().active.is_empty() {
+            return Ok(());
+        }
+        let (fresh, mut layers) = (Buffer::default(), self.layers.write());
+        let frozen = Arc::new(std::mem::replace(&mut layers.active, fresh));
+        layers.frozen = Some(frozen.clone());
+        drop(layers);
+
+        let mut pace = self.hurry.pace();
+        let saved = match self.hurry.is_set() {
+            // RocksDB holds up writes to its memtable if it must, but takes any number of files.
+            true => self.disk.write(frozen.ranges(), frozen.keys(), frozen.bytes()),
+            false => self.disk.ingest(&frozen, &mut pace),
+        };
+        saved.inspect_err(|error| _ = self.failure.set(error.clone()))?;
+        self.renew_iterators();
+        self.layers.write().frozen = None;
+        drop(saving);
+
+        // Scans that still have it get a moment, or freeing it would fall to one of them.
+        if !self.hurry.is_set() && Arc::strong_count(&frozen) > 1 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Arc::into_inner(frozen).into_iter().for_each(|it| it.dismantle(|| pace.step()));
+        Ok(())
+    }
+
+    fn write_in_bulk(&self, batch: &Batch, bytes: usize) -> Result<()> {
+        self.hurry.set(true);
+        self.save()?;
+        let ranges = batch.ranges.iter().map(|range| (&range.start, &range.end));
+        let keys = batch.keys.iter().map(|(key, write)| (&key[..], write.value.as_deref()));
+        self.disk.write(ranges, keys, bytes)?;
+        self.renew_iterators();
+        Ok(())
+    }
+}
+
+impl Layers {
+    /// The newest first.
+    fn buffers(&self) -> impl Iterator<Item = &Buffer> {
+        std::iter::once(&self.active).chain(self.frozen.as_deref())
+    }
+}
+
+impl Reader for RocksStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let buffered = self.shared.layers.read().buffers().find_map(|buffer| buffer.get(key));
+        buffered.map_or_else(|| self.shared.disk.get(key), Ok)
+    }
+
+    fn cursor(&self) -> Box<dyn Cursor + '_> {
+        Box::new(&*self.shared)
+    }
+}
+
+impl Cursor for &Shared {
+    fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
+        if start >= end {
+            return Ok(());
+        }
+        let is_narrow = seeks_within_prefix(start, end, order);
+        let matters = |buffer: &Buffer| !is_narrow || buffer.may_affect(start, end);
+        let layers = self.layers.read();
+        let active = matters(&layers.active).then(|| layers.active.clone());
+        let frozen = layers.frozen.as_ref().filter(|it| matters(it)).cloned();
+        let buffers: SmallVec<[_; 2]> = active.iter().chain(frozen.as_deref()).collect();
+        if is_narrow {
+            let mut cursor = self.disk.borrow_cursor(&layers.iterators);
+            drop(layers);
+            Buffered(&buffers, &mut cursor).scan(start, end, order, visit)
+        } else {
+            let mut cursor = self.disk.cursor(start, end);
+            drop(layers);
+            Buffered(&buffers, &mut cursor).scan(start, end, order, visit)
+        }
+    }
+}
+
+impl Store for RocksStore {
+    fn write(&self, batch: &Batch) -> Result<()> {
+        let shared = &*self.shared;
+        shared.failure.get().cloned().map_or(Ok(()), Err)?;
+        let (weight, limit) = (buffer::weigh(batch), shared.buffer_bytes);
+        let mut layers = shared.layers.write();
+        if weight >= BULK_BYTES {
+            layers.bulk = (layers.bulk + weight).min(limit * 3 / 2);
+            if shared.is_bulk(&layers) {
+                drop(layers);
+                return shared.write_in_bulk(batch, weight);
+            }
+        }
+        layers.active.absorb(batch);
+        let buffered = layers.active.bytes();
+        drop(layers);
+        if buffered >= limit * 3 / 2 {
+            shared.hurry.set(true);
+            return shared.save();
+        } else if buffered >= limit {
+            self.saver.iter().for_each(|saver| saver.thread().unpark());
+        }
+        Ok(())
+    }
+
+    fn for_lookups(&self) -> &dyn Reader {
+        self
+    }
+
+    fn snapshot(&self) -> Arc<dyn Reader> {
+        let layers = self.shared.layers.read();
+        let buffers = layers.buffers().cloned().collect();
+        Arc::new(Snapshot { buffers, disk: self.shared.disk.snapshot() })
+    }
+
+    fn approximate_bytes(&self, ranges: &[KeyRange]) -> u64 {
+        self.shared.disk.approximate_bytes(ranges)
+    }
+
+    fn flush(&self) -> Result<()> {
+        pace::humbly(|| self.shared.save())?;
+        self.shared.disk.flush()
+    }
+}
+
+struct Snapshot {
+    /// The newest first.
+    buffers: Vec<Buffer>,
+    disk: DiskSnapshot,
+}
+
+impl Reader for Snapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let buffered = self.buffers.iter().find_map(|buffer| buffer.get(key));
+        buffered.map_or_else(|| self.disk.get(key), Ok)
+    }
+
+    fn cursor(&self) -> Box<dyn Cursor + '_> {
+        Box::new(self)
+    }
+}
+
+impl Cursor for &Snapshot {
+    fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
+        if start >= end {
+            return Ok(());
+        }
+        let buffers: Vec<_> = self.buffers.iter().collect();
+        Buffered(&buffers, &mut self.disk.cursor(start, end)).scan(start, end, order, visit)
+    }
+}

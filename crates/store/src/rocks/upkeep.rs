@@ -1,0 +1,96 @@
+//! Adjusting RocksDB to what it holds and how it is being written. Only speed and memory depend on it.
+
+use super::disk::{Disk, LEVEL_0_FILES};
+use crate::Result;
+
+/// Whole filters are the quicker to ask, so files have them until they take this much of the cache.
+const PAGED_ABOVE: f64 = 0.8;
+const WHOLE_BELOW: f64 = 0.5;
+const LOADING_FILES: u64 = 8;
+/// RocksDB slows writes down at 20.
+const BEHIND_FILES: u64 = 18;
+/// How many rounds without bulk writes end a load.
+const QUIET_ROUNDS: u32 = 3;
+
+#[derive(Default)]
+pub struct Upkeep {
+    phase: Phase,
+    is_paged: bool,
+    /// When the pinned memory was last added up, which takes a pass over the cache.
+    level_0_files: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    #[default]
+    Steady,
+    /// Level 0 may grow further than usual.
+    Loading { quiet_rounds: u32 },
+    /// What a load left in level 0 is being compacted, so that reads need not keep asking it.
+    Settling { files: u64 },
+}
+
+impl Upkeep {
+    /// Called every second or so. Says whether background work has to hurry.
+    pub fn round(&mut self, disk: &Disk, is_bulk: bool) -> Result<bool> {
+        disk.check()?;
+        let files = disk.level_0_files()?;
+        if self.level_0_files.replace(files) != Some(files) {
+            self.choose_filters(disk)?;
+        }
+        self.phase = match self.phase {
+            Phase::Loading { .. } if is_bulk => Phase::Loading { quiet_rounds: 0 },
+            _ if is_bulk => {
+                disk.compact_level_0_at(LOADING_FILES)?;
+                Phase::Loading { quiet_rounds: 0 }
+            }
+            Phase::Loading { quiet_rounds: QUIET_ROUNDS } => {
+                disk.flush()?;
+                let files = disk.level_0_files()?;
+                disk.compact_level_0_at(2)?;
+                Phase::Settling { files }
+            }
+            Phase::Loading { quiet_rounds } => Phase::Loading { quiet_rounds: quiet_rounds + 1 },
+            Phase::Settling { files: before } if files < before.max(2) => {
+                disk.compact_level_0_at(LEVEL_0_FILES)?;
+                Phase::Steady
+            }
+            phase => phase,
+        };
+        Ok(is_bulk || files >= BEHIND_FILES)
+    }
+
+    fn choose_filters(&mut self, disk: &Disk) -> Result<()> {
+        let paged = disk.pinned_share() > if self.is_paged { WHOLE_BELOW } else { PAGED_ABOVE };
+        if paged != std::mem::replace(&mut self.is_paged, paged) {
+            disk.set_paged(paged)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::pace::Hurry;
+    use super::*;
+
+    fn add_file(disk: &Disk, number: u64) {
+        let keys: Vec<_> = (0..20_000).map(|key| (key * 16 + number).to_be_bytes()).collect();
+        disk.write(std::iter::empty(), keys.iter().map(|key| (&key[..], Some(&[][..]))), 0)
+            .unwrap();
+        disk.flush().unwrap();
+    }
+
+    #[test]
+    fn filters_stop_being_pinned_when_they_outgrow_the_cache() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path(), 30 << 10, &Hurry::default()).unwrap();
+        add_file(&disk, 0);
+        Upkeep::default().round(&disk, false).unwrap();
+        let whole = disk.pinned_share();
+        add_file(&disk, 1);
+        let both = disk.pinned_share();
+        assert!(whole > PAGED_ABOVE && both < whole * 1.2, "{whole} and then {both}");
+        assert!((0..2u64).all(|key| disk.get(&key.to_be_bytes()).unwrap().is_some()));
+    }
+}
