@@ -34,14 +34,16 @@ mod planted;
 pub mod shared_bytes;
 pub mod tcp;
 pub mod watch;
+pub mod workers;
 
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, abortable};
 use tokio::sync::oneshot;
-use tokio::task::AbortHandle;
 
+pub use futures::future::AbortHandle;
 pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, Metrics};
 pub use peers::{Call, Responder};
@@ -51,7 +53,8 @@ pub use planted::Bug;
 trait Transport: Send + Sync + 'static {
     /// Starts carrying a new outgoing link, until the link closes.
     fn connect(&self, host: &Host, link: Arc<link::Link>);
-    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn threads(&self) -> usize;
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     fn wall_clock(&self) -> SystemTime;
@@ -93,7 +96,14 @@ impl Host {
 
     /// Starts a task that pauses and dies with this node. Dropping the handle does not stop it.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        self.0.transport.spawn(Box::pin(task))
+        let (task, handle) = abortable(task);
+        self.0.transport.spawn(Box::pin(task.map(drop)));
+        handle
+    }
+
+    /// How many tasks can run at once.
+    pub fn threads(&self) -> usize {
+        self.0.transport.threads()
     }
 
     /// Like [`Host::spawn`], with the task's output: `None` if the node died first.

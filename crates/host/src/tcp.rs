@@ -20,11 +20,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
 use crate::link::{Frame, Link};
+use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
 /// Names the protocol and its version.
@@ -51,21 +51,23 @@ const KEPT_WRITE_BYTES: usize = 128 << 10;
 /// A node known as `address` that accepts peers on `listener`. If that is bound to one IP,
 /// outgoing connections leave from it.
 pub fn serve(listener: TcpListener, address: Address) -> io::Result<Host> {
-    serve_with(listener, address, None, || {})
+    serve_with(listener, address, None, None, || {})
 }
 
-/// Like [`serve`], over TLS if there are `secrets`. [`Host::fail`] calls `last_act` before it aborts the process.
+/// Like [`serve`], over TLS if there are `secrets`, and on `workers` instead of the current runtime
+/// if there are any. [`Host::fail`] calls `last_act` before it aborts the process.
 pub fn serve_with(
     listener: TcpListener,
     address: Address,
     secrets: Option<&NodeSecrets>,
+    workers: Option<&'static Workers>,
     last_act: impl Fn() + Send + Sync + 'static,
 ) -> io::Result<Host> {
     let source = Some(listener.local_addr()?.ip()).filter(|ip| !ip.is_unspecified());
     let tls = secrets.map(|secrets| secrets.to_peers.clone());
     let host = Host::new(
         address,
-        Tcp { runtime: Handle::current(), source, tls, last_act: Box::new(last_act) },
+        Tcp { runtime: Handle::current(), workers, source, tls, last_act: Box::new(last_act) },
     );
     host.spawn(accept(host.clone(), listener, secrets.map(|secrets| secrets.for_peers.clone())));
     Ok(host)
@@ -75,7 +77,13 @@ pub fn serve_with(
 pub fn client(tls: Option<PeerClient>) -> Host {
     Host::new(
         Address::new("client"),
-        Tcp { runtime: Handle::current(), source: None, tls, last_act: Box::new(|| {}) },
+        Tcp {
+            runtime: Handle::current(),
+            workers: None,
+            source: None,
+            tls,
+            last_act: Box::new(|| {}),
+        },
     )
 }
 
@@ -96,6 +104,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 struct Tcp {
     runtime: Handle,
+    workers: Option<&'static Workers>,
     source: Option<IpAddr>,
     tls: Option<PeerClient>,
     last_act: Box<dyn Fn() + Send + Sync>,
@@ -103,11 +112,18 @@ struct Tcp {
 
 impl Transport for Tcp {
     fn connect(&self, host: &Host, link: Arc<Link>) {
-        self.runtime.spawn(dial(host.clone(), link, self.source, self.tls.clone()));
+        host.spawn(dial(host.clone(), link, self.source, self.tls.clone()));
     }
 
-    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        self.runtime.spawn(task).abort_handle()
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        match self.workers {
+            Some(workers) => workers.spawn(task),
+            None => _ = self.runtime.spawn(task),
+        }
+    }
+
+    fn threads(&self) -> usize {
+        self.workers.map_or_else(|| self.runtime.metrics().num_workers(), Workers::count)
     }
 
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
@@ -178,12 +194,13 @@ fn check_cluster(host: &Host, hello: &Hello) -> io::Result<()> {
     if ours { Ok(()) } else { Err(invalid("the peer belongs to another cluster")) }
 }
 
-fn configure(stream: &TcpStream) -> io::Result<()> {
+fn configure(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
-    let socket = SockRef::from(stream);
+    let socket = SockRef::from(&stream);
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_PERIOD))
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_PERIOD))?;
+    Ok(if Socket::can_adopt() { Box::new(Socket::adopt(stream)?) } else { Box::new(stream) })
 }
 
 async fn accept(host: Host, listener: TcpListener, tls: Option<TlsServer>) {
@@ -212,11 +229,11 @@ async fn answer(
     tls: Option<TlsServer>,
     stranger: OwnedSemaphorePermit,
 ) -> io::Result<()> {
-    configure(&stream)?;
+    let stream = configure(stream)?;
     let handshake = async {
         let mut stream: Box<dyn Stream> = match tls {
             Some(tls) => Box::new(Box::pin(tls.accept(stream)).await?),
-            None => Box::new(stream),
+            None => stream,
         };
         read_hello(&mut stream).await.map(|hello| (stream, hello))
     };
@@ -238,11 +255,11 @@ async fn greet(
     stream: TcpStream,
     tls: Option<&PeerClient>,
 ) -> io::Result<(Box<dyn Stream>, Hello)> {
-    configure(&stream)?;
+    let stream = configure(stream)?;
     let handshake = async {
         let mut stream: Box<dyn Stream> = match tls {
             Some(tls) => Box::new(Box::pin(tls.connect(stream)).await?),
-            None => Box::new(stream),
+            None => stream,
         };
         send_hello(host, lane, &mut stream).await?;
         read_hello(&mut stream).await.map(|hello| (stream, hello))

@@ -21,6 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tracing_subscriber::EnvFilter;
 use tributary_epoch::Splitting;
+use tributary_host::workers::{Socket, Workers};
 use tributary_host::{Address, Bug, Host, tcp};
 use tributary_node::{Config, Node};
 use tributary_security::NodeSecrets;
@@ -156,8 +157,9 @@ impl Options {
         Ok(())
     }
 
-    fn threads(&self) -> usize {
-        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    fn threads(&self) -> NonZeroUsize {
+        let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        self.threads.unwrap_or_else(cores)
     }
 
     /// RocksDB's share of the storage cache, for its write buffer, indexes, filters and blocks.
@@ -175,7 +177,7 @@ impl Options {
         config.cluster.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
         config.replicas.beat = Duration::from_millis(self.write_beat.into());
         config.replicas.accepts_loss = self.accept_data_loss;
-        config.replicas.apply_threads = self.threads().min(MAX_APPLY_THREADS);
+        config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);
         config.cluster.inline_bytes = self.inline_size.0;
         let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };
         config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
@@ -199,9 +201,8 @@ pub fn run(options: Options) -> Result<()> {
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit });
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(options.threads()).thread_name("worker").thread_stack_size(STACK_BYTES);
-    // By default a busy worker looks at its sockets only after 61 tasks, some of which are fills.
-    runtime.event_interval(7);
+    // Tasks run on the workers. This drives timers and listeners, and has the blocking threads.
+    runtime.worker_threads(1).thread_name("runtime").thread_stack_size(STACK_BYTES);
     let runtime = runtime.enable_all().build()?;
     let address = options.advertise.clone().unwrap_or_else(|| options.peer.to_string().into());
     let directory = DataDir::open(&options.data_dir, &address)?;
@@ -247,7 +248,8 @@ async fn serve(
     let probes = listen("--http", options.http)?;
     let has_peers = options.join.iter().any(|peer| *peer != address);
     let data_dir = options.data_dir.clone();
-    let host = tcp::serve_with(peers, address, secrets.as_deref(), move || {
+    let workers = Workers::start(options.threads(), STACK_BYTES)?;
+    let host = tcp::serve_with(peers, address, secrets.as_deref(), Some(workers), move || {
         if has_peers && data_dir::is_known_corrupt(&data_dir) {
             restart();
         }
@@ -256,12 +258,13 @@ async fn serve(
     gauges::of_process(&host, &options.data_dir, secrets.as_deref());
     let process = Arc::new(Process::new(host.clone(), secrets.clone()));
     host.spawn(http::serve(probes, process.clone()));
-    let accepting = host.spawn(accept_clients(clients, process.clone(), options.max_connections));
+    let accepting =
+        host.spawn(accept_clients(clients, workers, process.clone(), options.max_connections));
 
     let (store, log) = directory.open_disks(options.block_cache(), has_peers)?;
     let (store, log) = (Arc::new(store), Arc::new(log));
     if !options.no_polling {
-        host.spawn(crate::polling::poll_while_busy(host.clone(), options.threads()));
+        host.spawn(crate::polling::poll_while_busy(host.clone(), workers));
     }
     host.spawn(scrub(host.clone(), store.clone()));
     tracing::info!(peer = %host.address(), version = env!("CARGO_PKG_VERSION"), "waiting to join a cluster");
@@ -341,15 +344,18 @@ pub fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
 }
 
 /// Clients get at most half of the descriptors, since a node that cannot open a file has to stop.
-async fn accept_clients(listener: TcpListener, process: Arc<Process>, max_connections: usize) {
+async fn accept_clients(
+    listener: TcpListener,
+    workers: &'static Workers,
+    process: Arc<Process>,
+    max_connections: usize,
+) {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize;
     let sockets = max_connections.saturating_add(STARTING_CLIENTS).min(descriptors / 2);
     let sockets = Arc::new(Semaphore::new(sockets));
     while let Ok(socket) = sockets.clone().acquire_owned().await {
         match listener.accept().await {
-            Ok((stream, _)) => {
-                _ = process.host.spawn(serve_client(stream, process.clone(), socket))
-            }
+            Ok((stream, _)) => workers.spawn_client(serve_client(stream, process.clone(), socket)),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -363,6 +369,7 @@ async fn serve_client(stream: TcpStream, process: Arc<Process>, _socket: OwnedSe
     if stream.set_nodelay(true).and(SockRef::from(&stream).set_tcp_keepalive(&keepalive)).is_err() {
         return;
     }
+    let Ok(stream) = Socket::adopt(stream) else { return };
     match process.node.get() {
         Some(node) => node.gateway.serve(stream).await,
         None => {

@@ -8,9 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use tributary_host::{Address, Host, Lane, Message, Responder};
+use tributary_host::{AbortHandle, Address, Host, Lane, Message, Responder};
 use tributary_replica::{EntryId, Group, Machine, Replicas};
 use tributary_store::{Batch, KeyRange, Store};
 

@@ -18,7 +18,6 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::task::AbortHandle;
 use tokio::time::{Instant, Sleep};
 
 use crate::link::Link;
@@ -225,7 +224,7 @@ impl Transport for Memory {
         wire::dial(&self.network, host, link);
     }
 
-    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
         let (network, address) = (self.network.clone(), self.address.clone());
         let task = network.clone().with_stalls(task);
         self.process.spawn(Box::pin(async move {
@@ -233,7 +232,11 @@ impl Transport for Memory {
             if AssertUnwindSafe(task).catch_unwind().await.is_err() {
                 network.0.lock().failures.push((address, "a task panicked".into()));
             }
-        }))
+        }));
+    }
+
+    fn threads(&self) -> usize {
+        tokio::runtime::Handle::current().metrics().num_workers()
     }
 
     fn spawn_dedicated(&self, _name: &str, task: BoxFuture<'static, ()>) {

@@ -40,7 +40,7 @@ impl Drop for Listed {
 }
 
 impl Process {
-    pub fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) -> AbortHandle {
+    pub fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
         let mut state = self.0.lock();
         state.next_task += 1;
         let id = state.next_task;
@@ -57,9 +57,8 @@ impl Process {
         if self.is_dead() {
             handle.abort();
         } else {
-            self.0.lock().tasks.insert(id, handle.clone());
+            self.0.lock().tasks.insert(id, handle);
         }
-        handle
     }
 
     pub fn set_paused(&self, paused: bool) {

@@ -15,8 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use raft::{Config, RawNode, StateRole};
-use tokio::task::AbortHandle;
-use tributary_host::{Address, Bug};
+use tributary_host::{AbortHandle, Address, Bug};
 
 use crate::apply::Role;
 use crate::driver::Turn;

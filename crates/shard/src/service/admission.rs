@@ -51,8 +51,7 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(metrics: &Metrics) -> Self {
-        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    pub fn new(metrics: &Metrics, threads: usize) -> Self {
         let help = "Fills, uncached statements and peers' reads that were refused for overload.";
         Self {
             threads: threads as u32,
@@ -167,7 +166,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_delays_other_tasks_by_a_slice_and_is_refused_until_it_ends() {
-        let admission = Arc::new(Admission::new(&Metrics::default()));
+        let admission = Arc::new(Admission::new(&Metrics::default(), 1));
         let hits = tokio::spawn(async {
             let mut longest = Duration::ZERO;
             for _ in 0..1000 {
@@ -193,7 +192,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn pauses_and_the_bursts_behind_them_are_not_overload() {
-        let admission = Arc::new(Admission::new(&Metrics::default()));
+        let admission = Arc::new(Admission::new(&Metrics::default(), 1));
         for _ in 0..20 {
             let pause = admission.run(Worth::OneRead, work(Duration::from_secs(5)));
             assert_eq!(tokio::join!(clients(&admission, 300, 1), pause), ((300, 0), Some(())));

@@ -17,10 +17,9 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::task::AbortHandle;
 use tributary_epoch::{Cluster, Opening, ShardHost, ShardId, ShardInfo};
 use tributary_host::watch;
-use tributary_host::{Address, CallError, Host};
+use tributary_host::{AbortHandle, Address, CallError, Host};
 use tributary_replica::{Group, Replicas, Status};
 use tributary_store::Store;
 
@@ -71,7 +70,7 @@ impl Service {
     pub fn start(host: Host, cluster: Cluster) -> Arc<Self> {
         let service = Arc::new(Self {
             replicas: ArcSwap::default(),
-            admission: Admission::new(host.metrics()),
+            admission: Admission::new(host.metrics(), host.threads()),
             calls: Arc::new(Semaphore::new(MAX_READ_CALLS)),
             counters: ReadCounters::new(host.metrics()),
             host: host.clone(),

@@ -1,0 +1,126 @@
+//! The threads that run a real node's tasks: one for each core, with its own queue and sockets.
+//!
+//! Most of a request's cost is the kernel's, and that doubles if its socket was last touched on
+//! another core. So every task has a *home*, and its sockets are watched there. Another worker
+//! steps in only when the home is behind: overloaded, in a long task, or robbed of its core.
+//!
+//! Tasks may use `tokio::time` and `tokio::sync`. The runtime that is current at the start drives
+//! their timers, and any of tokio's own sockets.
+//!
+//! Invariant: no task waits for one particular thread, unless that thread is running it.
+
+mod queue;
+mod socket;
+mod worker;
+
+use std::cell::Cell;
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Instant;
+
+use async_task::{Builder, ScheduleInfo, WithInfo};
+use tokio::runtime::Handle;
+
+use self::queue::Cause;
+pub use self::socket::Socket;
+use self::worker::Worker;
+
+type Task = async_task::Runnable<Placement>;
+
+#[derive(Clone, Copy)]
+struct Placement {
+    home: &'static Worker,
+    is_client: bool,
+}
+
+/// What a worker's thread is doing.
+#[derive(Clone, Copy)]
+enum Doing {
+    NotAWorker,
+    Looking,
+    Running { thread: &'static Worker, home: &'static Worker },
+}
+
+thread_local! {
+    static DOING: Cell<Doing> = const { Cell::new(Doing::NotAWorker) };
+}
+
+/// They last as long as the process.
+pub struct Workers {
+    all: Box<[Worker]>,
+    started: Instant,
+    next_home: AtomicUsize,
+    is_polling: AtomicBool,
+}
+
+impl Workers {
+    pub fn start(count: NonZeroUsize, stack_bytes: usize) -> io::Result<&'static Workers> {
+        let workers: &Workers = Box::leak(Box::new(Workers {
+            all: (0..count.get()).map(|_| Worker::new()).collect::<io::Result<_>>()?,
+            started: Instant::now(),
+            next_home: AtomicUsize::new(0),
+            is_polling: AtomicBool::new(false),
+        }));
+        for index in 0..count.get() {
+            let runtime = Handle::current();
+            let thread = std::thread::Builder::new().name("worker".into()).stack_size(stack_bytes);
+            thread.spawn(move || runtime.block_on(worker::work(workers, index)))?;
+        }
+        Ok(workers)
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    /// A task that nothing can wake any more is dropped.
+    pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        let home = &self.all[self.next_home.fetch_add(1, Relaxed) % self.all.len()];
+        start(Placement { home, is_client: false }, task);
+    }
+
+    /// Starts a client's task on the worker that has the fewest. What arrives on its [`Socket`]
+    /// waits behind the work that has already begun.
+    pub fn spawn_client(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        let emptiest = self.all.iter().min_by_key(|worker| worker.clients.load(Relaxed));
+        let home = emptiest.expect("there is a worker");
+        home.clients.fetch_add(1, Relaxed);
+        start(Placement { home, is_client: true }, async move {
+            task.await;
+            home.clients.fetch_sub(1, Relaxed);
+        });
+    }
+
+    /// Whether workers with nothing to do keep looking for work, rather than sleep.
+    pub fn set_polling(&self, is_polling: bool) {
+        self.is_polling.store(is_polling, Relaxed);
+    }
+
+    fn nanos(&self) -> u64 {
+        self.started.elapsed().as_nanos() as u64
+    }
+}
+
+fn start(placement: Placement, task: impl Future<Output = ()> + Send + 'static) {
+    let (task, handle) = Builder::new().metadata(placement).spawn(|_| task, WithInfo(schedule));
+    handle.detach();
+    task.schedule();
+}
+
+fn schedule(task: Task, info: ScheduleInfo) {
+    let Placement { home, is_client } = *task.metadata();
+    match DOING.get() {
+        Doing::Looking if is_client => home.push(task, Cause::Request),
+        _ if info.woken_while_running => home.push(task, Cause::Yield),
+        // Waking a thread costs more than most tasks do.
+        Doing::Running { thread, .. } if home.is_asleep() && thread.has_nothing_queued() => {
+            thread.push(task, Cause::Progress);
+        }
+        _ => home.push(task, Cause::Progress),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,227 @@
+//! TCP connections that are watched by their task's home.
+//!
+//! Invariant: readiness is used up before the system call that acts on it, never after, so an event
+//! that arrives during the call is kept. Too much readiness costs only a call that would block.
+
+use std::io::{self, Write};
+use std::net::Shutdown;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use mio::{Events, Interest, Registry, Token};
+use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop;
+
+use super::{DOING, Doing};
+
+const EVENTS: usize = 1024;
+const INTERRUPT: Token = Token(usize::MAX);
+
+/// One worker's.
+pub struct Sockets {
+    poller: Mutex<(mio::Poll, Events)>,
+    registry: Registry,
+    interrupter: mio::Waker,
+    open: Mutex<Slab<Arc<Readiness>>>,
+}
+
+/// The sole right to look at a worker's sockets.
+pub struct Watch<'a> {
+    sockets: &'a Sockets,
+    poller: MutexGuard<'a, (mio::Poll, Events)>,
+}
+
+#[derive(Default)]
+struct Readiness {
+    read: Mutex<Direction>,
+    write: Mutex<Direction>,
+}
+
+#[derive(Default)]
+struct Direction {
+    is_ready: bool,
+    /// The other end has closed. If that came with data, no later event will say so.
+    is_closed: bool,
+    waiter: Option<Waker>,
+}
+
+impl Direction {
+    /// Returns `is_closed`.
+    fn take(&mut self, context: &Context) -> Poll<bool> {
+        if std::mem::take(&mut self.is_ready) {
+            return Poll::Ready(self.is_closed);
+        }
+        self.waiter = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    fn give(&mut self, is_closed: bool) -> Option<Waker> {
+        self.is_ready = true;
+        self.is_closed |= is_closed;
+        self.waiter.take()
+    }
+}
+
+impl Sockets {
+    pub fn new() -> io::Result<Sockets> {
+        let poll = mio::Poll::new()?;
+        Ok(Sockets {
+            registry: poll.registry().try_clone()?,
+            interrupter: mio::Waker::new(poll.registry(), INTERRUPT)?,
+            poller: Mutex::new((poll, Events::with_capacity(EVENTS))),
+            open: Mutex::default(),
+        })
+    }
+
+    pub fn watch(&self) -> Option<Watch<'_>> {
+        Some(Watch { sockets: self, poller: self.poller.try_lock()? })
+    }
+
+    /// Ends the current or next [`Watch::wait`].
+    pub fn interrupt(&self) {
+        self.interrupter.wake().expect("a worker can be woken");
+    }
+}
+
+impl Watch<'_> {
+    pub fn wait(&mut self, limit: Option<Duration>) {
+        let (poll, events) = &mut *self.poller;
+        if let Err(error) = poll.poll(events, limit) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "{error}");
+        }
+    }
+
+    pub fn wake_ready(self) {
+        let open = self.sockets.open.lock();
+        for event in &self.poller.1 {
+            let Some(socket) = open.get(event.token().0) else { continue };
+            let is_closed = event.is_read_closed() || event.is_error();
+            if event.is_readable() || is_closed {
+                let waiter = socket.read.lock().give(is_closed);
+                waiter.into_iter().for_each(Waker::wake);
+            }
+            // A write to a closed socket fails rather than blocks, so that needs no remembering.
+            let waiter = socket.write.lock().give(false);
+            waiter.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+pub struct Socket {
+    stream: mio::net::TcpStream,
+    readiness: Arc<Readiness>,
+    sockets: &'static Sockets,
+    token: usize,
+}
+
+impl Socket {
+    /// Whether this is a task of the [`Workers`](super::Workers).
+    pub fn can_adopt() -> bool {
+        matches!(DOING.get(), Doing::Running { .. })
+    }
+
+    /// Takes a stream over from tokio.
+    pub fn adopt(stream: tokio::net::TcpStream) -> io::Result<Socket> {
+        let Doing::Running { home, .. } = DOING.get() else {
+            return Err(io::Error::other("not on a worker"));
+        };
+        let stream = mio::net::TcpStream::from_std(stream.into_std()?);
+        let (sockets, readiness) = (&home.sockets, Arc::<Readiness>::default());
+        let token = sockets.open.lock().insert(readiness.clone());
+        let mut socket = Socket { stream, readiness, sockets, token };
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        sockets.registry.register(&mut socket.stream, Token(token), interest)?;
+        Ok(socket)
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        _ = self.sockets.registry.deregister(&mut self.stream);
+        self.sockets.open.lock().remove(self.token);
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let budget = ready!(coop::poll_proceed(context));
+        loop {
+            let is_closed = ready!(self.readiness.read.lock().take(context));
+            // SAFETY: `recv` only ever writes initialized bytes.
+            let room = unsafe { buffer.unfilled_mut() };
+            let (length, is_full) = match recv(&self.stream, room, RecvFlags::empty()) {
+                Ok(((received, rest), _)) => (received.len(), rest.is_empty()),
+                Err(Errno::AGAIN) => continue,
+                Err(error) => {
+                    self.readiness.read.lock().is_ready = true;
+                    return Poll::Ready(Err(error.into()));
+                }
+            };
+            // SAFETY: `recv` has written that many.
+            unsafe { buffer.assume_init(length) };
+            buffer.advance(length);
+            // A short read has emptied the socket, which spares a call to find that out.
+            if is_full || is_closed || length == 0 {
+                self.readiness.read.lock().is_ready = true;
+            }
+            budget.made_progress();
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+impl Socket {
+    fn poll_send(
+        &self,
+        context: &Context,
+        send: impl Fn(&mio::net::TcpStream) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            match send(&self.stream) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                sent => return Poll::Ready(sent),
+            }
+            ready!(self.readiness.write.lock().take(context));
+        }
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_send(context, |stream| Ok(send(stream, bytes, SendFlags::empty())?))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        pieces: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_send(context, |mut stream| stream.write_vectored(pieces))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.stream.shutdown(Shutdown::Write))
+    }
+}

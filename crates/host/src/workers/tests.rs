@@ -1,0 +1,129 @@
+//! Real threads and sockets. A lost wake-up or a starved task shows as a test that never ends.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+
+use super::*;
+
+fn workers(count: usize) -> &'static Workers {
+    Workers::start(NonZeroUsize::new(count).unwrap(), 1 << 20).unwrap()
+}
+
+async fn in_time<T>(test: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(60), test).await.expect("something is stuck")
+}
+
+async fn run<T: Send + 'static>(
+    workers: &'static Workers,
+    task: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let (sender, receiver) = oneshot::channel();
+    workers.spawn(async move { _ = sender.send(task.await) });
+    in_time(receiver).await.unwrap()
+}
+
+/// A client of a task that sends back whatever it gets.
+async fn echo(workers: &'static Workers) -> TcpStream {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (stream, _) = listener.accept().await.unwrap();
+    workers.spawn_client(async move {
+        let (mut reader, mut writer) = tokio::io::split(Socket::adopt(stream).unwrap());
+        _ = tokio::io::copy(&mut reader, &mut writer).await;
+    });
+    client
+}
+
+async fn ping(client: &mut TcpStream, number: u64) {
+    client.write_u64(number).await.unwrap();
+    assert_eq!(in_time(client.read_u64()).await.unwrap(), number);
+}
+
+#[tokio::test]
+async fn every_request_is_answered_as_workers_sleep_wake_and_poll() {
+    let workers = workers(3);
+    let client = |index: u64| async move {
+        let mut client = echo(workers).await;
+        for number in 0..2000 {
+            ping(&mut client, number).await;
+            if index == 0 {
+                workers.set_polling(number / 100 % 2 == 0);
+            }
+        }
+    };
+    join_all((0..8).map(client)).await;
+}
+
+#[tokio::test]
+async fn bytes_arrive_in_order_through_full_buffers_and_the_end_follows_them() {
+    let workers = workers(2);
+    for length in [0, 1, 8 << 10, 20 << 20].into_iter().chain(1..300) {
+        let (mut reader, mut writer) = echo(workers).await.into_split();
+        let sent: Vec<u8> = (0..length).map(|i| (i % 251) as u8).collect();
+        let (mut received, bytes) = (Vec::new(), &sent);
+        let write = async move { writer.write_all(bytes).await };
+        in_time(async { tokio::try_join!(write, reader.read_to_end(&mut received)) })
+            .await
+            .unwrap();
+        assert!(received == sent, "{length} bytes");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_holds_up_nobody_else() {
+    let workers = workers(1);
+    let (mut deaf, mut other) = (echo(workers).await, echo(workers).await);
+    let flood = vec![0; 64 << 20];
+    tokio::select! {
+        _ = deaf.write_all(&flood) => panic!("all of it was buffered"),
+        () = async { for number in 0..5000 { ping(&mut other, number).await } } => {}
+    }
+}
+
+#[tokio::test]
+async fn one_free_worker_serves_the_sockets_timers_and_tasks_of_a_stuck_one() {
+    for (count, is_polling) in [(2, false), (2, true), (5, false)] {
+        let workers = workers(count);
+        workers.set_polling(is_polling);
+        let mut clients = join_all((0..2 * count).map(|_| echo(workers))).await;
+        for _ in 0..count {
+            let ((stuck, is_stuck), (_release, released)) = (oneshot::channel(), mpsc::channel());
+            workers.spawn(async move {
+                stuck.send(()).unwrap();
+                released.recv().unwrap_or(());
+            });
+            in_time(is_stuck).await.unwrap();
+            for client in &mut clients {
+                ping(client, 7).await;
+                run(workers, tokio::time::sleep(Duration::from_millis(1))).await;
+            }
+        }
+        workers.set_polling(false);
+    }
+}
+
+#[tokio::test]
+async fn tasks_that_are_always_ready_starve_nobody() {
+    let (workers, is_over) = (workers(1), Arc::new(AtomicBool::new(false)));
+    let (left, right) = (tokio::sync::mpsc::channel(1), tokio::sync::mpsc::channel(1));
+    let own = tokio::sync::mpsc::channel(1);
+    for (sender, mut receiver) in [(left.0, right.1), (right.0, left.1), own] {
+        let is_over = is_over.clone();
+        workers.spawn(async move {
+            while !is_over.load(Relaxed) && sender.send(()).await.is_ok() {
+                receiver.recv().await;
+            }
+        });
+    }
+    let mut client = echo(workers).await;
+    for number in 0..100 {
+        ping(&mut client, number).await;
+        run(workers, tokio::task::yield_now()).await;
+    }
+    is_over.store(true, Relaxed);
+}

@@ -1,0 +1,189 @@
+//! One worker, and the loop of its thread. Times are nanoseconds since the workers started.
+//!
+//! A *round* looks at a worker's sockets, runs its work in progress, and then gives its line at
+//! least as long. Any thread may do a round for any worker.
+//!
+//! Invariant: a worker falls asleep only with its queue locked and empty, and whoever adds to the
+//! queue afterwards wakes it.
+
+use std::io;
+use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::queue::{Cause, Queue};
+use super::socket::Sockets;
+use super::{DOING, Doing, Task, Workers};
+
+fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+/// The least time that a round gives to the line.
+static SHARE: LazyLock<u64> = LazyLock::new(|| knob("K_SHARE", 250_000));
+/// A worker is helped once it is this far behind, and twice as far as its helper.
+static PATIENCE: LazyLock<u64> = LazyLock::new(|| knob("K_PATIENCE", 200_000));
+pub static FIFO: LazyLock<u64> = LazyLock::new(|| knob("K_FIFO", 0));
+/// So many workers never sleep for longer than a nap, in case another is stuck.
+const SENTRIES: usize = 2;
+const NAP: Duration = Duration::from_millis(20);
+/// A thread that is given the core for longer than this is one that will always take it.
+const LONG_YIELD: u64 = 1_000_000;
+/// The worker then sleeps rather than polls for a while, since a sleeper gets its core back at once.
+static REST: LazyLock<u64> = LazyLock::new(|| knob("K_REST", 50_000_000));
+
+#[repr(align(128))]
+pub struct Worker {
+    queue: Mutex<Queue>,
+    pub sockets: Sockets,
+    pub clients: AtomicUsize,
+    signs: Signs,
+}
+
+/// What other workers keep reading, on a cache line that changes only once in a round.
+#[derive(Default)]
+#[repr(align(128))]
+struct Signs {
+    /// [`Queue::oldest`], as of the last round.
+    oldest: AtomicU64,
+    is_asleep: AtomicBool,
+}
+
+impl Worker {
+    pub fn new() -> io::Result<Worker> {
+        let (queue, clients, signs) = Default::default();
+        Ok(Worker { queue, sockets: Sockets::new()?, clients, signs })
+    }
+
+    pub fn push(&self, task: Task, cause: Cause) {
+        let cause =
+            if *FIFO == 1 && matches!(cause, Cause::Progress) { Cause::Request } else { cause };
+        self.queue.lock().push(task, cause);
+        self.rouse();
+    }
+
+    /// Returns whether it was asleep.
+    pub fn rouse(&self) -> bool {
+        let was_asleep = self.is_asleep() && self.signs.is_asleep.swap(false, Relaxed);
+        if was_asleep {
+            self.sockets.interrupt();
+        }
+        was_asleep
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        self.signs.is_asleep.load(Relaxed)
+    }
+
+    pub fn has_nothing_queued(&self) -> bool {
+        self.queue.lock().is_empty()
+    }
+
+    fn lag(&self, now: u64) -> u64 {
+        if self.is_asleep() { 0 } else { now.saturating_sub(self.signs.oldest.load(Relaxed)) }
+    }
+
+    /// Queues the tasks whose sockets are ready. If there is nothing to do, waits for up to `sleep`.
+    fn look(&self, workers: &Workers, sleep: Option<Duration>) {
+        // If another thread is looking, it will queue what there is.
+        let Some(mut watch) = self.sockets.watch() else { return };
+        let may_sleep = sleep != Some(Duration::ZERO) && self.fall_asleep();
+        watch.wait(if may_sleep { sleep } else { Some(Duration::ZERO) });
+        let now = workers.nanos();
+        if may_sleep {
+            self.signs.oldest.store(now, Relaxed);
+            self.signs.is_asleep.store(false, Relaxed);
+        }
+        self.queue.lock().looked = now;
+        DOING.set(Doing::Looking);
+        watch.wake_ready();
+    }
+
+    fn fall_asleep(&self) -> bool {
+        let queue = self.queue.lock();
+        self.signs.is_asleep.store(queue.is_empty(), Relaxed);
+        queue.is_empty()
+    }
+}
+
+/// A worker's thread.
+struct Thread {
+    workers: &'static Workers,
+    own: &'static Worker,
+}
+
+pub async fn work(workers: &'static Workers, index: usize) {
+    let thread = Thread { workers, own: &workers.all[index] };
+    let others = workers.all[index + 1..].iter().chain(&workers.all[..index]);
+    let mut in_turn = others.clone().cycle();
+    let nap = (index < SENTRIES && workers.count() > 1).then_some(NAP);
+    let (mut sleep, mut rests_until) = (nap, 0);
+    loop {
+        let mut has_run = thread.round(thread.own, sleep).await;
+        let now = workers.nanos();
+        let is_polling = workers.is_polling.load(Relaxed) && now >= rests_until;
+        let lag = if thread.own.has_nothing_queued() { 0 } else { thread.own.lag(now) };
+        if lag > *PATIENCE {
+            others.clone().any(Worker::rouse);
+        }
+        let is_behind = |other: &&Worker| other.lag(now) > *PATIENCE + 2 * lag;
+        let behind = match is_polling || lag > 0 {
+            true => in_turn.next().filter(is_behind),
+            false => others.clone().find(is_behind),
+        };
+        let has_helped = match behind {
+            Some(other) => thread.round(other, Some(Duration::ZERO)).await,
+            None => false,
+        };
+        has_run |= has_helped;
+        sleep = if is_polling || has_helped { Some(Duration::ZERO) } else { nap };
+        if is_polling && !has_run {
+            std::thread::yield_now();
+            if workers.nanos() > now + LONG_YIELD {
+                rests_until = now + *REST;
+            }
+        }
+    }
+}
+
+impl Thread {
+    /// Returns whether there was anything to run.
+    async fn round(&self, worker: &Worker, sleep: Option<Duration>) -> bool {
+        worker.look(self.workers, sleep);
+        let (in_progress, in_line) = {
+            let mut queue = worker.queue.lock();
+            queue.line_up_yielded();
+            worker.signs.oldest.store(queue.oldest(), Relaxed);
+            (queue.in_progress.len(), queue.line.len())
+        };
+        if in_progress + in_line == 0 {
+            return false;
+        }
+        let started = self.workers.nanos();
+        for _ in 0..in_progress {
+            let Some(task) = worker.queue.lock().in_progress.pop_front() else { break };
+            self.run(task).await;
+        }
+        let now = self.workers.nanos();
+        let end = now + (now - started).max(*SHARE);
+        for _ in 0..in_line {
+            let Some((_, task)) = worker.queue.lock().line.pop_front() else { break };
+            self.run(task).await;
+            if self.workers.nanos() > end {
+                break;
+            }
+        }
+        worker.signs.oldest.store(worker.queue.lock().oldest(), Relaxed);
+        true
+    }
+
+    async fn run(&self, task: Task) {
+        DOING.set(Doing::Running { thread: self.own, home: task.metadata().home });
+        task.run();
+        // This returns at once, with a fresh budget. Tokio's channels and our sockets spend it,
+        // which makes a task yield even if they always have more for it.
+        tokio::task::yield_now().await;
+    }
+}
