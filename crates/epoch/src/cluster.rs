@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
 use std::time::Duration;
 
 use arc_swap::Guard;
@@ -124,6 +125,11 @@ impl Cluster {
     /// As of the newest epoch, without a lock. Don't hold it across an `await`.
     pub fn schema(&self) -> Guard<Arc<Schema>> {
         self.node().schema.current.load()
+    }
+
+    /// Of [`schema`](Self::schema), which may be a moment ahead of it. An atomic load.
+    pub fn catalog_version(&self) -> u64 {
+        self.node().catalog_version.load(Acquire)
     }
 
     pub fn watch_schema(&self) -> watch::Receiver<Arc<Schema>> {

@@ -136,6 +136,7 @@ pub(crate) struct Node {
     pub everywhere: Watermark,
     pub membership: Shared<Membership>,
     pub schema: Shared<Schema>,
+    pub catalog_version: AtomicU64,
     pub announcements: broadcast::Sender<Bytes>,
     /// The transactions that this node began and that no epoch has decided.
     pub undecided: Mutex<FxHashMap<TransactionId, oneshot::Sender<Outcome>>>,
@@ -172,6 +173,7 @@ impl Node {
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
+            catalog_version: AtomicU64::new(state.schema.catalog.version),
             timeline: RwLock::new(Timeline::new(state)),
             announcements: broadcast::Sender::new(MAX_ANNOUNCEMENTS),
             undecided: Mutex::default(),
@@ -344,6 +346,7 @@ impl Node {
         let timeline = self.timeline.read();
         let state = timeline.state();
         let changed = (self.membership.set(&state.membership), self.schema.set(&state.schema));
+        self.catalog_version.store(state.schema.catalog.version, Ordering::Release);
         self.newest.raise(state.epoch);
         drop(timeline);
         if changed.0 {

@@ -3,6 +3,8 @@
 //! Invariants: a row is the concatenation of its fields with no header, so rows can be joined and
 //! projected as bytes; and two rows have the same bytes exactly when they are structurally equal.
 
+use smallvec::SmallVec;
+
 use crate::{Interval, Row, SqlError, SqlResult, Value};
 
 const NULL: u8 = 0;
@@ -27,10 +29,10 @@ const SHORT_NUMERIC: u8 = 32;
 const SHORT_TEXT: u8 = 64;
 
 /// Appends one field.
-pub fn write(out: &mut Vec<u8>, value: &Value) {
+pub fn write(out: &mut impl Sink, value: &Value) {
     match value {
-        Value::Null => out.push(NULL),
-        Value::Bool(value) => out.push(FALSE + u8::from(*value)),
+        Value::Null => out.put(&[NULL]),
+        Value::Bool(value) => out.put(&[FALSE + u8::from(*value)]),
         Value::Int(value) => {
             let zigzag = (value << 1 ^ value >> 63) as u64;
             let length = 8 - zigzag.leading_zeros() as u8 / 8;
@@ -54,23 +56,23 @@ pub fn write(out: &mut Vec<u8>, value: &Value) {
         Value::Timestamp(micros) => write_fixed(out, TIMESTAMP, &micros.to_le_bytes()),
         Value::Interval(Interval { months, days, micros }) => {
             write_fixed(out, INTERVAL, &months.to_le_bytes());
-            out.extend_from_slice(&days.to_le_bytes());
-            out.extend_from_slice(&micros.to_le_bytes());
+            out.put(&days.to_le_bytes());
+            out.put(&micros.to_le_bytes());
         }
         Value::Uuid(bytes) => write_fixed(out, UUID, bytes),
         Value::Array(elements) => write_sized(out, ARRAY, &encode(elements.iter())),
     }
 }
 
-fn write_fixed(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
-    out.push(tag);
-    out.extend_from_slice(bytes);
+fn write_fixed(out: &mut impl Sink, tag: u8, bytes: &[u8]) {
+    out.put(&[tag]);
+    out.put(bytes);
 }
 
-fn write_sized(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
+fn write_sized(out: &mut impl Sink, tag: u8, bytes: &[u8]) {
     let length = u32::try_from(bytes.len()).expect("messages and functions bound a value's size");
     write_fixed(out, tag, &length.to_le_bytes());
-    out.extend_from_slice(bytes);
+    out.put(bytes);
 }
 
 /// Appends a row.
@@ -82,6 +84,34 @@ pub fn encode<'a>(values: impl IntoIterator<Item = &'a Value>) -> Vec<u8> {
     let mut out = Vec::with_capacity(32);
     write_all(&mut out, values);
     out
+}
+
+/// A row that usually needs no allocation.
+pub type Short = SmallVec<[u8; 16]>;
+
+pub fn encode_short(values: &[Value]) -> Short {
+    let mut out = Short::new();
+    values.iter().for_each(|value| write(&mut out, value));
+    out
+}
+
+/// What rows are appended to.
+pub trait Sink {
+    fn put(&mut self, bytes: &[u8]);
+}
+
+impl Sink for Vec<u8> {
+    #[inline]
+    fn put(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+}
+
+impl Sink for Short {
+    #[inline]
+    fn put(&mut self, bytes: &[u8]) {
+        self.extend(bytes.iter().copied());
+    }
 }
 
 pub fn decode(row: &[u8]) -> SqlResult<Row> {

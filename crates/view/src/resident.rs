@@ -11,7 +11,7 @@ use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
-use tributary_schema::CacheId;
+use tributary_schema::{CacheId, KeyHash};
 use tributary_value::{SqlResult, Value, row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,7 +29,7 @@ pub const HOT: u8 = 24;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Key {
     pub hash: u64,
-    pub args: Vec<u8>,
+    pub args: row::Short,
 }
 
 impl Key {
@@ -39,7 +39,7 @@ impl Key {
 
     fn of(cache: CacheId, args: &[Value]) -> Self {
         // XXH3 merely adds a seed to a short input, so small seeds would cancel small arguments.
-        let (args, seed) = (row::encode(args), xxh3_64(&cache.0.to_le_bytes()));
+        let (args, seed) = (row::encode_short(args), xxh3_64(&cache.0.to_le_bytes()));
         Self { hash: xxh3_64_with_seed(&args, seed), args }
     }
 }
@@ -90,6 +90,8 @@ struct Reply {
     /// When its cells had last changed.
     changed: Epoch,
     rendered_at: Epoch,
+    /// Its cells are known not to have changed again through this epoch.
+    checked: AtomicU64,
     formats: Formats,
     bytes: Box<[u8]>,
     charged_to: Arc<AtomicUsize>,
@@ -102,6 +104,18 @@ impl Drop for Reply {
 }
 
 impl Reply {
+    /// Whether no cell has changed between its rendering and `at`, which must be done. The cells
+    /// are looked at once for each epoch, however often the reply is read.
+    fn holds_through(&self, at: Epoch, slots: &[KeyHash], cells: &Cells) -> bool {
+        if at.0 > self.checked.load(Relaxed) {
+            if !cells.are_unchanged_since(slots, self.rendered_at) {
+                return false;
+            }
+            self.checked.store(at.0, Relaxed);
+        }
+        true
+    }
+
     fn size(bytes: &[u8]) -> usize {
         bytes.len() + 64
     }
@@ -243,10 +257,12 @@ impl Residents {
         is_hot: bool,
         out: &mut BytesMut,
     ) -> SqlResult<Epoch> {
-        let reply = shown.reply.load();
         let slots = &shown.page.slots;
-        let current =
-            reply.as_ref().filter(|r| self.cells.are_unchanged_since(slots, r.rendered_at));
+        if shown.page.rows <= 1 && slots.is_empty() {
+            return render(request, &shown.page, &Overrides::new(), out).map(|()| Epoch(0));
+        }
+        let reply = shown.reply.load();
+        let current = reply.as_ref().filter(|r| r.holds_through(at, slots, &self.cells));
         if let Some(reply) = current.filter(|r| r.formats == request.formats && r.changed <= at) {
             out.extend_from_slice(&reply.bytes);
             return Ok(reply.changed);
@@ -276,6 +292,7 @@ impl Residents {
             shown.reply.store(Some(Arc::new(Reply {
                 changed,
                 rendered_at: at,
+                checked: AtomicU64::new(at.0),
                 formats,
                 bytes,
                 charged_to,

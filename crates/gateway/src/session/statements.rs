@@ -58,7 +58,7 @@ fn no_such_statement(name: &[u8]) -> SqlError {
 
 impl Session {
     pub(super) fn catalog_version(&self) -> u64 {
-        self.shared.cluster.schema().catalog.version
+        self.shared.cluster.catalog_version()
     }
 
     /// The statement, if some connection has prepared it since the catalog last changed.

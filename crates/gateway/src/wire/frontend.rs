@@ -13,6 +13,7 @@ pub fn violation(message: impl Into<String>) -> SqlError {
 }
 
 /// The size of the message that `input` starts with, once its header has arrived.
+#[inline]
 pub fn message_size(input: &[u8]) -> SqlResult<Option<usize>> {
     let Some([tag, length @ ..]) = input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     if !matches!(tag, b'B'..=b'F' | b'H' | b'P' | b'Q' | b'S' | b'X' | b'c' | b'd' | b'f') {
@@ -20,18 +21,22 @@ pub fn message_size(input: &[u8]) -> SqlResult<Option<usize>> {
     }
     match i32::from_be_bytes(*length) {
         ..4 => Err(violation("invalid message length")),
-        length if length as usize > MAX_MESSAGE_BYTES => {
-            Err(violation(format!("a message of {length} bytes is over the limit of 64 MiB"))
-                .with_hint("Split the statement, or load the rows with COPY."))
-        }
+        length if length as usize > MAX_MESSAGE_BYTES => Err(too_large(length)),
         length => Ok(Some(1 + length as usize)),
     }
+}
+
+#[cold]
+fn too_large(length: i32) -> SqlError {
+    violation(format!("a message of {length} bytes is over the limit of 64 MiB"))
+        .with_hint("Split the statement, or load the rows with COPY.")
 }
 
 /// What is left of a message's body.
 pub struct Body<'a>(pub &'a [u8]);
 
 impl<'a> Body<'a> {
+    #[inline]
     pub fn take(&mut self, length: usize) -> SqlResult<&'a [u8]> {
         self.0.split_off(..length).ok_or_else(|| violation("insufficient data left in message"))
     }
@@ -44,15 +49,18 @@ impl<'a> Body<'a> {
         self.array().map(u8::from_be_bytes)
     }
 
+    #[inline]
     pub fn count(&mut self) -> SqlResult<usize> {
         self.array().map(u16::from_be_bytes).map(usize::from)
     }
 
+    #[inline]
     pub fn int(&mut self) -> SqlResult<i32> {
         self.array().map(i32::from_be_bytes)
     }
 
     /// A string whose encoding does not matter.
+    #[inline]
     pub fn name(&mut self) -> SqlResult<&'a [u8]> {
         let end = self.0.iter().position(|byte| *byte == 0);
         let end = end.ok_or_else(|| violation("invalid string in message"))?;
@@ -67,6 +75,7 @@ impl<'a> Body<'a> {
     }
 
     /// A parameter, or a field of a row.
+    #[inline]
     pub fn value(&mut self, ty: Type, format: Format) -> SqlResult<Value> {
         match self.int()? {
             -1 => Ok(Value::Null),
@@ -75,6 +84,7 @@ impl<'a> Body<'a> {
     }
 
     /// The format codes for `wanted` things: none, one for all, or one for each.
+    #[inline]
     pub fn formats(&mut self, wanted: usize, what: &str) -> SqlResult<FormatCodes<'a>> {
         let count = self.count()?;
         if count > 1 && count != wanted {
@@ -106,6 +116,7 @@ impl<'a> Body<'a> {
         declared.collect()
     }
 
+    #[inline]
     pub fn end(&self) -> SqlResult<()> {
         if self.0.is_empty() { Ok(()) } else { Err(violation("invalid message format")) }
     }

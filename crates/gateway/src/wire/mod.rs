@@ -11,6 +11,7 @@ mod frontend;
 mod login;
 mod portal;
 mod protocol;
+mod spare;
 mod startup;
 
 use std::io;
@@ -29,7 +30,9 @@ use protocol::Protocol;
 pub use startup::refuse;
 
 const READ_BYTES: usize = 8 << 10;
-/// Replies are written once this much has collected. Larger buffers are freed after use.
+/// Replies are written once this much has collected.
+const SEND_BYTES: usize = 128 << 10;
+/// A larger message is read into a buffer of its own.
 const BUFFER_BYTES: usize = 64 << 10;
 /// A larger message needs room in a budget that all connections share.
 const LARGE_MESSAGE_BYTES: usize = 1 << 20;
@@ -102,11 +105,15 @@ async fn converse(
                     receive_large(shared, stream, protocol, &input, size).await?;
                     input.clear();
                 }
-                _ => tokio::select! {
-                    biased;
-                    () = shared.connections.closing() => return Ok(()),
-                    received = receive(stream, &mut input) => received?,
-                },
+                _ => {
+                    spare::give(&mut protocol.session.out.0);
+                    tokio::select! {
+                        biased;
+                        () = shared.connections.closing() => return Ok(()),
+                        received = receive(stream, &mut input) => received?,
+                    }
+                    spare::take(&mut protocol.session.out.0);
+                }
             }
             continue;
         };
@@ -119,7 +126,7 @@ async fn converse(
             protocol.handle(tag, body).await?;
         }
         input.advance(size);
-        if protocol.sendable().len() >= BUFFER_BYTES {
+        if protocol.sendable().len() >= SEND_BYTES {
             send(stream, protocol).await?;
             tokio::task::yield_now().await;
         }
@@ -130,7 +137,8 @@ async fn receive(
     stream: &mut (impl AsyncRead + Unpin),
     input: &mut BytesMut,
 ) -> Result<(), Closed> {
-    input.reserve(READ_BYTES / 2);
+    // Asking for all of it goes back to its start, which is the likeliest to be in the CPU's cache.
+    input.reserve(if input.is_empty() { READ_BYTES } else { READ_BYTES / 2 });
     if stream.read_buf(input).await? == 0 {
         return Err(Closed::ByClient);
     }
@@ -178,7 +186,8 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -
             Box::pin(send_large(stream, bytes)).await?;
         }
         stream.flush().await?;
-        protocol.mark_sent(4 * BUFFER_BYTES);
+        protocol.mark_sent();
+        spare::shrink(&mut protocol.session.out.0);
     }
     Ok(())
 }

@@ -73,7 +73,7 @@ pub struct Portals {
 
 impl Portals {
     fn position(&self, name: &[u8]) -> Option<usize> {
-        self.slots[..self.open].iter().position(|portal| *portal.name == *name)
+        self.slots[..self.open].iter().position(|portal| portal.name.iter().eq(name))
     }
 
     pub fn get(&mut self, name: &[u8]) -> SqlResult<&mut Portal> {
@@ -126,11 +126,12 @@ impl Portals {
             let message = "too many portals are open, or they hold too much";
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let statement = statement.clone();
         if let Some(portal) = self.slots.get_mut(self.open) {
-            portal.statement = statement;
+            if !Arc::ptr_eq(&portal.statement, statement) {
+                portal.statement = statement.clone();
+            }
         } else {
-            let (name, params, formats) = Default::default();
+            let ((name, params, formats), statement) = (Default::default(), statement.clone());
             self.slots.push(Portal { name, statement, params, formats, stage: Stage::Bound });
         }
         let portal = &mut self.slots[self.open];

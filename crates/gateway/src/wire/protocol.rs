@@ -77,14 +77,11 @@ impl Protocol {
         self.finished_reply
     }
 
-    pub fn mark_sent(&mut self, kept_capacity: usize) {
+    pub fn mark_sent(&mut self) {
         self.finished_reply = false;
         self.session.out.0.clear();
         if !self.session.unsent.is_empty() && !self.portals.hold_rows() {
             self.session.unsent.clear();
-        }
-        if self.session.out.0.capacity() > kept_capacity {
-            self.session.out.0 = BytesMut::new();
         }
     }
 

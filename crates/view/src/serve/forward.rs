@@ -158,7 +158,7 @@ impl Views {
         let epoch = epoch.max(self.0.cluster.settled());
         let at =
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
-        let ask = Ask { cache, args: key.args.clone(), formats, at };
+        let ask = Ask { cache, args: key.args.to_vec(), formats, at };
         self.0.host.call(&address, ask, PATIENCE).await.unwrap_or_else(|_| {
             self.0.forwarding.shunned.write().insert(owner, Instant::now() + SHUNNED_FOR);
             None
