@@ -7,7 +7,6 @@
 //! queue afterwards wakes it.
 
 use std::io;
-use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
@@ -18,21 +17,17 @@ use super::queue::{Cause, Queue};
 use super::socket::Sockets;
 use super::{DOING, Doing, Task, Workers};
 
-fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
 /// The least time that a round gives to the line.
-static SHARE: LazyLock<u64> = LazyLock::new(|| knob("K_SHARE", 250_000));
+const SHARE: u64 = 250_000;
 /// A worker is helped once it is this far behind, and twice as far as its helper.
-static PATIENCE: LazyLock<u64> = LazyLock::new(|| knob("K_PATIENCE", 200_000));
-pub static FIFO: LazyLock<u64> = LazyLock::new(|| knob("K_FIFO", 0));
+const PATIENCE: u64 = 200_000;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
 const SENTRIES: usize = 2;
 const NAP: Duration = Duration::from_millis(20);
 /// A thread that is given the core for longer than this is one that will always take it.
 const LONG_YIELD: u64 = 1_000_000;
 /// The worker then sleeps rather than polls for a while, since a sleeper gets its core back at once.
-static REST: LazyLock<u64> = LazyLock::new(|| knob("K_REST", 50_000_000));
+const REST: u64 = 50_000_000;
 
 #[repr(align(128))]
 pub struct Worker {
@@ -58,8 +53,6 @@ impl Worker {
     }
 
     pub fn push(&self, task: Task, cause: Cause) {
-        let cause =
-            if *FIFO == 1 && matches!(cause, Cause::Progress) { Cause::Request } else { cause };
         self.queue.lock().push(task, cause);
         self.rouse();
     }
@@ -125,10 +118,10 @@ pub async fn work(workers: &'static Workers, index: usize) {
         let now = workers.nanos();
         let is_polling = workers.is_polling.load(Relaxed) && now >= rests_until;
         let lag = if thread.own.has_nothing_queued() { 0 } else { thread.own.lag(now) };
-        if lag > *PATIENCE {
+        if lag > PATIENCE {
             others.clone().any(Worker::rouse);
         }
-        let is_behind = |other: &&Worker| other.lag(now) > *PATIENCE + 2 * lag;
+        let is_behind = |other: &&Worker| other.lag(now) > PATIENCE + 2 * lag;
         let behind = match is_polling || lag > 0 {
             true => in_turn.next().filter(is_behind),
             false => others.clone().find(is_behind),
@@ -142,7 +135,7 @@ pub async fn work(workers: &'static Workers, index: usize) {
         if is_polling && !has_run {
             std::thread::yield_now();
             if workers.nanos() > now + LONG_YIELD {
-                rests_until = now + *REST;
+                rests_until = now + REST;
             }
         }
     }
@@ -167,7 +160,7 @@ impl Thread {
             self.run(task).await;
         }
         let now = self.workers.nanos();
-        let end = now + (now - started).max(*SHARE);
+        let end = now + (now - started).max(SHARE);
         for _ in 0..in_line {
             let Some((_, task)) = worker.queue.lock().line.pop_front() else { break };
             self.run(task).await;
