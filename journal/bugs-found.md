@@ -100,3 +100,6 @@ Each entry says what went wrong, what found it, and the fix.
   crashed before hearing that it had committed, could later give up its log for a snapshot of the parent, or be erased. If
   the third replica had missed the split, one lost disk then lost the child. Snapshots and releases now name the splits, and a
   replica applies any that it holds first.
+- **A retired node was expected to serve** (the simulator itself; seed 1000007113). A drained node was cut off, and so was
+  retired, but still took itself for `up` when the faults ended. It then stopped, as it should, and nobody started it
+  anew. The wait for health now also asks what the cluster thinks of each node.

@@ -24,7 +24,7 @@ const POLL: Duration = Duration::from_millis(50);
 pub async fn check(world: &World, dice: &mut Dice) -> Verdict {
     until(|| {
         world.fleet.restart_drained();
-        world.fleet.ailment()
+        world.fleet.ailment().or_else(|| written_off(world))
     })
     .await?;
     until(|| unpublished(world)).await?;
@@ -82,6 +82,14 @@ async fn until(complaint: impl Fn() -> Option<String>) -> Verdict {
         sleep(POLL).await;
     }
     Ok(())
+}
+
+/// A node that was briefly cut off can take itself for `up`, when the cluster has retired it.
+fn written_off(world: &World) -> Option<String> {
+    let membership = world.fleet.membership()?;
+    let mut nodes = world.fleet.nodes().into_iter();
+    let node = nodes.find(|node| !membership.is_live(node.cluster.node_id()))?;
+    Some(format!("{} is down or retired", node.host.address()))
 }
 
 fn unpublished(world: &World) -> Option<String> {
