@@ -147,7 +147,7 @@ impl Service {
             row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
             let shard = membership.shard_of(key::shard_hash(&row[table.key[0]]));
             let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Nothing };
-            batches.entry(shard).or_default().push(Op::new(table, insert));
+            batches.entry(shard).or_default().push(Op { loading: true, ..Op::new(table, insert) });
         }
         let (shards, catalog) = (&self.shards, &catalog);
         let write = |ops| async move {

@@ -308,7 +308,7 @@ impl Cluster {
             return Err(FetchError::Gone);
         }
         // A voter that is catching up lacks frames too, so only the horizon proves them gone.
-        let fetched = fetch::frames(&node.host, &node.voters(), after).await;
+        let fetched = fetch::frames(&node.host, &node.archives(), after).await;
         let mut page = fetched
             .map_err(|_| if expired() { FetchError::Gone } else { FetchError::Unreachable })?;
         node.timeline.write().prepend(

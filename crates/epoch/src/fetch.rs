@@ -85,7 +85,7 @@ pub(crate) async fn fill_gaps(node: Arc<Node>) {
             node.gap_found.notified().await;
             continue;
         };
-        let (after, mut peers) = (node.newest.get(), node.voters());
+        let (after, mut peers) = (node.newest.get(), node.archives());
         peers.retain(|voter| *voter != gap.peer);
         peers.insert(0, gap.peer);
         let fetched = match gap.through.0.saturating_sub(after.0) {

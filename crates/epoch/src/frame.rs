@@ -9,9 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_replica::GroupId;
-use tributary_schema::{Catalog, Change, KeyHash, SourceId};
+use tributary_schema::{Catalog, SourceId};
 
-use crate::{Amendment, Decision, NodeId};
+use crate::{Amendment, Decision, NodeId, Notices};
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -76,14 +76,14 @@ impl Frame {
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
         const ITEM: usize = 128;
-        let notices = self.advances.iter().flat_map(|advance| &advance.notices);
+        let notices = self.advances.iter().map(|advance| advance.notices.weight());
         let events = self.events.iter().map(|event| match event {
             Event::Catalog(catalog) => (catalog.tables.len() + catalog.caches.len()) * ITEM * 8,
             Event::Announcement(message) => message.len(),
             _ => 0,
         });
         let items = 2 + self.advances.len() + self.decisions.len() + self.events.len();
-        items * ITEM + notices.map(Notice::weight).sum::<usize>() + events.sum::<usize>()
+        items * ITEM + notices.sum::<usize>() + events.sum::<usize>()
     }
 }
 
@@ -119,7 +119,7 @@ pub struct Horizon {
 pub struct Advance {
     pub span: Span,
     /// Every source key that changed in the span has at least one notice.
-    pub notices: Vec<Notice>,
+    pub notices: Notices,
 }
 
 /// A piece of a shard's change log. It stands on its own, so a replica that is asked for a span's
@@ -132,58 +132,6 @@ pub struct Span {
     pub through: Position,
     /// The prepares of the transactions that committed.
     pub prepares: Vec<Position>,
-}
-
-/// If any notice of an advance that may name a key is not `Inline`, the key's changes must be
-/// pulled, and the answer replaces that advance's inline changes for the key.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Notice {
-    /// Any key of the source may have changed.
-    All {
-        source: SourceId,
-    },
-    Key {
-        source: SourceId,
-        hash: KeyHash,
-    },
-    /// Small changes ride along, in the order in which they apply.
-    Inline {
-        source: SourceId,
-        hash: KeyHash,
-        key: Bytes,
-        changes: Vec<Change>,
-    },
-}
-
-impl Notice {
-    pub fn source(&self) -> SourceId {
-        match self {
-            Notice::All { source } | Notice::Key { source, .. } | Notice::Inline { source, .. } => {
-                *source
-            }
-        }
-    }
-
-    /// `None` if the notice stands for every key of its source.
-    pub fn hash(&self) -> Option<KeyHash> {
-        match self {
-            Notice::All { .. } => None,
-            Notice::Key { hash, .. } | Notice::Inline { hash, .. } => Some(*hash),
-        }
-    }
-
-    pub(crate) fn weight(&self) -> usize {
-        let Notice::Inline { key, changes, .. } = self else { return size_of::<Notice>() };
-        let weigh = |Change { place, old, new }: &Change| {
-            size_of::<Change>() + place.len() + old.iter().chain(new).map(Bytes::len).sum::<usize>()
-        };
-        size_of::<Notice>() + key.len() + changes.iter().map(weigh).sum::<usize>()
-    }
-
-    /// Whether this notice may be about the key of `source` that has this hash.
-    pub fn may_name(&self, source: SourceId, hash: KeyHash) -> bool {
-        self.source() == source && self.hash().is_none_or(|own| own == hash)
-    }
 }
 
 /// An epoch as one shard sees it: all that a replica needs in order to read there.

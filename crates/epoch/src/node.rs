@@ -439,4 +439,16 @@ impl Node {
         let voters = std::iter::once(root).chain(voters);
         voters.filter_map(|voter| membership.address(voter)).cloned().collect()
     }
+
+    /// The voters again, for frames that any of them has. Each node starts at another, and the leader
+    /// comes last: nodes that fall behind together must not bury it.
+    pub fn archives(&self) -> Vec<Address> {
+        let (mut voters, membership) = (self.voters(), self.membership.current.load());
+        if let followers @ 1.. = voters.len().saturating_sub(1) {
+            voters[1..].rotate_left(self.id.0 as usize % followers);
+            voters.rotate_left(1);
+        }
+        voters.sort_by_key(|it| membership.node_at(it).is_none_or(|it| !membership.is_live(it.id)));
+        voters
+    }
 }

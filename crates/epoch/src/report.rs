@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_schema::SourceId;
 
-use crate::{Epoch, NodeId, Notice, Position, ShardId, Split};
+use crate::{Epoch, NodeId, Notices, Position, ShardId, Split};
 
 /// A reading of the sequencer's clock, in milliseconds.
 ///
@@ -65,7 +65,7 @@ pub struct Report {
     pub after: Position,
     pub through: Position,
     /// For the plain writes, in the order in which they apply.
-    pub notices: Vec<Notice>,
+    pub notices: Notices,
     pub votes: Vec<Vote>,
     /// The transactions whose outcome entries are in the run.
     pub resolved: Vec<TransactionId>,
@@ -85,8 +85,8 @@ pub struct Birth {
 impl Report {
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
-        let held = self.votes.iter().flat_map(|vote| &vote.prepare).flat_map(|it| &it.notices);
-        let notices = self.notices.iter().chain(held).map(Notice::weight).sum::<usize>();
+        let held = self.votes.iter().flat_map(|vote| &vote.prepare).map(|it| &it.notices);
+        let notices = held.chain([&self.notices]).map(Notices::weight).sum::<usize>();
         size_of::<Report>() + size_of_val(&self.votes[..]) + notices
     }
 }
@@ -102,7 +102,7 @@ pub struct Vote {
 pub struct Prepare {
     pub position: Position,
     /// The sequencer holds these back until the epoch that commits the transaction.
-    pub notices: Vec<Notice>,
+    pub notices: Notices,
 }
 
 /// How far one index has got on one shard.

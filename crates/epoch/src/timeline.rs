@@ -73,7 +73,7 @@ impl TouchTable {
     }
 
     pub fn note(&self, frame: &Frame) {
-        for notice in frame.advances.iter().flat_map(|advance| &advance.notices) {
+        for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {
             self.bucket(notice.source(), notice.hash()).store(frame.epoch.0, Relaxed);
         }
     }

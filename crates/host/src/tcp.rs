@@ -28,7 +28,7 @@ use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
 /// Names the protocol and its version.
-const MAGIC: [u8; 8] = *b"tribut\x00\x01";
+const MAGIC: [u8; 8] = *b"tribut\x00\x02";
 /// How an alert and a handshake begin.
 const TLS_RECORDS: [u8; 2] = [0x15, 0x16];
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ const IDLE_PERIOD: Duration = Duration::from_secs(30);
 /// A read buffer follows its traffic between these sizes, since a node may have a thousand quiet peers.
 const LEAST_READ_BYTES: usize = 2 << 10;
 const MOST_READ_BYTES: usize = 64 << 10;
-/// A write buffer that a burst grew beyond this is freed.
+/// A write buffer is freed if it is larger than this, or than the traffic before needed.
 const KEPT_WRITE_BYTES: usize = 128 << 10;
 
 /// A node known as `address` that accepts peers on `listener`. If that is bound to one IP,
@@ -392,7 +392,7 @@ async fn write_frames(
 ) -> io::Result<()> {
     let sent = host.metrics().counter("tributary_peer_sent_bytes_total", "Bytes sent to peers.");
     let writes = host.metrics().counter("tributary_peer_writes_total", "Writes to peers' sockets.");
-    let mut buffer = Vec::new();
+    let (mut buffer, mut usual) = (Vec::new(), 0);
     loop {
         link.queued().await;
         if link.lane != Lane::Control {
@@ -404,8 +404,10 @@ async fn write_frames(
         writer.flush().await?;
         sent.add(buffer.len() as u64);
         writes.increment();
-        if buffer.capacity() > KEPT_WRITE_BYTES {
-            buffer = Vec::new();
+        if buffer.capacity() > (8 * usual).clamp(LEAST_READ_BYTES, KEPT_WRITE_BYTES) {
+            (usual, buffer) = (buffer.len(), Vec::new());
+        } else {
+            usual = buffer.len().max(usual - usual / 16);
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct Op {
     pub returning: bool,
     /// If the reply would differ from this, the write fails with [`Failure::Conflict`].
     pub expect: Option<Expect>,
+    /// Whether it is part of a bulk load, whose rows are not worth sending to every node.
+    pub loading: bool,
 }
 
 /// Rows have the table's full width. A `key` is a prefix of [`Table::key`], in that order; an empty
@@ -76,7 +78,8 @@ pub enum Expect {
 impl Op {
     /// An op that returns only a count and expects nothing.
     pub fn new(table: &Table, verb: Verb) -> Self {
-        Self { table: table.id, revision: table.revision, verb, returning: false, expect: None }
+        let Table { id: table, revision, .. } = *table;
+        Self { table, revision, verb, returning: false, expect: None, loading: false }
     }
 
     /// The hash that places this op and that it locks, or `None` if it is for every shard.

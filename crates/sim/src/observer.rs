@@ -113,12 +113,7 @@ impl<'a> Observer<'a> {
     }
 
     fn take(&mut self, frame: &Frame) {
-        let is_ours = |notice: &Notice| {
-            let (Notice::All { source }
-            | Notice::Key { source, .. }
-            | Notice::Inline { source, .. }) = notice;
-            self.sources.contains(source)
-        };
+        let is_ours = |notice: &Notice| self.sources.contains(&notice.source());
         let ours = frame.advances.iter().filter(|advance| advance.notices.iter().any(is_ours));
         let wanted = ours.map(|advance| advance.span.clone()).collect();
         self.partial.insert(frame.epoch, Partial { wanted, changes: Vec::new() });

@@ -13,7 +13,7 @@ use tributary_host::Address;
 use tributary_replica::DiskLog;
 use tributary_store::{Error, RocksStore, corruption};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const LABEL: &str = "node.json";
 const LOCK: &str = "lock";
 const STORE: &str = "store";

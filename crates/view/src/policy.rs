@@ -104,22 +104,45 @@ impl Saving {
     }
 }
 
-/// A moving average of what a cache's fills cost.
+/// Moving averages of what a cache's fills cost: the work, and the calls to other nodes.
 #[derive(Default)]
-pub struct FillCost(AtomicU32);
+pub struct FillCost {
+    work: Average,
+    calls: Average,
+}
 
-impl FillCost {
-    pub fn record(&self, Saving(cost): Saving) {
-        let average = f32::from_bits(self.0.load(Relaxed));
-        let next = if average == 0.0 { cost } else { average + (cost - average) / 64.0 };
+#[derive(Default)]
+struct Average(AtomicU32);
+
+impl Average {
+    fn get(&self) -> f32 {
+        f32::from_bits(self.0.load(Relaxed))
+    }
+
+    fn record(&self, value: f32) {
+        let average = self.get();
+        let next = if average == 0.0 { value } else { average + (value - average) / 64.0 };
         if (next - average).abs() > 0.01 {
             self.0.store(next.to_bits(), Relaxed);
         }
     }
+}
+
+impl FillCost {
+    /// Returns the whole cost of this fill.
+    pub fn record(&self, Saving(work): Saving, calls: f32) -> Saving {
+        self.work.record(work);
+        self.calls.record(calls);
+        Saving(work + calls * Saving::of_hop(0).0)
+    }
+
+    pub fn calls(&self) -> f32 {
+        self.calls.get()
+    }
 
     /// Whether a fill from local replicas is less work than asking another node, as for a count.
     pub fn is_below_a_hop(&self) -> bool {
-        (f32::MIN_POSITIVE..Saving::of_hop(0).0).contains(&f32::from_bits(self.0.load(Relaxed)))
+        (f32::MIN_POSITIVE..Saving::of_hop(0).0).contains(&self.work.get())
     }
 }
 

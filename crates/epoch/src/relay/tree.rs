@@ -6,6 +6,9 @@
 use crate::{Membership, NodeId};
 
 const FAN_OUT: u32 = 8;
+/// With more nodes than this, the children of the root's own slot go to their uncles. That adds no
+/// level to such a tree, and halves what the busiest node sends.
+const ROOT_SPARED_FROM: usize = 2 * FAN_OUT as usize;
 
 fn slot_above(slot: u32) -> u32 {
     slot.saturating_sub(1) / FAN_OUT
@@ -20,7 +23,9 @@ fn siblings(slot: u32, turn: u32) -> impl Iterator<Item = u32> {
 /// Whom `node` would have as its parent, best first. Up to the root, each is nearer the top than
 /// `node`, so a tree of first choices has no cycle. The rest are a way round a broken link.
 pub(super) fn parents(node: NodeId, root: NodeId, membership: &Membership) -> Vec<NodeId> {
-    let usable = |slot: &u32| *slot != node.0 && membership.is_live(NodeId(*slot));
+    let spared = Some(root.0).filter(|_| membership.nodes().len() > ROOT_SPARED_FROM);
+    let usable =
+        |slot: &u32| *slot != node.0 && Some(*slot) != spared && membership.is_live(NodeId(*slot));
     let (mut slots, mut slot) = (Vec::new(), node.0);
     while slot_above(slot) > 0 {
         slot = slot_above(slot);

@@ -20,7 +20,7 @@ use crate::state::State;
 use crate::timeline::Page;
 use crate::{
     Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
-    NodeState, Position, Replication, ShardId, ShardInfo, Span, Transaction,
+    NodeState, Notices, Position, Replication, ShardId, ShardInfo, Span, Transaction,
 };
 
 const MARK_INTERVAL: Duration = Duration::from_secs(1);
@@ -80,7 +80,7 @@ impl Draft<'_> {
         self.advances.entry(shard).or_insert_with(|| {
             let place = state.position(shard);
             let span = Span { shard, after: place, through: place, prepares: Vec::new() };
-            Advance { span, notices: Vec::new() }
+            Advance { span, notices: Notices::default() }
         })
     }
 
@@ -193,7 +193,7 @@ impl Ledger {
         draft.frame.resolved.extend(resolved.map(|it| (*shard, it.prepare)));
         let advance = draft.advance(*shard, &self.state);
         advance.span.through = report.through;
-        advance.notices.extend_from_slice(&report.notices);
+        advance.notices.append(&report.notices);
         for vote in &report.votes {
             self.transactions.vote(*shard, vote, self.counters.clock);
         }
@@ -234,7 +234,7 @@ impl Ledger {
         for (shard, prepare) in verdicts.committed {
             let advance = draft.advance(shard, &self.state);
             advance.span.prepares.push(prepare.position);
-            advance.notices.extend(prepare.notices);
+            advance.notices.append(&prepare.notices);
         }
     }
 

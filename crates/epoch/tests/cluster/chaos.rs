@@ -121,7 +121,7 @@ async fn fault(harness: &Harness, nodes: usize, old: &BTreeMap<usize, Disk>) {
 async fn check(harness: &Harness, record: &Record) {
     let mut noticed = BTreeMap::new();
     for frame in harness.frames.lock().values() {
-        for notice in frame.advances.iter().flat_map(|advance| &advance.notices) {
+        for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {
             assert_eq!(noticed.insert(notice.hash().unwrap(), frame.epoch), None, "noticed twice");
         }
     }

@@ -48,9 +48,9 @@ impl Log {
         for (&position, entries) in self.entries.lock().range((Excluded(after), Unbounded)) {
             report.through = position;
             for entry in entries.iter().cloned() {
-                let notices = |hash| vec![Notice::Key { source: SOURCE, hash }];
+                let notices = |hash| Notices::from(Notice::Key { source: SOURCE, hash });
                 match entry {
-                    Entry::Write(hash) => report.notices.extend(notices(hash)),
+                    Entry::Write(hash) => report.notices.append(&notices(hash)),
                     Entry::Prepare(transaction, hash) => {
                         let prepare = Some(Prepare { position, notices: notices(hash) });
                         report.votes.push(Vote { transaction, prepare });

@@ -134,7 +134,8 @@ impl Loader {
         let mut batch = self.open.remove(&shard).unwrap_or_default();
         self.buffered -= batch.bytes;
         let (engine, catalog) = (self.engine.clone(), self.catalog.clone());
-        let ops = std::mem::take(&mut batch.ops);
+        let mut ops = std::mem::take(&mut batch.ops);
+        ops.iter_mut().for_each(|op| op.loading = self.sharded);
         let write = async move { insist(&engine, &catalog, ops).await };
         self.in_flight.push_back((batch, self.engine.host().run(write).boxed()));
         Ok(())

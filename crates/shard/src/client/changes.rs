@@ -27,24 +27,16 @@ impl Trail {
         Self { span, inline: Some(Vec::new()) }
     }
 
-    /// Adds a later span, with those of its notices that may name the keys.
-    pub fn extend<'a>(&mut self, span: &Span, notices: impl IntoIterator<Item = &'a Notice>) {
+    /// Adds a later advance. `named` picks those of its notices that may name the keys.
+    pub fn extend(&mut self, Advance { span, notices }: &Advance, named: impl Fn(&Notice) -> bool) {
         self.span.through = span.through;
         self.span.prepares.extend(&span.prepares);
         self.span.prepares.sort_unstable();
-        for notice in notices {
-            let Some(inline) = &mut self.inline else { return };
-            match inline_changes(notice) {
-                Some(changes) => inline.push(changes),
-                None => self.inline = None,
-            }
-        }
+        self.inline = self.inline.take().and_then(|mut inline| {
+            inline.extend(notices.riders(named)?);
+            Some(inline)
+        });
     }
-}
-
-fn inline_changes(notice: &Notice) -> Option<KeyChanges> {
-    let Notice::Inline { source, key, changes, .. } = notice else { return None };
-    Some(KeyChanges { source: *source, key: key.clone(), changes: changes.clone() })
 }
 
 impl Answer {
@@ -65,15 +57,20 @@ impl Shards {
         wanted: &[(SourceId, KeyHash)],
     ) -> Result<Vec<KeyChanges>, ReadError> {
         let name = |notice: &Notice| (notice.source(), notice.hash());
-        let bare = advance.notices.iter().filter(|it| !matches!(it, Notice::Inline { .. }));
+        let bare = advance.notices.iter().filter(|notice| !notice.is_inline());
         let bare: FxHashSet<_> = bare.map(name).collect();
-        let (hashes, inline): (Vec<_>, Vec<_>) = wanted.iter().partition(|(source, hash)| {
-            bare.contains(&(*source, Some(*hash))) || bare.contains(&(*source, None))
+        let (mut hashes, mut inline): (Vec<_>, Vec<_>) =
+            wanted.iter().partition(|(source, hash)| {
+                bare.contains(&(*source, Some(*hash))) || bare.contains(&(*source, None))
+            });
+        inline.sort_unstable();
+        let is_riding = |notice: &Notice| {
+            notice.hash().is_some_and(|hash| inline.binary_search(&(notice.source(), hash)).is_ok())
+        };
+        let mut changes = advance.notices.riders(is_riding).unwrap_or_else(|| {
+            hashes.extend(&inline);
+            Vec::new()
         });
-        let inline: FxHashSet<_> =
-            inline.into_iter().map(|(source, hash)| (source, Some(hash))).collect();
-        let riding = advance.notices.iter().filter(|notice| inline.contains(&name(notice)));
-        let mut changes: Vec<_> = riding.filter_map(inline_changes).collect();
         if !hashes.is_empty() {
             let selection = Selection::Named { hashes, sources: Vec::new() };
             changes.extend(self.changes(&advance.span, selection).await?);

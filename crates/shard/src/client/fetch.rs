@@ -6,7 +6,6 @@
 //! Invariant: a node is never asked a question that it is still working on, so hedging at most
 //! multiplies the load by the number of replicas.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,9 +17,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until};
-use tributary_epoch::{Membership, NodeId, NodeState, ShardId};
+use tributary_epoch::{NodeId, NodeState, ShardId};
 use tributary_host::CallError;
 
+use super::cover::Cover;
 use super::{Client, Lane, ReadError};
 use crate::ReadFailure;
 use crate::messages::{Answer, Question, Read, Unanswered};
@@ -211,31 +211,19 @@ impl Search<'_> {
         self.open.iter().filter(|inquiry| !inquiry.answered)
     }
 
-    /// How many of the open inquiries each node could answer. Empty if there is only one.
-    fn reach(&self, membership: &Membership) -> FxHashMap<NodeId, usize> {
-        let mut reach = FxHashMap::default();
-        let inquiries = self.unanswered().filter(|_| self.open.len() > 1);
-        for shard in inquiries.filter_map(|inquiry| membership.shard(inquiry.shard)) {
-            for node in &shard.replication.replicas {
-                *reach.entry(*node).or_default() += 1;
-            }
-        }
-        reach
-    }
-
     /// Picks a node for each inquiry that is due.
     fn assign(&mut self, patience: Patience) -> Result<Vec<(NodeId, Vec<usize>)>, ReadError> {
         let (client, now) = (self.client, Instant::now());
-        let membership = client.cluster.membership();
+        let cover = client.cover();
+        let membership = &cover.membership;
         let mut messages: Vec<(NodeId, Vec<usize>)> = Vec::new();
-        let mut reach = self.reach(&membership);
         for (index, inquiry) in self.open.iter_mut().enumerate() {
             if inquiry.answered || now < inquiry.due {
                 continue;
             }
             // What is left of a shard without a majority is asked once, since it cannot catch up.
             let is_lost = !membership.is_available(inquiry.shard);
-            let node = client.best_replica(&membership, inquiry, &reach, now);
+            let node = client.best_replica(&cover, inquiry, now);
             let Some(node) = node.filter(|node| !is_lost || membership.is_live(*node)) else {
                 if let Some(error) = inquiry.verdict.take() {
                     return Err(error);
@@ -254,10 +242,7 @@ impl Search<'_> {
             inquiry.due = now + patience.hedge * inquiry.working.len().pow(2) as u32;
             match messages.iter_mut().find(|(to, _)| *to == node) {
                 Some((_, inquiries)) => inquiries.push(index),
-                None => {
-                    reach.insert(node, usize::MAX);
-                    messages.push((node, vec![index]));
-                }
+                None => messages.push((node, vec![index])),
             }
         }
         Ok(messages)
@@ -311,16 +296,10 @@ impl Search<'_> {
 
 impl Client {
     /// The most promising replica that has not been asked. This node comes first, where a replica
-    /// that is only just behind is waited for. Then come those with the most `reach`, so that few
-    /// messages are needed, and among equals an order of this node's own spreads the load.
-    fn best_replica(
-        &self,
-        membership: &Membership,
-        inquiry: &Inquiry,
-        reach: &FxHashMap<NodeId, usize>,
-        now: Instant,
-    ) -> Option<NodeId> {
-        let me = self.cluster.node_id();
+    /// that is only just behind is waited for. Then comes the cover's choice, and among the others an
+    /// order of this node's own spreads the load.
+    fn best_replica(&self, cover: &Cover, inquiry: &Inquiry, now: Instant) -> Option<NodeId> {
+        let (me, membership) = (self.cluster.node_id(), &cover.membership);
         let replicas = &membership.shard(inquiry.shard)?.replication.replicas;
         let candidates = replicas.iter().copied().filter(|node| !inquiry.asked.contains(node));
         candidates.min_by_key(|&node| {
@@ -328,7 +307,7 @@ impl Client {
             let order = (node.0 ^ me.0).wrapping_mul(0x9e37_79b9);
             let suspect = self.suspects.contains(node, now);
             let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
-            (health, node != me, Reverse(reach.get(&node)), order)
+            (health, node != me, !cover.prefers(inquiry.shard, node), order)
         })
     }
 }

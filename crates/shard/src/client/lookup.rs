@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use smallvec::SmallVec;
 use tokio::time::timeout;
-use tributary_epoch::{Epoch, FetchError, Moment, Notice, ShardId, Touch};
+use tributary_epoch::{Epoch, FetchError, Moment, ShardId, Touch};
 use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Placement, Source, SourceId, Window,
 };
@@ -332,14 +332,13 @@ impl Lookup<'_> {
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
         let first = rolls.len();
         for touch in self.client.touches(*source, hash, after, through).await? {
-            let (span, notices) = (&touch.advance().span, &touch.advance().notices);
+            let span = &touch.advance().span;
             let known = rolls[first..].iter().position(|roll| roll.trail.span.shard == span.shard);
             let at = known.map_or(rolls.len(), |known| first + known);
             if known.is_none() {
                 rolls.push(Roll { slot, backward: label > self.epoch, trail: Trail::before(span) });
             }
-            let relevant = |notice: &&Notice| notice.may_name(*source, hash);
-            rolls[at].trail.extend(span, notices.iter().filter(relevant));
+            rolls[at].trail.extend(touch.advance(), |notice| notice.may_name(*source, hash));
         }
         if label > self.epoch {
             rolls[first..].reverse();

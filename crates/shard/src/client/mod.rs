@@ -8,6 +8,7 @@
 //! Invariant: an answer is exact at the epoch asked for, whichever replica gave it.
 
 mod changes;
+mod cover;
 mod error;
 mod fence;
 mod fetch;
@@ -57,6 +58,7 @@ struct Client {
     /// This node's own replicas.
     service: Arc<Service>,
     store: Arc<dyn Store>,
+    covers: cover::Covers,
     suspects: fetch::Suspects,
     pace: fetch::Pace,
     gatherings: gather::Gatherings,
@@ -75,6 +77,7 @@ impl Shards {
         let shards = Shards(Arc::new(Client {
             service: service.clone(),
             store: store.clone(),
+            covers: cover::Covers::default(),
             suspects: fetch::Suspects::default(),
             pace: fetch::Pace::default(),
             gatherings: gather::Gatherings::default(),

@@ -128,6 +128,8 @@ impl<'a> Applier<'a> {
                 self.record.changes.extend(changes);
             }
         }
+        let mut writes = commands.iter().flatten().flat_map(|request| &request.writes);
+        self.record.loading |= writes.any(|ops| ops.first().is_some_and(|op| op.loading));
         halves.follow(status, &mut edits)?;
         let edits = edits.finish();
         if self.keep(edits, Some(&self.shared.undo)) {

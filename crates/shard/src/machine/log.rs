@@ -28,6 +28,8 @@ pub(super) struct Record {
     pub changes: Vec<KeyChanges>,
     /// The sources for which one notice is to stand for all of `changes`.
     pub bulk: Vec<SourceId>,
+    /// Whether `changes` are mostly a bulk load's.
+    pub loading: bool,
     pub prepared: Option<Prepared>,
     pub refused: Vec<Transaction>,
     pub resolved: Vec<TransactionId>,

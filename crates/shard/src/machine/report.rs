@@ -8,8 +8,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_epoch::{Notice, Position, Prepare, Report, Vote};
-use tributary_schema::{Catalog, Change, KeyHash, Source, SourceId};
+use tributary_epoch::{Notice, Notices, Position, Prepare, Report, Vote};
+use tributary_schema::{Catalog, Change, KeyHash, Placement, Source, SourceId};
 
 use super::log::Record;
 use crate::KeyChanges;
@@ -18,6 +18,25 @@ use crate::KeyChanges;
 pub(super) const MAX_KEYS: usize = 1024;
 /// A report ends once it has this many changes, which also bounds a pull of its span.
 const MAX_CHANGES: usize = 32 * 1024;
+
+/// With no more changed keys than this, an index is sent even the rows of a bulk load. Each of its
+/// shards would otherwise connect to this one for a row or two.
+const FEW_KEYS: usize = 8;
+
+/// Which changes ride in their notices.
+#[derive(Clone, Copy)]
+struct Riding {
+    bytes: usize,
+    loading: bool,
+}
+
+impl Riding {
+    /// The most bytes for each of a source's changed `keys`.
+    fn limit(self, source: &Source, keys: usize) -> usize {
+        let is_sparse = source.definition.placement == Placement::Index && keys <= FEW_KEYS;
+        if self.loading && !is_sparse { 0 } else { self.bytes }
+    }
+}
 
 pub(super) struct Reporter {
     after: Position,
@@ -46,11 +65,12 @@ impl Reporter {
     pub fn finish(self, catalog: &Catalog, inline: usize) -> Report {
         let records = || self.records.iter();
         let bulk: Vec<SourceId> = records().flat_map(|it| it.bulk.iter().copied()).collect();
+        let riding = Riding { bytes: inline, loading: records().any(|it| it.loading) };
         Report {
             after: self.after,
             through: self.through,
-            notices: notices(records().flat_map(|it| &it.changes), &bulk, catalog, inline),
-            votes: records().flat_map(|record| votes(record, catalog, inline)).collect(),
+            notices: notices(records().flat_map(|it| &it.changes), &bulk, catalog, riding),
+            votes: records().flat_map(|record| votes(record, catalog, riding)).collect(),
             resolved: records().flat_map(|it| it.resolved.iter().copied()).collect(),
             backfilled: records().flat_map(|it| it.backfilled.iter().copied()).collect(),
             birth: self.records.last().and_then(|it| it.birth.clone()),
@@ -58,9 +78,9 @@ impl Reporter {
     }
 }
 
-fn votes(record: &Record, catalog: &Catalog, inline: usize) -> impl Iterator<Item = Vote> {
+fn votes(record: &Record, catalog: &Catalog, riding: Riding) -> impl Iterator<Item = Vote> {
     let prepare = record.prepared.as_ref().map(|prepared| {
-        let notices = notices(prepared.changes.iter(), &[], catalog, inline);
+        let notices = notices(prepared.changes.iter(), &[], catalog, riding);
         let prepare = Some(Prepare { position: record.position, notices });
         Vote { transaction: prepared.transaction.clone(), prepare }
     });
@@ -72,8 +92,8 @@ fn notices<'a>(
     changes: impl Iterator<Item = &'a KeyChanges>,
     bulk: &[SourceId],
     catalog: &Catalog,
-    inline: usize,
-) -> Vec<Notice> {
+    riding: Riding,
+) -> Notices {
     let mut sources = BTreeMap::<SourceId, BTreeMap<&Bytes, Vec<&Change>>>::new();
     for it in changes {
         let keys = sources.entry(it.source).or_default();
@@ -81,31 +101,30 @@ fn notices<'a>(
             keys.entry(&it.key).or_default().extend(&it.changes);
         }
     }
-    let mut notices = Vec::new();
-    for (id, keys) in sources {
-        let Some(source) = catalog.sources.get(&id) else { continue };
-        if keys.len() > MAX_KEYS || bulk.contains(&id) {
-            notices.push(Notice::All { source: id });
-        } else {
-            notices.extend(
-                keys.iter().filter_map(|(key, changes)| notice(source, key, changes, inline)),
-            );
+    let (mut notices, mut riders) = (Vec::new(), Vec::new());
+    for (source, keys) in sources {
+        let Some(known) = catalog.sources.get(&source) else { continue };
+        if keys.len() > MAX_KEYS || bulk.contains(&source) {
+            notices.push(Notice::All { source });
+            continue;
+        }
+        let inline = riding.limit(known, keys.len());
+        for (key, changes) in keys {
+            let (hash, changes) = (KeyHash::of(source, key), known.definition.coalesce(changes));
+            if changes.is_empty() {
+                continue;
+            }
+            if key.len() + changes.iter().map(size).sum::<usize>() <= inline {
+                notices.push(Notice::Inline { source, hash });
+                riders.push(KeyChanges { source, key: key.clone(), changes });
+            } else {
+                notices.push(Notice::Key { source, hash });
+            }
         }
     }
-    notices
+    Notices::new(notices, &riders)
 }
 
-fn notice(source: &Source, key: &Bytes, changes: &[&Change], inline: usize) -> Option<Notice> {
-    let hash = KeyHash::of(source.id, key);
-    let changes = source.definition.coalesce(changes.iter().copied());
-    let size = |change: &Change| {
-        change.place.len() + change.old.iter().chain(&change.new).map(Bytes::len).sum::<usize>()
-    };
-    if changes.is_empty() {
-        None
-    } else if key.len() + changes.iter().map(size).sum::<usize>() <= inline {
-        Some(Notice::Inline { source: source.id, hash, key: key.clone(), changes })
-    } else {
-        Some(Notice::Key { source: source.id, hash })
-    }
+fn size(change: &Change) -> usize {
+    change.place.len() + change.old.iter().chain(&change.new).map(|row| row.len()).sum::<usize>()
 }

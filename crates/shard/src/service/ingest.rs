@@ -321,7 +321,7 @@ impl Survey {
                     _ => news.keys = None,
                 }
             }
-            news.trail.extend(&advance.span, notices);
+            news.trail.extend(advance, &concerns);
         }
     }
 }

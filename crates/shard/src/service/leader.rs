@@ -64,6 +64,7 @@ pub(super) struct Leader<'a> {
     /// Whether a job has come since the last step of a backfill.
     in_demand: bool,
     next_trim: Instant,
+    next_report: Instant,
     /// The split that the shard has been told to make.
     order: Option<Split>,
     /// Whether a step of it is proposed.
@@ -88,6 +89,7 @@ impl<'a> Leader<'a> {
             next_backfill: Some(now),
             in_demand: false,
             next_trim: now + TRIM_INTERVAL,
+            next_report: now,
             order: None,
             splitting: false,
             ops: 0,
@@ -325,8 +327,9 @@ impl<'a> Leader<'a> {
     /// Does what any event may have made possible, and says when to look again at the latest.
     fn follow_up(&mut self) -> Instant {
         self.split();
-        let reported = self.report();
-        let mut due = self.next_trim;
+        let is_held = Instant::now() < self.next_report;
+        let reported = !is_held && self.report();
+        let mut due = if is_held { self.next_trim.min(self.next_report) } else { self.next_trim };
         if self.remiss || self.queue.len() > 0 {
             due = due.min(Instant::now() + TICK);
         }
@@ -345,11 +348,15 @@ impl<'a> Leader<'a> {
         due
     }
 
-    /// Says whether everything has been reported.
+    /// Says whether everything has been reported. Where epochs are far apart, so are reports: every
+    /// node hears of them, and one report nets all the changes to a hot key.
     fn report(&mut self) -> bool {
         while let Some(after) = self.reporter.next_after() {
             match self.context.reader.report(after, self.context.cluster.inline_bytes()) {
-                Ok(Some(report)) => self.reporter.send(report),
+                Ok(Some(report)) => {
+                    self.reporter.send(report);
+                    self.next_report = Instant::now() + self.context.cluster.added_spacing();
+                }
                 Ok(None) => return true,
                 Err(ReadFailure::Error(error)) => {
                     self.context.host.fail(error.message);

@@ -150,12 +150,27 @@ fn a_burst_on_one_key_is_one_inline_notice_and_a_bulk_load_is_one_for_all() {
     let cut = replica.last();
     (0..50).for_each(|user| drop(replica.write(vec![insert(&votes, &[7, user, 2])])));
     let report = replica.reader.report(cut, INLINE_BYTES).unwrap().unwrap();
-    let [Notice::Inline { changes, .. }] = &report.notices[..] else { panic!("{report:?}") };
+    let riders = report.notices.riders(|_| true).unwrap();
+    let [tributary_shard::KeyChanges { changes, .. }] = &riders[..] else { panic!("{report:?}") };
     assert_eq!(row::decode(changes[0].new.as_ref().unwrap()), Ok(ints(&[7, 50, 100])));
 
     replica.write((100..5100).map(|thread| insert(&votes, &[thread, 1, 0])).collect()).unwrap();
     let report = replica.reader.report(report.through, INLINE_BYTES).unwrap().unwrap();
-    assert_eq!(report.notices, [Notice::All { source: TALLY }]);
+    assert_eq!(*report.notices, [Notice::All { source: TALLY }]);
+}
+
+#[test]
+fn a_loads_keys_are_named_but_its_rows_do_not_ride_along() {
+    let (votes, catalog) = votes();
+    let mut replica = Replica::with(&catalog);
+    let cut = replica.last();
+    let load = |thread| Op { loading: true, ..insert(&votes, &[thread, 1, 0]) };
+    replica.write((0..3).map(load).collect()).unwrap();
+    let report = replica.reader.report(cut, INLINE_BYTES).unwrap().unwrap();
+    assert!(matches!(
+        *report.notices,
+        [Notice::Key { .. }, Notice::Key { .. }, Notice::Key { .. }]
+    ));
 }
 
 #[test]

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use tributary_epoch::{
-    ClusterTime, Epoch, Moment, Notice, Outcome, Position, Report, ShardId, Span, Transaction,
-    Unresolved,
+    ClusterTime, Epoch, Moment, Notice, Notices, Outcome, Position, Report, ShardId, Span,
+    Transaction, Unresolved,
 };
 use tributary_schema::*;
 use tributary_shard::*;
@@ -29,7 +29,7 @@ type Diff = Vec<((TableId, Row), Option<Row>)>;
 struct Era {
     moment: Moment,
     span: Span,
-    notices: Vec<Notice>,
+    notices: Notices,
     tables: Tables,
     backfilled: BTreeSet<SourceId>,
 }
@@ -39,7 +39,7 @@ struct Open {
     locks: BTreeSet<Option<u32>>,
     diff: Diff,
     /// Known once the cut has passed the prepare.
-    notices: Option<Vec<Notice>>,
+    notices: Option<Notices>,
     outcome: Option<Outcome>,
 }
 
@@ -299,7 +299,7 @@ impl World {
             if self.generator.chance(0.8) {
                 open.outcome = Some(Outcome::Committed(epoch));
                 patch(&mut tables, &open.diff);
-                notices.extend(held.clone());
+                notices.append(held);
                 prepares.push(*position);
                 self.committed.insert(*position, open.transaction.clone());
             }
@@ -486,11 +486,10 @@ impl World {
         for it in pulled.iter().filter(|it| must_pull(&it.key)) {
             model::roll(&mut by_notice, definition, &it.key, &it.changes);
         }
-        for notice in notices.iter().filter(|notice| notice.source() == *id) {
-            if let Notice::Inline { key, changes, .. } = notice
-                && !must_pull(key)
-            {
-                model::roll(&mut by_notice, definition, key, changes);
+        let riders = notices.riders(|notice| notice.source() == *id && notice.is_inline());
+        for tributary_shard::KeyChanges { key, changes, .. } in riders.unwrap() {
+            if !must_pull(&key) {
+                model::roll(&mut by_notice, definition, &key, &changes);
             }
         }
         assert_eq!(by_notice, after);

@@ -45,12 +45,12 @@ struct Pull<'a> {
 impl<'a> Pull<'a> {
     fn new(epoch: Epoch, advance: &'a Advance, interest: &impl Interest) -> Option<Self> {
         let (mut keys, mut sources) = (Vec::new(), Vec::new());
-        for notice in &advance.notices {
+        for notice in advance.notices.iter() {
             match notice {
                 Notice::All { source } => {
                     sources.extend(interest.wants_source(*source).then_some(*source))
                 }
-                Notice::Key { source, hash } | Notice::Inline { source, hash, .. } => {
+                Notice::Key { source, hash } | Notice::Inline { source, hash } => {
                     keys.extend(interest.wants_key(*hash, epoch).then_some((*source, *hash)));
                 }
             }

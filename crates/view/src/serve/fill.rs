@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tributary_epoch::Epoch;
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
@@ -56,6 +57,8 @@ struct Upqueries<'a> {
     epoch: Epoch,
     lookups: AtomicUsize,
     bytes: AtomicUsize,
+    /// To other nodes, as may be expected.
+    calls: Mutex<f32>,
 }
 
 impl Upqueries<'_> {
@@ -88,6 +91,7 @@ impl Upstream for Upqueries<'_> {
         if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
             self.cache.upqueries[at].add(ranges.len() as u64);
         }
+        *self.calls.lock() += self.shards.calls_for(ranges.len());
         let before = self.bytes.fetch_add(read, Relaxed);
         if before + read > MOST_BYTES {
             let message = "the query reads too much for one key of a cache";
@@ -244,11 +248,11 @@ impl Views {
             .permits
             .try_acquire()
             .map_err(|_| SqlError::refused("too many keys are being filled"))?;
-        let (lookups, bytes) = Default::default();
-        let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes };
+        let (lookups, bytes, calls) = Default::default();
+        let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
         let (circuit, page) = Circuit::open(&cache.definition.plan, args, &upqueries).await?;
-        let cost = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
-        cache.fill_cost.record(cost);
+        let work = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
+        let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
         Ok(Evaluated { circuit, page: Arc::new(page), cost })
     }
 }

@@ -99,8 +99,9 @@ impl Views {
         };
         let saving = Saving::of_hop(reply.rows.len());
         let size = RESULT_OVERHEAD + reply.rows.len() * 3 / 2;
-        if reply.was_resident && reads >= ADOPTED_FROM && self.0.policy.admits(saving, reads, size)
-        {
+        // A copy takes a fill, which is worth it once asking has cost as many calls.
+        let due = ADOPTED_FROM.saturating_add(request.cache.fill_cost.calls() as u8);
+        if reply.was_resident && reads >= due && self.0.policy.admits(saving, reads, size) {
             self.adopt(request, key, saving);
         }
         out.extend_from_slice(&reply.rows);

@@ -142,10 +142,10 @@ impl Model {
         let mut report =
             Report { after: Position(after), through: Position(through), ..Report::default() };
         for position in after + 1..=through {
-            let notices = vec![Notice::Key { source: SOURCE, hash: key(shard, position) }];
+            let notices = Notice::Key { source: SOURCE, hash: key(shard, position) }.into();
             let vote = |id, prepare| Vote { transaction: transaction(id), prepare };
             match self.logs[shard][position as usize - 1] {
-                Entry::Write => report.notices.extend(notices),
+                Entry::Write => report.notices.append(&notices),
                 Entry::Prepare(id) => {
                     report
                         .votes
