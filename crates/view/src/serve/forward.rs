@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tributary_epoch::{Epoch, NodeId};
 use tributary_host::{Address, Lane, Message, Responder};
-use tributary_schema::CacheId;
+use tributary_schema::{CacheId, Placement};
 use tributary_value::{SqlResult, SqlState, row};
 
 use super::Answer;
@@ -31,6 +31,7 @@ const SHUNNED_FOR: Duration = Duration::from_millis(500);
 const SHARED_FROM: u8 = 8;
 /// A key must be read this often here before it gets a second copy, however much room there is.
 const ADOPTED_FROM: u8 = 3;
+const MOST_COPIES: usize = 64;
 /// A larger result is not sent to another node, which fills the key itself.
 const MOST_BYTES: usize = 4 << 20;
 
@@ -65,6 +66,8 @@ impl tributary_host::Request for Ask {
 #[derive(Default)]
 pub struct Forwarding {
     flights: Flights<(Formats, Reply)>,
+    /// The owners' latest replies for hot results that depend on every shard.
+    copies: RwLock<FxHashMap<Key, (Formats, Reply)>>,
     pub(super) handover: Handover,
     shunned: RwLock<FxHashMap<NodeId, Instant>>,
 }
@@ -93,18 +96,61 @@ impl Views {
         if request.cache.fill_cost.is_below_a_hop() && self.0.shards.are_all_local() {
             return None;
         }
+        if self.depends_on_every_shard(request) && reads >= SHARED_FROM {
+            return self.read_copy(request, key, epoch, out).await;
+        }
         let reply = match self.share_call(request, key, epoch, reads).await? {
             Ok(reply) => reply,
             Err(error) => return Some(Err(error)),
         };
         let saving = Saving::of_hop(reply.rows.len());
         let size = RESULT_OVERHEAD + reply.rows.len() * 3 / 2;
-        if reply.was_resident && reads >= ADOPTED_FROM && self.0.policy.admits(saving, reads, size)
+        if reply.was_resident
+            && reads >= ADOPTED_FROM
+            && !self.depends_on_every_shard(request)
+            && self.0.policy.admits(saving, reads, size)
         {
             self.adopt(request, key, saving);
         }
         out.extend_from_slice(&reply.rows);
         Some(Ok(Answer { served: reply.served, was_resident: reply.was_resident }))
+    }
+
+    fn depends_on_every_shard(&self, request: &Request) -> bool {
+        let schema = self.0.cluster.schema();
+        let sources = request.cache.definition.sources.iter();
+        let mut sources = sources.filter_map(|id| schema.catalog.sources.get(id));
+        sources.any(|source| source.definition.placement == Placement::Scattered)
+    }
+
+    /// Serves the owner's last reply until this node is done with a later epoch.
+    async fn read_copy(
+        &self,
+        request: &Request<'_>,
+        key: &Key,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<SqlResult<Answer>> {
+        let (copies, fresh) = (&self.0.forwarding.copies, self.freshness_for(request, epoch));
+        let copy = copies.read().get(key).cloned();
+        let reply = match copy.filter(|(it, reply)| *it == request.formats && reply.as_of >= fresh)
+        {
+            Some((_, reply)) => reply,
+            None => match self.share_call(request, key, fresh, SHARED_FROM).await? {
+                Ok(reply) => {
+                    let mut copies = copies.write();
+                    if copies.len() >= MOST_COPIES {
+                        copies.clear();
+                    }
+                    copies.insert(key.clone(), (request.formats, reply.clone()));
+                    reply
+                }
+                Err(error) => return Some(Err(error)),
+            },
+        };
+        out.extend_from_slice(&reply.rows);
+        let served = Served { epoch: reply.served.epoch.max(epoch), ..reply.served };
+        Some(Ok(Answer { served, was_resident: reply.was_resident }))
     }
 
     async fn share_call(
