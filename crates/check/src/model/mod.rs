@@ -57,11 +57,11 @@ impl Table {
     /// The table's name, and its names for a record's `parent` and `link`.
     pub fn names(self) -> [&'static str; 3] {
         match self {
-            Self::Users => ["users", "team", "name"],
-            Self::Threads => ["threads", "board_id", "author_id"],
-            Self::Comments => ["comments", "thread_id", "author_id"],
-            Self::Votes => ["votes", "thread_id", "weight"],
-            Self::Follows => ["follows", "follower_id", "followee_id"],
+            Self::Users => ["forum_users", "team", "name"],
+            Self::Threads => ["forum_threads", "board_id", "author_id"],
+            Self::Comments => ["forum_comments", "thread_id", "author_id"],
+            Self::Votes => ["forum_votes", "thread_id", "weight"],
+            Self::Follows => ["forum_follows", "follower_id", "followee_id"],
         }
     }
 
@@ -199,11 +199,11 @@ pub fn schema() -> Vec<String> {
             .into(),
         "CREATE TABLE parcels (id bigint PRIMARY KEY, batch bigint NOT NULL, filling text)".into(),
         "CREATE TABLE fans (fan_id bigint, idol_id bigint, PRIMARY KEY (fan_id, idol_id))".into(),
-        format!("INSERT INTO users SELECT i, i % {TOPICS}, i, 0 {}", series(FOUNDERS)),
-        format!("INSERT INTO threads SELECT i, i % {TOPICS}, i, 0 {}", series(FOUNDERS)),
+        format!("INSERT INTO forum_users SELECT i, i % {TOPICS}, i, 0 {}", series(FOUNDERS)),
+        format!("INSERT INTO forum_threads SELECT i, i % {TOPICS}, i, 0 {}", series(FOUNDERS)),
         format!("INSERT INTO accounts SELECT i, {OPENING_BALANCE}, 0 {}", series(ACCOUNTS)),
         // Comments of no world, which give a backfill something to do.
-        format!("INSERT INTO comments SELECT -1 - i, -1 - i % 50, -1, 0 {}", series(3000)),
+        format!("INSERT INTO forum_comments SELECT -1 - i, -1 - i % 50, -1, 0 {}", series(3000)),
     ]);
     statements.extend(
         CELEBRITIES

@@ -74,38 +74,40 @@ impl Shape {
         let ranking = |filter: &str| {
             format!(
                 "t.id, t.stamp, count(v.id) AS votes \
-                 FROM threads t LEFT JOIN votes v ON v.thread_id = t.id {filter} \
+                 FROM forum_threads t LEFT JOIN forum_votes v ON v.thread_id = t.id {filter} \
                  GROUP BY t.id, t.stamp ORDER BY votes DESC, t.id LIMIT {LIMIT}"
             )
         };
         let feed = |table: &str, reader: &str, author: &str| {
             format!(
                 "t.id, t.stamp, u.name, coalesce(v.votes, 0) FROM {table} f \
-                 JOIN threads t ON t.author_id = f.{author} \
-                 LEFT JOIN users u ON u.id = t.author_id \
-                 LEFT JOIN (SELECT thread_id, count(*) AS votes FROM votes GROUP BY thread_id) v \
+                 JOIN forum_threads t ON t.author_id = f.{author} \
+                 LEFT JOIN forum_users u ON u.id = t.author_id \
+                 LEFT JOIN (SELECT thread_id, count(*) AS votes FROM forum_votes \
+                   GROUP BY thread_id) v \
                  ON v.thread_id = t.id \
                  WHERE f.{reader} = $1 ORDER BY t.id DESC LIMIT {LIMIT}"
             )
         };
         match self {
             Self::VoteCount => {
-                "count(*), sum(weight)::bigint FROM votes WHERE thread_id = $1".into()
+                "count(*), sum(weight)::bigint FROM forum_votes WHERE thread_id = $1".into()
             }
             Self::Profile => {
-                "count(*), min(id), max(stamp) FROM threads WHERE author_id = $1".into()
+                "count(*), min(id), max(stamp) FROM forum_threads WHERE author_id = $1".into()
             }
             Self::CommentPage => format!(
-                "c.id, c.stamp, u.name FROM comments c JOIN users u ON u.id = c.author_id \
+                "c.id, c.stamp, u.name FROM forum_comments c \
+                 JOIN forum_users u ON u.id = c.author_id \
                  WHERE c.thread_id = $1 ORDER BY c.id DESC LIMIT {LIMIT}"
             ),
             Self::TopThreads => ranking("WHERE t.board_id = $1"),
             Self::FrontPage => ranking(""),
-            Self::Feed => feed("follows", "follower_id", "followee_id"),
+            Self::Feed => feed("forum_follows", "follower_id", "followee_id"),
             Self::Inbox => feed("fans", "fan_id", "idol_id"),
-            Self::Names => "id, name FROM users ORDER BY id DESC".into(),
+            Self::Names => "id, name FROM forum_users ORDER BY id DESC".into(),
             Self::CommentsBy => format!(
-                "id, thread_id, stamp FROM comments WHERE author_id = $1 \
+                "id, thread_id, stamp FROM forum_comments WHERE author_id = $1 \
                  ORDER BY id DESC LIMIT {LIMIT}"
             ),
             Self::Counter => "n FROM counters WHERE id = $1".into(),
