@@ -60,11 +60,16 @@ pub(crate) fn found(
     let mut load = vec![0_usize; order.len()];
     (0..shards).for_each(|shard| load[shard % order.len()] += 1);
     let boundary = |shard: usize| ((shard as u64) << 32) / shards as u64;
+    // With a shard for each node, neighbours hold each other's. A lookup of many keys then needs
+    // one node of each such clique, and a node has the fewest peers to replicate with.
+    let cliques = if shards == order.len() { (shards / factor).max(1) } else { 1 };
+    let clique = |at: usize| (at / factor).min(cliques - 1);
     for shard in 0..shards {
         let mut chosen = vec![shard % order.len()];
         let cost = |at: usize, chosen: &[usize], load: &[usize]| {
             let crowding = chosen.iter().filter(|it| order[**it].zone == order[at].zone).count();
-            (crowding, load[at], mix(((shard as u64) << 32) | at as u64))
+            let is_stranger = clique(at) != clique(chosen[0]);
+            (crowding, is_stranger, load[at], mix(((shard as u64) << 32) | at as u64))
         };
         while chosen.len() < factor.min(order.len()) {
             let others = (0..order.len()).filter(|at| !chosen.contains(at));
