@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 use tributary_host::{Address, Host, Responder};
 use tributary_store::{Result, Store};
 
@@ -84,6 +84,8 @@ struct Driver {
     syncing: VecDeque<(u64, GroupId)>,
     erasing: VecDeque<(u64, GroupId)>,
     writer: mpsc::UnboundedSender<(u64, Vec<LogWrite>)>,
+    /// While the turn's writes wait for more: until when.
+    gathering: Option<Instant>,
     flushing: bool,
 }
 
@@ -120,6 +122,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         syncing: VecDeque::new(),
         erasing: VecDeque::new(),
         writer,
+        gathering: None,
         flushing: false,
     };
     let (driving, writing) = (node.clone(), node.clone());
@@ -166,13 +169,14 @@ impl Driver {
         // However long this node stood still, it counts one tick: the silence may be its own.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let mut ticked = false;
+            let (mut ticked, gathering) = (false, self.gathering);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => ticked = true,
                 Some(event) = events.recv() => self.handle(event),
                 Some((from, packet)) = packets.recv() => self.receive(&from, packet),
                 () = self.turn.rounds.due() => {}
+                Some(()) = async { sleep_until(gathering?).await; Some(()) } => {}
                 () = tokio::task::yield_now(), if !self.touched.is_empty() => {}
             }
             for _ in 0..events.len() {
@@ -290,8 +294,10 @@ impl Driver {
         self.act(touched)?;
         let latecomers = self.turn.rounds.latecomers();
         self.act(latecomers)?;
-        let Turn { number, writes, packets, .. } = &mut self.turn;
-        if !writes.is_empty() {
+        let Turn { number, writes, packets, rounds, .. } = &mut self.turn;
+        let may_gather = !writes.is_empty() && self.node.crowd.is_thick();
+        self.gathering = rounds.end_turn().filter(|_| may_gather);
+        if !writes.is_empty() && self.gathering.is_none() {
             self.syncing.extend(writes.iter().map(|write| (*number, write.group)));
             _ = self.writer.send((*number, std::mem::take(writes)));
             *number += 1;

@@ -7,6 +7,7 @@
 //! Once writers overlap, whatever can wait does so for the *beat*, a slower round. A node that is
 //! sent entries in the second half of its wait beats at once. That draws peers into step without a
 //! shared clock, so that they share syncs and packets, and their writes share an epoch.
+//! After a beat the log waits a moment for the peers that took part in the last, so one sync does.
 
 use std::collections::BTreeSet;
 use std::pin::Pin;
@@ -16,10 +17,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep_until};
+use tributary_host::Address;
 
 use crate::{GroupId, Options};
 
 const EARLY_ROUNDS: u32 = 8;
+/// The longest that the log waits for peers after a beat.
+const GATHERING: Duration = Duration::from_millis(1);
 
 /// How much company a node's [patient](crate::Haste::Patient) commands have had lately. A rate
 /// could not tell one quick client, whom a beat would only slow down, from many.
@@ -58,8 +62,12 @@ pub struct Rounds {
     /// When the rounds so far would end, had each taken a whole interval.
     booked_until: Instant,
     last_beat: Instant,
-    /// Whether a peer's entries have arrived since the last turn.
-    prompted: bool,
+    /// The peers whose entries have arrived since the last turn.
+    prompters: Vec<Address>,
+    /// Those whose entries have arrived since the last beat.
+    heard: BTreeSet<Address>,
+    /// Those who were heard in the beat before, and not yet in this one.
+    awaited: BTreeSet<Address>,
     turn: Access,
     waiting: BTreeSet<GroupId>,
     timer: Pin<Box<Sleep>>,
@@ -81,7 +89,9 @@ impl Rounds {
             beat,
             booked_until: now,
             last_beat: now,
-            prompted: false,
+            prompters: Vec::new(),
+            heard: BTreeSet::new(),
+            awaited: BTreeSet::new(),
             turn: Access::Closed,
             waiting: BTreeSet::new(),
             timer: Box::pin(sleep_until(now)),
@@ -89,15 +99,33 @@ impl Rounds {
     }
 
     /// A peer has had a round.
-    pub fn prompt(&mut self) {
-        self.prompted = true;
+    pub fn prompt(&mut self, peer: &Address) {
+        if self.prompters.last() != Some(peer) {
+            self.prompters.push(peer.clone());
+        }
+    }
+
+    fn beat(&mut self, now: Instant) {
+        self.last_beat = now;
+        self.awaited = std::mem::take(&mut self.heard);
+    }
+
+    /// Says until when the log may wait for more entries, if any are expected.
+    pub fn end_turn(&mut self) -> Option<Instant> {
+        for peer in self.prompters.drain(..) {
+            self.awaited.remove(&peer);
+            self.heard.insert(peer);
+        }
+        let until = self.last_beat + GATHERING;
+        (!self.awaited.is_empty() && Instant::now() < until).then_some(until)
     }
 
     /// Returns the groups whose wait may be over.
     pub fn begin_turn(&mut self) -> BTreeSet<GroupId> {
         let now = Instant::now();
-        if std::mem::take(&mut self.prompted) && now >= self.last_beat + self.beat / 2 {
-            (self.turn, self.last_beat) = (Access::Round, now);
+        if !self.prompters.is_empty() && now >= self.last_beat + self.beat / 2 {
+            self.turn = Access::Round;
+            self.beat(now);
         } else {
             self.turn = if now < self.next_round() { Access::Closed } else { Access::Open(now) };
             if now < self.timer.deadline() {
@@ -121,7 +149,7 @@ impl Rounds {
                 self.booked_until = self.booked_until.max(now) + self.round;
                 self.turn = Access::Round;
                 if now >= next_beat {
-                    self.last_beat = now;
+                    self.beat(now);
                 }
                 return true;
             }
@@ -182,10 +210,29 @@ mod tests {
         let (mut rounds, beat) = waiting().await;
         for beats in [false, true] {
             advance(beat / 3).await;
-            rounds.prompt();
+            rounds.prompt(&"a:1".into());
             assert_eq!(!rounds.begin_turn().is_empty(), beats);
             assert_eq!(rounds.admit(GROUPS[0], true), beats);
+            rounds.end_turn();
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_log_waits_briefly_for_the_peers_of_the_last_beat() {
+        let (mut rounds, beat) = waiting().await;
+        let mut waits_after = |peers: &[&str]| {
+            peers.iter().for_each(|peer| rounds.prompt(&(*peer).into()));
+            rounds.begin_turn();
+            rounds.end_turn().is_some()
+        };
+        assert!(!waits_after(&["a:1", "b:1"]));
+        advance(beat).await;
+        assert!(waits_after(&["a:1"]));
+        assert!(!waits_after(&["b:1"]));
+        advance(beat).await;
+        assert!(waits_after(&["b:1"]));
+        advance(GATHERING).await;
+        assert!(!waits_after(&[]));
     }
 
     #[tokio::test(start_paused = true)]

@@ -49,7 +49,7 @@ impl Replica {
                     message.and_then(|message| self.admit(message, for_this_boot))
                 {
                     if !message.entries.is_empty() && !self.group.urgent {
-                        turn.rounds.prompt();
+                        turn.rounds.prompt(from);
                     }
                     self.step(message);
                 }

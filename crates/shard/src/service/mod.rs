@@ -111,12 +111,14 @@ impl Service {
         let mut cuts = VecDeque::new();
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let (replicas, settled) = (self.replicas.load(), self.cluster.settled());
+            let (replicas, settled) = (self.replicas.load_full(), self.cluster.settled());
             let place = |&shard| Some((shard, self.cluster.moment(shard, settled).ok()?.position));
             cuts.push_back(replicas.keys().filter_map(place).collect::<Vec<_>>());
             if cuts.len() > UNDO_SECONDS {
                 for (shard, position) in cuts.pop_front().into_iter().flatten() {
                     replicas.get(&shard).inspect(|replica| replica.reader.release_undo(position));
+                    // Freeing a second of every shard's writes at once would hold up reads.
+                    tokio::task::yield_now().await;
                 }
             }
         }

@@ -28,6 +28,8 @@ const MEMTABLE_BYTES: usize = 32 << 20;
 /// Keys are hashed, so a compaction of level 0 rewrites all of the next level however little it
 /// adds, and every read has to ask each of its files.
 pub const LEVEL_0_FILES: u64 = 5;
+/// Building a file's filter and deleting a file are stretches that cannot be paced.
+const FILE_BYTES: u64 = 8 << 20;
 /// Where a buffer is written before RocksDB takes it.
 const NEW_FILE: &str = "buffer.new";
 
@@ -223,7 +225,7 @@ fn options(cache: &Cache) -> Result<Options> {
     options.set_enable_write_thread_adaptive_yield(false);
     options.set_level_zero_file_num_compaction_trigger(LEVEL_0_FILES as i32);
     options.set_max_bytes_for_level_base(LEVEL_0_FILES * MEMTABLE_BYTES as u64);
-    options.set_target_file_size_base(MEMTABLE_BYTES as u64);
+    options.set_target_file_size_base(FILE_BYTES);
     options.set_compression_type(DBCompressionType::None);
 
     options.set_prefix_extractor(SliceTransform::create_fixed_prefix(PREFIX_LEN));
