@@ -66,7 +66,8 @@ pub(super) struct Tail(RwLock<Records>);
 struct Records {
     /// Every record after this position is here.
     after: Position,
-    records: VecDeque<(Arc<Record>, usize)>,
+    /// Each with its size, and its position, so that a search need not look into them.
+    records: VecDeque<(Position, Arc<Record>, usize)>,
     bytes: usize,
 }
 
@@ -81,13 +82,13 @@ impl Tail {
             tail.pop();
         }
         tail.bytes += bytes;
-        tail.records.push_back((Arc::new(record), bytes));
+        tail.records.push_back((record.position, Arc::new(record), bytes));
     }
 
     pub fn release(&self, through: Position) {
         let mut released = Vec::new();
         let mut tail = self.0.write();
-        while tail.records.front().is_some_and(|(record, _)| record.position <= through) {
+        while tail.records.front().is_some_and(|(position, ..)| *position <= through) {
             released.push(tail.pop());
         }
         // The lock goes first, so that apply does not wait while the records are freed.
@@ -100,17 +101,18 @@ impl Tail {
         if after < tail.after {
             return None;
         }
-        let start = tail.records.partition_point(|(record, _)| record.position <= after);
-        let records = tail.records.range(start..).map(|(record, _)| record);
-        Some(records.take_while(|record| record.position <= through).cloned().collect())
+        let start = tail.records.partition_point(|(position, ..)| *position <= after);
+        let records = tail.records.range(start..).take_while(|(position, ..)| *position <= through);
+        Some(records.map(|(_, record, _)| record.clone()).collect())
     }
 }
 
 impl Records {
     fn pop(&mut self) -> Arc<Record> {
-        let (record, bytes) = self.records.pop_front().expect("only records take up bytes");
+        let (position, record, bytes) =
+            self.records.pop_front().expect("only records take up bytes");
         self.bytes -= bytes;
-        self.after = record.position;
+        self.after = position;
         record
     }
 }
