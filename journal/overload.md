@@ -74,3 +74,8 @@ these runs read more than three times the budget, since the machine was too slow
 Charging a further seventh, for fragmentation, did not close it either: 1.45 with four threads, after reading 6.5
 times the budget. That run had grown by 1.1 times when the budget first filled, and by another 90 MiB over the next
 four minutes of writes. So what is left is probably write buffers, undo and the timeline, and not views.
+
+That guess was about right. Small writes now go to a [buffer](write-cost.md) that `--storage-cache` covers, and leave the
+memtables empty. On one node of three cores, with 256 MiB for views and 64 MiB for storage, a release build read ten
+times the budget and grew by **1.06** times it, where the build before grew by 1.43 (one run each). It also started
+32 MiB higher; counted from the older start, it is 1.19.

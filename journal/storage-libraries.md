@@ -52,6 +52,7 @@ With 2 ms rounds, 50,000 inserts a second took 1.0 core per node (p99 13 ms), an
 
 ## Tombstones
 
+This predates the write buffer of [write-cost.md](write-cost.md), in which most of them now cancel.
 Each vote deletes and reinserts a row near the head of a ranking. `examples/ranking.rs` in the store
 reads a top 50 under such writes. The last two rows were measured later, side by side.
 

@@ -74,7 +74,7 @@ cores, at scale 0.001, `COPY` went from 392,000 rows a second to 812,000.
 A flush takes a core for some tenths of a second, so its thread now has a lower priority than the
 workers, though not as low as compaction's. That is reasoned: the machine's own noise hid any effect.
 
-## Where it stands
+## After these three steps
 
 `tributary bench writes` at scale 0.001, one run each:
 
@@ -102,3 +102,75 @@ bookkeeping for each log entry. Compaction is now a quarter of loading, and grow
 100,000 requests a second, with caches still warming, two runs had an ack p50 of 26 and 17 ms and a p99
 of 185 and 80 ms. A third with `--local-commit` had 9.5 and 40 ms. So about half of the wait comes
 after the write is durable. View maintenance was 18% of that profile, and is one task on each node.
+
+## 4. A write buffer of our own
+
+From here on: three nodes of **one** core, scale 0.003, 30,000 requests a second of which 6% are writes, and
+no polling. Each figure is one run, on a machine where two runs of one program differed by 15%.
+
+A third of apply was RocksDB, most of it searching the skip list, and most of those keys were soon
+overwritten or deleted. The options, all reasoned:
+
+- *Bookkeeping once per flush.* It saves four keys of eight, and each machine needs a hook for it.
+- *Counters written behind by the shard.* Then lookups, snapshots, splits and backups all have to know.
+- **Chosen: net everything out below the `Store` trait** (`store/src/rocks/`). Batches merge into a persistent
+  B-tree, which reads lay over RocksDB. A batch says which keys are new, so an entry that passes through
+  a place in a ranking leaves no tombstone; the simulator's store asserts that promise. A full buffer
+  becomes one file, which RocksDB ingests, so a crash still leaves a prefix. Bulk writes keep to the memtable.
+
+Two changes to the driver went with it. It wakes an applier once in a turn, not for each entry. And after a
+beat the log waits up to 1 ms for the peers that took part in the last one, so that one sync serves them all.
+
+| | before | after |
+| --- | --- | --- |
+| apply, cores for 1,800 writes/s | 0.42, 0.46 | 0.30, 0.34 |
+| its context switches/s | 2,590 | 1,590 |
+| syncs/s | 1,311 | 985 |
+| the log's threads, cores | 0.17 | 0.16 |
+| `bench writes`, scale 0.001: votes/s, Zipf | 12,800 | 17,200 |
+| votes/s, uniform | 10,100 | 12,500 |
+| `COPY`, rows/s | 349,000 | 273,000 |
+| loading scale 0.003 | 24 to 30 s | 22 to 28 s |
+
+The aim was to halve the cost of a write, and **that was missed**: apply fell by about a quarter. The buffer alone
+gained 6% at first, because a cold B-tree misses the processor's cache nearly as often as a skip list. What is left
+is flat: deriving 21% of apply, the buffer 12%, decoding 5%, patching cached buckets 5%. Loading is no faster.
+
+What did not help:
+
+- **Three shards in place of twelve** saved 5% of apply. So the cost is per write, not per entry as we had thought.
+- **A stack of freed blocks for each thread, in front of `mimalloc`**, whose misses were 7% of all CPU. They moved
+  to whoever touched the block next. It was not kept.
+- **`O_DIRECT` with `O_DSYNC` for the log**, in a small C program: 79 µs of CPU a sync, against 72 to 92 µs for
+  overwriting a recycled file, which `raft-engine` does once the log has passed 256 MiB. A fresh file costs 127 µs.
+
+## 5. Long stretches
+
+We thought that a low priority kept compaction out of the workers' way. A test program on one core, with a
+250 Hz tick, showed that it does so only for a worker that *sleeps*:
+
+| the background thread | a worker that yields loses the core for up to | one that sleeps |
+| --- | --- | --- |
+| nice 19 | 6.6 ms, and for 59% of the time | 0.09 ms |
+| `SCHED_IDLE` | 6.4 ms, 24% | 0.09 ms |
+| `SCHED_IDLE`, with a slice of 0.2 ms | 4.2 ms, 19% | 0.14 ms |
+
+So background work now stops by itself, sleeping after each 0.25 ms (`rocks/pace.rs`). A compaction filter that
+keeps everything is the hook into compactions. Flushes have no such hook, which is the other reason why we write
+the buffer's file ourselves. Resting ends during bulk writes, or once level 0 has 18 files.
+
+With polling workers, 4% of 11 s of compaction still came in stretches over 1 ms, the longest 6.7 ms. We took those
+for building filters and deleting files, and cut files from 32 MiB to 8, but did not trace it again. The scrub's
+turns are now 0.4 ms, and undo is released a shard at a time.
+
+## 6. Reads that reach RocksDB
+
+Iterators are now kept between scans, which the buffer allows: the disk changes only every few seconds.
+
+Partitioned filters cured a small cache, but with level 0 also allowed eight files, RocksDB's share of the workers'
+time rose by 30%. So whole filters are pinned, and only once they fill 80% of the cache do new files get
+partitioned ones (`rocks/upkeep.rs`). With `--storage-cache 12MiB` at 15,000 requests a second, a feed's p99 went
+from 622 ms to 6.6 ms. With an ample cache, RocksDB's share of the workers' time was about 5% before and after.
+
+A load left a full memtable and up to ten files in level 0, which every read then had to ask. Both are now merged a
+few seconds after the bulk writes end. That compaction gets only what the workers leave, and so lasted 29 s.
