@@ -59,7 +59,7 @@ its sibling may be asleep on a lock rather than on them.
 | | poll | 1.9 | 4.0 | 22 |
 | | **poll, fills yield, sockets looked at every 7 tasks** | 1.1 | 2.8 | 16 |
 
-The last row is what ships. Polling starts only above 3,000 cached reads a second for each worker, and
+The last row was kept, and [the workers](hit-cost.md) have since been rebuilt around it. Polling starts only above 3,000 cached reads a second for each worker, and
 `--no-polling` turns it off. It costs power, and a busy node's CPU graph no longer shows its headroom.
 
 ## Wrong guesses

@@ -7,7 +7,8 @@
 //! Tasks may use `tokio::time` and `tokio::sync`. The runtime that is current at the start drives
 //! their timers, and any of tokio's own sockets.
 //!
-//! Invariant: no task waits for one particular thread, unless that thread is running it.
+//! Invariant: no task waits for one particular thread, unless that thread is running it or is
+//! in the middle of a look at its socket.
 
 mod queue;
 mod socket;

@@ -24,6 +24,9 @@ const PATIENCE: u64 = 200_000;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
 const SENTRIES: usize = 2;
 const NAP: Duration = Duration::from_millis(20);
+/// Naps are longer once no client has been served for a while, to keep an idle node cheap.
+const QUIET: u64 = 2_000_000_000;
+const LONG_NAP: Duration = Duration::from_millis(200);
 /// A thread that is given the core for longer than this is one that will always take it.
 const LONG_YIELD: u64 = 1_000_000;
 /// The worker then sleeps rather than polls for a while, since a sleeper gets its core back at once.
@@ -37,12 +40,14 @@ pub struct Worker {
     signs: Signs,
 }
 
-/// What other workers keep reading, on a cache line that changes only once in a round.
+/// What other workers keep reading, on a cache line that changes only between rounds.
 #[derive(Default)]
 #[repr(align(128))]
 struct Signs {
     /// [`Queue::oldest`], as of the last round.
     oldest: AtomicU64,
+    /// When a round last found a request.
+    requested: AtomicU64,
     is_asleep: AtomicBool,
 }
 
@@ -111,8 +116,8 @@ pub async fn work(workers: &'static Workers, index: usize) {
     let thread = Thread { workers, own: &workers.all[index] };
     let others = workers.all[index + 1..].iter().chain(&workers.all[..index]);
     let mut in_turn = others.clone().cycle();
-    let nap = (index < SENTRIES && workers.count() > 1).then_some(NAP);
-    let (mut sleep, mut rests_until) = (nap, 0);
+    let is_sentry = index < SENTRIES && workers.count() > 1;
+    let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
     loop {
         let mut has_run = thread.round(thread.own, sleep).await;
         let now = workers.nanos();
@@ -131,7 +136,10 @@ pub async fn work(workers: &'static Workers, index: usize) {
             None => false,
         };
         has_run |= has_helped;
-        sleep = if is_polling || has_helped { Some(Duration::ZERO) } else { nap };
+        sleep = match is_polling || has_helped {
+            true => Some(Duration::ZERO),
+            false => is_sentry.then(|| nap(workers, now)),
+        };
         if is_polling && !has_run {
             std::thread::yield_now();
             if workers.nanos() > now + LONG_YIELD {
@@ -141,20 +149,29 @@ pub async fn work(workers: &'static Workers, index: usize) {
     }
 }
 
+fn nap(workers: &Workers, now: u64) -> Duration {
+    let is_in_use = |worker: &Worker| now < worker.signs.requested.load(Relaxed) + QUIET;
+    if workers.all.iter().any(is_in_use) { NAP } else { LONG_NAP }
+}
+
 impl Thread {
     /// Returns whether there was anything to run.
     async fn round(&self, worker: &Worker, sleep: Option<Duration>) -> bool {
         worker.look(self.workers, sleep);
-        let (in_progress, in_line) = {
+        let (has_requests, in_progress, in_line) = {
             let mut queue = worker.queue.lock();
+            let has_requests = !queue.line.is_empty();
             queue.line_up_yielded();
             worker.signs.oldest.store(queue.oldest(), Relaxed);
-            (queue.in_progress.len(), queue.line.len())
+            (has_requests, queue.in_progress.len(), queue.line.len())
         };
         if in_progress + in_line == 0 {
             return false;
         }
         let started = self.workers.nanos();
+        if has_requests {
+            worker.signs.requested.store(started, Relaxed);
+        }
         for _ in 0..in_progress {
             let Some(task) = worker.queue.lock().in_progress.pop_front() else { break };
             self.run(task).await;
