@@ -42,9 +42,11 @@ impl Request for FetchFrames {
     type Response = Option<Page>;
 }
 
+/// A thousand nodes may join at once. On this lane each uses the connection that it joined by, and
+/// its answer leaves before the next is encoded.
 impl Message for FetchState {
     const NAME: &str = "epoch.fetch_state";
-    const LANE: Lane = Lane::Data;
+    const LANE: Lane = Lane::Control;
 }
 
 impl Request for FetchState {
