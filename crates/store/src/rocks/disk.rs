@@ -92,6 +92,10 @@ impl Disk {
         Ok(self.db.property_int_value(properties::num_files_at_level(0))?.unwrap_or(0))
     }
 
+    pub fn file_bytes(&self) -> Result<u64> {
+        Ok(self.db.property_int_value(properties::TOTAL_SST_FILES_SIZE)?.unwrap_or(0))
+    }
+
     pub fn compact_level_0_at(&self, files: u64) -> Result<()> {
         Ok(self.db.set_options(&[("level0_file_num_compaction_trigger", &files.to_string())])?)
     }

@@ -9,6 +9,8 @@ const WHOLE_BELOW: f64 = 0.5;
 const LOADING_FILES: u64 = 8;
 /// RocksDB slows writes down at 20.
 const BEHIND_FILES: u64 = 18;
+/// Adding up the pinned memory takes a pass over the cache.
+const ROUNDS_BETWEEN_SUMS: u64 = 3;
 /// How many rounds without bulk writes end a load.
 const QUIET_ROUNDS: u32 = 3;
 
@@ -16,8 +18,9 @@ const QUIET_ROUNDS: u32 = 3;
 pub struct Upkeep {
     phase: Phase,
     is_paged: bool,
-    /// When the pinned memory was last added up, which takes a pass over the cache.
-    level_0_files: Option<u64>,
+    rounds: u64,
+    /// The size of the files when the pinned memory was last added up.
+    file_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,9 +38,10 @@ impl Upkeep {
     pub fn round(&mut self, disk: &Disk, is_bulk: bool) -> Result<bool> {
         disk.check()?;
         let files = disk.level_0_files()?;
-        if self.level_0_files.replace(files) != Some(files) {
+        if self.rounds.is_multiple_of(ROUNDS_BETWEEN_SUMS) {
             self.choose_filters(disk)?;
         }
+        self.rounds += 1;
         self.phase = match self.phase {
             Phase::Loading { .. } if is_bulk => Phase::Loading { quiet_rounds: 0 },
             _ if is_bulk => {
@@ -61,6 +65,10 @@ impl Upkeep {
     }
 
     fn choose_filters(&mut self, disk: &Disk) -> Result<()> {
+        let file_bytes = disk.file_bytes()?;
+        if file_bytes == std::mem::replace(&mut self.file_bytes, file_bytes) {
+            return Ok(());
+        }
         let paged = disk.pinned_share() > if self.is_paged { WHOLE_BELOW } else { PAGED_ABOVE };
         if paged != std::mem::replace(&mut self.is_paged, paged) {
             disk.set_paged(paged)?;
