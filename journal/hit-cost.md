@@ -68,6 +68,9 @@ That took pipelined lists on one core from 362 to 517. With the workers, on two 
 
 ## Wrong guesses
 
+- That replies which leave together, as Redis sends them, would wake their clients less often and so cost
+  less. Pipelined counts gained 13%, but the other three cases lost 7 to 17%. The commit "Send each reply
+  at once again" removed it.
 - That tokio cost half of two cores' hits. That came from two runs a minute apart; alternating them
   showed a fifth.
 - That an allocation and four pairs of atomic operations mattered to a count. Removing them gained 2%, and

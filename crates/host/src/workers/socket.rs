@@ -118,7 +118,6 @@ pub struct Socket {
     readiness: Arc<Readiness>,
     sockets: &'static Sockets,
     token: usize,
-    has_waited: bool,
 }
 
 impl Socket {
@@ -135,7 +134,7 @@ impl Socket {
         let stream = mio::net::TcpStream::from_std(stream.into_std()?);
         let (sockets, readiness) = (&home.sockets, Arc::<Readiness>::default());
         let token = sockets.open.lock().insert(readiness.clone());
-        let mut socket = Socket { stream, readiness, sockets, token, has_waited: false };
+        let mut socket = Socket { stream, readiness, sockets, token };
         let interest = Interest::READABLE | Interest::WRITABLE;
         sockets.registry.register(&mut socket.stream, Token(token), interest)?;
         Ok(socket)
@@ -199,22 +198,10 @@ impl Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        static GATHERS: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("K_GATHER").is_ok());
-        // Replies that leave together find their clients awake more often.
-        if *GATHERS
-            && !std::mem::take(&mut self.has_waited)
-            && let Doing::Running { home, .. } = DOING.get()
-            && !home.has_nothing_queued()
-        {
-            self.has_waited = true;
-            context.waker().wake_by_ref();
-            return Poll::Pending;
-        }
         self.poll_send(context, |stream| Ok(send(stream, bytes, SendFlags::empty())?))
     }
 
