@@ -14,8 +14,10 @@ const SPELL: Duration = Duration::from_millis(100);
 /// For each worker, in one spell.
 const BUSY_READS: f64 = 300.0;
 
-pub async fn poll_while_busy(host: Host, workers: &Workers) {
+pub async fn poll_while_busy(host: Host, workers: &'static Workers) {
     let metrics = host.metrics();
+    let help = "CPU time spent looking for work and finding none. It is headroom, not load.";
+    metrics.gauge_fn("tributary_polling_seconds", help, || workers.idle_time().as_secs_f64());
     let reads = || {
         metrics.total("tributary_cache_hits_total") + metrics.total("tributary_cache_misses_total")
     };

@@ -54,7 +54,7 @@ impl Demo {
         let model =
             Arc::new(Model::new(Data::new(facts.seed, facts.scale)?, facts.zipf, 0, false)?);
         let (target, connections) = (servers.target.clone(), facts.connections);
-        let settings = Settings { target, cpus: generator, connections, pipeline: 1 };
+        let settings = Settings { target, cpus: generator, connections, pipeline: 1, polls: false };
         let mut engine = Engine::start(settings, model).await?;
         engine.set_rate(self.rate.get() as f64);
         let mut before = servers.counters().await;

@@ -72,6 +72,7 @@ impl Options {
             cpus: generator,
             connections: facts.connections,
             pipeline: self.pipeline.get(),
+            polls: facts.generator_polls,
         };
         servers.processes.reset_peak_memory();
         let mut search = Search {

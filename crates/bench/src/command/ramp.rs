@@ -112,7 +112,13 @@ impl Options {
         let mut stage = self.setup.start().await?;
         self.setup.load(&mut stage).await?;
         let (target, cpus) = (stage.servers.target.clone(), stage.generator.clone());
-        let settings = Settings { target, cpus, connections: stage.facts.connections, pipeline: 1 };
+        let settings = Settings {
+            target,
+            cpus,
+            connections: stage.facts.connections,
+            pipeline: 1,
+            polls: stage.facts.generator_polls,
+        };
         let mix = Mix { write_share: self.write_share, ..Mix::QUILLHOUSE };
         let mut engine = Engine::start_with(mix, settings, stage.model.clone()).await?;
         let early = self.at.map_or(0, |at| i64::from(at) * 1_000_000 - unix_micros());

@@ -53,6 +53,7 @@ pub struct Measured {
     cache_bytes: u64,
     cache_budget_bytes: u64,
     server_cores_busy: f64,
+    server_cores_polling: f64,
     peak_memory_bytes: u64,
     generator: Generator,
 }
@@ -142,6 +143,7 @@ impl Measured {
             cache_bytes: counters.cache_bytes as u64,
             cache_budget_bytes: counters.cache_budget as u64,
             server_cores_busy: counters.cpu_seconds / seconds,
+            server_cores_polling: counters.polling_seconds / seconds,
             peak_memory_bytes,
             generator: Generator {
                 busy,
@@ -230,7 +232,11 @@ impl fmt::Display for Measured {
             )?;
         }
         let memory = ByteSize(self.peak_memory_bytes);
-        writeln!(f, "servers    {:.2} cores busy, {memory} at peak", self.server_cores_busy)?;
+        let (busy, polling) = (self.server_cores_busy, self.server_cores_polling);
+        writeln!(
+            f,
+            "servers    {busy:.2} cores busy ({polling:.2} only polling), {memory} at peak"
+        )?;
         writeln!(
             f,
             "generator  {:.0}% busy, p99 lag {:.2} ms, {:.2}% of requests waited for a connection",

@@ -168,13 +168,13 @@ impl Search<'_> {
         };
         eprintln!(
             "{rate:>9.0}/s for {:>3.0} s: {} p99 {p99:.2} ms ({}), writes {:.1} ms, lag {:.2} ms, \
-             {:.1} server cores{}",
+             {:.2} server cores at work{}",
             step.seconds,
             if *passed { "pass" } else { "FAIL" },
             step.slowest_query,
             step.write_p99_ms,
             sample.lag.millis(0.99),
-            counters.cpu_seconds / step.seconds,
+            (counters.cpu_seconds - counters.polling_seconds) / step.seconds,
             step.hit_rate.map_or(String::new(), |rate| format!(", {:.1}% hits", rate * 100.0)),
         );
         self.steps.push(step);

@@ -52,6 +52,9 @@ pub struct Setup {
     /// Cores of the generator [default: the rest, up to three times the servers']
     #[arg(long, value_name = "N")]
     pub generator_cores: Option<NonZeroUsize>,
+    /// Keep the generator's threads awake. Over loopback, a server otherwise pays for waking them
+    #[arg(long)]
+    pub polling_generator: bool,
     /// View memory over the whole cluster [default: a tenth of the wire size of all results]
     #[arg(long, value_name = "SIZE")]
     pub view_memory: Option<ByteSize>,
@@ -128,6 +131,7 @@ pub struct Facts {
     pub generator_cores: usize,
     /// Servers and generator had too few cores to be kept apart.
     pub cores_shared: bool,
+    pub generator_polls: bool,
     pub connections: usize,
     pub all_results_bytes: u64,
     pub view_memory_bytes: u64,
@@ -170,6 +174,7 @@ impl Setup {
             server_cores,
             generator_cores: generator.len(),
             cores_shared: self.hosts.is_empty() && server_cpus.is_none(),
+            generator_polls: self.polling_generator,
             connections: self
                 .connections
                 .map_or(per_core * server_cores / part.of as usize, NonZeroUsize::get),

@@ -32,6 +32,8 @@ pub struct Settings {
     pub connections: usize,
     /// Requests in flight on one connection.
     pub pipeline: usize,
+    /// Whether its threads stay awake under load. Over loopback, the server pays for waking them.
+    pub polls: bool,
 }
 
 struct Shared {
@@ -41,6 +43,8 @@ struct Shared {
     /// Requests per second, over all threads.
     rate: AtomicU64,
     stopped: AtomicBool,
+    /// Nanoseconds of polling that found nothing to do, since the last sample.
+    idle: AtomicU64,
 }
 
 /// What one thread shows to the engine's owner.
@@ -67,8 +71,8 @@ impl Engine {
     /// Several engines may share a model, each with traffic of its own.
     pub async fn start_with(mix: Mix, settings: Settings, model: Arc<Model>) -> Result<Engine> {
         let threads = settings.cpus.len() + usize::from(mix.probed);
-        let (rate, stopped) = Default::default();
-        let shared = Arc::new(Shared { settings, mix, model, rate, stopped });
+        let (rate, stopped, idle) = Default::default();
+        let shared = Arc::new(Shared { settings, mix, model, rate, stopped, idle });
         let mut engine =
             Engine { shared, threads: Vec::new(), taken: (Instant::now(), Duration::ZERO) };
         let mut starting = Vec::new();
@@ -106,8 +110,9 @@ impl Engine {
         let parts: Vec<_> = self.threads.iter().zip(blanks).map(swap).collect();
         let now = (Instant::now(), own_cpu_time());
         let (then, cpu_then) = std::mem::replace(&mut self.taken, now);
-        let mut sample =
-            Sample { elapsed: now.0 - then, generator_cpu: now.1 - cpu_then, ..Sample::default() };
+        let idle = Duration::from_nanos(self.shared.idle.swap(0, Relaxed));
+        let generator_cpu = (now.1 - cpu_then).saturating_sub(idle);
+        let mut sample = Sample { elapsed: now.0 - then, generator_cpu, ..Sample::default() };
         parts.iter().for_each(|part| sample.add(part));
         sample
     }

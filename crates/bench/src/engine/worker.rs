@@ -27,6 +27,8 @@ use crate::model::Verdict;
 const SHORTEST_SLEEP: Duration = Duration::from_micros(40);
 /// How soon a change of rate is noticed.
 pub const LONGEST_SLEEP: Duration = Duration::from_millis(10);
+/// A turn of the scheduler that was over this soon had nothing to do.
+const EMPTY_TURN: Duration = Duration::from_micros(4);
 /// Requests beyond this many waiting ones are dropped.
 const QUEUE_CAPACITY: usize = 200_000;
 /// The clock lets answers be handled after this many requests, however far behind it is.
@@ -107,9 +109,29 @@ pub(super) async fn run(
             tokio::task::spawn_local(worker.clone().serve(link.clone(), connection % nodes));
         }
     }
+    if settings.polls {
+        tokio::task::spawn_local(poll(shared.clone()));
+    }
     let timer = Timer::new()?;
     _ = ready.send(());
     worker.keep_time(timer).await
+}
+
+/// A thread with a task that keeps yielding looks at its sockets without ever sleeping.
+async fn poll(shared: Arc<Shared>) {
+    loop {
+        let (started, mut idle) = (Instant::now(), Duration::ZERO);
+        let mut turn = started;
+        while turn - started < LONGEST_SLEEP {
+            match shared.rate.load(Relaxed) {
+                0 => tokio::time::sleep(LONGEST_SLEEP).await,
+                _ => tokio::task::yield_now().await,
+            }
+            let took = turn.elapsed();
+            (turn, idle) = (turn + took, if took < EMPTY_TURN { idle + took } else { idle });
+        }
+        shared.idle.fetch_add(idle.as_nanos() as u64, Relaxed);
+    }
 }
 
 impl Worker {

@@ -54,6 +54,8 @@ pub struct Servers {
 #[derive(Clone, Copy, Default)]
 pub struct Counters {
     pub cpu_seconds: f64,
+    /// The part of that which found no work.
+    pub polling_seconds: f64,
     pub hits: f64,
     pub misses: f64,
     pub evictions: f64,
@@ -68,6 +70,7 @@ impl Counters {
     pub fn since(self, earlier: Counters) -> Counters {
         Counters {
             cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
+            polling_seconds: self.polling_seconds - earlier.polling_seconds,
             hits: self.hits - earlier.hits,
             misses: self.misses - earlier.misses,
             evictions: self.evictions - earlier.evictions,
@@ -187,6 +190,7 @@ impl Servers {
         let sum = |name: &str| pages.iter().flatten().map(|page| total(page, name)).sum::<f64>();
         let mut counters = Counters {
             cpu_seconds: sum("process_cpu_seconds_total"),
+            polling_seconds: sum("tributary_polling_seconds"),
             hits: sum("tributary_cache_hits_total"),
             misses: sum("tributary_cache_misses_total"),
             evictions: sum("tributary_evictions_total"),

@@ -19,7 +19,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_task::{Builder, ScheduleInfo, WithInfo};
 use tokio::runtime::Handle;
@@ -97,6 +97,11 @@ impl Workers {
     /// Whether workers with nothing to do keep looking for work, rather than sleep.
     pub fn set_polling(&self, is_polling: bool) {
         self.is_polling.store(is_polling, Relaxed);
+    }
+
+    /// The CPU time that polling has used without finding work.
+    pub fn idle_time(&self) -> Duration {
+        Duration::from_nanos(self.all.iter().map(|worker| worker.idle.load(Relaxed)).sum())
     }
 
     fn nanos(&self) -> u64 {

@@ -1,7 +1,6 @@
 //! Real threads and sockets. A lost wake-up or a starved task shows as a test that never ends.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

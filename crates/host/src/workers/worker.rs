@@ -27,6 +27,8 @@ const NAP: Duration = Duration::from_millis(20);
 /// Naps are longer once no client has been served for a while, to keep an idle node cheap.
 const QUIET: u64 = 2_000_000_000;
 const LONG_NAP: Duration = Duration::from_millis(200);
+/// The longest that giving way takes when no other thread wants the core.
+const EMPTY_YIELD: u64 = 2_000;
 /// A thread that is given the core for longer than this is one that will always take it.
 const LONG_YIELD: u64 = 1_000_000;
 /// The worker then sleeps rather than polls for a while, since a sleeper gets its core back at once.
@@ -37,6 +39,8 @@ pub struct Worker {
     queue: Mutex<Queue>,
     pub sockets: Sockets,
     pub clients: AtomicUsize,
+    /// How long its thread has polled in vain.
+    pub idle: AtomicU64,
     signs: Signs,
 }
 
@@ -53,8 +57,8 @@ struct Signs {
 
 impl Worker {
     pub fn new() -> io::Result<Worker> {
-        let (queue, clients, signs) = Default::default();
-        Ok(Worker { queue, sockets: Sockets::new()?, clients, signs })
+        let (queue, clients, idle, signs) = Default::default();
+        Ok(Worker { queue, sockets: Sockets::new()?, clients, idle, signs })
     }
 
     pub fn push(&self, task: Task, cause: Cause) {
@@ -119,6 +123,8 @@ pub async fn work(workers: &'static Workers, index: usize) {
     let is_sentry = index < SENTRIES && workers.count() > 1;
     let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
     loop {
+        let started = workers.nanos();
+        let has_slept = sleep != Some(Duration::ZERO);
         let mut has_run = thread.round(thread.own, sleep).await;
         let now = workers.nanos();
         let is_polling = workers.is_polling.load(Relaxed) && now >= rests_until;
@@ -141,8 +147,8 @@ pub async fn work(workers: &'static Workers, index: usize) {
             false => is_sentry.then(|| nap(workers, now)),
         };
         if is_polling && !has_run {
-            std::thread::yield_now();
-            if workers.nanos() > now + LONG_YIELD {
+            let gone = thread.give_way(if has_slept { now } else { started });
+            if gone > LONG_YIELD {
                 rests_until = now + REST;
             }
         }
@@ -187,6 +193,16 @@ impl Thread {
         }
         worker.signs.oldest.store(worker.queue.lock().oldest(), Relaxed);
         true
+    }
+
+    /// Ends a turn that found nothing to do. Returns for how long other threads had the core.
+    fn give_way(&self, idle_since: u64) -> u64 {
+        let before = self.workers.nanos();
+        std::thread::yield_now();
+        let gone = self.workers.nanos() - before;
+        let idle = before - idle_since + gone.min(EMPTY_YIELD);
+        self.own.idle.store(self.own.idle.load(Relaxed) + idle, Relaxed);
+        gone
     }
 
     async fn run(&self, task: Task) {

@@ -138,7 +138,13 @@ impl Scene<'_> {
 
     pub async fn engine_on(&self, target: &Target, mix: Mix) -> Result<Engine> {
         let (target, cpus) = (target.clone(), self.generator.clone());
-        let settings = Settings { target, cpus, connections: self.facts.connections, pipeline: 1 };
+        let settings = Settings {
+            target,
+            cpus,
+            connections: self.facts.connections,
+            pipeline: 1,
+            polls: self.facts.generator_polls,
+        };
         Engine::start_with(mix, settings, self.model.clone()).await
     }
 

@@ -39,8 +39,13 @@ impl Watch {
         let nodes = scene.servers.only(|node| Some(node) != doomed);
         let cpus = scene.generator.slice(0, 1).expect("there is a core");
         scene.generator = scene.generator.slice(1, usize::MAX).unwrap_or(cpus.clone());
-        let settings =
-            Settings { target: twin(&nodes), cpus, connections: CONNECTIONS, pipeline: 1 };
+        let settings = Settings {
+            target: twin(&nodes),
+            cpus,
+            connections: CONNECTIONS,
+            pipeline: 1,
+            polls: false,
+        };
         let mix = Mix::reading(Reads::Among(reads));
         let engine = Engine::start_with(mix, settings, scene.model.clone()).await?;
         engine.set_rate(RATE);
