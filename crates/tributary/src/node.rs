@@ -40,6 +40,9 @@ const MAX_APPLY_THREADS: usize = 8;
 const BACKLOG: u32 = 4096;
 /// Sockets beyond the limit on connections, for clients that are cancelling or being turned away.
 const STARTING_CLIENTS: usize = 1024;
+/// A guess at how many files and connections to peers are open.
+const OTHER_DESCRIPTORS: usize = 4096;
+const MOST_RESERVED_DESCRIPTORS: u64 = 1 << 17;
 /// `raft_engine` warns of corruption whenever it finds the unwritten end of its log.
 const DEFAULT_LOGS: &str = "warn,tributary=info,raft_engine=error";
 const PROBE_PERIOD: Duration = Duration::from_millis(250);
@@ -199,6 +202,7 @@ pub fn run(options: Options) -> Result<()> {
     // Each connection takes a descriptor, and the usual soft limit is a thousand.
     let limit = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit });
+    reserve_descriptors(options.max_connections.saturating_add(OTHER_DESCRIPTORS), limit);
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     // Tasks run on the workers. This drives timers and listeners, and has the blocking threads.
@@ -208,6 +212,13 @@ pub fn run(options: Options) -> Result<()> {
     let directory = DataDir::open(&options.data_dir, &address)?;
     let result = runtime.block_on(serve(&options, address, secrets, &directory));
     exit(result)
+}
+
+/// Once a process has threads, Linux takes some 35 ms to double its table of descriptors, and stalls
+/// every thread that opens one. That would come just as the clients of a dead node move here.
+fn reserve_descriptors(count: usize, limit: Option<u64>) {
+    let count = (count as u64).min(limit.unwrap_or(u64::MAX)).min(MOST_RESERVED_DESCRIPTORS);
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1);
 }
 
 /// Ends the process without waiting for threads that are using the disks, or pulling their runtime
