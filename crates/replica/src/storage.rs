@@ -17,9 +17,11 @@ use crate::{EntryId, GroupId, Log, LogWrite, format};
 
 /// How much of the applied log stays in memory, for followers that are a little behind.
 const RECENT_BYTES: usize = 128 << 10;
-/// Followers that are far behind get this many reads of the disk in a turn, and then wait for
-/// their next acknowledgement. Otherwise one could hold up the driver for its whole backlog.
-const READS_PER_TURN: u8 = 2;
+/// Followers that are far behind get this many reads of the disk in a turn, and the rest is put
+/// off to the next. Otherwise one could hold up the driver, and its thread, for its whole backlog.
+pub const READS_PER_TURN: u8 = 2;
+/// However small they are, since each is a read of its own.
+const ENTRIES_PER_READ: u64 = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LogState {
@@ -67,6 +69,8 @@ pub struct Storage {
     recent: VecDeque<Entry>,
     recent_bytes: usize,
     reads_left: Cell<u8>,
+    /// Whether a follower's entries were not read, for lack of those.
+    pub has_put_off: Cell<bool>,
 }
 
 impl Storage {
@@ -87,6 +91,7 @@ impl Storage {
             recent: VecDeque::new(),
             recent_bytes: 0,
             reads_left: Cell::new(READS_PER_TURN),
+            has_put_off: Cell::new(false),
             node,
             group,
             state,
@@ -258,15 +263,18 @@ impl raft::Storage for Storage {
         if low >= first_recent {
             return Ok(take_up_to(recent(low), max_bytes));
         }
+        let mut end = high.min(first_recent);
         if context.can_async() {
+            end = end.min(low + ENTRIES_PER_READ);
             let left = self.reads_left.get().checked_sub(1);
+            self.has_put_off.set(self.has_put_off.get() || left.is_none());
             self.reads_left.set(left.ok_or(StorageError::LogTemporarilyUnavailable)?);
         }
-        let mut entries = self.read(low, high.min(first_recent), max_bytes).map_err(|error| {
+        let mut entries = self.read(low, end, max_bytes).map_err(|error| {
             self.node.host.fail(error);
             StorageError::LogTemporarilyUnavailable
         })?;
-        if max_bytes == usize::MAX && high > first_recent {
+        if max_bytes == usize::MAX && end == first_recent {
             entries.extend(recent(first_recent).cloned());
         }
         Ok(entries)

@@ -23,6 +23,7 @@ impl Replica {
     /// Acts on all that happened in this turn. True if there is more to do.
     pub fn act(&mut self, turn: &mut Turn) -> Result<bool> {
         self.propose_queued(turn);
+        self.resume_catching_up();
         if self.raft.has_ready() {
             self.handle_ready(turn)?;
         }
@@ -31,7 +32,23 @@ impl Replica {
         self.announce();
         let applied = self.applied.entry.index;
         self.raft.mut_store().end_turn(applied);
-        Ok(self.raft.has_ready())
+        Ok(self.raft.has_ready() || self.raft.store().has_put_off.get())
+    }
+
+    /// Goes on sending to the followers whose entries were put off, until they are again.
+    fn resume_catching_up(&mut self) {
+        if !self.raft.store().has_put_off.take() || !self.is_leader() {
+            return;
+        }
+        let raft = &mut self.raft.raft;
+        for &id in self.peers.keys() {
+            for _ in 0..=storage::READS_PER_TURN {
+                let next = raft.prs().get(id).map(|progress| progress.next_idx);
+                if next.is_some_and(|next| next <= raft.raft_log.last_index()) {
+                    raft.send_append(id);
+                }
+            }
+        }
     }
 
     fn handle_ready(&mut self, turn: &mut Turn) -> Result<()> {
