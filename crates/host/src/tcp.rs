@@ -355,8 +355,9 @@ async fn carry(
 ) -> io::Result<()> {
     tokio::select! {
         biased;
-        result = write_frames(host, link, writer) => result,
+        // In this order, a reply that a handler gave at once does not take a turn to be noticed.
         result = read_frames(host, link, hello, reader) => result,
+        result = tokio::task::coop::unconstrained(write_frames(host, link, writer)) => result,
     }
 }
 

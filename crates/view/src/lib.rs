@@ -175,7 +175,7 @@ impl Views {
             residents: Arc::new(Residents::new(budget, done)),
             policy: Policy::new(budget),
             fills: Fills::default(),
-            forwarding: Forwarding::default(),
+            forwarding: Forwarding::new(metrics),
             host,
             cluster,
             shards,

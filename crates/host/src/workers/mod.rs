@@ -46,6 +46,15 @@ enum Doing {
 
 thread_local! {
     static DOING: Cell<Doing> = const { Cell::new(Doing::NotAWorker) };
+    /// Whether the running task has called [`go_last`].
+    static GOES_LAST: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns once every request that has arrived for this task's worker has had its turn. Tasks
+/// that wait here go one at a time, so a request is behind at most one. On other threads it yields.
+pub async fn go_last() {
+    GOES_LAST.set(true);
+    tokio::task::yield_now().await;
 }
 
 /// They last as long as the process.
@@ -119,7 +128,9 @@ fn schedule(task: Task, info: ScheduleInfo) {
     let Placement { home, is_client } = *task.metadata();
     match DOING.get() {
         Doing::Looking if is_client => home.push(task, Cause::Request),
-        _ if info.woken_while_running => home.push(task, Cause::Yield),
+        _ if info.woken_while_running && GOES_LAST.get() => home.push(task, Cause::Last),
+        _ if info.woken_while_running && is_client => home.push(task, Cause::Yield),
+        _ if info.woken_while_running => home.push(task, Cause::Pause),
         // Waking a thread costs more than most tasks do.
         Doing::Running { thread, .. } if home.is_asleep() && thread.has_nothing_queued() => {
             thread.push(task, Cause::Progress);

@@ -2,6 +2,7 @@
 //!
 //! A miss or a write is woken many times, and a hit once. If each wake-up went to the back of one
 //! line, the former would wait many times as long. So work in progress has a line of its own.
+//! So have the node's own tasks when they yield, since a hit on another node may be waiting for them.
 //!
 //! A task is here at most once, so this is bounded by the number of tasks.
 
@@ -15,6 +16,10 @@ pub enum Cause {
     Request,
     /// It lets everything else go first, including requests that have yet to be noticed.
     Yield,
+    /// The same, and it also waits until the one before it of this kind has run.
+    Last,
+    /// It lets others go first for one round, however long the line is.
+    Pause,
     /// Anything else that it was waiting for has happened.
     Progress,
 }
@@ -25,6 +30,10 @@ pub struct Queue {
     /// Each with the time of the look that found it.
     pub line: VecDeque<(u64, Task)>,
     yielded: Vec<Task>,
+    last: VecDeque<Task>,
+    /// How many tasks must leave the line before another of `last` joins it.
+    before_last: usize,
+    pub paused: VecDeque<Task>,
     /// When the sockets were last looked at.
     pub looked: u64,
 }
@@ -34,6 +43,8 @@ impl Queue {
         match cause {
             Cause::Request => self.line.push_back((self.looked, task)),
             Cause::Yield => self.yielded.push(task),
+            Cause::Last => self.last.push_back(task),
+            Cause::Pause => self.paused.push_back(task),
             Cause::Progress => self.in_progress.push_back(task),
         }
     }
@@ -41,10 +52,22 @@ impl Queue {
     /// Follows a look at the sockets.
     pub fn line_up_yielded(&mut self) {
         self.line.extend(self.yielded.drain(..).map(|task| (self.looked, task)));
+        if self.before_last == 0
+            && let Some(task) = self.last.pop_front()
+        {
+            self.line.push_back((self.looked, task));
+            self.before_last = self.line.len();
+        }
+    }
+
+    pub fn next_in_line(&mut self) -> Option<Task> {
+        self.before_last = self.before_last.saturating_sub(1);
+        self.line.pop_front().map(|(_, task)| task)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.in_progress.is_empty() && self.line.is_empty() && self.yielded.is_empty()
+        let Self { in_progress, line, yielded, last, paused, .. } = self;
+        in_progress.len() + line.len() + yielded.len() + last.len() + paused.len() == 0
     }
 
     /// Since when something may have been waiting.

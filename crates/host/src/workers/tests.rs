@@ -126,3 +126,30 @@ async fn tasks_that_are_always_ready_starve_nobody() {
     }
     is_over.store(true, Relaxed);
 }
+
+#[tokio::test]
+async fn a_client_waits_for_only_one_of_the_tasks_that_go_last() {
+    let (workers, turns) = (workers(1), Arc::new(AtomicUsize::new(0)));
+    let is_over = Arc::new(AtomicBool::new(false));
+    for _ in 0..20 {
+        let (turns, is_over) = (turns.clone(), is_over.clone());
+        workers.spawn(async move {
+            while !is_over.load(Relaxed) {
+                go_last().await;
+                turns.fetch_add(1, Relaxed);
+            }
+        });
+    }
+    let (sender, most) = oneshot::channel();
+    workers.spawn_client(async move {
+        let mut most = 0;
+        while turns.load(Relaxed) < 1000 {
+            let before = turns.load(Relaxed);
+            tokio::task::yield_now().await;
+            most = most.max(turns.load(Relaxed) - before);
+        }
+        is_over.store(true, Relaxed);
+        _ = sender.send(most);
+    });
+    assert_eq!(in_time(most).await, Ok(1));
+}

@@ -1,7 +1,7 @@
 //! One worker, and the loop of its thread. Times are nanoseconds since the workers started.
 //!
-//! A *round* looks at a worker's sockets, runs its work in progress, and then gives its line at
-//! least as long. Any thread may do a round for any worker.
+//! A *round* looks at a worker's sockets, runs its work in progress, gives its line at least as
+//! long, and resumes the tasks that paused. Any thread may do a round for any worker.
 //!
 //! Invariant: a worker falls asleep only with its queue locked and empty, and whoever adds to the
 //! queue afterwards wakes it.
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::queue::{Cause, Queue};
 use super::socket::Sockets;
-use super::{DOING, Doing, Task, Workers};
+use super::{DOING, Doing, GOES_LAST, Task, Workers};
 
 /// The least time that a round gives to the line.
 const SHARE: u64 = 250_000;
@@ -164,14 +164,14 @@ impl Thread {
     /// Returns whether there was anything to run.
     async fn round(&self, worker: &Worker, sleep: Option<Duration>) -> bool {
         worker.look(self.workers, sleep);
-        let (has_requests, in_progress, in_line) = {
+        let (has_requests, in_progress, in_line, paused) = {
             let mut queue = worker.queue.lock();
             let has_requests = !queue.line.is_empty();
             queue.line_up_yielded();
             worker.signs.oldest.store(queue.oldest(), Relaxed);
-            (has_requests, queue.in_progress.len(), queue.line.len())
+            (has_requests, queue.in_progress.len(), queue.line.len(), queue.paused.len())
         };
-        if in_progress + in_line == 0 {
+        if in_progress + in_line + paused == 0 {
             return false;
         }
         let started = self.workers.nanos();
@@ -185,11 +185,15 @@ impl Thread {
         let now = self.workers.nanos();
         let end = now + (now - started).max(SHARE);
         for _ in 0..in_line {
-            let Some((_, task)) = worker.queue.lock().line.pop_front() else { break };
+            let Some(task) = worker.queue.lock().next_in_line() else { break };
             self.run(task).await;
             if self.workers.nanos() > end {
                 break;
             }
+        }
+        for _ in 0..paused {
+            let Some(task) = worker.queue.lock().paused.pop_front() else { break };
+            self.run(task).await;
         }
         worker.signs.oldest.store(worker.queue.lock().oldest(), Relaxed);
         true
@@ -207,6 +211,7 @@ impl Thread {
 
     async fn run(&self, task: Task) {
         DOING.set(Doing::Running { thread: self.own, home: task.metadata().home });
+        GOES_LAST.set(false);
         task.run();
         // This returns at once, with a fresh budget. Tokio's channels and our sockets spend it,
         // which makes a task yield even if they always have more for it.

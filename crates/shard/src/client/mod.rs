@@ -110,6 +110,11 @@ impl Shards {
         self.0.service.admission.run(worth, work).await.ok_or(ReadError::Overloaded)
     }
 
+    /// Whether work is waiting so long for its [turn](Self::in_turn) that some is refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.0.service.admission.is_overloaded()
+    }
+
     /// This node's replica of a shard as it was at a recent epoch, if it has one that still knows.
     /// The caller bounds the wait for a replica that is behind.
     pub async fn freeze(&self, shard: ShardId, epoch: Epoch, tables: &[TableId]) -> Option<Frozen> {

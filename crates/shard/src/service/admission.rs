@@ -3,6 +3,8 @@
 //! Such work runs on the threads that answer hits. So it gets a *slice* of their time, after which
 //! it waits at a turnstile until everything else that was ready has run. A hit therefore waits for
 //! about a slice, however many fills there are, while fills still get all the time that is left.
+//! Once a queue stands there, slices would add up in a thread's line. So then each piece of work
+//! goes behind the whole line by itself, and a miss costs the line only its parsing.
 //!
 //! Work is refused only once many slices in a row have ended with more of it waiting, and then only
 //! if it has waited itself. A stall counts as one slice however long it is, so a pause or a noisy
@@ -17,17 +19,22 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
+use tributary_host::workers::go_last;
 use tributary_host::{Counter, Metrics};
 
 /// For each thread. It is long enough that ordinary bursts of misses do not wait.
 const SLICE: Duration = Duration::from_millis(2);
-/// Under overload every slice is used up, and its length is added to every hit.
+/// Under overload, so that its end is soon noticed.
 const SHORT_SLICE: Duration = Duration::from_micros(400);
 /// Pressure rises by one for a slice that leaves more than `SHORT_QUEUE` waiting for each thread,
 /// and falls by `RELIEF` for any other.
 const OVERLOADED: u32 = 100;
+/// From here on, nothing starts without a turn.
+const CROWDED: u32 = 8;
 const SHORT_QUEUE: u32 = 4;
 const RELIEF: u32 = 4;
+/// For each thread. With one, a thread would often be left without any.
+const TURNS: usize = 3;
 /// Waiting before a refusal also slows the clients that retry at once.
 const PATIENCE: Duration = Duration::from_millis(20);
 
@@ -43,7 +50,6 @@ pub(crate) struct Admission {
     threads: u32,
     /// Nanoseconds of this slice that are used up.
     spent: AtomicU64,
-    /// A permit for each thread.
     turnstile: Semaphore,
     waiting: AtomicU32,
     pressure: AtomicU32,
@@ -56,7 +62,7 @@ impl Admission {
         Self {
             threads: threads as u32,
             spent: AtomicU64::new(0),
-            turnstile: Semaphore::new(threads),
+            turnstile: Semaphore::new(TURNS * threads),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
             shed: metrics.counter("tributary_shed_reads_total", help),
@@ -65,7 +71,7 @@ impl Admission {
 
     /// `None` if the work was refused, before it began.
     pub async fn run<T>(&self, worth: Worth, work: impl Future<Output = T>) -> Option<T> {
-        if self.is_slice_over() && Box::pin(self.wait_turn(worth)).await.is_none() {
+        if self.must_wait() && Box::pin(self.wait_turn(worth)).await.is_none() {
             self.shed.increment();
             return None;
         }
@@ -87,7 +93,11 @@ impl Admission {
         self.spent.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
-    fn is_overloaded(&self) -> bool {
+    fn must_wait(&self) -> bool {
+        self.is_slice_over() || self.pressure.load(Relaxed) >= CROWDED
+    }
+
+    pub fn is_overloaded(&self) -> bool {
         self.pressure.load(Relaxed) >= OVERLOADED
     }
 
@@ -104,9 +114,8 @@ impl Admission {
             true => timeout(PATIENCE, self.turnstile.acquire()).await.ok()?,
             false => self.turnstile.acquire().await,
         };
-        if self.is_slice_over() {
-            // This returns once the thread has run its other tasks and looked at its sockets.
-            tokio::task::yield_now().await;
+        if self.must_wait() {
+            go_last().await;
             self.start_slice();
         }
         Some(())

@@ -170,6 +170,14 @@ impl Views {
         write(request, epoch, &evaluated.page, out)
     }
 
+    /// In a flood of cold keys, many seem to have been read a few times. They would push out keys
+    /// whose readers then join the flood, so under overload only a popular key displaces another.
+    pub(super) fn is_worth_keeping(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
+        let policy = &self.0.policy;
+        policy.admits(saving, reads, bytes)
+            && (reads >= POPULAR || policy.bar() == 0.0 || !self.0.shards.is_overloaded())
+    }
+
     /// Starts to keep a key that another node owns, without making any reader wait for it.
     pub(super) fn adopt(&self, request: &Request, key: &Key, saving: Saving) {
         let Role::Leader(flight) = self.0.fills.flights.join(key) else { return };
@@ -201,7 +209,7 @@ impl Views {
         flight.answer(filled.clone());
         let Ok(Evaluated { circuit, page, cost }) = evaluated else { return filled };
         let (reads, saving) = (self.0.policy.estimate(key.hash), saving.unwrap_or(cost));
-        if self.0.policy.admits(saving, reads, least_size(&page)) {
+        if self.is_worth_keeping(saving, reads, least_size(&page)) {
             let keys = circuit.keys(&cache.definition.plan, args);
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             self.0.inbox.offer(Candidate {

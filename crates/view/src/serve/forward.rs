@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tributary_epoch::{Epoch, NodeId};
-use tributary_host::{Address, Lane, Message, Responder};
+use tributary_host::{Address, Counter, Lane, Message, Metrics, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlResult, SqlState, row};
 
@@ -62,14 +62,21 @@ impl tributary_host::Request for Ask {
     type Response = Option<SqlResult<Reply>>;
 }
 
-#[derive(Default)]
 pub struct Forwarding {
     flights: Flights<(Formats, Reply)>,
     pub(super) handover: Handover,
     shunned: RwLock<FxHashMap<NodeId, Instant>>,
+    unanswered: Counter,
 }
 
 impl Forwarding {
+    pub fn new(metrics: &Metrics) -> Self {
+        let help = "Reads filled here because their key's owner was slow, overloaded or silent.";
+        let unanswered = metrics.counter("tributary_unanswered_forwards_total", help);
+        let (flights, handover, shunned) = Default::default();
+        Self { flights, handover, shunned, unanswered }
+    }
+
     fn is_shunned(&self, node: NodeId) -> bool {
         let Some(until) = self.shunned.read().get(&node).copied() else { return false };
         let is_over = until <= Instant::now();
@@ -101,7 +108,7 @@ impl Views {
         let size = RESULT_OVERHEAD + reply.rows.len() * 3 / 2;
         // A copy takes a fill, which is worth it once asking has cost as many calls.
         let due = ADOPTED_FROM.saturating_add(request.cache.fill_cost.calls() as u8);
-        if reply.was_resident && reads >= due && self.0.policy.admits(saving, reads, size) {
+        if reply.was_resident && reads >= due && self.is_worth_keeping(saving, reads, size) {
             self.adopt(request, key, saving);
         }
         out.extend_from_slice(&reply.rows);
@@ -160,10 +167,12 @@ impl Views {
         let at =
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
         let ask = Ask { cache, args: key.args.to_vec(), formats, at };
-        self.0.host.call(&address, ask, PATIENCE).await.unwrap_or_else(|_| {
+        let reply = self.0.host.call(&address, ask, PATIENCE).await.unwrap_or_else(|_| {
             self.0.forwarding.shunned.write().insert(owner, Instant::now() + SHUNNED_FOR);
             None
-        })
+        });
+        self.0.forwarding.unanswered.add(reply.is_none().into());
+        reply
     }
 
     pub(crate) fn answer_peers(&self) {
