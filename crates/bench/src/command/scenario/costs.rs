@@ -19,6 +19,8 @@ const FIRST_ID: i64 = 1 << 40;
 const ROWS_AT_ONCE: usize = 10_000;
 const TURNS: usize = 3;
 const READERS: usize = 24;
+/// A lookup is made again elsewhere if a node is slow, which says nothing about what a miss needs.
+const REPEATS: [&str; 2] = ["tributary_hedges_total", "tributary_unanswered_forwards_total"];
 
 #[derive(clap::Args)]
 pub struct FanOut {
@@ -142,6 +144,7 @@ impl MissCost {
             insert(&client, "votes", &format!("{thread}, id"), 0..votes).await?;
         }
         let (mut times, before) = (<[Latencies; 2]>::default(), scene.servers.counters().await);
+        let repeats_before = scene.servers.totals(REPEATS).await;
         // Each is read through every node in turn, so both make the hop to their owner as often.
         for link in links.iter().cycle().take(self.misses as usize) {
             for ((key, votes), times) in cases.into_iter().zip(&mut times) {
@@ -156,6 +159,12 @@ impl MissCost {
             }
         }
         let counted = scene.servers.counters().await.since(before);
+        let repeats = scene.servers.totals(REPEATS).await;
+        let [hedges, forwards] = [0, 1].map(|index| repeats[index] - repeats_before[index]);
+        let (lookups, misses) = (counted.upqueries, counted.misses);
+        scene.notes.push(format!(
+            "{lookups} lookups for {misses} misses, with {hedges} hedged and {forwards} owners given up"
+        ));
         let [few, many] = times.map(|times| times.millis(0.5));
         scene.notes.push(format!("median miss {few} ms with 10 votes, {many} with {}", self.votes));
         scene.at_least(
@@ -163,7 +172,7 @@ impl MissCost {
             50.0 * counted.misses / f64::from(self.misses),
             95.0,
         );
-        scene.at_most("key lookups for each miss", counted.upqueries / counted.misses, 1.0);
+        scene.at_most("key lookups for each miss", (lookups - hedges - forwards) / misses, 1.0);
         scene.at_most("time of a miss, many votes over ten", many / few, 1.5);
         scene.close().await
     }
