@@ -188,7 +188,7 @@ impl<'a> Saboteur<'a> {
         self.cluster.revive()?;
         let members = self.cluster.members();
         for target in self.cluster.targets() {
-            Connection::open(&target.sql).await.with_context(|| format!("node {}", target.node))?;
+            Connection::open(&target).await.with_context(|| format!("node {}", target.node))?;
             let status = self.cluster.status(target.node).await?;
             if let Some(node) = members.iter().find(|&&node| !status.is_up(node)) {
                 bail!("node {} says that node {node} is not up", target.node);

@@ -129,6 +129,13 @@ pub enum Request {
     SetToken(String),
     /// DDL, or `EVICT CACHE`.
     Operate(String),
+    /// The session's reads are answered by a cluster that was restored from it.
+    Backup,
+    /// Something that a secure cluster forbids: always, or since the call began, if `revoked`.
+    Trespass {
+        what: String,
+        revoked: bool,
+    },
 }
 
 impl Request {

@@ -3,6 +3,7 @@
 //!
 //! Invariant: it knows Tributary only as a user does, by its commands and its SQL.
 
+mod backup;
 mod cluster;
 mod fault;
 mod history;
@@ -64,8 +65,9 @@ fn check(Arguments { options, dir, recheck }: Arguments) -> Result<bool> {
     fs::create_dir_all(&dir)?;
     ensure!(fs::read_dir(&dir)?.next().is_none(), "{} is not empty", dir.display());
     eprintln!("seed {}; the history and logs go to {}", options.seed, dir.display());
+    let threads = if options.rush { 4 } else { 2 };
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let events = runtime.block_on(async {
         tokio::select! {
             events = run::run(&options, dir.clone()) => events,

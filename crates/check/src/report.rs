@@ -19,6 +19,8 @@ pub enum Promise {
     Isolated,
     Unique,
     Copy,
+    Backup,
+    Access,
     Fresh,
     Resident,
     Minority,
@@ -30,7 +32,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 20] = [
+const PROMISES: [(Promise, &str); 22] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -42,6 +44,8 @@ const PROMISES: [(Promise, &str); 20] = [
     (Promise::Isolated, "transactions get the isolation they ask for"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Copy, "a COPY loads what it says that it has"),
+    (Promise::Backup, "a backup is one moment, and lacks no write"),
+    (Promise::Access, "nobody does more than their role allows"),
     (Promise::Fresh, "writes show within 1 s at p99"),
     (Promise::Resident, "cached keys stay readable"),
     (Promise::Minority, "a cut-off node acknowledges nothing"),

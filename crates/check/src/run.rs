@@ -9,6 +9,7 @@ use clap::ValueEnum;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::backup;
 use crate::cluster::{Cluster, Config};
 use crate::fault::{Kind, Saboteur};
 use crate::history::{Event, Micros, Recorder, SECOND, Span, seconds};
@@ -36,6 +37,15 @@ pub struct Options {
     /// Each node's budget for cached results
     #[arg(long, default_value = "2MiB", value_name = "SIZE")]
     pub cache_memory: String,
+    /// Use TLS and passwords everywhere, and try to get past them
+    #[arg(long, conflicts_with = "hosts")]
+    pub secure: bool,
+    /// Take backups meanwhile, and at the end restore and read each
+    #[arg(long, conflicts_with = "hosts")]
+    pub backups: bool,
+    /// Add readers that never rest, so that the nodes poll
+    #[arg(long)]
+    pub rush: bool,
     /// Multiplies the limits on time, for a busy machine; it loosens nothing else
     #[arg(long, default_value_t = 1.0)]
     pub slack: f64,
@@ -96,30 +106,42 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
     ensure!(binary.exists(), "no {}: run `cargo build -p tributary`", binary.display());
     let config = Config {
         binary,
+        certs: options.secure.then(|| dir.join("certs")),
         dir,
         nodes: options.nodes.into(),
         cache_memory: options.cache_memory.clone(),
         proxied: kinds.contains(&Kind::Delay),
     };
-    let mut cluster = Cluster::start(config, recorder.clone()).await?;
+    let mut cluster = Cluster::start(config.clone(), recorder.clone()).await?;
     let load = Load::prepare(recorder.clone(), cluster.targets()).await?;
-    let clients = load.start(options.seed);
+    let clients = load.start(options.seed, options.rush);
+    let duration = Duration::from_secs(options.seconds);
+    let backups = (options.backups)
+        .then(|| tokio::spawn(backup::take_some(load.clone(), config.clone(), duration)));
     let saboteur = Saboteur::new(&mut cluster, load.clone(), options.seed);
-    match saboteur.run(&kinds, Duration::from_secs(options.seconds)).await {
+    match saboteur.run(&kinds, duration).await {
         Ok(()) => load.finish(clients, options.settling()).await,
         Err(error) => {
             recorder.stuck(format!("{error:#}"));
             load.abandon(clients).await;
         }
     }
-    cluster.stop().await
+    let Some(backups) = backups else { return cluster.stop().await };
+    let backups = backups.await?;
+    cluster.stop().await?;
+    for backup in backups {
+        if let Err(error) = backup::read_back(backup, &load, &config).await {
+            recorder.stuck(format!("a backup to be restored: {error:#}"));
+        }
+    }
+    Ok(())
 }
 
 async fn on_hosts(options: &Options, recorder: &Arc<Recorder>) -> Result<()> {
-    let target = |(node, sql): (usize, &String)| Target { node, sql: sql.clone() };
+    let target = |(node, sql): (usize, &String)| Target { node, sql: sql.clone(), login: None };
     let targets = (1..).zip(&options.hosts).map(target).collect();
     let load = Load::prepare(recorder.clone(), targets).await?;
-    let clients = load.start(options.seed);
+    let clients = load.start(options.seed, options.rush);
     eprintln!("the load is running: faults may begin in 10 s");
     watch_health(&load, Instant::now() + Duration::from_secs(options.seconds)).await;
     load.finish(clients, options.settling()).await;
@@ -156,7 +178,7 @@ async fn watch_health(load: &Load, end: Instant) {
 
 async fn sees_all_up(target: &Target, nodes: usize) -> bool {
     let ask = async {
-        let connection = Connection::open(&target.sql).await?;
+        let connection = Connection::open(target).await?;
         connection.text("SELECT id FROM tributary.nodes WHERE state = 'up'").await
     };
     matches!(timeout(Duration::from_secs(1), ask).await, Ok(Ok(up)) if up.len() >= nodes)

@@ -122,6 +122,8 @@ survives! {
     join_and_drain: "--fault replace --seed 0",
     split: "--fault split --seed 0",
     kill_while_splitting: "--fault split-kill --seed 0",
+    kill_in_a_secure_cluster: "--fault kill --seed 1 --secure",
+    kill_during_a_backup: "--fault kill --seed 0 --backups",
 }
 
 macro_rules! catches {

@@ -23,7 +23,7 @@ use self::network::Delay;
 pub use self::shim::Knob;
 use self::shim::Knobs;
 use crate::history::{Event, Recorder};
-use crate::load::Target;
+use crate::load::{Login, Target};
 
 const SQL_PORT: u16 = 22000;
 const PEER_PORT: u16 = 22001;
@@ -36,6 +36,7 @@ fn ip(node: usize) -> String {
     format!("127.0.8.{node}")
 }
 
+#[derive(Clone)]
 pub struct Config {
     pub binary: PathBuf,
     pub dir: PathBuf,
@@ -43,6 +44,33 @@ pub struct Config {
     pub cache_memory: String,
     /// Whether peers reach each other through proxies, which can delay them.
     pub proxied: bool,
+    /// Where a secure cluster's certificates are, or are to be made.
+    pub certs: Option<PathBuf>,
+}
+
+impl Config {
+    fn peer(&self, node: usize) -> String {
+        format!("{}:{}", ip(node), if self.proxied { PROXY_PORT } else { PEER_PORT })
+    }
+
+    fn command(&self, name: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg(name).envs(self.certs.iter().map(|dir| ("TRIBUTARY_CERTS_DIR", dir)));
+        command
+    }
+
+    pub fn tool(&self, name: &str, node: usize) -> Command {
+        let mut command = self.command(name);
+        command.args(["--peer", &self.peer(node)]);
+        command
+    }
+
+    async fn certify(&self) -> Result<Option<Login>> {
+        let Some(dir) = &self.certs else { return Ok(None) };
+        let hosts: Vec<_> = (1..=u8::MAX.into()).map(ip).collect();
+        output(self.command("certs").args(["--hosts", &hosts.join(","), "--dir"]).arg(dir)).await?;
+        Login::read(dir).map(Some)
+    }
 }
 
 pub struct Node {
@@ -58,6 +86,7 @@ pub struct Cluster {
     config: Config,
     recorder: Arc<Recorder>,
     shim: PathBuf,
+    login: Option<Login>,
     nodes: BTreeMap<usize, Node>,
     newest: usize,
     proxies: JoinSet<()>,
@@ -127,16 +156,16 @@ impl Status {
 impl Cluster {
     pub async fn start(config: Config, recorder: Arc<Recorder>) -> Result<Self> {
         let shim = shim::build(&config.dir).await?;
-        let count = config.nodes;
+        let (count, login) = (config.nodes, config.certify().await?);
         let (nodes, proxies) = (BTreeMap::new(), JoinSet::new());
         let mut cluster =
-            Self { config, recorder, shim, nodes, newest: 0, proxies, has_crashed: false };
+            Self { config, recorder, shim, login, nodes, newest: 0, proxies, has_crashed: false };
         for _ in 0..count {
             cluster.add().await?;
         }
         cluster.members().into_iter().try_for_each(|node| cluster.launch(node))?;
         let sizes = ["--nodes", &count.to_string(), "--shards", &count.max(6).to_string()];
-        output(cluster.tool("init", 1).args(sizes)).await?;
+        output(cluster.config.tool("init", 1).args(sizes)).await?;
         Ok(cluster)
     }
 
@@ -148,7 +177,7 @@ impl Cluster {
         let knobs = Knobs::create(data.with_extension("knobs"))?;
         let node = Node { process: None, data, knobs, delay: Arc::default(), damaged: false };
         if self.config.proxied {
-            let listener = TcpListener::bind(self.peer(number)).await?;
+            let listener = TcpListener::bind(self.config.peer(number)).await?;
             let behind = format!("{}:{PEER_PORT}", ip(number));
             self.proxies.spawn(network::proxy(listener, behind, node.delay.clone()));
         }
@@ -172,12 +201,12 @@ impl Cluster {
     }
 
     pub fn targets(&self) -> Vec<Target> {
-        let target = |&node: &usize| Target { node, sql: format!("{}:{SQL_PORT}", ip(node)) };
+        let target = |&node: &usize| Target {
+            node,
+            sql: format!("{}:{SQL_PORT}", ip(node)),
+            login: self.login.clone(),
+        };
         self.nodes.keys().map(target).collect()
-    }
-
-    fn peer(&self, node: usize) -> String {
-        format!("{}:{}", ip(node), if self.config.proxied { PROXY_PORT } else { PEER_PORT })
     }
 
     fn log(&self, node: usize) -> PathBuf {
@@ -186,13 +215,13 @@ impl Cluster {
 
     pub fn launch(&mut self, number: usize) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log(number))?;
-        let peers: Vec<_> = self.nodes.keys().map(|&node| self.peer(node)).collect();
-        let mut command = Command::new(&self.config.binary);
-        command.arg("node").arg("--data-dir").arg(&self.nodes[&number].data);
+        let peers: Vec<_> = self.nodes.keys().map(|&node| self.config.peer(node)).collect();
+        let mut command = self.config.command("node");
+        command.arg("--data-dir").arg(&self.nodes[&number].data);
         for (flag, port) in [("--sql", SQL_PORT), ("--peer", PEER_PORT), ("--http", HTTP_PORT)] {
             command.args([flag, &format!("{}:{port}", ip(number))]);
         }
-        command.args(["--advertise", &self.peer(number), "--join", &peers.join(",")]);
+        command.args(["--advertise", &self.config.peer(number), "--join", &peers.join(",")]);
         command.args(["--threads", "2", "--cache-memory", &self.config.cache_memory]);
         command.env("LD_PRELOAD", &self.shim).env("CHECK_KNOBS", &self.nodes[&number].knobs.path);
         command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
@@ -270,25 +299,19 @@ impl Cluster {
         Ok(())
     }
 
-    fn tool(&self, name: &str, node: usize) -> Command {
-        let mut command = Command::new(&self.config.binary);
-        command.args([name, "--peer", &self.peer(node)]);
-        command
-    }
-
     pub async fn status(&self, node: usize) -> Result<Status> {
-        let json = output(self.tool("status", node).arg("--json")).await?;
+        let json = output(self.config.tool("status", node).arg("--json")).await?;
         Ok(serde_json::from_str::<Status>(&json)?.renumber())
     }
 
     /// The shard keeps splitting even if the result is dropped.
     pub fn split(&self, through: usize, shard: usize) -> impl Future<Output = Result<()>> + use<> {
-        let mut command = self.tool("split", through);
+        let mut command = self.config.tool("split", through);
         async move { output(command.args(["--shard", &shard.to_string()])).await.map(drop) }
     }
 
     pub async fn drain(&self, node: usize) -> Result<()> {
-        output(&mut self.tool("drain", node)).await.map(drop)
+        output(&mut self.config.tool("drain", node)).await.map(drop)
     }
 }
 

@@ -58,6 +58,26 @@ fn some_query(client: &mut Client) -> Query {
     }
 }
 
+/// Reads small, ever-changing results without rest, so that most replies are repeats of a kept one.
+pub async fn rusher(mut client: Client, slot: usize) {
+    let shapes = [Shape::BankTotal, Shape::FrontPage, Shape::VoteCount, Shape::Profile];
+    let queries = shapes.into_iter().flat_map(|shape| shape.queries().into_iter().take(2));
+    let queries: Vec<_> = queries.chain(client.load.counter_queries()).collect();
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(Some(slot), settings).await else { continue };
+        while client.load.is_running() && session.is_usable() {
+            let query = *queries.choose(&mut client.rng).expect("not empty");
+            if !session.read(query, Route::Cached).await.succeeded() {
+                break;
+            }
+            if client.rng.random_bool(0.01) {
+                adopt_newest(&client, &mut session).await;
+            }
+        }
+    }
+}
+
 /// Keeps the inboxes cached, and reads each seldom enough for several posts to pile up.
 pub async fn fan(mut client: Client) {
     while client.load.is_running() {
@@ -140,7 +160,7 @@ pub async fn batch_teller(mut client: Client) {
     while load.is_running() {
         client.rest(20).await;
         let target = load.targets().choose(&mut client.rng).expect("not empty").clone();
-        let Ok(Ok(mut batcher)) = timeout(CONNECT_TIMEOUT, Batcher::open(&target.sql)).await else {
+        let Ok(Ok(mut batcher)) = timeout(CONNECT_TIMEOUT, Batcher::open(&target)).await else {
             continue;
         };
         let (session, node) = (load.unique() as u64, target.node);

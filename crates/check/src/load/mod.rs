@@ -6,6 +6,8 @@ mod batch;
 mod clients;
 mod registry;
 mod session;
+mod tls;
+mod trespass;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,11 +27,13 @@ use tokio::time::{sleep, timeout};
 use self::author::Author;
 pub use self::session::Connection;
 use self::session::{Session, Settings};
+pub use self::tls::Login;
 use crate::history::{Event, Micros, Recorder, Route, SECOND};
 use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, Query, Shape, Table, WORLDS};
 
 const READERS: usize = 10;
 const TELLERS: usize = 32;
+const RUSHERS_PER_NODE: usize = 8;
 /// How long clients get to finish, and then each node to answer the final reads.
 const WIND_DOWN: Duration = Duration::from_secs(60);
 
@@ -38,6 +42,7 @@ pub struct Target {
     pub node: usize,
     /// `host:port`, or a `postgresql://` URL.
     pub sql: String,
+    pub login: Option<Login>,
 }
 
 struct Counter {
@@ -69,7 +74,7 @@ pub struct Load {
 impl Load {
     /// Makes the tables and caches, in a cluster that must not have them yet.
     pub async fn prepare(recorder: Arc<Recorder>, targets: Vec<Target>) -> Result<Arc<Self>> {
-        let connection = Connection::open(&targets[0].sql).await?;
+        let connection = Connection::open(&targets[0]).await?;
         connection.text("SET statement_timeout = 60000").await?;
         for statement in model::schema() {
             connection.text(&statement).await?;
@@ -98,7 +103,7 @@ impl Load {
         }))
     }
 
-    pub fn start(self: &Arc<Self>, seed: u64) -> JoinSet<()> {
+    pub fn start(self: &Arc<Self>, seed: u64, rush: bool) -> JoinSet<()> {
         let mut seeds = StdRng::seed_from_u64(seed);
         let mut client = || Client { load: self.clone(), rng: StdRng::from_rng(&mut seeds) };
         let mut tasks = JoinSet::new();
@@ -134,6 +139,12 @@ impl Load {
         tasks.spawn(registry::courier(client()));
         tasks.spawn(registry::inspector(client()));
         tasks.spawn(registry::alterer(client()));
+        if self.target(0).login.is_some() {
+            tasks.spawn(trespass::trespasser(client()));
+        }
+        for slot in 0..if rush { RUSHERS_PER_NODE * self.targets().len() } else { 0 } {
+            tasks.spawn(clients::rusher(client(), slot));
+        }
         tasks
     }
 
@@ -167,7 +178,7 @@ impl Load {
     }
 
     async fn audit(self: &Arc<Self>, target: &Target) {
-        let counters = self.counters.iter().map(|counter| Shape::Counter.of(counter.id));
+        let counters = self.counter_queries();
         let cached = Shape::cacheable().filter(|&shape| shape != Shape::Page);
         let cached: Vec<Query> = cached.flat_map(Shape::queries).chain(counters).collect();
         let tables =
@@ -193,13 +204,17 @@ impl Load {
         self.targets.lock().clone()
     }
 
-    fn target(&self, slot: usize) -> Target {
+    pub fn target(&self, slot: usize) -> Target {
         let targets = self.targets();
         targets[slot % targets.len()].clone()
     }
 
     pub fn retarget(&self, targets: Vec<Target>) {
         *self.targets.lock() = targets.into();
+    }
+
+    pub fn counter_queries(&self) -> impl Iterator<Item = Query> {
+        self.counters.iter().map(|counter| Shape::Counter.of(counter.id))
     }
 
     pub fn counter_on(&self, shard: u32) -> Option<i64> {
@@ -211,11 +226,11 @@ impl Load {
         self.counters.iter().all(|counter| counter.last_sent.load(Relaxed) >= time)
     }
 
-    fn is_running(&self) -> bool {
+    pub fn is_running(&self) -> bool {
         self.running.load(Relaxed)
     }
 
-    fn unique(&self) -> i64 {
+    pub fn unique(&self) -> i64 {
         self.next_unique.fetch_add(1, Relaxed)
     }
 

@@ -12,9 +12,11 @@ use bytes::Bytes;
 use futures::SinkExt;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
+use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage, Statement};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{Load, Target};
 use crate::history::{Call, Event, Micros, Reply, Request, Route, SECOND};
@@ -32,14 +34,28 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn open(address: &str) -> Result<Self> {
-        let config: tokio_postgres::Config = match address.contains("://") {
+    pub async fn open(Target { sql: address, login, .. }: &Target) -> Result<Self> {
+        let mut config: tokio_postgres::Config = match address.contains("://") {
             true => address.parse()?,
             false => format!("postgresql://tributary@{address}/tributary").parse()?,
         };
-        let connect = timeout(CONNECT_TIMEOUT, config.connect(NoTls));
-        let (client, driver) = connect.await.context("no answer")??;
-        Ok(Self { client, driver: tokio::spawn(driver) })
+        let connect = async {
+            let Some(login) = login else {
+                let (client, driver) = config.connect(NoTls).await?;
+                return Ok(Self { client, driver: tokio::spawn(driver) });
+            };
+            config.user(&login.user).password(&login.password).ssl_mode(SslMode::Require);
+            let tls = MakeRustlsConnect::new((*login.tls).clone());
+            let (client, driver) = config.connect(tls).await?;
+            Ok(Self { client, driver: tokio::spawn(driver) })
+        };
+        timeout(CONNECT_TIMEOUT, connect).await.context("no answer")?
+    }
+
+    pub async fn read_uncached(&self, query: Query) -> Result<Vec<Row>, Error> {
+        let key = Vec::from_iter(query.key);
+        let rows = self.client.query(&query.shape.sql(false), &parameters(&key)).await?;
+        rows.iter().map(|row| decode(row, 1)).collect()
     }
 
     pub async fn text(&self, sql: &str) -> Result<Vec<Vec<String>>> {
@@ -88,7 +104,7 @@ pub struct Session {
 
 impl Session {
     pub async fn open(load: &Arc<Load>, target: &Target, settings: Settings) -> Option<Self> {
-        let connection = Connection::open(&target.sql).await.ok()?;
+        let connection = Connection::open(target).await.ok()?;
         let mut set = String::new();
         if let Some(limit) = settings.timeout {
             set += &format!("SET statement_timeout = {};", limit / 1000);

@@ -13,9 +13,16 @@ mod tests;
 mod timing;
 mod writes;
 
-use crate::history::{Call, Effect, Event, Fault, Micros, Reply, Request, Route, Span, seconds};
+use std::collections::BTreeSet;
+
+use crate::history::{
+    Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds,
+};
 use crate::model::{SPLIT_COUNTER, Shape};
 use crate::report::{Promise, Report};
+
+/// How long a backup may take to get its snapshots.
+const BACKUP_BEGINS: Micros = SECOND / 2;
 
 /// Checks every promise. `slack` multiplies the limits on time, and loosens nothing else.
 pub fn verify(events: &[Event], slack: f64) -> Report {
@@ -28,6 +35,8 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     copies::check(&history, &mut report);
     timing::check(&history, &writes, &misses, &mut report);
     check_replies(&history, &mut report);
+    check_backups(&history, &mut report);
+    check_access(&history, &mut report);
     check_healing(events, &mut report);
     check_effort(&history, &mut report);
     report
@@ -107,6 +116,52 @@ fn check_replies(history: &History, report: &mut Report) {
     report.measure(Promise::Minority, format!("{tried} writes tried"));
     if tried == 0 && history.faults.iter().any(|fault| fault.effect == Effect::CutOff) {
         report.violation(Promise::Enough, "no write was sent to a cut-off node".into());
+    }
+}
+
+/// What a backup holds is judged with the reads. One may fail if it cannot begin, or if faults harm
+/// several nodes meanwhile.
+fn check_backups(history: &History, report: &mut Report) {
+    let (mut tried, mut taken, mut faulted) = (0, 0, 0);
+    for call in history.calls().filter(|call| matches!(call.request, Request::Backup)) {
+        let faults = history.faults.iter().filter(|fault| fault.span.overlaps(call.span));
+        let harmed: BTreeSet<_> = faults.flat_map(|fault| &fault.nodes).collect();
+        let began = Span { start: call.span.start, end: call.span.start + BACKUP_BEGINS };
+        // The rest count as healthy while one node stays down, and it may have been the one asked.
+        let was_serving = |other: &Call| {
+            other.node == call.node && began.covers(other.span) && other.reply.succeeded()
+        };
+        let had_to_succeed =
+            || harmed.len() <= 1 && history.was_healthy(began) && history.calls().any(was_serving);
+        match call.reply {
+            Reply::Done => (taken, faulted) = (taken + 1, faulted + harmed.len().min(1)),
+            Reply::Refused if !had_to_succeed() => {}
+            _ => report.blame(Promise::Backup, call, "it failed with no excuse, or left a file"),
+        }
+        tried += 1;
+    }
+    if tried > 0 {
+        report.measure(Promise::Backup, format!("{taken} of {tried}, {faulted} during a fault"));
+    }
+    if tried > 0 && taken == 0 {
+        report.violation(Promise::Enough, "no backup succeeded".into());
+    }
+}
+
+/// A node that is not up may go by the roles that it last knew.
+fn check_access(history: &History, report: &mut Report) {
+    let mut judged = 0;
+    for call in history.calls() {
+        let Request::Trespass { revoked, .. } = call.request else { continue };
+        if !revoked || history.was_healthy(call.span) {
+            judged += 1;
+            if call.reply.succeeded() {
+                report.blame(Promise::Access, call, "it was allowed");
+            }
+        }
+    }
+    if judged > 0 {
+        report.measure(Promise::Access, format!("{judged} attempts"));
     }
 }
 

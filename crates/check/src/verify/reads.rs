@@ -24,6 +24,7 @@ struct Knowledge {
     snapshot: Option<BTreeMap<Line, Version>>,
     /// When that snapshot was asked for.
     snapshot_began: Option<Micros>,
+    is_backup: bool,
 }
 
 impl Knowledge {
@@ -80,9 +81,14 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
                 session.snapshot = open.then(BTreeMap::new);
                 session.snapshot_began = open.then_some(call.span.start);
             }
+            (Request::Backup, _) => {
+                (session.snapshot, session.is_backup) = (Some(BTreeMap::new()), true);
+                session.frontier = call.span.start;
+            }
             (Request::SetToken(token), _) => session.merge(tokens.entry(token).or_default()),
             (&Request::Read { query, route }, Reply::Rows(rows)) => {
                 match judge.read(call, query, rows, session) {
+                    Err((_, why)) if session.is_backup => report.blame(Promise::Backup, call, why),
                     Err((promise, why)) => report.blame(promise, call, why),
                     Ok(sightings) => {
                         // A snapshot need only be fresh as of its start.

@@ -427,3 +427,41 @@ fn a_wait_that_outlasts_the_good_health_still_counts() {
         story.increment(value(1));
     });
 }
+
+#[test]
+fn a_backup_is_one_moment_after_all_that_was_acknowledged() {
+    for (counts, is_legal) in [([1, 1], true), ([2, 2], true), ([0, 0], false), ([1, 2], false)] {
+        breaks(if is_legal { &[] } else { &[Promise::Backup] }, |story| {
+            story.increment(value(1));
+            story.increment(Reply::Unknown);
+            story.call(1, Request::Backup, Reply::Done);
+            for count in counts {
+                story.read(1, Shape::Counter.of(0), vec![vec![count]]);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_backup_must_outlast_one_node() {
+    for (asked, expected) in [(1, &[Promise::Backup][..]), (2, &[])] {
+        breaks(expected, |story| {
+            story.healthy();
+            story.fault(Effect::Other, SECOND);
+            story.call(1, Request::Backup, Reply::Refused).node = asked;
+            story.read(2, Shape::Counter.of(0), vec![vec![0]]);
+        });
+    }
+}
+
+#[test]
+fn only_a_node_in_trouble_may_honour_a_revoked_right() {
+    for (revoked, is_healthy) in [(false, false), (true, true), (true, false)] {
+        breaks(if revoked && !is_healthy { &[] } else { &[Promise::Access] }, |story| {
+            if is_healthy {
+                story.healthy();
+            }
+            story.call(1, Request::Trespass { what: "".into(), revoked }, Reply::Done);
+        });
+    }
+}
