@@ -3,7 +3,7 @@
 //! Such work runs on the threads that answer hits. So it gets a *slice* of their time, after which
 //! it waits at a turnstile until everything else that was ready has run. A hit therefore waits for
 //! about a slice, however many fills there are, while fills still get all the time that is left.
-//! Once a queue stands there, slices would add up in a thread's line. So then each piece of work
+//! Under overload, slices would add up in a thread's line. So then each piece of work
 //! goes behind the whole line by itself, and a miss costs the line only its parsing.
 //!
 //! Work is refused only once many slices in a row have ended with more of it waiting, and then only
@@ -29,12 +29,11 @@ const SHORT_SLICE: Duration = Duration::from_micros(400);
 /// Pressure rises by one for a slice that leaves more than `SHORT_QUEUE` waiting for each thread,
 /// and falls by `RELIEF` for any other.
 const OVERLOADED: u32 = 100;
-/// From here on, nothing starts without a turn.
-const CROWDED: u32 = 8;
 const SHORT_QUEUE: u32 = 4;
 const RELIEF: u32 = 4;
-/// For each thread. With one, a thread would often be left without any.
-const TURNS: usize = 3;
+/// How many may be past the turnstile for each thread under overload. With one, as at other times,
+/// a thread would often be left without any.
+const TURNS: u32 = 3;
 /// Waiting before a refusal also slows the clients that retry at once.
 const PATIENCE: Duration = Duration::from_millis(20);
 
@@ -62,7 +61,7 @@ impl Admission {
         Self {
             threads: threads as u32,
             spent: AtomicU64::new(0),
-            turnstile: Semaphore::new(TURNS * threads),
+            turnstile: Semaphore::new(TURNS as usize * threads),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
             shed: metrics.counter("tributary_shed_reads_total", help),
@@ -94,7 +93,7 @@ impl Admission {
     }
 
     fn must_wait(&self) -> bool {
-        self.is_slice_over() || self.pressure.load(Relaxed) >= CROWDED
+        self.is_slice_over() || self.is_overloaded()
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -110,9 +109,10 @@ impl Admission {
     async fn wait_turn(&self, worth: Worth) -> Option<()> {
         self.waiting.fetch_add(1, Relaxed);
         let _waiting = Waiting(&self.waiting);
-        let _permit = match worth == Worth::OneRead && self.is_overloaded() {
-            true => timeout(PATIENCE, self.turnstile.acquire()).await.ok()?,
-            false => self.turnstile.acquire().await,
+        let _permit = match (self.is_overloaded(), worth) {
+            (false, _) => self.turnstile.acquire_many(TURNS).await,
+            (true, Worth::OneRead) => timeout(PATIENCE, self.turnstile.acquire()).await.ok()?,
+            (true, Worth::ManyReads) => self.turnstile.acquire().await,
         };
         if self.must_wait() {
             go_last().await;
