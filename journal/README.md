@@ -19,7 +19,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 **Views**
 
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
-- [Overload](overload.md)
+- [Overload](overload.md), and [what readers wait for when a node dies](failover.md)
 
 **Speed**
 

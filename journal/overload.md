@@ -29,6 +29,39 @@ Refusing every fill alike was a mistake. An evicted hot key stayed out, and its 
 has been asked for eight times now waits instead, which also means that a client that keeps trying gets through.
 Counts are never refused, since that costs as much as answering.
 
+## Hits behind a line
+
+With [our own workers](hit-cost.md), a release build's hits had a p99 of 20 to 35 ms under the flood. Counting what each
+waited for showed three things. (Single runs, on a shared machine.)
+
+- A thread's line took 1 to 5 ms. Slices were for the whole node, so the thread with the shorter line kept starting new
+  ones, and the other ran the fills.
+- A tenth of the watched reads were hits at another node. A link yields before it writes, and so went behind the whole
+  line, at both ends: 5 to 20 ms for a hop. So did the maintainer, which writes wait for.
+- The flood's keys collided in the sketch, seemed to have been read a few times, and pushed out resident ones.
+
+Now a node's own task that yields is resumed at the end of the round, which changes nothing while the line fits in one.
+Under overload every fill goes behind the line, one at a time for each thread, and only a key that has been read eight
+times displaces another.
+
+| | hits' p99, ms | flood served, /s | writes' p99, ms |
+| --- | --- | --- | --- |
+| before | 19.8 | 37,000 | 65 to 89 |
+| every fill behind the line, and keys kept from four reads | 7.2 | 44,000 | 39 to 53 |
+| one at a time, and from eight reads | 4.5 | 51,000 | 34 to 50 |
+| the final build, while the machine was slower | 8.3 | 38,000 | 36 to 134 |
+
+So **the bar of 5 ms is within reach, and not safely met**. The last run had seconds of 20 ms and more. In earlier ones
+that meant that over 1% of the watched keys had been evicted everywhere. Time is counted in misses, so a flood ages every
+resident key several times as fast. Stopping that clock under overload is the next thing to try.
+
+Putting fills last after only eight crowded slices was a mistake. At 135,000 ordinary requests a second it refused 1,626
+reads where the build before refused none, probably because the backlog of any stall then fell on fills alone. It now
+begins only when refusals do.
+
+Sorting connections by whether they last missed was rejected (reasoned). It would help clients that only ever hit, as the
+scenario's do, and no real one.
+
 ## Writes
 
 A connection has one write in flight and batches grow with the queue, so too many writers mostly slow each

@@ -1,0 +1,55 @@
+# What readers wait for when a node dies
+
+In `bench crash` and `lost-sequencer`, the p99 of resident keys rose to about seven times its usual value. A
+throwaway build counted, each second, how long tasks ran and stood in line, and why each read of those keys had left
+the path of a hit. Figures are from single runs of release builds on a shared machine, mostly with five nodes of one
+core. They show causes, and are not results.
+
+## Not the cause
+
+- **Waiting for the dead owner.** A killed process resets its connections, so calls fail at once and the key is filled
+  locally. In the second of the kill no sampled read took 100 ms. The 250 ms of patience is paid only for a pause or a cut.
+- **Parked results, and sessions ahead of *done*.** Neither held up a read of those keys in the seconds that we looked at.
+
+What does matter is that on five nodes a quarter of their reads are hits at another node. Their p99 is a hop's, and
+a stall on any node shows in it.
+
+## The kill: a table of descriptors
+
+One survivor had a single task that took 43 ms. The dead node's clients had just taken it past 256 descriptors. Linux
+then doubles the table, and in a process with threads it waits for every core first: 28 to 40 ms at each doubling, in a
+five-line test. The node now grows the table before it starts a thread. That second's p99 went from 20.9 to 4.7 ms,
+where 0.8 is usual.
+
+## The return: old entries
+
+A leader read up to 512 KiB of log for each returning follower in one turn of the driver. That is thousands of small
+entries, and turns took 5 to 20 ms on a thread that answers hits.
+
+- *Another thread for those reads* (reasoned). It would take the same core, for the kernel's slice and not ours.
+- *Smaller reads, each waiting for its acknowledgement* (reasoned). Over a slow link a follower might never catch up.
+- **Chosen:** reads of 16 entries, two to a turn, and the next turn goes on by itself. The worst second after the
+  return went from 5.5 to 2.2 ms. The outages were of 14 and 8 s, so that flatters it.
+
+A node also began to get keys as soon as it was heard from, when its own replicas could not yet answer. After `lost-shard`'s
+restart, some of its fills took over 100 ms. Its ten seconds of hand-over now start once it is up (reasoned).
+
+## Still missed
+
+**Twice the usual p99, in every second, is not met.** The second of the kill is at about six times. One survivor takes
+all of the dead node's connections, each of which prepares its statements, while every survivor fills that node's keys.
+Now and then all nodes also lose their cores for 2 to 5 ms at once, with or without a failure. We did not find out
+whether that is their own stores saving together, or a neighbour.
+
+Of three nodes, two are left with 105% of their peak. That is an [overload](overload.md).
+
+## Not reproduced
+
+`lost-shard` once had other keys take 1.58 s to show, just after the restart. Before any of the changes above, a loss of
+30 s gave 163 ms, and one of 300 s gave 341 ms. So its cause is not known. The store and the scheduler had both changed since.
+
+## More lookups than misses
+
+`miss-cost` counted slightly more than one lookup for each miss on a busy machine. A replica that takes 10 ms is hedged, and
+then both answer. That is wanted, so no limit on all lookups can hold under load. The scenario now subtracts the hedges, and
+the owners that were given up, as the nodes count them. The limit on the rest is still exactly one.
