@@ -13,6 +13,22 @@ hide how busy the generator is. Each thread instead sleeps on a `timerfd`, for a
 in the driver's parsing of rows; choosing keys and judging answers are a few percent. The first
 guess was 15 µs, so its default share of cores went from twice the servers' to three times.
 
+**That was a mistake.** Over loopback, the sender of a reply also wakes the client's core, and on a virtual
+machine that is an exit to the host. The more cores the generator had, the more they slept, and the slower
+the *server* looked. One cluster at 90,000 requests a second, two runs of 5 s each, in turn:
+
+| the generator's cores | server cores at work | worst p99, ms |
+| --- | --- | --- |
+| 18, sleeping (the default then) | 5.83, 5.67 | 148, 19 |
+| 8, sleeping | 4.94, 5.38 | 9.1, 9.3 |
+| 5, sleeping | 4.41, 5.25 | 2.3, 6.3 |
+| 12, polling | 4.72, 4.63 | 5.9, 4.7 |
+| **8, polling** | 4.48, 4.09 | 3.7, 2.0 |
+| 6, polling | 4.51, 4.24 | 3.6, 2.4 |
+
+So it now polls, for every target, and counts its empty turns to say how busy it is. That is a change of
+method and not a gain, so [the benchmarks](../docs/benchmarks.md) give the main number both ways.
+
 **Where writes land.** Deleting threads by the Zipf keys of votes would remove every hot thread
 within seconds, and votes would then stop moving the rankings: an easier job by accident. Threads
 are deleted from hot feeds instead, and an author keeps three (reasoned).

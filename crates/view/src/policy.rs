@@ -136,8 +136,9 @@ impl FillCost {
         Saving(work + calls * Saving::of_hop(0).0)
     }
 
-    pub fn calls(&self) -> f32 {
-        self.calls.get()
+    /// How many times asking the owner costs as much as one fill.
+    pub fn in_hops(&self) -> f32 {
+        self.calls.get() + self.work.get() / Saving::of_hop(0).0
     }
 
     /// Whether a fill from local replicas is less work than asking another node, as for a count.

@@ -49,12 +49,12 @@ pub struct Setup {
     /// Cores to use, such as 0-11. Servers get the first, and the generator the rest [default: all]
     #[arg(long, value_name = "LIST")]
     pub cpus: Option<Cpus>,
-    /// Cores of the generator [default: the rest, up to three times the servers']
+    /// Cores of the generator [default: the rest, up to a third more than the servers' if those are local]
     #[arg(long, value_name = "N")]
     pub generator_cores: Option<NonZeroUsize>,
-    /// Keep the generator's threads awake. Over loopback, a server otherwise pays for waking them
+    /// Let the generator sleep between requests. Over loopback, the servers pay for waking it
     #[arg(long)]
-    pub polling_generator: bool,
+    pub sleeping_generator: bool,
     /// View memory over the whole cluster [default: a tenth of the wire size of all results]
     #[arg(long, value_name = "SIZE")]
     pub view_memory: Option<ByteSize>,
@@ -174,7 +174,7 @@ impl Setup {
             server_cores,
             generator_cores: generator.len(),
             cores_shared: self.hosts.is_empty() && server_cpus.is_none(),
-            generator_polls: self.polling_generator,
+            generator_polls: server_cpus.is_some() && !self.sleeping_generator,
             connections: self
                 .connections
                 .map_or(per_core * server_cores / part.of as usize, NonZeroUsize::get),
@@ -229,7 +229,9 @@ impl Setup {
     fn divide_cores(&self, server_cores: usize) -> Result<(Option<Cpus>, Cpus)> {
         let all = self.cpus.clone().map_or_else(Cpus::allowed, Ok)?;
         all.confine()?;
-        let wanted = self.generator_cores.map_or(3 * server_cores, NonZeroUsize::get);
+        let usual =
+            if self.hosts.is_empty() { (4 * server_cores).div_ceil(3) } else { 3 * server_cores };
+        let wanted = self.generator_cores.map_or(usual, NonZeroUsize::get);
         Ok(match all.slice(server_cores, wanted).filter(|_| self.hosts.is_empty()) {
             Some(rest) => (all.slice(0, server_cores), rest),
             None => (None, all.slice(0, wanted).expect("there is a core")),

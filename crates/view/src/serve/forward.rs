@@ -106,8 +106,8 @@ impl Views {
         };
         let saving = Saving::of_hop(reply.rows.len());
         let size = RESULT_OVERHEAD + reply.rows.len() * 3 / 2;
-        // A copy takes a fill, which is worth it once asking has cost as many calls.
-        let due = ADOPTED_FROM.saturating_add(request.cache.fill_cost.calls() as u8);
+        // A copy takes a fill, which is worth it once asking has cost as much.
+        let due = ADOPTED_FROM.saturating_add(request.cache.fill_cost.in_hops() as u8);
         if reply.was_resident && reads >= due && self.is_worth_keeping(saving, reads, size) {
             self.adopt(request, key, saving);
         }
