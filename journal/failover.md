@@ -36,7 +36,7 @@ restart, some of its fills took over 100 ms. Its ten seconds of hand-over now st
 
 ## Still missed
 
-**Twice the usual p99, in every second, is not met.** The second of the kill is at about six times. One survivor takes
+**Twice the usual p99, in every second, is not met.** The second of the kill is at three to six times. One survivor takes
 all of the dead node's connections, each of which prepares its statements, while every survivor fills that node's keys.
 Now and then all nodes also lose their cores for 2 to 5 ms at once, with or without a failure. We did not find out
 whether that is their own stores saving together, or a neighbour.
@@ -50,6 +50,9 @@ Of three nodes, two are left with 105% of their peak. That is an [overload](over
 
 ## More lookups than misses
 
-`miss-cost` counted slightly more than one lookup for each miss on a busy machine. A replica that takes 10 ms is hedged, and
-then both answer. That is wanted, so no limit on all lookups can hold under load. The scenario now subtracts the hedges, and
-the owners that were given up, as the nodes count them. The limit on the rest is still exactly one.
+`miss-cost` counted slightly more than one lookup for each miss on a busy machine. A lookup is repeated on purpose if a
+replica takes 10 ms or an owner a quarter of a second, and then both may answer. So no limit on all lookups can hold under
+load. The scenario now subtracts those repeats, as the nodes count them, and the limit on the rest is still one.
+
+We suspected the hedge, but could not provoke one: not with everything on one crowded core, nor by pausing nodes at random.
+The pauses did give 3,001 lookups for 3,000 misses, with one owner given up.
