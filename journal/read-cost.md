@@ -62,17 +62,43 @@ its sibling may be asleep on a lock rather than on them.
 The last row was kept, and [the workers](hit-cost.md) have since been rebuilt around it. Polling starts only above 3,000 cached reads a second for each worker, and
 `--no-polling` turns it off. It costs power, and a busy node's CPU graph no longer shows its headroom.
 
+## 5. Fills were cache misses and small allocations
+
+At 105,000 requests a second, fills were 24% of the CPU, not counting RocksDB. Timing each one gave about
+12 µs for a count, 60 for a page of comments and 310 for a feed. These are single profiles on a busy machine.
+
+| step | fills' share |
+| --- | --- |
+| as it was | 24.2% |
+| a bucket table that prefetches, and short bytes held inline | 17.7% |
+| one sheet of windows for all local shards (at 100,000/s) | 14.5% |
+
+- **A probe of the bucket cache took over a microsecond**, a quarter of all that: a lock, a table, a slab, a
+  reference count and the bytes, each a miss of the processor's cache and each waiting for the last. No
+  library that we found lets a caller prefetch, so `store/src/table.rs` is our own. A key's set follows from
+  its hash, and a batch asks for all its sets, then all its values, and only then reads. 5.4% became 1.1%.
+- **Keys, places and counts were reference-counted buffers**, about 25 allocations for each lookup (counted
+  from the code). `Blob` holds up to 23 bytes inline, and a join's rows share one buffer.
+- **A feed asks 12 shards four times, for four keys each**, so setting up each question cost more than
+  answering it. Local replicas now fill in their parts of one sheet. The profile improved, but the timer did
+  not: a feed still took about 310 µs in a cluster that had just restarted, whose buckets were cold.
+
+A second, flat path for clusters where every shard is local was reasoned away: it might halve what is left, and
+would do nothing for a large cluster. Mapping the program's text on huge pages, on one node of three, gained
+about 4% of a fill. That needs unsafe remapping, and was left.
+
 ## Wrong guesses
 
 - That yielding inside fills would fix the tail by itself. It did nothing until the workers polled.
 - That huge pages were missing. The allocator already used them.
 - That polling would gain little, since it does no work faster. It nearly doubled the rate that met
   the limit.
+- That one of the scheduler's constants held the tail up. Six were varied in one running cluster, three
+  times each, near saturation. Runs of the same setting differed by more than the settings did.
 
 ## What is left
 
-At saturation: sending replies 22 to 29%, most of it the kernel's loopback path and waking the client;
-fills 28%; applying writes and their log 12 to 17%; maintenance 6%; the hit itself 3%.
-
-A result that depends on every shard, such as the front page, is a view on each node that reads it
-often. The alternative, copies of the owner's, was not built.
+Sending replies is about 22% of the CPU, nearly all of it the kernel's loopback path. Fills are about 15%, in
+some thirty pieces of half a percent, and RocksDB 5 to 6% more, mostly for pages of comments that no bucket
+holds. Applying writes and their log take 9%, and maintenance 6%. [Hits](hit-cost.md) and
+[eviction](eviction.md) have pages of their own.

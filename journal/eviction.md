@@ -1,0 +1,40 @@
+# Which results get memory
+
+## The problem
+
+The hit rate was 83%, and the best fixed choice of keys for the same bytes gets 92%. A result's score is its
+recent reads, times what a miss costs, over its size. Two of those three were wrong.
+
+## Prices
+
+Misses were priced by guess: 5 µs for a count, 15 for a page of comments, 260 for a feed and 10 for asking
+another node. Timed, the fills were 12, 60 and 310, and each miss costs about 10 more on its way. So feeds held
+three quarters of the results' memory. With measured prices they hold about half, and the standard run went
+from 83.4% hits to 87.1%, with feeds' own hit rate nearly unchanged at 86%.
+
+## Keys that were hot
+
+Counts are halved about every 35 s, so a key that leaves the hot set with a count of 255 stays for minutes. The
+hot set drifts by ten keys a second, which in a long run would leave half of the resident feeds dead. Short runs
+hide this, so we simulated the policy alone: three nodes, the job's keys and drift, 130,000 requests a
+second, counted from the 90th second to the 240th.
+
+| policy | hits | best fixed | µs of misses and hops for each request |
+| --- | --- | --- | --- |
+| halving only | 87.6% | 92.7% | 12.7 |
+| halving three times as often | 88.1% | | 12.2 |
+| **a count is believed only as far as its last read bears it out** | 88.4% | | 12.0 |
+| that, with twice the sketch and the period | 88.2% | | 12.4 |
+| and with 40 µs added to the price of every fill | 89.4% | | 13.1 |
+| or 80 µs | 89.7% | | 13.9 |
+| or 40 µs, if a resident count took 250 bytes and not 650 | 91.2% | 94.2% | 12.8 |
+
+The aim was to come within three points of the best fixed choice. The last rows about do, by keeping counts that
+are cheap to fill in place of feeds that are not, which costs CPU. We kept the cheapest, and so **miss that aim**.
+Most of the gap is that each node keeps its own copy of a count, since filling one costs less than asking for it.
+
+## Second copies
+
+With room to spare, a node copied any key that it had asked the owner for three times: a fill of 300 µs, to save
+hops of 28. It now waits until the hops have cost as much as the fill. That is reasoned from a run with all results
+in memory, which made as many lookups as one with a tenth.
