@@ -41,7 +41,8 @@ const PATIENCE: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Worth {
     OneRead,
-    /// It fills a key that is much in demand. Refusing it would only add to the load.
+    /// It fills a key that is much in demand, or is part of a fill that has begun. Refusing
+    /// it would only add to the load.
     ManyReads,
 }
 

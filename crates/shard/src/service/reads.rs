@@ -124,10 +124,13 @@ impl Service {
         }
         // A task of its own, so that one connection's reads are spread over the threads.
         let service = self.clone();
+        // A fill was let in by the node that makes it. To refuse one of its calls would waste all
+        // the others, and if each node refused a few, no wide fill would ever end.
+        let worth = if read.lane == Lane::Fill { Worth::ManyReads } else { Worth::OneRead };
         self.host.spawn(async move {
             let answering = service.answer_all(&read);
             responder.reply(match may_shed {
-                true => service.admission.run(Worth::OneRead, answering).await.unwrap_or_else(shed),
+                true => service.admission.run(worth, answering).await.unwrap_or_else(shed),
                 false => answering.await,
             });
             drop(permit);

@@ -7,10 +7,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lane, Shards, Worth};
@@ -27,6 +29,11 @@ use crate::{CacheHandle, Request, Served, Views};
 
 /// Beyond this many at once, fills are refused.
 const MOST_FILLS: usize = 512;
+/// A fill is *wide* if those of its cache make this many calls. Its work falls on other nodes, whose
+/// load this one cannot see. So each thread has only a few going, and the rest wait for a while.
+const WIDE_CALLS: f32 = 10.0;
+const WIDE_PER_THREAD: usize = 16;
+const WIDE_PATIENCE: Duration = Duration::from_millis(500);
 /// The fill of a key that has been read this often is not refused for overload.
 const POPULAR: u8 = 8;
 /// The most that one fill may read from the shards.
@@ -42,11 +49,23 @@ pub type FillFlight = Flight<Filled>;
 pub struct Fills {
     flights: Flights<Filled>,
     permits: Semaphore,
+    wide: Semaphore,
 }
 
-impl Default for Fills {
-    fn default() -> Self {
-        Self { flights: Flights::default(), permits: Semaphore::new(MOST_FILLS) }
+impl Fills {
+    pub fn new(threads: usize) -> Self {
+        let (permits, wide) =
+            (Semaphore::new(MOST_FILLS), Semaphore::new(WIDE_PER_THREAD * threads));
+        Self { flights: Flights::default(), permits, wide }
+    }
+
+    /// A wide fill waits here, so that it is refused before it has cost any other node anything.
+    async fn gate(&self, cache: &CacheHandle) -> SqlResult<Option<SemaphorePermit<'_>>> {
+        if cache.fill_cost.calls() < WIDE_CALLS {
+            return Ok(None);
+        }
+        let permit = Box::pin(timeout(WIDE_PATIENCE, self.wide.acquire())).await;
+        permit.map(Result::ok).map_err(|_| SqlError::refused("too many keys are being filled"))
     }
 }
 
@@ -256,6 +275,7 @@ impl Views {
             .permits
             .try_acquire()
             .map_err(|_| SqlError::refused("too many keys are being filled"))?;
+        let _wide = self.0.fills.gate(cache).await?;
         let (lookups, bytes, calls) = Default::default();
         let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
         let (circuit, page) = Circuit::open(&cache.definition.plan, args, &upqueries).await?;
