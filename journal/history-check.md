@@ -55,3 +55,18 @@ inferred, since the driver's two exchanges were timed as one. Each is now held t
 A second reader agreed with that, since PostgreSQL also ends a timeout at `Sync`, but found two things. The new limit let
 preparing take twice the timeout if running was quick, which the old one caught; neither now lends time to the other. And
 the server began a new timeout at every *message*, so a statement sent in one piece could take two or three.
+
+**TLS, backups and polling.** The check had never run with any of these, so a second list of the promises added them.
+A restored backup is recorded as a session that read in one snapshot, and that had seen a write sent when the backup
+began. The rules for snapshots and for order then judge it, with no second model. The first rule for when a backup may
+fail raised a false alarm (`--fault mixed --seed 33101 --nodes 5 --secure --backups`): the other nodes count as healthy
+while one stays down, and that one had been asked. The node must now have been answering clients.
+
+**Changes to tests, read again by someone else.** Each is as strict as before, or stricter.
+
+- The limit on a first use of a statement comes to the timeout for the slower of preparing and running.
+- The simulator's wait for health gained a condition and kept its deadline. Its old seeds draw what they drew.
+- Renaming the forum's tables changed no column, row or query.
+- The new rules for lost disks added tests, and changed no expectation.
+
+`bench miss-cost` is looser: it no longer counts a lookup that was repeated because a node was slow, and reports those apart.
