@@ -136,6 +136,11 @@ impl FillCost {
         Saving(work + calls * Saving::of_hop(0).0)
     }
 
+    /// How many other nodes a fill calls.
+    pub fn calls(&self) -> f32 {
+        self.calls.get()
+    }
+
     /// How many times asking the owner costs as much as one fill.
     pub fn in_hops(&self) -> f32 {
         self.calls.get() + self.work.get() / Saving::of_hop(0).0
