@@ -129,6 +129,10 @@ impl Shards {
         }
     }
 
+    pub(crate) fn local_replicas(&self) -> usize {
+        self.0.service.replica_count()
+    }
+
     /// Whether this node has a replica of every shard, so that no lookup need leave it.
     pub fn are_all_local(&self) -> bool {
         self.0.service.replica_count() >= self.0.cluster.membership().shards().len()

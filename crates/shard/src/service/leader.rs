@@ -33,6 +33,7 @@ const JOBS_PER_TURN: usize = 64;
 const TICK: Duration = Duration::from_millis(10);
 /// Small enough that the writes behind a step wait for a millisecond or two.
 const BACKFILL_ROWS: usize = 1024;
+const LONGEST_BACKFILL_PAUSE: Duration = Duration::from_millis(500);
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// A larger change log stops waiting for the indexes that lag, which are then rebuilt.
 const MAX_LOG_BYTES: u64 = 2 << 30;
@@ -95,6 +96,16 @@ impl<'a> Leader<'a> {
             ops: 0,
             remiss: false,
         }
+    }
+
+    /// While clients are writing, the backfills of all a node's replicas together get a third of
+    /// its threads' time, and none gets more than a third of its shard's.
+    fn pause_after(&mut self, step: Duration) -> Duration {
+        if !std::mem::take(&mut self.in_demand) {
+            return Duration::ZERO;
+        }
+        let sharing = self.context.shards.local_replicas().div_ceil(self.context.host.threads());
+        (step * (3 * sharing.max(1) as u32 - 1)).min(LONGEST_BACKFILL_PAUSE.max(step * 2))
     }
 
     /// Dropping this tells the callers of unfinished jobs that their outcomes are unknown.
@@ -188,9 +199,7 @@ impl<'a> Leader<'a> {
                 self.catalog = self.context.reader.status().catalog.version;
             }
             Purpose::Backfill { started } => {
-                // While clients are writing, a backfill gets a third of the time.
-                let share = if std::mem::take(&mut self.in_demand) { 2 } else { 0 };
-                let pause = if reply.is_ok() { share * started.elapsed() } else { TICK };
+                let pause = if reply.is_ok() { self.pause_after(started.elapsed()) } else { TICK };
                 self.next_backfill = Some(Instant::now() + pause);
             }
             Purpose::Split => self.splitting = false,
