@@ -146,10 +146,6 @@ impl FillCost {
         self.calls.get() + self.work.get() / Saving::of_hop(0).0
     }
 
-    pub fn calls(&self) -> f32 {
-        self.calls.get()
-    }
-
     /// Whether a fill from local replicas is less work than asking another node, as for a count.
     pub fn is_below_a_hop(&self) -> bool {
         (f32::MIN_POSITIVE..Saving::of_hop(0).0).contains(&self.work.get())
