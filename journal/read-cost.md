@@ -75,7 +75,7 @@ At 105,000 requests a second, fills were 24% of the CPU, not counting RocksDB. T
 
 - **A probe of the bucket cache took over a microsecond**, a quarter of all that: a lock, a table, a slab, a
   reference count and the bytes, each a miss of the processor's cache and each waiting for the last. No
-  library that we found lets a caller prefetch, so `store/src/table.rs` is our own. A key's set follows from
+  library that we found lets a caller prefetch, so `store/src/buckets/table.rs` is our own. A key's set follows from
   its hash, and a batch asks for all its sets, then all its values, and only then reads. 5.4% became 1.1%.
 - **Keys, places and counts were reference-counted buffers**, about 25 allocations for each lookup (counted
   from the code). `Blob` holds up to 23 bytes inline, and a join's rows share one buffer.

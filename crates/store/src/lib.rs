@@ -14,7 +14,6 @@ pub mod corruption;
 mod memory;
 mod range;
 mod rocks;
-mod table;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;

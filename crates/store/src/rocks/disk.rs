@@ -11,18 +11,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
-    BlockBasedOptions, BlockBasedTablePinningTier, Cache, DB, DBCompressionType, DBRawIterator,
+    BlockBasedOptions, BlockBasedTablePinningTier, Cache, DB, DBCompressionType,
     DataBlockIndexType, Env, ErrorKind, IngestExternalFileOptions, Options, ReadOptions,
     SliceTransform, Snapshot, SstFileWriter, WriteBatch, WriteOptions, properties,
 };
 
 use super::buffer::Buffer;
+use super::cursors::{Borrowed, Bounded, Iterators};
 use super::pace::{self, Hurry, Pace};
 use crate::corruption::{self, noting};
-use crate::{Cursor, Error, KeyRange, Order, PREFIX_LEN, Result, Visitor};
+use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result};
 
 const MEMTABLE_BYTES: usize = 32 << 20;
 /// Keys are hashed, so a compaction of level 0 rewrites all of the next level however little it
@@ -180,17 +180,10 @@ impl Disk {
         Bounded::new(&self.db, ReadOptions::default(), start, end)
     }
 
-    /// For scans that [stay within a prefix](seeks_within_prefix), of the disk as it was at some
-    /// time since `idle` was made.
+    /// For scans that [stay within a prefix](super::cursors::seeks_within_prefix), of the disk as it
+    /// was at some time since `idle` was made.
     pub fn borrow_cursor(&self, idle: &Arc<Iterators>) -> impl Cursor + use<> {
-        let iterator = idle.0.lock().pop();
-        let iterator = iterator.unwrap_or_else(|| {
-            stop_counting();
-            let mut options = ReadOptions::default();
-            options.set_prefix_same_as_start(true);
-            PrefixIterator::new(self.db.clone(), |db| db.raw_iterator_opt(options))
-        });
-        Borrowed { iterator: Some(iterator), owner: idle.clone() }
+        Borrowed::new(&self.db, idle)
     }
 
     pub fn snapshot(&self) -> DiskSnapshot {
@@ -253,12 +246,12 @@ fn options(cache: &Cache) -> Result<Options> {
 fn background_threads() -> Result<Env> {
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
-    pace::humbly(|| env.set_high_priority_background_threads(1));
+    pace::at_low_priority(|| env.set_high_priority_background_threads(1));
     Ok(env)
 }
 
 /// Each thread counts what it does for RocksDB, until it is told not to.
-fn stop_counting() {
+pub fn stop_counting() {
     set_perf_stats(PerfStatsLevel::Disable);
 }
 
@@ -295,90 +288,4 @@ impl DiskSnapshot {
         options.set_snapshot(self.borrow_dependent());
         Bounded::new(self.borrow_owner(), options, start, end)
     }
-}
-
-/// An iterator's bounds are fixed, so one that has them serves no other scan.
-struct Bounded<'a>(&'a DB, DBRawIterator<'a>);
-
-impl<'a> Bounded<'a> {
-    fn new(db: &'a DB, mut options: ReadOptions, start: &[u8], end: &[u8]) -> Self {
-        options.set_total_order_seek(true);
-        options.set_iterate_range(start..end);
-        Self(db, db.raw_iterator_opt(options))
-    }
-}
-
-impl Cursor for Bounded<'_> {
-    fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
-        noting(self.0.path(), walk(&mut self.1, start, end, order, visit))
-    }
-}
-
-self_cell::self_cell!(
-    /// It skips files by their prefix filters, and stops at the prefix's end.
-    struct PrefixIterator {
-        owner: Arc<DB>,
-        #[covariant]
-        dependent: DBRawIterator,
-    }
-);
-
-/// Iterators between scans, at most one for each thread. Making one costs about as much as a seek.
-#[derive(Default)]
-pub struct Iterators(Mutex<Vec<PrefixIterator>>);
-
-struct Borrowed {
-    iterator: Option<PrefixIterator>,
-    owner: Arc<Iterators>,
-}
-
-impl Cursor for Borrowed {
-    fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
-        let mut iterator = self.iterator.take().expect("a cursor is not used after it has failed");
-        iterator
-            .with_dependent_mut(|db, it| noting(db.path(), walk(it, start, end, order, visit)))?;
-        self.iterator = Some(iterator);
-        Ok(())
-    }
-}
-
-impl Drop for Borrowed {
-    fn drop(&mut self) {
-        self.owner.0.lock().extend(self.iterator.take());
-    }
-}
-
-/// Whether all of `start..end` has the prefix of the key that the scan seeks to.
-pub fn seeks_within_prefix(start: &[u8], end: &[u8], order: Order) -> bool {
-    let Some(prefix) = start.get(..PREFIX_LEN) else { return false };
-    end.starts_with(prefix)
-        || order == Order::Forward && prefix[0] != 0xff && *end <= *crate::successor(prefix)
-}
-
-fn walk(
-    iterator: &mut DBRawIterator,
-    start: &[u8],
-    end: &[u8],
-    order: Order,
-    visit: &mut Visitor,
-) -> Result<()> {
-    match order {
-        Order::Forward => iterator.seek(start),
-        Order::Reverse => {
-            iterator.seek_for_prev(end);
-            if iterator.key() == Some(end) {
-                iterator.prev();
-            }
-        }
-    }
-    while let Some((key, value)) = iterator.item() {
-        if key < start || key >= end || visit(key, value).is_break() {
-            break;
-        }
-        match order {
-            Order::Forward => iterator.next(),
-            Order::Reverse => iterator.prev(),
-        }
-    }
-    Ok(iterator.status()?)
 }

@@ -10,6 +10,7 @@
 //!   crash is a prefix of the batches.
 
 mod buffer;
+mod cursors;
 mod disk;
 mod pace;
 mod upkeep;
@@ -26,7 +27,8 @@ use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
 use self::buffer::{Buffer, Buffered};
-use self::disk::{Disk, DiskSnapshot, Iterators, seeks_within_prefix};
+use self::cursors::{Iterators, seeks_within_prefix};
+use self::disk::{Disk, DiskSnapshot};
 use self::pace::Hurry;
 use self::upkeep::Upkeep;
 use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, corruption};
@@ -104,7 +106,7 @@ impl Drop for RocksStore {
 
 impl Shared {
     fn run_saver(&self) {
-        pace::give_way();
+        pace::lower_priority();
         let (mut upkeep, mut last_chores) = (Upkeep::default(), Instant::now());
         while !self.closing.load(SeqCst) {
             let mut done = Ok(());
@@ -134,6 +136,10 @@ impl Shared {
         Ok(())
     }
 
+    fn check(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
     fn is_bulk(&self, layers: &Layers) -> bool {
         layers.bulk >= self.buffer_bytes / 2
     }
@@ -147,7 +153,7 @@ impl Shared {
     /// Moves all that is buffered to the disk, though not always durably.
     fn save(&self) -> Result<()> {
         let saving = self.saving.lock();
-        self.failure.get().cloned().map_or(Ok(()), Err)?;
+        self.check()?;
         if self.layers.read().active.is_empty() {
             return Ok(());
         }
@@ -230,7 +236,7 @@ impl Cursor for &Shared {
 impl Store for RocksStore {
     fn write(&self, batch: &Batch) -> Result<()> {
         let shared = &*self.shared;
-        shared.failure.get().cloned().map_or(Ok(()), Err)?;
+        shared.check()?;
         let (weight, limit) = (buffer::weigh(batch), shared.buffer_bytes);
         let mut layers = shared.layers.write();
         if weight >= BULK_BYTES {
@@ -267,7 +273,7 @@ impl Store for RocksStore {
     }
 
     fn flush(&self) -> Result<()> {
-        pace::humbly(|| self.shared.save())?;
+        pace::at_low_priority(|| self.shared.save())?;
         self.shared.disk.flush()
     }
 }

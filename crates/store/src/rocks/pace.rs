@@ -88,7 +88,7 @@ impl CompactionFilterFactory for Hurry {
 }
 
 /// Lowers the calling thread's priority for good, and that of the threads that it starts.
-pub fn give_way() {
+pub fn lower_priority() {
     // Elsewhere a priority belongs to the whole process.
     #[cfg(target_os = "linux")]
     {
@@ -97,10 +97,10 @@ pub fn give_way() {
 }
 
 /// Runs `work` on a thread of low priority, and waits for it.
-pub fn humbly<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub fn at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
-            give_way();
+            lower_priority();
             work()
         });
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
