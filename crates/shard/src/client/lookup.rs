@@ -197,10 +197,10 @@ impl Lookup<'_> {
         let Some(&(first, _)) = homes.first() else { return Ok(Vec::new()) };
         let (index, mut sheet) = (self.index(first)?, Sheet::new(ranges, MAX_ENTRIES));
         let (mut elsewhere, mut stale) = (Vec::new(), Vec::new());
-        for run in homes.chunk_by(same_shard) {
-            match self.read_here(run, index, &mut sheet) {
-                Some(label) => self.note_stale(run, label, ranges, &mut stale),
-                None => elsewhere.push(run),
+        for group in homes.chunk_by(same_shard) {
+            match self.read_here(group, index, &mut sheet) {
+                Some(label) => self.note_stale(group, label, ranges, &mut stale),
+                None => elsewhere.push(group),
             }
         }
         let mut windows = sheet.windows;
@@ -213,15 +213,15 @@ impl Lookup<'_> {
         Ok(windows)
     }
 
-    /// Returns the epoch at which the run's windows are exact, if a replica here could fill them in.
+    /// Returns the epoch at which the group's windows are exact, if a replica here could fill them in.
     fn read_here(
         &self,
-        run: &[Home],
+        group: &[Home],
         index: Option<(SourceId, Epoch)>,
         sheet: &mut Sheet,
     ) -> Option<Epoch> {
-        let (shard, slots) = (run[0].0, run.iter().map(|(_, slot)| *slot));
-        self.client.service.look_up(shard, self.lane, run.len(), |reader| match index {
+        let (shard, slots) = (group[0].0, group.iter().map(|(_, slot)| *slot));
+        self.client.service.look_up(shard, self.lane, group.len(), |reader| match index {
             Some((source, floor)) => {
                 reader.fill_in_index(source, sheet, slots).ok().filter(|label| *label >= floor)
             }
@@ -234,29 +234,35 @@ impl Lookup<'_> {
 
     async fn ask_around(
         &self,
-        runs: &[&[Home]],
+        groups: &[&[Home]],
         ranges: &[KeyRange],
         windows: &mut [Window],
         stale: &mut Vec<Stale>,
     ) -> Result<(), ReadError> {
-        let mut questions = Vec::with_capacity(runs.len());
-        for run in runs {
-            let ranges = run.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
-            questions.push((run[0].0, self.question(run[0].0, ranges)?));
+        let mut questions = Vec::with_capacity(groups.len());
+        for group in groups {
+            let ranges = group.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
+            questions.push((group[0].0, self.question(group[0].0, ranges)?));
         }
-        for (run, answer) in runs.iter().zip(self.client.fetch(questions, self.lane).await?) {
-            let (label, found) = answer.into_windows(run.len())?;
-            run.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
-            self.note_stale(run, label.unwrap_or(self.epoch), ranges, stale);
+        for (group, answer) in groups.iter().zip(self.client.fetch(questions, self.lane).await?) {
+            let (label, found) = answer.into_windows(group.len())?;
+            group.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
+            self.note_stale(group, label.unwrap_or(self.epoch), ranges, stale);
         }
         Ok(())
     }
 
     /// Notes the keys that may have changed between `label` and the epoch. Nearly always, none has.
-    fn note_stale(&self, run: &[Home], label: Epoch, ranges: &[KeyRange], stale: &mut Vec<Stale>) {
+    fn note_stale(
+        &self,
+        group: &[Home],
+        label: Epoch,
+        ranges: &[KeyRange],
+        stale: &mut Vec<Stale>,
+    ) {
         let (&Target::Source(source), false) = (&self.target, label == self.epoch) else { return };
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
-        for &(_, slot) in run {
+        for &(_, slot) in group {
             let hash = KeyHash::of(source, &ranges[slot].key);
             if !self.client.cluster.is_untouched(source, hash, after, through) {
                 stale.push((slot, label));
@@ -264,7 +270,7 @@ impl Lookup<'_> {
         }
     }
 
-    /// Sorted. The store gets ready for them meanwhile.
+    /// Sorted, so that each shard's form one *group*. The store gets ready for them meanwhile.
     fn homes(&self, ranges: &[KeyRange]) -> SmallVec<[Home; 4]> {
         let space = match (self.definition.placement, self.definition.base, &self.target) {
             (Placement::Table, Input::Table { table, .. }, _) => table.0,

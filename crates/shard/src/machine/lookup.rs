@@ -8,17 +8,17 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use smallvec::SmallVec;
+use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Blob, Catalog, Definition, Entry, Input, Placement, Source, Table, Window};
-use tributary_store::{Order, PREFIX_LEN, successor};
-use tributary_value::{Expr, Row, Scope, SqlResult, key, row};
+use tributary_schema::{Blob, Entry, Window};
+use tributary_store::{Order, PREFIX_LEN};
+use tributary_value::key;
 
 use super::layout::Bucket;
 use super::log::Record;
-use super::ops::passes;
-use super::reader::{Answer, Shared, nonsense};
+use super::reader::{Answer, Shared};
+use super::run::{Key, Run};
+use super::shape::{Scratch, Shape};
 use super::undo::Undo;
 use crate::{KeyRange, ReadFailure};
 
@@ -29,55 +29,6 @@ const RUN_BYTES: usize = 1 << 20;
 const USUAL_ENTRIES: usize = 16;
 /// The length of a space, which is all that the keys of a whole table share.
 const SPACE_LEN: usize = 4;
-
-/// A stored key, or part of one.
-type Key = SmallVec<[u8; 48]>;
-
-/// Where entries come from.
-pub(super) enum Shape<'a> {
-    Stored(&'a Source),
-    Table(Projection<'a>),
-    /// A table that the shard has yet to hear of, and so has no rows in.
-    Empty,
-}
-
-pub(super) struct Projection<'a> {
-    definition: &'a Definition,
-    table: &'a Table,
-}
-
-impl<'a> Shape<'a> {
-    pub fn table(definition: &'a Definition, catalog: &'a Catalog) -> Answer<Self> {
-        let (Input::Table { table, width }, Placement::Table) =
-            (definition.base, definition.placement)
-        else {
-            return Err(nonsense("a definition is not placed in its table"));
-        };
-        match catalog.tables.get(&table) {
-            Some(table) if table.columns.len() < width => Err(ReadFailure::Behind),
-            Some(table) => Ok(Shape::Table(Projection { definition, table })),
-            None if table.0 > catalog.last_id => Ok(Shape::Empty),
-            None => Err(ReadFailure::Gone),
-        }
-    }
-
-    /// Whether one key has entries from all of the shard's hashes.
-    pub fn is_shard_wide(&self) -> bool {
-        match self {
-            Shape::Stored(source) => source.definition.placement == Placement::Scattered,
-            Shape::Table(it) => it.definition.key.is_empty(),
-            Shape::Empty => false,
-        }
-    }
-
-    /// The entry's row for a stored value, unless it is filtered out.
-    fn row(&self, stored: &[u8], scratch: &mut Scratch) -> Answer<Option<Blob>> {
-        match self {
-            Shape::Table(it) => it.project(stored, scratch).map_err(ReadFailure::Error),
-            _ => Ok(Some(scratch.arena.keep(stored))),
-        }
-    }
-}
 
 /// Ranges and their windows. One replica after another may fill in its part, which spares each
 /// the buffers of its own.
@@ -96,143 +47,15 @@ impl<'a> Sheet<'a> {
     }
 }
 
-#[derive(Default)]
-struct Scratch {
-    values: Row,
-    encoded: Vec<u8>,
-    arena: Arena,
-}
-
-/// Lets the long rows of a lookup share a few allocations.
-#[derive(Default)]
-struct Arena(BytesMut);
-
-impl Arena {
-    const CHUNK: usize = 2048;
-
-    fn keep(&mut self, bytes: &[u8]) -> Blob {
-        Blob::inline_or(bytes, || {
-            if self.0.capacity() < bytes.len() {
-                self.0 = BytesMut::with_capacity(bytes.len().max(Self::CHUNK));
-            }
-            self.0.extend_from_slice(bytes);
-            self.0.split().freeze()
-        })
-    }
-}
-
-impl Projection<'_> {
-    fn project(&self, stored: &[u8], scratch: &mut Scratch) -> SqlResult<Option<Blob>> {
-        let Scratch { values, encoded, arena } = scratch;
-        values.clear();
-        if self.definition.filter.is_some()
-            && !passes(self.definition.filter.as_ref(), self.decoded(stored, values)?)?
-        {
-            return Ok(None);
-        }
-        encoded.clear();
-        encoded.reserve(stored.len());
-        for expr in &self.definition.columns {
-            // A bare column is copied without being decoded.
-            if let Expr::Column(column) = expr
-                && let Some(field) = row::fields(stored).nth(*column)
-            {
-                encoded.extend_from_slice(field?.encoded());
-            } else {
-                row::write(encoded, &expr.eval(self.decoded(stored, values)?, &Scope::default())?);
-            }
-        }
-        Ok(Some(arena.keep(encoded)))
-    }
-
-    fn decoded<'r>(&self, stored: &[u8], values: &'r mut Row) -> SqlResult<&'r Row> {
-        if values.is_empty() {
-            row::decode_into(stored, values)?;
-            let added = self.table.columns.iter().skip(values.len());
-            values.extend(added.map(|column| column.missing.clone()));
-        }
-        Ok(values)
-    }
-
-    fn is_descending(&self) -> bool {
-        self.definition.order.first().is_some_and(|sort| sort.direction.descending)
-    }
-}
-
-/// The stored keys under one prefix, seen as places.
-struct Run<'a> {
-    prefix: Key,
-    /// Whether `prefix` is a whole key, whose place is empty.
-    single: bool,
-    /// Whether a place is the complement of what follows the prefix.
-    descending: bool,
-    after: Option<Blob>,
-    through: Option<&'a Blob>,
-}
-
-impl Run<'_> {
-    fn place(&self, key: &[u8]) -> Blob {
-        let rest = &key[self.prefix.len()..];
-        if self.descending { Blob::copy(&complement(rest)) } else { Blob::copy(rest) }
-    }
-
-    fn starts_before(&self, place: &Blob) -> bool {
-        self.after.as_ref().is_none_or(|after| after < place)
-    }
-
-    fn reaches(&self, place: &Blob) -> bool {
-        self.through.is_none_or(|through| place <= through)
-    }
-
-    fn includes(&self, place: &Blob) -> bool {
-        self.starts_before(place) && self.reaches(place)
-    }
-
-    /// Whether a stored key is in the run, and no further than `boundary`. It does not allocate,
-    /// since it is asked of many keys while apply waits.
-    fn holds(&self, key: &[u8], boundary: Option<&Blob>) -> bool {
-        let flip = if self.descending { 0xff } else { 0 };
-        let place = key[self.prefix.len()..].iter().map(|byte| byte ^ flip);
-        let passes = |bound: &Blob| place.clone().gt(bound.iter().copied());
-        self.after.as_ref().is_none_or(passes) && !boundary.or(self.through).is_some_and(passes)
-    }
-
-    /// Stored keys that take in at least the run's places. A caller's bounds are any bytes, and
-    /// complementing does not reverse the order of two strings if one is a prefix of the other.
-    fn keys(&self) -> (Key, Key) {
-        let joined = |parts: [&[u8]; 2]| {
-            let mut key = self.prefix.clone();
-            parts.into_iter().for_each(|part| key.extend_from_slice(part));
-            key
-        };
-        let past = |key: &Key| match key.split_last() {
-            Some((last @ ..=0xfe, rest)) => rest.iter().copied().chain([last + 1]).collect(),
-            _ => successor(key).into(),
-        };
-        let after = self.after.as_deref().unwrap_or_default();
-        if self.descending {
-            return (self.prefix.clone(), past(&joined([&complement(after), &[]])));
-        }
-        let end = self.through.map(|through| joined([through, &[0]]));
-        (joined([after, &[]]), end.unwrap_or_else(|| past(&self.prefix)))
-    }
-}
-
-fn complement(bytes: &[u8]) -> Key {
-    let mut flipped = Key::from_slice(bytes);
-    key::complement(&mut flipped);
-    flipped
-}
-
 /// A replica as it was at one position, plus some committed prepares.
-pub(super) struct View<'a> {
+pub(super) struct AsOf<'a> {
     shared: &'a Shared,
     undo: &'a Undo,
     position: Position,
     committed: Vec<Arc<Record>>,
 }
 
-impl<'a> View<'a> {
+impl<'a> AsOf<'a> {
     pub fn new(
         shared: &'a Shared,
         undo: &'a Undo,

@@ -22,6 +22,8 @@ mod ops;
 mod reader;
 mod report;
 mod requests;
+mod run;
+mod shape;
 mod split;
 mod status;
 mod transaction;

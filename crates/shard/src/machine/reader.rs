@@ -20,8 +20,9 @@ use tributary_value::{SqlError, SqlState, key};
 
 use super::layout::{Layout, decode};
 use super::log::{Record, Tail};
-use super::lookup::{Shape, Sheet, View};
+use super::lookup::{AsOf, Sheet};
 use super::report::Reporter;
+use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
 use crate::{KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Target};
@@ -142,7 +143,7 @@ impl Reader {
             if shape.is_shard_wide() {
                 check_whole(moment, status)?;
             }
-            self.view(moment)?.fill_in(&shape, sheet, slots)
+            self.as_of(moment)?.fill_in(&shape, sheet, slots)
         })
     }
 
@@ -158,7 +159,7 @@ impl Reader {
             let shape = Shape::table(definition, &status.catalog)?;
             check_whole(moment, status)?;
             let Window { entries, boundary } =
-                self.view(moment)?.page(&shape, from.map(Blob::from).as_ref(), limit)?;
+                self.as_of(moment)?.page(&shape, from.map(Blob::from).as_ref(), limit)?;
             let rows = entries.into_iter().map(|entry| entry.row.into()).collect();
             Ok(Page { rows, next: boundary.map(Bytes::from) })
         })
@@ -189,8 +190,8 @@ impl Reader {
             if slots.clone().any(owed) {
                 return Err(ReadFailure::Owed);
             }
-            let view = View::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
-            match view.fill_in(&shape, sheet, slots) {
+            let replica = AsOf::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
+            match replica.fill_in(&shape, sheet, slots) {
                 // Ingestion overtook this call, and the next will start from a newer label.
                 Err(ReadFailure::TooOld) => Err(ReadFailure::Behind),
                 filled => filled.map(|()| progress.label),
@@ -281,8 +282,8 @@ impl Reader {
         answer
     }
 
-    fn view(&self, moment: &Moment) -> Answer<View<'_>> {
-        Ok(View::new(&self.0, &self.0.undo, moment.position, self.prepares(&moment.committed)?))
+    fn as_of(&self, moment: &Moment) -> Answer<AsOf<'_>> {
+        Ok(AsOf::new(&self.0, &self.0.undo, moment.position, self.prepares(&moment.committed)?))
     }
 
     pub(super) fn prepares(&self, positions: &[Position]) -> Answer<Vec<Arc<Record>>> {
