@@ -8,7 +8,6 @@ mod http;
 mod https;
 mod local;
 mod node;
-mod polling;
 mod size;
 mod transfer;
 mod usage;

@@ -1,0 +1,213 @@
+//! `tributary node`: binds the ports, opens the disks, and runs a node until it is told to stop.
+//!
+//! Invariant: stopping is always as safe as crashing, and a panic in any thread is a crash. A node
+//! that limped on without one of its parts could answer wrongly.
+
+mod clients;
+mod options;
+mod polling;
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+use tracing_subscriber::EnvFilter;
+use tributary_host::workers::Workers;
+use tributary_host::{Address, Host, tcp};
+use tributary_node::Node;
+use tributary_security::NodeSecrets;
+use tributary_store::{RocksStore, Store};
+
+pub use self::options::{Options, host_and_port};
+use crate::data_dir::{self, DataDir};
+use crate::gauges;
+use crate::http::{self, Process};
+
+/// Parsing, binding and evaluating recurse over a statement, whose depth is limited but not small.
+const STACK_BYTES: usize = 16 << 20;
+const BACKLOG: u32 = 4096;
+/// `raft_engine` warns of corruption whenever it finds the unwritten end of its log.
+const DEFAULT_LOGS: &str = "warn,tributary=info,raft_engine=error";
+const PROBE_PERIOD: Duration = Duration::from_millis(250);
+/// A hand-over takes a tenth of a second, unless there is nobody to hand over to.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
+/// The scrub takes 0.2% of a core, in turns too short to hold up a read.
+const SCRUB_TURN: Duration = Duration::from_micros(400);
+const SCRUB_PAUSE: Duration = Duration::from_millis(250);
+const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
+
+pub fn run(options: Options) -> Result<()> {
+    options.check()?;
+    let secrets = options.certs_dir.as_deref().map(NodeSecrets::load).transpose()?.map(Arc::new);
+    start_logging(options.log_json);
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    clients::reserve_descriptors(options.max_connections);
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    // Tasks run on the workers. This drives timers and listeners, and has the blocking threads.
+    runtime.worker_threads(1).thread_name("runtime").thread_stack_size(STACK_BYTES);
+    let runtime = runtime.enable_all().build()?;
+    let address = options.advertise.clone().unwrap_or_else(|| options.peer.to_string().into());
+    let directory = DataDir::open(&options.data_dir, &address)?;
+    let result = runtime.block_on(serve(&options, address, secrets, &directory));
+    exit(result)
+}
+
+/// Ends the process without waiting for threads that are using the disks, or pulling their runtime
+/// and RocksDB's static state from under them.
+fn exit(result: Result<()>) -> ! {
+    if let Err(error) = &result {
+        eprintln!("error: {error:#}");
+    }
+    signal_hook::low_level::exit(result.is_err().into())
+}
+
+/// Replaces this process with a fresh one, which will set the damaged data aside. To the cluster
+/// this is a crash and a restart. Returns only if that is impossible.
+fn restart() {
+    let Ok(program) = std::env::current_exe() else { return };
+    let error = std::process::Command::new(program).args(std::env::args_os().skip(1)).exec();
+    tracing::error!(%error, "cannot restart");
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_env("TRIBUTARY_LOG").unwrap_or_else(|_| DEFAULT_LOGS.into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A full disk or a closed pipe under the log is no reason to stop.
+    let logs = logs.log_internal_errors(false);
+    if json { logs.json().init() } else { logs.with_ansi(std::io::stderr().is_terminal()).init() }
+}
+
+async fn serve(
+    options: &Options,
+    address: Address,
+    secrets: Option<Arc<NodeSecrets>>,
+    directory: &DataDir,
+) -> Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let peers = listen("--peer", options.peer)?;
+    let sql = listen("--sql", options.sql)?;
+    let probes = listen("--http", options.http)?;
+    let has_peers = options.join.iter().any(|peer| *peer != address);
+    let data_dir = options.data_dir.clone();
+    let workers = Workers::start(options.threads(), STACK_BYTES)?;
+    let host = tcp::serve_with(peers, address, secrets.as_deref(), Some(workers), move || {
+        if has_peers && data_dir::is_known_corrupt(&data_dir) {
+            restart();
+        }
+    })?;
+    options.planted_bug.into_iter().for_each(|bug| host.plant(bug));
+    gauges::of_process(&host, &options.data_dir, secrets.as_deref());
+    let process = Arc::new(Process::new(host.clone(), secrets.clone()));
+    host.spawn(http::serve(probes, process.clone()));
+    let accepting =
+        host.spawn(clients::accept(sql, workers, process.clone(), options.max_connections));
+
+    let (store, log) = directory.open_disks(options.block_cache(), has_peers)?;
+    let (store, log) = (Arc::new(store), Arc::new(log));
+    if !options.no_polling {
+        host.spawn(polling::poll_while_busy(host.clone(), workers));
+    }
+    host.spawn(scrub(host.clone(), store.clone()));
+    tracing::info!(peer = %host.address(), version = env!("CARGO_PKG_VERSION"), "waiting to join a cluster");
+    let run = async {
+        let starting =
+            Node::start(host.clone(), store.clone(), log, options.config(secrets.clone()));
+        let node = join(host.run(starting), &process, options).await?;
+        tracing::info!(node = node.cluster.node_id().0, sql = %options.sql, http = %options.http, "serving");
+        gauges::of_cluster(&node);
+        process.node.get_or_init(|| node);
+        std::future::pending::<Result<()>>().await
+    };
+    tokio::select! {
+        biased;
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        failure = run => return failure,
+    }
+    tracing::info!("stopping");
+    process.stopping.get_or_init(|| ());
+    accepting.abort();
+    stop(&process, store).await;
+    Ok(())
+}
+
+/// Waits for the node to have started, unless it turns out to be joining the wrong cluster.
+async fn join<E: Into<anyhow::Error>>(
+    starting: impl Future<Output = Option<Result<Node, E>>>,
+    process: &Process,
+    options: &Options,
+) -> Result<Node> {
+    let mut starting = pin!(starting);
+    loop {
+        let started = timeout(PROBE_PERIOD, &mut starting).await;
+        check_cluster(process, options).await?;
+        if let Ok(started) = started {
+            return started.context("the node stopped while starting")?.map_err(E::into);
+        }
+    }
+}
+
+async fn stop(process: &Process, store: Arc<RocksStore>) {
+    if let Some(node) = process.node.get() {
+        _ = tokio::join!(
+            timeout(HAND_OVER_PATIENCE, node.replicas.resign()),
+            timeout(STATEMENT_PATIENCE, node.gateway.shut_down()),
+        );
+    }
+    // The log has everything. Flushing only spares the next start from replaying it.
+    _ = timeout(FLUSH_PATIENCE, process.host.blocking(move || store.flush())).await;
+}
+
+/// Reads the store round and round, so that damage is found while the other copies are still good.
+async fn scrub(host: Host, store: Arc<RocksStore>) {
+    let mut next = Vec::new();
+    loop {
+        tokio::time::sleep(SCRUB_PAUSE).await;
+        let store = store.clone();
+        match host.blocking(move || store.verify(&next, SCRUB_TURN)).await {
+            Ok(following) => next = following,
+            Err(error) => return host.fail(error),
+        }
+    }
+}
+
+/// Fails if most of the nodes to be joined are of another cluster than this node's data. If fewer
+/// are, it is they that are misplaced.
+async fn check_cluster(process: &Process, options: &Options) -> Result<()> {
+    let (host, tls) = (&process.host, process.secrets.as_ref().map(|secrets| &secrets.to_peers));
+    let Some(ours) = host.cluster_id() else { return Ok(()) };
+    let probes =
+        options.join.iter().map(|peer| timeout(PROBE_PERIOD, tcp::cluster_of(host, peer, tls)));
+    let clusters = join_all(probes).await.into_iter().flatten().flatten().flatten();
+    ensure!(
+        2 * clusters.filter(|theirs| *theirs != ours).count() <= options.join.len(),
+        "the data directory {} belongs to another cluster than the nodes of --join; use an empty one",
+        options.data_dir.display()
+    );
+    Ok(())
+}
+
+pub fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {address}; free it, or choose another {flag}"))
+}

@@ -1,0 +1,156 @@
+//! The flags of `tributary node`, and the configuration that they stand for.
+//!
+//! Invariant: a node listens beyond loopback only with certificates, or if told that it need not.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tributary_epoch::Splitting;
+use tributary_host::{Address, Bug};
+use tributary_node::Config;
+use tributary_security::NodeSecrets;
+
+use crate::size::Size;
+
+/// More would mostly wait for each other in the store.
+const MAX_APPLY_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A TOML file with any of these flags as its keys. Flags and variables override it
+    #[arg(long, value_name = "FILE", env = "TRIBUTARY_CONFIG")]
+    config: Option<PathBuf>,
+    /// Where this node keeps its data; made if missing
+    #[arg(long, value_name = "DIR", env = "TRIBUTARY_DATA_DIR")]
+    pub(super) data_dir: PathBuf,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "IP:PORT", env = "TRIBUTARY_PEER")]
+    pub(super) peer: SocketAddr,
+    /// Where to listen for PostgreSQL clients
+    #[arg(long, value_name = "IP:PORT", env = "TRIBUTARY_SQL")]
+    pub(super) sql: SocketAddr,
+    /// Where to serve the dashboard, /healthz, /readyz and /metrics
+    #[arg(long, value_name = "IP:PORT", env = "TRIBUTARY_HTTP")]
+    pub(super) http: SocketAddr,
+    /// The peer addresses of a few nodes, which may include this one
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = host_and_port, env = "TRIBUTARY_JOIN")]
+    pub(super) join: Vec<Address>,
+    /// How other nodes reach this one, if not at --peer. It is the node's identity
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, env = "TRIBUTARY_ADVERTISE")]
+    pub(super) advertise: Option<Address>,
+    /// The hard budget for cached results and all that is kept to maintain them
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "TRIBUTARY_CACHE_MEMORY")]
+    cache_memory: Size,
+    /// Memory for caching the tables on disk, and for buffering writes to them
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "TRIBUTARY_STORAGE_CACHE")]
+    storage_cache: Size,
+    /// Threads that serve requests [default: one for each core]
+    #[arg(long, value_name = "N", env = "TRIBUTARY_THREADS")]
+    threads: Option<NonZeroUsize>,
+    /// Replicas are placed in different zones where possible
+    #[arg(long, value_name = "NAME", env = "TRIBUTARY_ZONE")]
+    zone: Option<String>,
+    /// How long a node may be down before its replicas are rebuilt elsewhere
+    #[arg(long, value_name = "SECONDS", default_value_t = Config::default().cluster.rebuild_after.as_secs(), env = "TRIBUTARY_REBUILD_AFTER")]
+    rebuild_after: u64,
+    /// Go on from what is left when a majority of a group's disks are lost. Read the runbook first
+    #[arg(long, env = "TRIBUTARY_ACCEPT_DATA_LOSS")]
+    accept_data_loss: bool,
+    /// The least time between epochs under load. More saves CPU, and makes writes wait longer
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
+    epoch_spacing: u16,
+    /// How long writes are gathered while several clients are writing. More saves CPU too
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().replicas.beat.as_millis() as u16, env = "TRIBUTARY_WRITE_BEAT")]
+    write_beat: u16,
+    /// Changes to a key of up to this size go to every node, and larger ones only to those that ask
+    #[arg(long, value_name = "SIZE", default_value = "2KiB", env = "TRIBUTARY_INLINE_SIZE")]
+    inline_size: Size,
+    /// A shard splits once it takes this much disk
+    #[arg(long, value_name = "SIZE", default_value = "2GiB", env = "TRIBUTARY_SPLIT_SIZE")]
+    split_size: Size,
+    /// Or once it has a sixteenth of that, and keeps up this many operations a second and twice
+    /// its share
+    #[arg(long, value_name = "N", default_value_t = 20_000, env = "TRIBUTARY_SPLIT_LOAD")]
+    split_load: u64,
+    /// Split shards only on `tributary split`, not for size, load or new nodes
+    #[arg(long, env = "TRIBUTARY_NO_AUTO_SPLIT")]
+    no_auto_split: bool,
+    /// Let workers sleep between reads even when busy: less CPU at middling load, but slower reads
+    #[arg(long, env = "TRIBUTARY_NO_POLLING")]
+    pub(super) no_polling: bool,
+    /// Clients beyond this many are turned away
+    #[arg(long, value_name = "N", default_value_t = Config::default().gateway.max_connections, env = "TRIBUTARY_MAX_CONNECTIONS")]
+    pub(super) max_connections: usize,
+    /// Require TLS, and passwords or certificates, on every port. `tributary certs` makes it
+    #[arg(long, value_name = "DIR", env = "TRIBUTARY_CERTS_DIR")]
+    pub(super) certs_dir: Option<PathBuf>,
+    /// Listen on other addresses than loopback, with no encryption and no passwords
+    #[arg(long, env = "TRIBUTARY_INSECURE")]
+    insecure: bool,
+    /// Log one JSON object to a line. TRIBUTARY_LOG=debug logs more
+    #[arg(long, env = "TRIBUTARY_LOG_JSON")]
+    pub(super) log_json: bool,
+    /// Break a promise on purpose, to test a checker. It needs the feature planted-bugs
+    #[arg(long, hide = true, env = "TRIBUTARY_PLANTED_BUG")]
+    pub(super) planted_bug: Option<Bug>,
+}
+
+pub fn host_and_port(text: &str) -> Result<Address, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("expected a host and a port, such as 127.0.0.1:7401"),
+    }
+}
+
+impl Options {
+    pub(super) fn check(&self) -> Result<()> {
+        for (flag, address) in [("--peer", self.peer), ("--sql", self.sql), ("--http", self.http)] {
+            ensure!(
+                address.ip().is_loopback() || self.insecure || self.certs_dir.is_some(),
+                "{flag} {address} is not a loopback address, and anyone who can reach it could read \
+                 and change all data; pass --certs-dir (see `tributary certs`), or --insecure if \
+                 the network is trusted"
+            );
+        }
+        ensure!(!self.insecure || self.certs_dir.is_none(), "choose --certs-dir or --insecure");
+        ensure!(
+            self.advertise.is_some() || !(self.peer.ip().is_unspecified() || self.peer.port() == 0),
+            "other nodes cannot reach this one at {}; say where they can with --advertise",
+            self.peer
+        );
+        Ok(())
+    }
+
+    pub(super) fn threads(&self) -> NonZeroUsize {
+        let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        self.threads.unwrap_or_else(cores)
+    }
+
+    /// RocksDB's share of the storage cache, for its write buffer, indexes, filters and blocks.
+    pub(super) fn block_cache(&self) -> usize {
+        self.storage_cache.0 / 8 * 3
+    }
+
+    pub(super) fn config(&self, secrets: Option<Arc<NodeSecrets>>) -> Config {
+        let bucket_cache = self.storage_cache.0 - self.block_cache();
+        let mut config =
+            Config { cache_memory: self.cache_memory.0, bucket_cache, ..Config::default() };
+        config.cluster.join = self.join.clone();
+        config.cluster.zone = self.zone.clone().unwrap_or_default();
+        config.cluster.rebuild_after = Duration::from_secs(self.rebuild_after);
+        config.cluster.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
+        config.replicas.beat = Duration::from_millis(self.write_beat.into());
+        config.replicas.accepts_loss = self.accept_data_loss;
+        config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);
+        config.cluster.inline_bytes = self.inline_size.0;
+        let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };
+        config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
+        config.gateway.max_connections = self.max_connections;
+        config.gateway.secrets = secrets;
+        config
+    }
+}
