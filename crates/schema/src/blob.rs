@@ -2,7 +2,7 @@
 //!
 //! A fill handles hundreds of keys, places and counts, nearly all of a dozen bytes or so.
 //!
-//! Invariant: bytes that fit inline are always held so, padded with zeros.
+//! Invariant: bytes that fit inline, 23 or fewer, are always held so, padded with zeros.
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
@@ -39,7 +39,7 @@ impl Inline {
 
 impl Blob {
     /// The most bytes that are held inline.
-    pub const INLINE: usize = 23;
+    const INLINE: usize = 23;
 
     #[inline]
     pub fn copy(bytes: &[u8]) -> Self {

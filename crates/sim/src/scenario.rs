@@ -14,7 +14,7 @@ use crate::faults::Fault;
 use crate::queries::CACHEABLE;
 use crate::tables::Scale;
 
-pub const UPHEAVALS: u64 = 1_000_000_000;
+const UPHEAVALS: u64 = 1_000_000_000;
 
 #[derive(Debug)]
 pub struct Scenario {

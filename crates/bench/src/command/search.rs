@@ -63,7 +63,7 @@ pub struct Search<'a> {
 }
 
 impl Search<'_> {
-    pub fn is_void(&self) -> bool {
+    fn is_void(&self) -> bool {
         self.strict && self.total.wrong > 0
     }
 

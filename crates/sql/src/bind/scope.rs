@@ -46,7 +46,7 @@ pub(super) struct Scope {
 }
 
 impl Scope {
-    pub fn of_columns(name: &str, columns: Vec<Output>) -> Scope {
+    fn of_columns(name: &str, columns: Vec<Output>) -> Scope {
         let item = Item { name: name.to_owned(), columns: columns.clone(), key: None };
         Scope { items: vec![item], columns }
     }
