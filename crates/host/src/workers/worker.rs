@@ -19,7 +19,7 @@ use super::{DOING, Doing, GOES_LAST, Task, Workers};
 
 /// The least time that a round gives to the line.
 const SHARE: u64 = 250_000;
-/// A worker is helped once it is this far behind, and twice as far as its helper.
+/// A worker is helped once it is this far behind, and twice as far as the one that steps in.
 const PATIENCE: u64 = 200_000;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
 const SENTRIES: usize = 2;
@@ -67,7 +67,7 @@ impl Worker {
     }
 
     /// Returns whether it was asleep.
-    pub fn rouse(&self) -> bool {
+    fn rouse(&self) -> bool {
         let was_asleep = self.is_asleep() && self.signs.is_asleep.swap(false, Relaxed);
         if was_asleep {
             self.sockets.interrupt();
@@ -114,12 +114,14 @@ impl Worker {
 struct Thread {
     workers: &'static Workers,
     own: &'static Worker,
+    others: Vec<&'static Worker>,
+    /// Which of `others` to look at next.
+    turn: usize,
 }
 
 pub async fn work(workers: &'static Workers, index: usize) {
-    let thread = Thread { workers, own: &workers.all[index] };
-    let others = workers.all[index + 1..].iter().chain(&workers.all[..index]);
-    let mut in_turn = others.clone().cycle();
+    let others = workers.all[index + 1..].iter().chain(&workers.all[..index]).collect();
+    let mut thread = Thread { workers, own: &workers.all[index], others, turn: 0 };
     let is_sentry = index < SENTRIES && workers.count() > 1;
     let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
     loop {
@@ -128,16 +130,7 @@ pub async fn work(workers: &'static Workers, index: usize) {
         let mut has_run = thread.round(thread.own, sleep).await;
         let now = workers.nanos();
         let is_polling = workers.is_polling.load(Relaxed) && now >= rests_until;
-        let lag = if thread.own.has_nothing_queued() { 0 } else { thread.own.lag(now) };
-        if lag > PATIENCE {
-            others.clone().any(Worker::rouse);
-        }
-        let is_behind = |other: &&Worker| other.lag(now) > PATIENCE + 2 * lag;
-        let behind = match is_polling || lag > 0 {
-            true => in_turn.next().filter(is_behind),
-            false => others.clone().find(is_behind),
-        };
-        let has_helped = match behind {
+        let has_helped = match thread.choose_whom_to_help(now, is_polling) {
             Some(other) => thread.round(other, Some(Duration::ZERO)).await,
             None => false,
         };
@@ -197,6 +190,22 @@ impl Thread {
         }
         worker.signs.oldest.store(worker.queue.lock().oldest(), Relaxed);
         true
+    }
+
+    /// Also wakes another worker if this one is behind. A thread that will soon be here again looks
+    /// at only one of the others, and one that is about to sleep looks at all.
+    fn choose_whom_to_help(&mut self, now: u64, is_polling: bool) -> Option<&'static Worker> {
+        let lag = if self.own.has_nothing_queued() { 0 } else { self.own.lag(now) };
+        if lag > PATIENCE {
+            self.others.iter().any(|other| other.rouse());
+        }
+        let is_behind = |other: &&Worker| other.lag(now) > PATIENCE + 2 * lag;
+        if !is_polling && lag == 0 {
+            return self.others.iter().copied().find(is_behind);
+        }
+        let other = *self.others.get(self.turn)?;
+        self.turn = (self.turn + 1) % self.others.len();
+        Some(other).filter(is_behind)
     }
 
     /// Ends a turn that found nothing to do. Returns for how long other threads had the core.
