@@ -39,8 +39,8 @@ the mixed load at 65,000/s on one node fell behind; with it, three of four kept 
 
 A miss or a write is woken several times, so woken tasks go before new requests, which then get at
 least as much time. Against one line for all, this could not be told from the noise (a feed's p99 was 1.4
-and 1.6 ms, against 2.0 and 11.7). It is kept on reasoning. The switches for both rivals were removed by
-the commit "Remove the switches between ways of scheduling".
+and 1.6 ms, against 2.0 and 11.7). It is kept on reasoning. The switches for both rivals are in `607f20a`, and
+`85a40f7` removes them.
 
 A polling worker that gives way to a compaction loses its core for 4 to 6 ms, while one that sleeps gets it
 back at once. So after a long yield it stops polling for 50 ms.
@@ -69,8 +69,8 @@ That took pipelined lists on one core from 362 to 517. With the workers, on two 
 ## Wrong guesses
 
 - That replies which leave together, as Redis sends them, would wake their clients less often and so cost
-  less. Pipelined counts gained 13%, but the other three cases lost 7 to 17%. The commit "Send each reply
-  at once again" removed it.
+  less. Pipelined counts gained 13%, but the other three cases lost 7 to 17%. This is `7cdc3ba`, which
+  `2e6064b` removes.
 - That tokio cost half of two cores' hits. That came from two runs a minute apart; alternating them
   showed a fifth.
 - That an allocation and four pairs of atomic operations mattered to a count. Removing them gained 2%, and

@@ -140,7 +140,7 @@ What did not help:
 
 - **Three shards in place of twelve** saved 5% of apply. So the cost is per write, not per entry as we had thought.
 - **A stack of freed blocks for each thread, in front of `mimalloc`**, whose misses were 7% of all CPU. They moved
-  to whoever touched the block next. It was not kept.
+  to whoever touched the block next. It was never committed.
 - **`O_DIRECT` with `O_DSYNC` for the log**, in a small C program: 79 µs of CPU a sync, against 72 to 92 µs for
   overwriting a recycled file, which `raft-engine` does once the log has passed 256 MiB. A fresh file costs 127 µs.
 

@@ -1,7 +1,8 @@
 //! What a node needs from the world: tasks, peers, the wall clock, randomness and metrics.
 //!
 //! Code that touches the world only through a [`Host`], `tokio::time` and `tokio::sync` runs
-//! unchanged over real sockets ([`tcp`]) and in a seeded simulation ([`memory`]).
+//! unchanged over real sockets and threads ([`tcp`], [`workers`]) and in a seeded simulation
+//! ([`memory`]).
 //!
 //! ```
 //! use std::time::Duration;

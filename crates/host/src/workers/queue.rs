@@ -3,6 +3,8 @@
 //! A miss or a write is woken many times, and a hit once. If each wake-up went to the back of one
 //! line, the former would wait many times as long. So work in progress has a line of its own.
 //! So have the node's own tasks when they yield, since a hit on another node may be waiting for them.
+//! A client's task that yields goes to the back, and those that [go last](super::go_last) do so one
+//! at a time.
 //!
 //! A task is here at most once, so this is bounded by the number of tasks.
 

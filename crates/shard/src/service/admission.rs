@@ -3,8 +3,8 @@
 //! Such work runs on the threads that answer hits. So it gets a *slice* of their time, after which
 //! it waits at a turnstile until everything else that was ready has run. A hit therefore waits for
 //! about a slice, however many fills there are, while fills still get all the time that is left.
-//! Under overload, slices would add up in a thread's line. So then each piece of work
-//! goes behind the whole line by itself, and a miss costs the line only its parsing.
+//! Under overload, slices would add up in a thread's line. So then each piece of work goes behind
+//! the whole line by itself, and a miss costs the line only its parsing.
 //!
 //! Work is refused only once many slices in a row have ended with more of it waiting, and then only
 //! if it has waited itself. A stall counts as one slice however long it is, so a pause or a noisy

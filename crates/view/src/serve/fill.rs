@@ -1,7 +1,7 @@
 //! Fills: evaluating one key at one fixed epoch.
 //!
-//! A fill touches no shared state, so any number run side by side, and it ends however fast writes
-//! come. It answers its waiters first. Only then, if the key deserves memory, is it offered to the
+//! A fill touches no resident state, so many run side by side, and it ends however fast writes come.
+//! It answers its waiters first. Only then, if the key deserves memory, is it offered to the
 //! maintainer, which rolls it forward before anyone else can see it.
 
 use std::sync::Arc;

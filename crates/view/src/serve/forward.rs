@@ -1,4 +1,6 @@
 //! Asking a key's owner, and answering for the keys that this node owns.
+//!
+//! Invariant: a reader that an owner fails, by silence or refusal, fills the key itself.
 
 use std::pin::pin;
 use std::time::Duration;
