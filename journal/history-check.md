@@ -69,4 +69,4 @@ while one stays down, and that one had been asked. The node must now have been a
 - Renaming the forum's tables changed no column, row or query.
 - The new rules for lost disks added tests, and changed no expectation.
 
-`bench miss-cost` is looser: it no longer counts a lookup that was repeated because a node was slow, and reports those apart.
+`bench miss-cost` had become looser, since it left out every repeated lookup. It has [its old bar back](failover.md#more-lookups-than-misses).
