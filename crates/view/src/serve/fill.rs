@@ -269,13 +269,14 @@ impl Views {
         args: &[Value],
         epoch: Epoch,
     ) -> SqlResult<Evaluated> {
+        // First, or wide fills that are only waiting would leave no permit for narrow ones.
+        let _wide = self.0.fills.gate(cache).await?;
         let _permit = self
             .0
             .fills
             .permits
             .try_acquire()
             .map_err(|_| SqlError::refused("too many keys are being filled"))?;
-        let _wide = self.0.fills.gate(cache).await?;
         let (lookups, bytes, calls) = Default::default();
         let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
         let (circuit, page) = Circuit::open(&cache.definition.plan, args, &upqueries).await?;
