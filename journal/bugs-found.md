@@ -103,3 +103,6 @@ Each entry says what went wrong, what found it, and the fix.
 - **A retired node was expected to serve** (the simulator itself; seed 1000007113). A drained node was cut off, and so was
   retired, but still took itself for `up` when the faults ended. It then stopped, as it should, and nobody started it
   anew. The wait for health now also asks what the cluster thinks of each node.
+- **An index lookup that raced a split waited 1.5 s** (shard; seed 6000371, as a write that took 1.4 s to show). The parent
+  no longer had the key, but said that it was merely behind, so the caller kept asking it, and the key's other readers
+  waited for that fill. It now says so at once, and the read is refused and can be retried.

@@ -180,8 +180,13 @@ impl Reader {
         slots: impl Iterator<Item = usize> + Clone,
     ) -> Answer<Epoch> {
         self.serve(Position(0), |status| {
-            let shape = Shape::Stored(known(source, status)?);
-            let progress = &status.sources[&source];
+            let (index, layout) = (known(source, status)?, &self.0.layout);
+            let is_ours = |slot: usize| layout.owns(layout.bucket(index, &sheet.ranges[slot].key));
+            if !slots.clone().all(is_ours) {
+                // The caller has yet to hear of a split, and waiting here would not help it.
+                return Err(ReadFailure::TooOld);
+            }
+            let (shape, progress) = (Shape::Stored(index), &status.sources[&source]);
             let owed = |slot: usize| {
                 let hash = || KeyHash::of(source, &sheet.ranges[slot].key);
                 let mut debts = progress.debts.iter().map(|debt| debt.keys.as_ref());
