@@ -106,3 +106,8 @@ Each entry says what went wrong, what found it, and the fix.
 - **An index lookup that raced a split waited 1.5 s** (shard; seed 6000371, as a write that took 1.4 s to show). The parent
   no longer had the key, but said that it was merely behind, so the caller kept asking it, and the key's other readers
   waited for that fill. It now says so at once, and the read is refused and can be retried.
+- **One broken link stranded a node** (relay tree; seed 6009892). Its link to the sequencer broke just before it would have
+  heard that the third node was back. It tried only live nodes as parents, so it had no other, and the shards that it led
+  took no writes for as long as the link was down. A node with no other choice now tries those that it takes to be down.
+- **A fault was taken for survivable while a node was recovering** (the simulator itself; seed 6033595). That node lagged,
+  and still took itself for `up`. The newest membership must now show no node recovering.

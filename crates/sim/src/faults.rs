@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tributary_epoch::{Membership, NodeId};
+use tributary_epoch::{Membership, NodeId, NodeState};
 use tributary_host::memory::Conditions;
 
 use crate::dice::Dice;
@@ -182,10 +182,14 @@ impl Lane<'_> {
     /// Whether this will be the only thing wrong, and leave every group a majority.
     fn is_survivable(&self, fault: Fault) -> bool {
         let is_replicated = |it: Arc<Membership>| it.groups().all(|(_, it)| it.replicas.len() >= 3);
+        // A node that lags can take itself for `up` when the cluster knows better.
+        let is_none_recovering =
+            |it: Arc<Membership>| it.nodes().all(|node| node.state != NodeState::Recovering);
         !matches!(fault, Fault::Minority | Fault::BadNetwork | Fault::Join)
             && self.world.scenario.lanes == 1
             && self.fleet.ailment().is_none()
             && self.fleet.membership().is_some_and(is_replicated)
+            && self.fleet.membership().is_some_and(is_none_recovering)
     }
 
     fn begin(&mut self, fault: Fault, target: usize) {

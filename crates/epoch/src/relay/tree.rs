@@ -3,7 +3,7 @@
 //! Ids are laid out as a heap under a vacant slot 0, which the sequencer's leader fills. So the
 //! shape does not depend on who leads or who is down, and one failure moves only its own children.
 
-use crate::{Membership, NodeId};
+use crate::{Membership, NodeId, NodeState};
 
 const FAN_OUT: u32 = 8;
 /// With more nodes than this, the children of the root's own slot go to their uncles. That adds no
@@ -34,7 +34,15 @@ pub(super) fn parents(node: NodeId, root: NodeId, membership: &Membership) -> Ve
     }
     slots.push(root.0);
     if slot == node.0 {
-        slots.extend(siblings(slot, node.0).filter(usable).filter(|it| *it != root.0).take(3));
+        let others = || siblings(slot, node.0).filter(|it| *it != root.0);
+        slots.extend(others().filter(usable).take(3));
+        if slots == [root.0] {
+            // A node that cannot hear the root does not hear who has come back either.
+            let may_be_back = |it: &u32| {
+                membership.node(NodeId(*it)).is_some_and(|it| it.state == NodeState::Down)
+            };
+            slots.extend(others().filter(may_be_back).take(2));
+        }
     }
     slots.into_iter().filter(|slot| *slot != node.0).map(NodeId).collect()
 }
@@ -44,4 +52,28 @@ pub(super) fn children(node: NodeId, root: NodeId) -> impl Iterator<Item = NodeI
     let below = |slot: u32| (1..=FAN_OUT).map(move |step| NodeId(slot * FAN_OUT + step));
     let top = below(0).filter(move |_| node == root);
     top.chain(below(node.0)).filter(move |child| *child != root)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Amendment, Member};
+
+    fn membership(states: &[NodeState]) -> Membership {
+        let mut membership = Membership::default();
+        for (id, &state) in (1..).map(NodeId).zip(states) {
+            let (address, zone) = (format!("n:{}", id.0).into(), String::new());
+            let member = Member { id, address, zone, state, draining: false };
+            membership.amend(&Amendment::Member(member));
+        }
+        membership
+    }
+
+    #[test]
+    fn a_node_that_was_last_known_to_be_down_is_the_last_way_round_a_broken_link() {
+        use NodeState::{Down, Up};
+        let parents = |states| parents(NodeId(2), NodeId(1), &membership(states));
+        assert_eq!(parents(&[Up, Up, Down]), [NodeId(1), NodeId(3)]);
+        assert_eq!(parents(&[Up, Up, Down, Up]), [NodeId(1), NodeId(4)]);
+    }
 }
