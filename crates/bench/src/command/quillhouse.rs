@@ -95,10 +95,11 @@ impl Options {
         let Search { engine, total, steps, strict, .. } = search;
         drop(engine);
         let (address, used) = (&servers.target.sql[0], run.counters.cache_bytes);
-        let best_hit_rate = match run.counters.hit_rate().filter(|_| used > 0.0) {
-            Some(_) => Some(best_hit_rate(address, &model.data, facts.zipf, used).await?),
-            None => None,
-        };
+        let best_hit_rate =
+            match run.counters.hit_rate().filter(|_| facts.target == System::Tributary) {
+                Some(_) => Some(best_hit_rate(address, &model.data, facts.zipf, used).await?),
+                None => None,
+            };
         eprintln!("checking");
         let verified =
             verify(&servers.target, &model, self.check_keys, facts.generator_cores).await?;
