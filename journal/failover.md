@@ -53,8 +53,8 @@ Of three nodes, two are left with 105% of their peak. That is an [overload](over
 `miss-cost` counted slightly more than one lookup for each miss on a busy machine. A lookup is repeated on purpose if a
 replica takes 10 ms or an owner a quarter of a second, and then both may answer. So no limit on all lookups can hold under
 load. At first the scenario subtracted every repeat that the nodes counted, which would have passed a node that hedged every
-lookup. It now reports the old bar as well, and its test excuses at most one repeat for each 10 ms that a read took. In simulated
-time, a miss must still take exactly one lookup.
+lookup. Excusing repeats only in slow reads was still looser than the original. So the scenario and its test have their first
+bar back, and the test can fail on a starved machine. On a quiet one, 600 reads made 600 lookups, but two counted as hits.
 
 We suspected the hedge, but could not provoke one: not with everything on one crowded core, nor by pausing nodes at random.
 The pauses did give 3,001 lookups for 3,000 misses, with one owner given up.

@@ -78,5 +78,6 @@ A later reading, again by someone who wrote none of them:
 - The process test of `miss-cost` is still looser than it first was. Its excuses are pooled over all reads, an owner given up needs
   only 10 ms and not 250, and where every read takes 10 ms a node that hedged them all would pass. The exact test in simulated
   time is what holds the bar.
+  It has since been put back as it first was.
 - The simulator no longer takes a fault for survivable while a node is recovering. That drops only clusters that were not healthy,
   and still expects service where a node is marked down, as in seed 6009892.

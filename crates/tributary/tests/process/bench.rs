@@ -139,5 +139,5 @@ fn a_crash_and_a_lost_shard_give_no_wrong_answer() {
 
 #[test]
 fn a_miss_on_a_large_count_is_one_lookup() {
-    play("miss-cost --votes 20000 --misses 10", &["the same, less repeats in slow reads"]);
+    play("miss-cost --votes 20000 --misses 10", &["key lookups for each miss"]);
 }

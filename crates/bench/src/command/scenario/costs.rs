@@ -21,8 +21,6 @@ const TURNS: usize = 3;
 const READERS: usize = 24;
 /// A lookup is made again elsewhere if a node is slow, which says nothing about what a miss needs.
 const REPEATS: [&str; 2] = ["tributary_hedges_total", "tributary_unanswered_forwards_total"];
-/// No node counts as slow sooner, so a read may have at most one repeat for each of these.
-const SLOW_MILLIS: u128 = 10;
 
 #[derive(clap::Args)]
 pub struct FanOut {
@@ -147,7 +145,6 @@ impl MissCost {
         }
         let (mut times, before) = (<[Latencies; 2]>::default(), scene.servers.counters().await);
         let repeats_before = scene.servers.totals(REPEATS).await;
-        let mut most_repeats = 0.0;
         // Each is read through every node in turn, so both make the hop to their owner as often.
         for link in links.iter().cycle().take(self.misses as usize) {
             for ((key, votes), times) in cases.into_iter().zip(&mut times) {
@@ -155,9 +152,7 @@ impl MissCost {
                 evict(&client, read).await?;
                 let sent = Instant::now();
                 let (answer, _) = link.read(read).await?;
-                let time = sent.elapsed();
-                times.record(time);
-                most_repeats += (time.as_millis() / SLOW_MILLIS) as f64;
+                times.record(sent.elapsed());
                 if answer.lines()?.first().map(|line| line.votes) != Some(votes) {
                     scene.total.complain(format!("thread {key} does not have its {votes} votes"));
                 }
@@ -178,8 +173,6 @@ impl MissCost {
             95.0,
         );
         scene.at_most("key lookups for each miss", lookups / misses, 1.0);
-        let needed = lookups - (hedges + forwards).min(most_repeats);
-        scene.at_most("the same, less repeats in slow reads", needed / misses, 1.0);
         scene.at_most("time of a miss, many votes over ten", many / few, 1.5);
         scene.close().await
     }
