@@ -62,7 +62,8 @@ pub fn is_identity(from: Type, to: Type) -> bool {
 pub fn is_total(from: Type, to: Type, modifier: i32, explicit: bool) -> bool {
     let always_fits = modifier < 0 || (explicit && to.is_string());
     let always_converts = is_identity(from, to)
-        || to.is_string()
+        // Printing an array escapes its elements, so doing it again and again doubles their size.
+        || (to.is_string() && from.element().is_none())
         || (from.is_integer() && (to == Type::Numeric || to.is_float()))
         || matches!((from, to), (Type::Bool, Type::Int4) | (Type::Int4, Type::Bool))
         || matches!((from, to), (Type::Timestamp | Type::Timestamptz, Type::Date | Type::Time));
@@ -112,7 +113,7 @@ pub fn float(value: f64, ty: Type, may_be_infinite: bool, may_be_zero: bool) -> 
 }
 
 fn map_elements(elements: &[Value], f: impl Fn(&Value) -> SqlResult<Value>) -> SqlResult<Value> {
-    elements.iter().map(f).collect::<SqlResult<_>>().map(Value::Array)
+    Value::try_array(elements.iter().map(f))
 }
 
 fn convert(value: &Value, from: Type, to: Type) -> SqlResult<Value> {

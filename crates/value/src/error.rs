@@ -109,9 +109,18 @@ pub struct SqlError {
 
 pub type SqlResult<T> = Result<T, SqlError>;
 
+/// Errors quote their input, which may be huge, and are sent between nodes and remembered.
+fn shortened(text: String) -> String {
+    const MAX_BYTES: usize = 8 << 10;
+    if text.len() <= MAX_BYTES {
+        return text;
+    }
+    format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)])
+}
+
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), detail: None, hint: None, position: None }
+        Self { state, message: shortened(message.into()), detail: None, hint: None, position: None }
     }
 
     pub fn refused(reason: impl Into<String>) -> Self {
@@ -123,7 +132,7 @@ impl SqlError {
     }
 
     pub fn with_detail(self, detail: impl Into<String>) -> Self {
-        Self { detail: Some(detail.into()), ..self }
+        Self { detail: Some(shortened(detail.into())), ..self }
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {

@@ -2,9 +2,16 @@
 
 use std::borrow::Cow;
 
+use crate::function::made;
 use crate::{
     Ambient, AmbientCall, Comparison, Expr, Function, SqlError, SqlResult, SqlState, Value, cast,
+    meter,
 };
+
+/// What a node of an expression costs, besides the bytes that it reads and makes.
+const NODE_STEPS: u64 = 16;
+const CAST_STEPS: u64 = 100;
+const CAST_STEPS_PER_BYTE: u64 = 6;
 
 /// What an expression sees besides its own row.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,7 +62,19 @@ impl Expr {
         scope: &Scope,
         ambient: &mut dyn Ambient,
     ) -> SqlResult<Value> {
-        Evaluator { row, scope, ambient }.borrow(self).map(Cow::into_owned)
+        let mut evaluator = Evaluator { row, scope, ambient };
+        match self {
+            Expr::Const(_) | Expr::Column(_) | Expr::Outer { .. } | Expr::Param(_) => {
+                evaluator.compute(self)
+            }
+            _ => meter::evaluation(|| evaluator.value(self)),
+        }
+    }
+
+    /// Evaluates one that [is total](Expr::is_total). Its cost is counted but never stops it, so a
+    /// row gives the same value when it is removed from a summary as when it was added.
+    pub fn eval_total(&self, row: &[Value]) -> Value {
+        meter::total(|| self.eval(row, &Scope::default())).unwrap_or(Value::Null)
     }
 
     /// Whether it is true, rather than false or null.
@@ -69,7 +88,7 @@ impl Expr {
     /// part that fails is left as it is, to fail only if it is reached.
     pub fn resolve(&self, params: &[Value], ambient: &mut dyn Ambient) -> SqlResult<Expr> {
         let mut resolved = self.clone();
-        resolved.resolve_in_place(&Scope::new(params), ambient)?;
+        meter::evaluation(|| resolved.resolve_in_place(&Scope::new(params), ambient))?;
         Ok(resolved)
     }
 
@@ -91,10 +110,12 @@ impl Expr {
 
     /// Replaces every part that depends on nothing, and does not fail, with its value.
     pub fn fold(mut self) -> Expr {
-        self.visit_mut(&mut |node| {
-            if node.children().iter().all(|child| child.as_const().is_some()) {
-                node.fold_node();
-            }
+        meter::evaluation(|| {
+            self.visit_mut(&mut |node| {
+                if node.children().iter().all(|child| child.as_const().is_some()) {
+                    node.fold_node();
+                }
+            });
         });
         self
     }
@@ -119,8 +140,14 @@ fn column_of(row: Option<&[Value]>, column: usize) -> SqlResult<&Value> {
     value.ok_or_else(|| SqlError::internal(format!("the row has no column {column}")))
 }
 
-fn compare(comparison: Comparison, left: &Value, right: &Value) -> Option<bool> {
-    (!left.is_null() && !right.is_null()).then(|| comparison.accepts(left.sql_cmp(right)))
+#[inline]
+fn compare(comparison: Comparison, left: &Value, right: &Value) -> SqlResult<Option<bool>> {
+    let read = match (left, right) {
+        (Value::Text(left), Value::Text(right)) => left.len().min(right.len()) / 8,
+        _ => left.weight() + right.weight(),
+    };
+    meter::spend(8 + read as u64)?;
+    Ok((!left.is_null() && !right.is_null()).then(|| comparison.accepts(left.sql_cmp(right))))
 }
 
 /// `AND` if `decisive` is false, `OR` if it is true. It stops at the first decisive term.
@@ -154,14 +181,20 @@ impl<'a> Evaluator<'a, '_> {
         Ok(self.borrow(expr)?.as_bool())
     }
 
+    #[inline]
     fn value(&mut self, expr: &'a Expr) -> SqlResult<Value> {
+        meter::spend(NODE_STEPS)?;
+        self.compute(expr)
+    }
+
+    fn compute(&mut self, expr: &'a Expr) -> SqlResult<Value> {
         match expr {
             Expr::Const(value) => Ok(value.clone()),
             Expr::Column(column) => column_of(Some(self.row), *column).cloned(),
             Expr::Outer { depth, column } => column_of(self.scope.outer(*depth), *column).cloned(),
             Expr::Param(index) => self.scope.param(*index).cloned(),
             Expr::Compare(comparison, left, right) => {
-                Ok(compare(*comparison, &*self.borrow(left)?, &*self.borrow(right)?).into())
+                Ok(compare(*comparison, &*self.borrow(left)?, &*self.borrow(right)?)?.into())
             }
             Expr::Any(comparison, value, array) => self.any(*comparison, value, array),
             Expr::And(terms) => connect(false, terms.iter().map(|term| self.truth(term))),
@@ -172,10 +205,14 @@ impl<'a> Evaluator<'a, '_> {
                 let mut values = options.iter().map(|option| self.value(option));
                 values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))
             }
-            Expr::Array(elements) => self.values(elements).map(Value::array),
+            Expr::Array(elements) => {
+                made(Value::try_array(elements.iter().map(|e| self.value(e)))?)
+            }
             Expr::Case { arms, otherwise } => self.case(arms, otherwise),
             Expr::Cast { input, from, to, modifier, explicit } => {
-                cast::apply(self.value(input)?, *from, *to, *modifier, *explicit)
+                let input = self.value(input)?;
+                meter::spend(CAST_STEPS + CAST_STEPS_PER_BYTE * input.weight() as u64)?;
+                made(cast::apply(input, *from, *to, *modifier, *explicit)?)
             }
             Expr::Call(function, args) => self.call(*function, args),
         }
@@ -193,7 +230,7 @@ impl<'a> Evaluator<'a, '_> {
     ) -> SqlResult<Value> {
         let (value, array) = (self.borrow(value)?, self.borrow(array)?);
         let Some(elements) = array.as_array() else { return Ok(Value::Null) };
-        connect(true, elements.iter().map(|element| Ok(compare(comparison, &value, element))))
+        connect(true, elements.iter().map(|element| compare(comparison, &value, element)))
     }
 
     fn case(&mut self, arms: &'a [(Expr, Expr)], otherwise: &'a Expr) -> SqlResult<Value> {

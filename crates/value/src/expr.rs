@@ -219,15 +219,29 @@ impl Expr {
         !self.contains(&|node| matches!(node, Expr::Column(_) | Expr::Outer { .. }))
     }
 
-    /// Whether evaluation cannot fail, whatever the row.
+    /// Whether [`Expr::eval_total`] cannot fail, and passes over the row only a bounded number of
+    /// times, whatever the row.
     pub fn is_total(&self) -> bool {
-        !self.contains(&|node| match node {
-            Expr::Call(function, args) => !function.is_total(args),
+        const MAX_COST: usize = 512;
+        self.total_cost().is_some_and(|cost| cost <= MAX_COST)
+    }
+
+    /// In comparisons; `None` if it may fail.
+    fn total_cost(&self) -> Option<usize> {
+        const CALL: usize = 16;
+        let own = match self {
+            Expr::Call(function, args) => function.is_total(args).then_some(CALL + args.len())?,
             Expr::Cast { from, to, modifier, explicit, .. } => {
-                !crate::cast::is_total(*from, *to, *modifier, *explicit)
+                crate::cast::is_total(*from, *to, *modifier, *explicit).then_some(CALL)?
             }
-            _ => false,
-        })
+            // Each copy of a column makes the array heavier.
+            Expr::Array(elements) => {
+                8 * CALL * elements.iter().filter(|element| !element.is_row_independent()).count()
+            }
+            Expr::Compare(..) | Expr::Any(..) => 1,
+            _ => 0,
+        };
+        self.children().into_iter().try_fold(own, |sum, child| Some(sum + child.total_cost()?))
     }
 
     /// Whether its row, outer rows and parameters alone decide its value.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde_json::value::RawValue;
 
-use crate::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
+use crate::{Numeric, SqlError, SqlResult, SqlState, Type, Value, meter};
 
 const MAX_DEPTH: usize = 200;
 
@@ -21,10 +21,29 @@ pub enum Json<'a> {
 }
 
 fn read<'a, T: serde::Deserialize<'a>>(text: &'a str) -> SqlResult<T> {
+    meter::spend(50 + 3 * text.len() as u64)?;
     serde_json::from_str(text).map_err(|error| {
         SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
             .with_detail(error.to_string())
     })
+}
+
+/// Members take far more memory than their text, so they are paid for before they are read.
+fn read_members<'a, T: serde::Deserialize<'a>>(text: &'a str, steps_each: u64) -> SqlResult<T> {
+    let (mut depth, mut commas, mut is_quoted, mut bytes) = (0_i64, 0, false, text.bytes());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_quoted = !is_quoted,
+            _ if is_quoted => {}
+            b'[' | b'{' => depth += 1,
+            b']' | b'}' => depth -= 1,
+            b',' if depth == 1 => commas += 1,
+            _ => {}
+        }
+    }
+    meter::spend((commas + 1) * steps_each)?;
+    read(text)
 }
 
 pub fn quote(text: &str) -> String {
@@ -33,8 +52,10 @@ pub fn quote(text: &str) -> String {
 
 /// `text` as a value of `ty`, which is `json` or `jsonb`.
 pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
-    let document = read::<&RawValue>(text)?.get();
-    Ok(if ty == Type::Json { text.into() } else { normalize(document, 0)?.into() })
+    meter::evaluation(|| {
+        let document = read::<&RawValue>(text)?.get();
+        Ok(if ty == Type::Json { text.into() } else { normalize(document, 0)?.into() })
+    })
 }
 
 fn normalize(text: &str, depth: usize) -> SqlResult<String> {
@@ -66,7 +87,8 @@ fn join(parts: impl Iterator<Item = SqlResult<String>>) -> SqlResult<String> {
     for part in parts {
         out.push_str(if out.is_empty() { "" } else { ", " });
         out.push_str(&part?);
-        crate::function::check_size(out.len())?;
+        meter::check_size(out.len())?;
+        meter::spend(100)?;
     }
     Ok(out)
 }
@@ -90,8 +112,8 @@ impl<'a> Json<'a> {
     pub fn read(text: &'a str) -> SqlResult<Json<'a>> {
         let text = text.trim_ascii();
         Ok(match text.bytes().next() {
-            Some(b'{') => Json::Object(read(text)?),
-            Some(b'[') => Json::Array(read(text)?),
+            Some(b'{') => Json::Object(read_members(text, 300)?),
+            Some(b'[') => Json::Array(read_members(text, 64)?),
             Some(b'"') => Json::String(read(text)?),
             Some(b't' | b'f' | b'n') => Json::Word(text),
             _ => Json::Number(text),
@@ -133,18 +155,25 @@ pub fn contains(outer: &str, inner: &str) -> SqlResult<bool> {
 }
 
 fn contains_alike(outer: &str, inner: &str) -> SqlResult<bool> {
-    let within =
-        |outer: &RawValue, inner: &RawValue| contains_alike(outer.get(), inner.get()) == Ok(true);
-    Ok(match (Json::read(outer)?, Json::read(inner)?) {
+    meter::spend(30)?;
+    let any_contains = |candidates: &[&RawValue], inner: &RawValue| {
+        let mut found = candidates.iter().map(|outer| contains_alike(outer.get(), inner.get()));
+        found.find(|found| *found != Ok(false)).unwrap_or(Ok(false))
+    };
+    let first_miss = match (Json::read(outer)?, Json::read(inner)?) {
         (Json::Object(outer), Json::Object(inner)) => inner
             .iter()
-            .all(|(key, inner)| outer.get(key).is_some_and(|outer| within(outer, inner))),
+            .map(|(key, inner)| any_contains(outer.get(key).copied().as_slice(), inner))
+            .find(|found| *found != Ok(true)),
         (Json::Array(outer), Json::Array(inner)) => {
-            inner.iter().all(|inner| outer.iter().any(|outer| within(outer, inner)))
+            inner.iter().map(|inner| any_contains(&outer, inner)).find(|found| *found != Ok(true))
         }
-        (Json::Number(a), Json::Number(b)) => a.parse::<Numeric>()?.sql_cmp(&b.parse()?).is_eq(),
-        _ => outer == inner,
-    })
+        (Json::Number(a), Json::Number(b)) => {
+            return Ok(a.parse::<Numeric>()?.sql_cmp(&b.parse()?).is_eq());
+        }
+        _ => return Ok(outer == inner),
+    };
+    first_miss.unwrap_or(Ok(true))
 }
 
 fn object(members: BTreeMap<String, &RawValue>) -> SqlResult<String> {

@@ -1,7 +1,8 @@
 //! SQL values, their encodings and scalar expressions, with PostgreSQL's semantics.
 //!
 //! Nothing here does I/O, reads a clock or draws a random number, so every replica that evaluates
-//! an expression gets the same answer. Text sorts as in the `C` collation and the time zone is UTC,
+//! an expression gets the same answer, and the same verdict on its cost ([`meter`]).
+//! Text sorts as in the `C` collation and the time zone is UTC,
 //! unless an expression names another.
 
 mod ambient;
@@ -13,6 +14,7 @@ mod expr;
 mod function;
 mod json;
 pub mod key;
+pub mod meter;
 mod numeric;
 pub mod resolve;
 pub mod row;
@@ -27,6 +29,7 @@ pub use error::{SqlError, SqlResult, SqlState};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
 pub use function::Function;
+pub use meter::Meter;
 pub use numeric::Numeric;
 pub use sum::Sum;
 pub use types::{Element, Named, Type};

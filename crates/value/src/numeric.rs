@@ -14,7 +14,7 @@ use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
 use serde::{Deserialize, Serialize};
 
 use crate::types::precision_and_scale;
-use crate::{SqlError, SqlResult, SqlState, Type};
+use crate::{SqlError, SqlResult, SqlState, Type, meter};
 
 const MAX_WHOLE_DIGITS: i64 = 131_072;
 const MAX_SCALE: i64 = 16_383;
@@ -63,6 +63,13 @@ impl Numeric {
 
     pub(crate) fn heap_size(&self) -> usize {
         size_of::<BigDecimal>() + self.0.as_bigint_and_scale().0.bits().div_ceil(64) as usize * 8
+    }
+
+    /// Converting between bases takes time that is quadratic in the length.
+    pub(crate) fn weight(&self) -> usize {
+        let scale = self.scale() as usize;
+        let words = self.0.as_bigint_and_scale().0.bits().div_ceil(64) as usize + scale / 19;
+        24 + 20 * words + words * words / 4
     }
 
     pub(crate) fn sql_cmp(&self, other: &Numeric) -> Ordering {
@@ -222,10 +229,10 @@ impl FromStr for Numeric {
             return Err(overflow());
         }
         let units: BigInt = digits.parse().map_err(|_| invalid())?;
-        Self::new(
-            BigDecimal::new(if signed.starts_with('-') { -units } else { units }, scale),
-            scale,
-        )
+        let units = if signed.starts_with('-') { -units } else { units };
+        let number = Self::new(BigDecimal::new(units, scale), scale)?;
+        meter::count(meter::STEPS_PER_BYTE * number.weight() as u64);
+        Ok(number)
     }
 }
 

@@ -5,7 +5,30 @@
 
 use smallvec::SmallVec;
 
-use crate::{Interval, Row, SqlError, SqlResult, Value};
+use crate::{Interval, Row, SqlError, SqlResult, SqlState, Value};
+
+/// The most that a row's values may [weigh](Value::weight) together.
+pub const MAX_BYTES: usize = 64 << 20;
+
+/// Returns a row's weight, unless that is too much to store or send. Values are shared, so a row
+/// that is cheap to hold may be huge once it is encoded.
+#[inline]
+pub fn check_size<'a>(values: impl IntoIterator<Item = &'a Value>) -> SqlResult<usize> {
+    values.into_iter().try_fold(0, |weight, value| {
+        let weight = weight + value.weight();
+        check_length(weight).map(|()| weight)
+    })
+}
+
+/// Fails if a row of so many bytes is too large.
+#[inline]
+pub fn check_length(bytes: usize) -> SqlResult<()> {
+    if bytes > MAX_BYTES {
+        let message = format!("a row would be larger than {} MiB", MAX_BYTES >> 20);
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
@@ -70,7 +93,8 @@ fn write_fixed(out: &mut impl Sink, tag: u8, bytes: &[u8]) {
 }
 
 fn write_sized(out: &mut impl Sink, tag: u8, bytes: &[u8]) {
-    let length = u32::try_from(bytes.len()).expect("messages and functions bound a value's size");
+    // Values weigh far less than this. If one ever did not, it would read as malformed.
+    let length = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
     write_fixed(out, tag, &length.to_le_bytes());
     out.put(bytes);
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Numeric;
+use crate::{Numeric, SqlResult, meter};
 
 /// A value does not know its exact type: all integer widths are `Int`, most strings are `Text`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,6 +103,36 @@ impl Value {
             }
             _ => 0,
         }
+    }
+
+    /// What limits and the [`meter`](crate::meter) take for its size in bytes. It is the same on
+    /// every machine, and more than its memory for a long number, which is slow to read and print.
+    #[inline]
+    pub fn weight(&self) -> usize {
+        match self {
+            Value::Text(text) | Value::Padded(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            Value::Numeric(numeric) => numeric.weight(),
+            Value::Array(elements) => elements.iter().map(Value::weight_as_element).sum(),
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn weight_as_element(&self) -> usize {
+        24 + self.weight()
+    }
+
+    /// An array that fails as soon as it weighs too much.
+    pub fn try_array(elements: impl Iterator<Item = SqlResult<Value>>) -> SqlResult<Value> {
+        let (mut array, mut weight) = (Vec::new(), 0);
+        for element in elements {
+            let element = element?;
+            weight += element.weight_as_element();
+            meter::check_size(weight)?;
+            meter::spend(32)?;
+            array.push(element);
+        }
+        Ok(Value::Array(array.into()))
     }
 
     /// The order of `ORDER BY`, for two values of one type. Nulls are equal, and last.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tributary_schema::{Amount, Catalog, Change, Definition, Input, Placement, Source};
 use tributary_store::{KeyRange, PREFIX_LEN, Result};
-use tributary_value::{Direction, Expr, Row, Scope, Value, key, row};
+use tributary_value::{Direction, Expr, Row, Value, key, row};
 
 use super::edits::{Edit, Edits};
 use super::layout::{Bucket, Layout, corrupt};
@@ -354,5 +354,5 @@ impl<'a> Deltas<'a> {
 /// A source's expressions are total. Should one fail all the same, null is something on which
 /// every replica agrees, and the write goes ahead.
 fn eval(expr: &Expr, row: &[Value]) -> Value {
-    expr.eval(row, &Scope::default()).unwrap_or(Value::Null)
+    expr.eval_total(row)
 }

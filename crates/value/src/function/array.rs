@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{TimeOp, check_size, mistyped, text};
+use super::{TimeOp, mistyped, text};
 use crate::{Interval, SqlError, SqlResult, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,17 +37,18 @@ impl ArrayOp {
         }
         let find =
             |array: &[Value], value: &Value| array.iter().position(|e| e.sql_cmp(value).is_eq());
-        let has = |array: &[Value], value: &Value| !value.is_null() && find(array, value).is_some();
         Ok(match (self, args) {
             (Concat, [Value::Null, Value::Null]) => Value::Null,
-            (Concat, [a, b]) => bounded(elements(a).iter().chain(elements(b)).cloned().map(Ok))?,
-            (Append, [a, b]) => bounded(elements(a).iter().chain([b]).cloned().map(Ok))?,
+            (Concat, [a, b]) => {
+                Value::try_array(elements(a).iter().chain(elements(b)).cloned().map(Ok))?
+            }
+            (Append, [a, b]) => Value::try_array(elements(a).iter().chain([b]).cloned().map(Ok))?,
             (Remove, [Value::Array(a), b]) => {
                 Value::array(a.iter().filter(|e| e.sql_cmp(b).is_ne()).cloned())
             }
             (Position, [a, b]) => find(elements(a), b).map(|at| at as i64 + 1).into(),
             (Split, [Value::Text(text), Value::Null]) => {
-                bounded(text.chars().map(|c| Ok(c.to_string().into())))?
+                Value::try_array(text.chars().map(|c| Ok(c.to_string().into())))?
             }
             _ if args.iter().any(Value::is_null) => Value::Null,
             (Length, [Value::Array(a), Value::Int(1)]) if !a.is_empty() => {
@@ -56,15 +57,19 @@ impl ArrayOp {
             (Lower, [Value::Array(a), Value::Int(1)]) if !a.is_empty() => Value::Int(1),
             (Length | Lower, _) => Value::Null,
             (Cardinality, [Value::Array(a)]) => Value::Int(a.len() as i64),
-            (Contains, [Value::Array(a), Value::Array(b)]) => b.iter().all(|e| has(a, e)).into(),
-            (Overlaps, [Value::Array(a), Value::Array(b)]) => b.iter().any(|e| has(a, e)).into(),
+            (Contains, [Value::Array(a), Value::Array(b)]) => {
+                b.iter().all(membership(a, b.len())).into()
+            }
+            (Overlaps, [Value::Array(a), Value::Array(b)]) => {
+                b.iter().any(membership(a, b.len())).into()
+            }
             (Join, [Value::Array(a), Value::Text(separator)]) => text::join(separator, a)?,
             (Split, [Value::Text(text), _]) if text.is_empty() => Value::array([]),
             (Split, [text, Value::Text(separator)]) if separator.is_empty() => {
                 Value::array([text.clone()])
             }
             (Split, [Value::Text(text), Value::Text(separator)]) => {
-                bounded(text.split(&**separator).map(|part| Ok(part.into())))?
+                Value::try_array(text.split(&**separator).map(|part| Ok(part.into())))?
             }
             (Series, [first, last]) => series(first, last, &Value::Int(1))?,
             (Series, [first, last, step]) => series(first, last, step)?,
@@ -73,15 +78,18 @@ impl ArrayOp {
     }
 }
 
-fn bounded(elements: impl Iterator<Item = SqlResult<Value>>) -> SqlResult<Value> {
-    let (mut array, mut size) = (Vec::new(), 0);
-    for element in elements {
-        let element = element?;
-        size += size_of::<Value>() + element.heap_size();
-        check_size(size)?;
-        array.push(element);
+/// Tells whether a value that is not null is in `array`, for so many questions.
+fn membership(array: &[Value], questions: usize) -> impl Fn(&Value) -> bool {
+    let mut sorted = Vec::new();
+    if questions > 8 {
+        sorted.extend(array);
+        sorted.sort_unstable_by(|a, b| a.sql_cmp(b));
     }
-    Ok(Value::Array(array.into()))
+    move |value| match () {
+        () if value.is_null() => false,
+        () if sorted.is_empty() => array.iter().any(|element| element.sql_cmp(value).is_eq()),
+        () => sorted.binary_search_by(|element| element.sql_cmp(value)).is_ok(),
+    }
 }
 
 fn series(first: &Value, last: &Value, step: &Value) -> SqlResult<Value> {
@@ -98,5 +106,7 @@ fn series(first: &Value, last: &Value, step: &Value) -> SqlResult<Value> {
         (Ok(previous), _) => Some(TimeOp::Add.call(&[previous.clone(), step.clone()])),
         (Err(_), _) => None,
     });
-    bounded(all.take_while(|next| !next.as_ref().is_ok_and(|next| next.sql_cmp(last) == direction)))
+    Value::try_array(
+        all.take_while(|next| !next.as_ref().is_ok_and(|next| next.sql_cmp(last) == direction)),
+    )
 }

@@ -4,8 +4,10 @@
 
 mod array;
 mod json;
+mod like;
 mod math;
 mod pattern;
+mod regex;
 mod template;
 mod text;
 mod time;
@@ -19,10 +21,8 @@ pub use self::pattern::PatternOp;
 pub use self::template::TemplateOp;
 pub use self::text::TextOp;
 pub use self::time::TimeOp;
-use crate::{Ambient, AmbientCall, Expr, SqlError, SqlResult, SqlState, Type, Value, wire};
-
-/// The most bytes that a function may return, so that one call cannot exhaust a node's memory.
-const MAX_RESULT_BYTES: usize = 256 << 20;
+use crate::meter::{self, check_size};
+use crate::{Ambient, AmbientCall, Expr, SqlError, SqlResult, Type, Value, wire};
 
 /// One overload of a function or operator. Get one from [`resolve`](crate::resolve).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,7 +55,8 @@ impl Function {
     pub(crate) fn is_total(self, args: &[Expr]) -> bool {
         match self {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => true,
-            Function::Subscript | Function::Print(_) => true,
+            Function::Subscript => true,
+            Function::Print(ty) => ty.element().is_none(),
             Function::Math(op, ty) => op.is_total(ty, args),
             Function::Text(op) => op.is_total(),
             Function::Pattern(op) => op.is_total(args),
@@ -67,7 +68,36 @@ impl Function {
         }
     }
 
+    /// The steps that it takes for each call, and for each byte of its arguments. One that can take
+    /// longer than that counts the rest itself.
+    fn price(self) -> (u64, u64) {
+        match self {
+            Function::Subscript | Function::Text(TextOp::OctetLength) => (0, 0),
+            Function::Array(ArrayOp::Length | ArrayOp::Lower | ArrayOp::Cardinality) => (0, 0),
+            Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => {
+                (0, 1)
+            }
+            Function::Math(..) => (8, 8),
+            Function::Text(op) => (50, op.steps_per_byte()),
+            Function::Pattern(_) | Function::Json(_) => (50, 2),
+            Function::Print(_) | Function::Array(_) => (100, 8),
+            Function::Template(TemplateOp::Format) => (100, 4),
+            Function::Template(TemplateOp::Timestamp) => (100, 600),
+            Function::Time(_) => (100, 8),
+            Function::Zone(_) | Function::Ambient(_) => (500, 8),
+        }
+    }
+
     pub(crate) fn call(self, args: &[Value], ambient: &mut dyn Ambient) -> SqlResult<Value> {
+        let (each_call, each_byte) = self.price();
+        meter::count(each_call);
+        for arg in args.iter().filter(|_| each_byte > 0) {
+            meter::spend(each_byte * arg.weight() as u64)?;
+        }
+        made(self.compute(args, ambient)?)
+    }
+
+    fn compute(self, args: &[Value], ambient: &mut dyn Ambient) -> SqlResult<Value> {
         let present = || args.iter().filter(|arg| !arg.is_null());
         match (self, args) {
             (Function::IsDistinct, [a, b]) => Ok(a.sql_cmp(b).is_ne().into()),
@@ -107,10 +137,10 @@ pub(crate) fn mistyped(function: impl std::fmt::Debug) -> SqlError {
     SqlError::internal(format!("{function:?} was called with arguments of the wrong types"))
 }
 
-pub fn check_size(bytes: usize) -> SqlResult<()> {
-    if bytes > MAX_RESULT_BYTES {
-        let message = format!("a value would be larger than {} MiB", MAX_RESULT_BYTES >> 20);
-        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-    }
-    Ok(())
+/// Counts a value that was just made, and fails if it weighs too much.
+#[inline]
+pub(crate) fn made(value: Value) -> SqlResult<Value> {
+    let weight = value.weight();
+    check_size(weight)?;
+    meter::make(weight).map(|()| value)
 }

@@ -1,9 +1,11 @@
 //! Functions on strings and bytes. Positions count characters from 1, and only ASCII has case.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{check_size, mistyped};
-use crate::{SqlError, SqlResult, SqlState, Type, Value, wire};
+use crate::{SqlError, SqlResult, SqlState, Type, Value, meter, wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TextOp {
@@ -61,6 +63,14 @@ impl TextOp {
         )
     }
 
+    pub(super) fn steps_per_byte(self) -> u64 {
+        match self {
+            Append | Concat | ConcatWith | Lower | Upper | Length | StartsWith | Repeat => 1,
+            Replace | SplitPart | Trim | TrimStart | TrimEnd | Decode => 12,
+            _ => 3,
+        }
+    }
+
     pub(super) fn call(self, args: &[Value]) -> SqlResult<Value> {
         match (self, args) {
             (Append, [Value::Bytes(a), Value::Bytes(b)]) => {
@@ -88,6 +98,7 @@ impl TextOp {
             (Upper, []) => text.to_ascii_uppercase().into(),
             (Capitalize, []) => capitalize(text).into(),
             (Translate, [Value::Text(from), Value::Text(to)]) => {
+                meter::spend(text.len() as u64 * (from.len() + to.len()) as u64)?;
                 let place = |c| from.chars().position(|listed| listed == c);
                 let translate = |c| place(c).map_or(Some(c), |place| to.chars().nth(place));
                 text.chars().filter_map(translate).collect::<String>().into()
@@ -147,9 +158,11 @@ impl TextOp {
     }
 
     fn trim<'a>(self, text: &'a str, set: &str) -> &'a str {
-        let text =
-            if self == TrimEnd { text } else { text.trim_start_matches(|c| set.contains(c)) };
-        if self == TrimStart { text } else { text.trim_end_matches(|c| set.contains(c)) }
+        let mut sorted = BTreeSet::new();
+        sorted.extend(set.chars().filter(|_| set.len() > 16));
+        let is_listed = |c| if sorted.is_empty() { set.contains(c) } else { sorted.contains(&c) };
+        let text = if self == TrimEnd { text } else { text.trim_start_matches(is_listed) };
+        if self == TrimStart { text } else { text.trim_end_matches(is_listed) }
     }
 
     fn pad(self, text: &str, width: i64, fill: &str) -> SqlResult<Value> {
@@ -191,10 +204,12 @@ fn split_part(text: &str, separator: &str, index: i64) -> SqlResult<Value> {
     if index == 0 {
         return Err(SqlError::invalid_parameter("field position must not be zero"));
     }
-    let parts: Vec<_> =
-        if separator.is_empty() { vec![text] } else { text.split(separator).collect() };
-    let index = usize::try_from(if index < 0 { parts.len() as i64 + index } else { index - 1 });
-    Ok(index.ok().and_then(|index| parts.get(index).copied()).unwrap_or("").into())
+    if separator.is_empty() {
+        return Ok(if matches!(index, 1 | -1) { text } else { "" }.into());
+    }
+    let parts = || text.split(separator);
+    let index = usize::try_from(if index < 0 { parts().count() as i64 + index } else { index - 1 });
+    Ok(index.ok().and_then(|index| parts().nth(index)).unwrap_or("").into())
 }
 
 fn character(code: i64) -> SqlResult<Value> {

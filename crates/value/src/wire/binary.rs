@@ -124,7 +124,7 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
             super::utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(ty))?)?,
             ty,
         )?,
-        Type::Array(element) => read_array(bytes, element.into())?,
+        Type::Array(element) => crate::meter::evaluation(|| read_array(bytes, element.into()))?,
         _ => super::parse(super::utf8(bytes)?, ty)?,
     })
 }
@@ -170,12 +170,9 @@ fn read_array(mut bytes: &[u8], ty: Type) -> SqlResult<Value> {
     if count > 0 && lower_bound != 1 {
         return Err(super::array_bounds());
     }
-    let mut elements = Vec::new();
-    for _ in 0..count {
-        elements.push(match word(&mut bytes)? {
-            -1 => Value::Null,
-            length => read(bytes.split_off(..length as usize).ok_or_else(|| malformed(ty))?, ty)?,
-        });
-    }
-    if bytes.is_empty() { Ok(Value::array(elements)) } else { Err(malformed(ty)) }
+    let array = Value::try_array((0..count).map(|_| match word(&mut bytes)? {
+        -1 => Ok(Value::Null),
+        length => read(bytes.split_off(..length as usize).ok_or_else(|| malformed(ty))?, ty),
+    }))?;
+    if bytes.is_empty() { Ok(array) } else { Err(malformed(ty)) }
 }

@@ -3,7 +3,7 @@
 use std::num::IntErrorKind;
 
 use crate::datetime::text as datetime;
-use crate::{SqlError, SqlResult, SqlState, Type, Value, cast, json};
+use crate::{SqlError, SqlResult, SqlState, Type, Value, cast, json, meter};
 
 const NAME_BYTES: usize = 63;
 
@@ -35,7 +35,7 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Interval => Value::Interval(datetime::parse_interval(text)?),
         Type::Uuid => Value::Uuid(uuid(text).ok_or_else(invalid)?),
         Type::Json | Type::Jsonb => json::parse(text, ty)?,
-        Type::Array(element) => array(text, element.into())?,
+        Type::Array(element) => meter::evaluation(|| array(text, element.into()))?,
     })
 }
 
@@ -127,16 +127,22 @@ fn array(text: &str, ty: Type) -> SqlResult<Value> {
     if rest.starts_with('{') {
         return Err(super::nested_array());
     }
-    let mut elements = Vec::new();
-    while !rest.is_empty() || !elements.is_empty() {
+    let mut has_more = !rest.is_empty();
+    let mut next = || {
         let (element, after) = array_element(rest).ok_or_else(malformed)?;
-        elements.push(element.map_or(Ok(Value::Null), |text| parse(&text, ty))?);
-        if after.is_empty() {
-            break;
+        let element = element.map_or(Ok(Value::Null), |text| parse(&text, ty))?;
+        if !after.is_empty() {
+            rest = after.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
         }
-        rest = after.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
-    }
-    Ok(Value::array(elements))
+        Ok((element, !after.is_empty()))
+    };
+    Value::try_array(std::iter::from_fn(|| {
+        has_more.then(|| {
+            let element;
+            (element, has_more) = next()?;
+            Ok(element)
+        })
+    }))
 }
 
 /// The first element, unless it is null, and what follows it.
