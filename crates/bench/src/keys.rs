@@ -24,7 +24,11 @@ pub struct Season(u64);
 
 impl Season {
     pub fn now() -> Season {
-        Season(unix_micros() as u64 / 1_000_000 / DRIFT_SECONDS)
+        Season::at(unix_micros() as u64 / 1_000_000)
+    }
+
+    pub fn at(seconds: u64) -> Season {
+        Season(seconds / DRIFT_SECONDS)
     }
 }
 
@@ -92,8 +96,12 @@ impl Keys {
     }
 
     pub fn draw(&self, data: &Data, query: Query, rng: &mut impl Rng) -> i64 {
+        self.draw_in(Season::now(), data, query, rng)
+    }
+
+    pub fn draw_in(&self, season: Season, data: &Data, query: Query, rng: &mut impl Rng) -> i64 {
         let rank = self.ranking(query).map_or(0, |ranking| ranking.draw(rng));
-        self.ranked(data, query, rank, Season::now())
+        self.ranked(data, query, rank, season)
     }
 
     pub fn read(&self, data: &Data, rng: &mut impl Rng) -> Read {

@@ -25,3 +25,11 @@ mod servers;
 mod verify;
 
 pub use command::{Bench, Demo};
+
+/// The job without a client, for a simulation to run.
+pub mod quillhouse {
+    pub use crate::data::Data;
+    pub use crate::job::{Query, WRITE_SHARE, schema, weighted};
+    pub use crate::keys::{Keys, Season};
+    pub use crate::model::Model;
+}

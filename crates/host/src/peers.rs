@@ -50,6 +50,7 @@ pub(crate) struct Peers {
     stopped: AtomicBool,
     sent: Counter,
     dropped: Counter,
+    reply_bytes: Counter,
 }
 
 impl Peers {
@@ -63,6 +64,8 @@ impl Peers {
             cluster: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
             sent: metrics.counter("tributary_peer_messages_total", "Messages and calls to peers."),
+            reply_bytes: metrics
+                .counter("tributary_peer_reply_bytes_total", "Bytes of peers' answers to calls."),
             dropped: metrics.counter(
                 "tributary_peer_drops_total",
                 "Messages and calls not sent because a peer was unreachable or its queue full.",
@@ -112,7 +115,10 @@ impl Peers {
     /// Acts on a frame that arrived on `link`.
     pub fn receive(&self, link: &Arc<Link>, frame: Frame) {
         let request = match frame.kind {
-            Kind::Response => return link.complete(frame.id, Ok(frame.body)),
+            Kind::Response => {
+                self.reply_bytes.add(frame.body.len() as u64);
+                return link.complete(frame.id, Ok(frame.body));
+            }
             Kind::Refused => return link.complete(frame.id, Err(CallError::NotDelivered)),
             Kind::Abandoned => return link.complete(frame.id, Err(CallError::Lost)),
             Kind::Request => true,

@@ -23,6 +23,7 @@ mod history;
 mod observer;
 mod oracle;
 mod queries;
+pub mod quillhouse;
 mod run;
 mod scenario;
 mod tables;

@@ -1,0 +1,151 @@
+//! The benchmark's data and traffic on a simulated cluster, to count what a request costs.
+//!
+//! Simulated time says nothing about speed. But messages and bytes are the real ones, and a cost
+//! that grows with the cluster shows in them long before there are machines to show it on.
+//!
+//! Invariant: every node brings the same data, memory and traffic, whatever the cluster's size.
+
+mod load;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use tributary_bench::quillhouse::{Data, Model, Query, WRITE_SHARE};
+use tributary_host::memory::Conditions;
+
+use self::traffic::Traffic;
+use crate::{Fleet, Layout, Verdict};
+
+const ZIPF: f64 = 1.15;
+/// The share of all distinct results that view memory has room for.
+const VIEW_SHARE: f64 = 0.1;
+/// The messages that reads and the upkeep of their results cause, by the start of their names.
+const FOR_READS: [&str; 4] = ["view.read", "shard.read", "shard.gather", "mirror."];
+
+/// One run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Setting {
+    #[arg(long, default_value_t = 40)]
+    pub nodes: usize,
+    /// How much data each node brings, where 1 is the whole of Quillhouse
+    #[arg(long, default_value_t = 0.00001)]
+    pub scale_each: f64,
+    /// Requests a second for each node
+    #[arg(long, default_value_t = 100)]
+    pub rate_each: usize,
+    #[arg(long, default_value_t = WRITE_SHARE)]
+    pub write_share: f64,
+    /// Simulated seconds before counting starts, and then of counting
+    #[arg(long, default_value_t = 10)]
+    pub seconds: u64,
+    /// Each node's memory for tables and sources, in bytes
+    #[arg(long, default_value_t = 16 << 20)]
+    pub storage_cache: usize,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// What the cluster's counters rose by while it was being counted.
+pub struct Costs {
+    nodes: usize,
+    requests: f64,
+    writes: f64,
+    counters: BTreeMap<String, f64>,
+}
+
+impl Setting {
+    /// The runtime's time must be paused.
+    pub async fn run(&self) -> Verdict<Costs> {
+        let data = Data::new(self.seed, self.scale_each * self.nodes as f64);
+        let model = data.and_then(|data| Model::new(data, ZIPF, 0, true));
+        let model = model.map_err(|error| error.to_string())?;
+        let fleet = Fleet::start(self.seed, self.layout(&model)).await?;
+        load::load(&fleet, &model.data).await?;
+        let delay = Duration::from_millis(1);
+        fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+
+        let traffic = Traffic::new(self, &fleet, &model);
+        traffic.run().await?;
+        let before = counters(&fleet);
+        let (requests, writes) = traffic.run().await?;
+        let mut counters = counters(&fleet);
+        counters.iter_mut().for_each(|(name, count)| *count -= before.get(name).unwrap_or(&0.0));
+        traffic.check_answers().await?;
+        fleet.check_alive()?;
+        Ok(Costs { nodes: self.nodes, requests: requests as f64, writes: writes as f64, counters })
+    }
+
+    fn layout(&self, model: &Model) -> Layout {
+        let results: u64 = Query::ALL.map(|query| model.wire_size(query)).iter().sum();
+        let mut layout = Layout { nodes: self.nodes, shards: self.nodes, ..Layout::default() };
+        layout.config.cache_memory = (results as f64 * VIEW_SHARE) as usize / self.nodes;
+        layout.config.bucket_cache = self.storage_cache;
+        layout.config.cluster.inline_bytes = 2048;
+        layout
+    }
+}
+
+/// Each counter, with its labels, summed over the nodes.
+fn counters(fleet: &Fleet) -> BTreeMap<String, f64> {
+    let mut sums = BTreeMap::new();
+    for node in fleet.nodes() {
+        let text = node.host.metrics().render();
+        let lines = text.lines().filter_map(|line| line.strip_prefix("tributary_"));
+        for (name, count) in lines.filter_map(|line| line.rsplit_once(' ')) {
+            if name.contains("_total") {
+                *sums.entry(name.to_owned()).or_default() += count.parse().unwrap_or(0.0);
+            }
+        }
+    }
+    sums
+}
+
+impl Costs {
+    fn sum(&self, start: &str) -> f64 {
+        let named = self.counters.iter().filter(|(name, _)| name.starts_with(start));
+        named.map(|(_, count)| count).sum()
+    }
+
+    /// Calls between nodes for reads and their maintenance, for each request.
+    pub fn calls(&self) -> f64 {
+        let calls = |kind| self.sum(&format!("peer_received_total{{type=\"{kind}"));
+        FOR_READS.map(calls).iter().sum::<f64>() / self.requests
+    }
+
+    /// All bytes that nodes received from their peers, for each request.
+    pub fn bytes(&self) -> f64 {
+        (self.sum("peer_received_bytes_total") + self.sum("peer_reply_bytes_total")) / self.requests
+    }
+
+    /// Bytes of frames into one node, for each write.
+    pub fn frame_bytes(&self) -> f64 {
+        let bytes = self.sum("peer_received_bytes_total{type=\"epoch.down");
+        bytes / self.nodes as f64 / self.writes
+    }
+
+    pub fn hit_rate(&self) -> f64 {
+        let hits = self.sum("cache_hits_total");
+        hits / (hits + self.sum("cache_misses_total"))
+    }
+}
+
+impl fmt::Display for Costs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, count) in self.counters.iter().filter(|(_, count)| **count > 0.0) {
+            writeln!(f, "{:12.4} {name}", count / self.requests)?;
+        }
+        write!(
+            f,
+            "{} nodes, {} requests, {:.1}% hits. For each request: {:.3} calls for reads, {:.0} \
+             bytes from peers. For each write: {:.0} bytes of frames into a node.",
+            self.nodes,
+            self.requests,
+            100.0 * self.hit_rate(),
+            self.calls(),
+            self.bytes(),
+            self.frame_bytes(),
+        )
+    }
+}
