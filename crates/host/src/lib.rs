@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+pub mod flights;
 mod link;
 pub mod memory;
 mod message;
@@ -38,7 +39,7 @@ pub mod watch;
 pub mod workers;
 
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, abortable};
@@ -58,6 +59,9 @@ trait Transport: Send + Sync + 'static {
     fn threads(&self) -> usize;
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    fn hidden_work(&self) -> Duration {
+        Duration::ZERO
+    }
     fn wall_clock(&self) -> SystemTime;
     fn random(&self) -> u64;
     fn fail(&self, host: &Host, reason: String);
@@ -134,6 +138,12 @@ impl Host {
             Ok(output) => output,
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// How long a piece of work takes beyond what the clock shows. That is nothing in production,
+    /// but a simulation's clock stands still while a task runs.
+    pub fn hidden_work(&self) -> Duration {
+        self.0.transport.hidden_work()
     }
 
     /// The time of day, which may differ between nodes and jump. Durations use `tokio::time`.

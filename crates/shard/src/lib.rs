@@ -19,4 +19,4 @@ pub use machine::{
     check_constraints, duplicate,
 };
 pub use protocol::*;
-pub use service::Worth;
+pub use service::{Admission, Work, Worth};

@@ -81,6 +81,8 @@ impl Scenario {
             stalls: Stalls {
                 probability: dice.pick(&[0.0, 0.01, 0.05, 0.2]),
                 longest: Duration::from_millis(dice.pick(&[1, 3, 10])),
+                // From nothing to so much that a few dozen clients overload a node.
+                work: Duration::from_micros([0, 0, 200, 4000][clients % 4]),
             },
             duration,
             faults,

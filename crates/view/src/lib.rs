@@ -174,7 +174,7 @@ impl Views {
             caches: papaya::HashMap::default(),
             residents: Arc::new(Residents::new(budget, done)),
             policy: Policy::new(budget),
-            fills: Fills::new(host.threads()),
+            fills: Fills::default(),
             forwarding: Forwarding::new(metrics),
             host,
             cluster,

@@ -1,4 +1,4 @@
-//! Which results deserve memory.
+//! Which results deserve memory. Nothing else decides that.
 //!
 //! A result's *score* is the work that it saves for each byte that it takes: how often it has been
 //! read of late, times what a read costs without it. A newcomer gets in only by beating the score
@@ -10,7 +10,14 @@
 //! is also believed only as far as the time since its last read bears it out.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize};
+
+use crate::maintain::RESULT_OVERHEAD;
+
+/// A key that has been read this often of late is surely hot, and no accident of the sketch.
+pub const POPULAR: u8 = 8;
+/// A key must be read this often here before it gets a second copy, however much room there is.
+const COPIED_FROM: u8 = 3;
 
 /// Recent reads of one key. Racing increments may be lost, which does no harm.
 #[derive(Default)]
@@ -80,6 +87,7 @@ pub struct Policy {
     recorded: AtomicUsize,
     /// The bits of the score to beat. Zero while there is room.
     bar: AtomicU32,
+    is_overloaded: AtomicBool,
 }
 
 /// What a read of a key costs if it is not resident here, in rough microseconds.
@@ -142,13 +150,13 @@ impl FillCost {
     }
 
     /// How many times asking the owner costs as much as one fill.
-    pub fn in_hops(&self) -> f32 {
+    fn in_hops(&self) -> f32 {
         self.calls.get() + self.work.get() / Saving::of_hop(0).0
     }
 
-    /// Whether a fill from local replicas is less work than asking another node, as for a count.
+    /// Whether a fill is less work than asking another node, as for a count that is at hand.
     pub fn is_below_a_hop(&self) -> bool {
-        (f32::MIN_POSITIVE..Saving::of_hop(0).0).contains(&self.work.get())
+        (f32::MIN_POSITIVE..1.0).contains(&self.in_hops())
     }
 }
 
@@ -156,7 +164,8 @@ impl Policy {
     pub fn new(budget: usize) -> Self {
         let counters = (budget / 128).clamp(1 << 10, 1 << 24);
         let sketch = std::iter::repeat_with(Frequency::default).take(counters).collect();
-        Self { sketch, recorded: AtomicUsize::new(0), bar: AtomicU32::new(0) }
+        let (recorded, bar, is_overloaded) = Default::default();
+        Self { sketch, recorded, bar, is_overloaded }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -206,9 +215,26 @@ impl Policy {
 
     /// Once memory is full, a key that has been read only once never displaces another. Most such
     /// keys are not read again, and letting one in and out costs about as much as its fill.
+    ///
+    /// In a flood of cold keys, many seem to have been read a few times. They would push out keys
+    /// whose readers then join the flood, so under overload only a popular key displaces another.
     pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
-        let bar = self.bar();
-        bar == 0.0 || reads > 1 && saving.score(reads, bytes) >= bar
+        let (bar, least) = (self.bar(), if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 });
+        bar == 0.0 || reads >= least && saving.score(reads, bytes) >= bar
+    }
+
+    /// What a copy of another node's result would save, if one should be made here. A copy takes a
+    /// fill, which is worth it once asking has cost as much.
+    pub fn saving_of_copy(&self, cost: &FillCost, reads: u8, reply_bytes: usize) -> Option<Saving> {
+        let (saving, size) = (Saving::of_hop(reply_bytes), RESULT_OVERHEAD + reply_bytes * 3 / 2);
+        let is_due = reads >= COPIED_FROM.saturating_add(cost.in_hops() as u8);
+        (is_due && self.admits(saving, reads, size)).then_some(saving)
+    }
+
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        if self.is_overloaded.load(Relaxed) != is_overloaded {
+            self.is_overloaded.store(is_overloaded, Relaxed);
+        }
     }
 
     pub fn bar(&self) -> f32 {

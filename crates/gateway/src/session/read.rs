@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
 use tributary_schema::{Cache, Catalog, Query};
-use tributary_shard::Worth;
+use tributary_shard::{Work, Worth};
 use tributary_value::wire::Format;
 use tributary_value::{Row, Scope, SqlError, SqlResult, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
@@ -146,8 +146,11 @@ impl Session {
             (self.shared.shards.clone(), super::report::reads_tables(&query.rel));
         let rows = self.evaluate(query, call.params, locks, &call.prepared.catalog);
         // What asks only about the cluster itself is most needed when that is overloaded.
-        let rows =
-            if reads_tables { shards.in_turn(Worth::OneRead, rows).await? } else { rows.await };
+        let rows = if reads_tables {
+            shards.admission().run(Work::Read(Worth::OneRead), rows).await?
+        } else {
+            rows.await
+        };
         let time = started.elapsed();
         self.shared.metrics.uncached_reads.observe(time);
         if !locks && reads_tables {

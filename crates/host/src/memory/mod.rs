@@ -42,6 +42,8 @@ pub struct Conditions {
 pub struct Stalls {
     pub probability: f64,
     pub longest: Duration,
+    /// See [`Host::hidden_work`].
+    pub work: Duration,
 }
 
 /// Starts out perfect: nothing is delayed or lost.
@@ -196,7 +198,7 @@ impl Network {
     fn with_stalls(self, mut task: BoxFuture<'static, ()>) -> impl Future<Output = ()> {
         let mut stall: Option<Pin<Box<Sleep>>> = None;
         std::future::poll_fn(move |context| {
-            let Stalls { probability, longest } = self.0.lock().stalls;
+            let Stalls { probability, longest, .. } = self.0.lock().stalls;
             if stall.is_none() && probability > 0.0 && self.fraction() < probability {
                 stall = Some(Box::pin(tokio::time::sleep(longest.mul_f64(self.fraction()))));
             }
@@ -245,6 +247,10 @@ impl Transport for Memory {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn(Box::pin(async move { work() }));
+    }
+
+    fn hidden_work(&self) -> Duration {
+        self.network.0.lock().stalls.work
     }
 
     fn wall_clock(&self) -> SystemTime {

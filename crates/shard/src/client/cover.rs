@@ -84,7 +84,7 @@ impl Client {
 impl Shards {
     /// How many other nodes a lookup of this many keys calls, on average.
     pub fn calls_for(&self, keys: usize) -> f32 {
-        if self.are_all_local() { 0.0 } else { self.0.cover().calls_for(keys) }
+        self.0.cover().calls_for(keys)
     }
 }
 

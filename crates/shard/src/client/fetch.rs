@@ -7,14 +7,10 @@
 //! multiplies the load by the number of replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{NodeId, NodeState, ShardId};
@@ -25,8 +21,6 @@ use super::{Client, Lane, ReadError};
 use crate::ReadFailure;
 use crate::messages::{Answer, Question, Read, Unanswered};
 
-/// How long a node that was slow or silent is asked last.
-const SUSPICION: Duration = Duration::from_secs(1);
 /// The first pause after every replica has been asked in vain. It doubles.
 const PAUSE: Duration = Duration::from_millis(4);
 const MAX_PAUSE: Duration = Duration::from_millis(128);
@@ -38,54 +32,17 @@ struct Patience {
     total: Duration,
 }
 
-const BRIEF: Patience = Patience {
-    hedge: Duration::from_millis(10),
-    call: Duration::from_millis(700),
-    total: Duration::from_millis(1500),
-};
+impl Patience {
+    fn brief(hedge: Duration) -> Self {
+        Self { hedge, call: Duration::from_millis(700), total: Duration::from_millis(1500) }
+    }
+}
+
 const BULKY: Patience = Patience {
     hedge: Duration::from_millis(200),
     call: Duration::from_secs(4),
     total: Duration::from_secs(4),
 };
-
-/// The nodes that were lately slow or silent, and until when that is held against them.
-#[derive(Default)]
-pub(super) struct Suspects(Mutex<FxHashMap<NodeId, Instant>>);
-
-impl Suspects {
-    pub fn add(&self, node: NodeId) {
-        self.0.lock().insert(node, Instant::now() + SUSPICION);
-    }
-
-    pub fn contains(&self, node: NodeId, now: Instant) -> bool {
-        self.0.lock().get(&node).is_some_and(|until| now < *until)
-    }
-}
-
-/// A moving average of how long other nodes take to answer, in microseconds. When all of them are
-/// slow, because they are busy or far away, asking two would only add to their work.
-#[derive(Default)]
-pub(super) struct Pace(AtomicU64);
-
-impl Pace {
-    const SMOOTHING: u64 = 32;
-    /// How many times the usual wait passes before another replica is asked.
-    const SLACK: u64 = 4;
-    /// Leaves a step of the views time for the second replica.
-    const LONGEST_HEDGE: Duration = Duration::from_millis(80);
-
-    fn record(&self, wait: Duration) {
-        let (usual, wait) = (self.0.load(Relaxed), wait.min(Self::LONGEST_HEDGE));
-        let sum = usual * (Self::SMOOTHING - 1) + wait.as_micros() as u64;
-        self.0.store(sum / Self::SMOOTHING, Relaxed);
-    }
-
-    fn patience(&self) -> Patience {
-        let hedge = Duration::from_micros(Self::SLACK * self.0.load(Relaxed));
-        Patience { hedge: hedge.clamp(BRIEF.hedge, Self::LONGEST_HEDGE), ..BRIEF }
-    }
-}
 
 /// A question that is still open.
 struct Inquiry {
@@ -179,7 +136,7 @@ struct Search<'a> {
 impl Search<'_> {
     async fn run(mut self, answers: &mut [Option<Answer>]) -> Result<(), ReadError> {
         let bulky = self.open.iter().any(|inquiry| inquiry.question.is_bulky());
-        let patience = if bulky { BULKY } else { self.client.pace.patience() };
+        let patience = if bulky { BULKY } else { Patience::brief(self.client.health.patience()) };
         let deadline = Instant::now() + patience.total;
         let mut calls = FuturesUnordered::new();
         loop {
@@ -192,7 +149,7 @@ impl Search<'_> {
                 biased;
                 Some((sent, reply)) = calls.next() => {
                     if !bulky && reply.2.is_ok() {
-                        self.client.pace.record(sent.elapsed());
+                        self.client.health.answered(sent.elapsed());
                     }
                     self.hear(reply, answers)?;
                 }
@@ -223,7 +180,7 @@ impl Search<'_> {
             }
             // What is left of a shard without a majority is asked once, since it cannot catch up.
             let is_lost = !membership.is_available(inquiry.shard);
-            let node = client.best_replica(&cover, inquiry, now);
+            let node = client.best_replica(&cover, inquiry);
             let Some(node) = node.filter(|node| !is_lost || membership.is_live(*node)) else {
                 if let Some(error) = inquiry.verdict.take() {
                     return Err(error);
@@ -269,8 +226,11 @@ impl Search<'_> {
 
     fn hear(&mut self, reply: Reply, answers: &mut [Option<Answer>]) -> Result<(), ReadError> {
         let (node, inquiries, results) = reply;
-        let suspects = &self.client.suspects;
-        let mut results = results.inspect_err(|_| suspects.add(node)).into_iter().flatten();
+        let (health, membership) = (&self.client.health, self.client.cluster.membership());
+        if let (Err(_), Some(address)) = (&results, membership.address(node)) {
+            health.failed(address);
+        }
+        let mut results = results.into_iter().flatten();
         for index in inquiries {
             let (inquiry, result) = (&mut self.open[index], results.next());
             let overtaken = inquiry.working.iter().position(|working| *working == node);
@@ -279,7 +239,9 @@ impl Search<'_> {
             match result {
                 _ if inquiry.answered => {}
                 Some(Ok(answer)) => {
-                    inquiry.working[..overtaken].iter().for_each(|slow| suspects.add(*slow));
+                    let slow = inquiry.working[..overtaken].iter();
+                    slow.filter_map(|it| membership.address(*it))
+                        .for_each(|it| health.was_late(it));
                     inquiry.answered = true;
                     answers[inquiry.slot] = Some(answer);
                 }
@@ -298,14 +260,15 @@ impl Client {
     /// The most promising replica that has not been asked. This node comes first, where a replica
     /// that is only just behind is waited for. Then comes the cover's choice, and among the others an
     /// order of this node's own spreads the load.
-    fn best_replica(&self, cover: &Cover, inquiry: &Inquiry, now: Instant) -> Option<NodeId> {
+    fn best_replica(&self, cover: &Cover, inquiry: &Inquiry) -> Option<NodeId> {
         let (me, membership) = (self.cluster.node_id(), &cover.membership);
         let replicas = &membership.shard(inquiry.shard)?.replication.replicas;
         let candidates = replicas.iter().copied().filter(|node| !inquiry.asked.contains(node));
         candidates.min_by_key(|&node| {
-            let state = membership.node(node).map(|member| member.state);
+            let member = membership.node(node);
+            let state = member.map(|member| member.state);
             let order = (node.0 ^ me.0).wrapping_mul(0x9e37_79b9);
-            let suspect = self.suspects.contains(node, now);
+            let suspect = member.is_some_and(|member| self.health.is_suspect(&member.address));
             let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
             (health, node != me, !cover.prefers(inquiry.shard, node), order)
         })

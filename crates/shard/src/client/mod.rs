@@ -13,6 +13,7 @@ mod error;
 mod fence;
 mod fetch;
 mod gather;
+mod health;
 mod lookup;
 mod outbox;
 mod planted;
@@ -32,9 +33,10 @@ use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
 pub use self::error::{ReadError, WriteError};
+pub use self::health::Health;
 pub use self::scan::Scan;
 pub use self::write::{Commit, Written};
-use crate::service::{self, Service, Worth};
+use crate::service::{self, Admission, Service};
 use crate::{Frozen, ReadFailure};
 
 /// Who a read is for, which decides how it is counted and whether it may be shed.
@@ -59,10 +61,8 @@ struct Client {
     service: Arc<Service>,
     store: Arc<dyn Store>,
     covers: cover::Covers,
-    suspects: fetch::Suspects,
-    pace: fetch::Pace,
+    health: Health,
     gatherings: gather::Gatherings,
-    detours: route::Detours,
     outboxes: outbox::Outboxes,
     writes: Counter,
     retried_transactions: Counter,
@@ -78,10 +78,8 @@ impl Shards {
             service: service.clone(),
             store: store.clone(),
             covers: cover::Covers::default(),
-            suspects: fetch::Suspects::default(),
-            pace: fetch::Pace::default(),
+            health: Health::default(),
             gatherings: gather::Gatherings::default(),
-            detours: route::Detours::default(),
             outboxes: outbox::Outboxes::new(host.random()),
             writes: metrics.counter("tributary_writes_total", "Writes that this node committed."),
             retried_transactions: metrics.counter(
@@ -100,19 +98,12 @@ impl Shards {
         shards
     }
 
-    /// Runs a fill or an uncached read in its turn, so that no number of them can slow hits much.
-    /// If this node has more of them than it can do, it may be refused before it begins.
-    pub async fn in_turn<T>(
-        &self,
-        worth: Worth,
-        work: impl Future<Output = T>,
-    ) -> Result<T, ReadError> {
-        self.0.service.admission.run(worth, work).await.ok_or(ReadError::Overloaded)
+    pub fn admission(&self) -> &Admission {
+        &self.0.service.admission
     }
 
-    /// Whether work is waiting so long for its [turn](Self::in_turn) that some is refused.
-    pub fn is_overloaded(&self) -> bool {
-        self.0.service.admission.is_overloaded()
+    pub fn health(&self) -> &Health {
+        &self.0.health
     }
 
     /// This node's replica of a shard as it was at a recent epoch, if it has one that still knows.
@@ -131,10 +122,5 @@ impl Shards {
 
     pub(crate) fn local_replicas(&self) -> usize {
         self.0.service.replica_count()
-    }
-
-    /// Whether this node has a replica of every shard, so that no lookup need leave it.
-    pub fn are_all_local(&self) -> bool {
-        self.0.service.replica_count() >= self.0.cluster.membership().shards().len()
     }
 }

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tributary_epoch::ShardId;
 use tributary_host::{Address, CallError};
 
@@ -23,24 +21,6 @@ pub(super) const TIME_PER_OP: Duration = Duration::from_micros(50);
 /// Between calls that fail, and between looks at who leads.
 const PAUSE: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
-const DETOUR: Duration = Duration::from_secs(10);
-
-/// The nodes that calls from here have failed to reach, and until when to go round.
-#[derive(Default)]
-pub(super) struct Detours(RwLock<FxHashMap<Address, Instant>>);
-
-impl Detours {
-    fn is_needed(&self, to: &Address) -> bool {
-        self.0.read().get(to).is_some_and(|until| Instant::now() < *until)
-    }
-
-    fn set(&self, to: &Address, needed: bool) {
-        match needed {
-            true => self.0.write().insert(to.clone(), Instant::now() + DETOUR),
-            false => self.0.write().remove(to),
-        };
-    }
-}
 
 /// Why a call brought no result.
 pub(super) enum Miss {
@@ -108,9 +88,9 @@ impl<'a> Route<'a> {
 
     /// Goes by way of another replica if the direct way has lately failed, until that fails too.
     async fn send<R: ForLeader>(&self, to: &Address, request: R) -> Result<R::Response, CallError> {
-        let Client { host, detours, .. } = self.client;
-        let is_third = |node: &Address| node != host.address() && !detours.is_needed(node);
-        let detour = to != host.address() && detours.is_needed(to);
+        let Client { host, health, .. } = self.client;
+        let is_third = |node: &Address| node != host.address() && !health.needs_detour(node);
+        let detour = to != host.address() && health.needs_detour(to);
         let via = detour.then(|| self.live_replicas().into_iter().find(is_third)).flatten();
         let timeout = self.timeout;
         let response = match &via {
@@ -121,13 +101,13 @@ impl<'a> Route<'a> {
         };
         let failure = response.as_ref().err().copied();
         match (failure, via) {
-            (Some(CallError::NotDelivered), None) => detours.set(to, true),
+            (Some(CallError::NotDelivered), None) => health.set_detour(to, true),
             (Some(CallError::TimedOut), None) => {
                 // It may only have been slow, or have queued the call on a lock.
                 let probe = Read { lane: Lane::Maintenance, questions: Vec::new() };
-                detours.set(to, host.call(to, probe, PROBE_TIMEOUT).await.is_err());
+                health.set_detour(to, host.call(to, probe, PROBE_TIMEOUT).await.is_err());
             }
-            (Some(_), Some(_)) => detours.set(to, false),
+            (Some(_), Some(_)) => health.set_detour(to, false),
             _ => {}
         }
         response

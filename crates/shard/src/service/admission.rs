@@ -1,4 +1,8 @@
-//! Keeping fills and uncached reads from crowding out hits, and refusing those that do not fit.
+//! Admission: the one place where a read that is not a hit may be made to wait, or be refused.
+//!
+//! Fills, uncached statements and peers' calls for them must not crowd out hits. Three things are
+//! scarce, and [`Admission::run`] takes them in this order: this node's threads, other nodes'
+//! threads, and the memory of work in progress.
 //!
 //! Such work runs on the threads that answer hits. So it gets a *slice* of their time, after which
 //! it waits at a turnstile until everything else that was ready has run. A hit therefore waits for
@@ -9,18 +13,23 @@
 //! Work is refused only once many slices in a row have ended with more of it waiting, and then only
 //! if it has waited itself. A stall counts as one slice however long it is, so a pause or a noisy
 //! neighbour cannot cause a refusal. Everything that waits here is a client's statement or holds a
-//! permit for a peer's call, which bounds the queue.
+//! place for a peer's call, which bounds the queue.
+//!
+//! Invariant: work is refused before it has begun, or not at all.
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_host::workers::go_last;
-use tributary_host::{Counter, Metrics};
+use tributary_host::{Counter, Host};
+
+use crate::ReadError;
 
 /// For each thread. It is long enough that ordinary bursts of misses do not wait.
 const SLICE: Duration = Duration::from_millis(2);
@@ -37,6 +46,16 @@ const TURNS: u32 = 3;
 /// Waiting before a refusal also slows the clients that retry at once.
 const PATIENCE: Duration = Duration::from_millis(20);
 
+/// Beyond this many at once, fills are refused.
+const MOST_FILLS: usize = 512;
+/// Beyond this many at once, peers' calls are refused, unless they are for maintenance.
+const MOST_CALLS: usize = 2048;
+/// A fill is *wide* if it makes this many calls. Its work falls on other nodes, whose load this one
+/// cannot see. So each thread has only a few going, and the rest wait for a while.
+const WIDE_CALLS: f32 = 10.0;
+const WIDE_PER_THREAD: usize = 16;
+const WIDE_PATIENCE: Duration = Duration::from_millis(500);
+
 /// What a piece of work is good for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Worth {
@@ -44,49 +63,91 @@ pub enum Worth {
     /// It fills a key that is much in demand, or is part of a fill that has begun. Refusing
     /// it would only add to the load.
     ManyReads,
+    /// It costs no more than making it wait would.
+    Trifle,
 }
 
-pub(crate) struct Admission {
+/// What asks to be let in.
+#[derive(Clone, Copy)]
+pub enum Work {
+    /// A client's uncached statement, or a peer's call.
+    Read(Worth),
+    /// A fill, and how many calls to other nodes its like have made.
+    Fill(Worth, f32),
+}
+
+pub struct Admission {
+    host: Host,
     threads: u32,
     /// Nanoseconds of this slice that are used up.
     spent: AtomicU64,
     turnstile: Semaphore,
     waiting: AtomicU32,
     pressure: AtomicU32,
+    wide_fills: Semaphore,
+    fills: Semaphore,
+    calls: Arc<Semaphore>,
     shed: Counter,
 }
 
 impl Admission {
-    pub fn new(metrics: &Metrics, threads: usize) -> Self {
+    pub(crate) fn new(host: Host) -> Self {
         let help = "Fills, uncached statements and peers' reads that were refused for overload.";
         Self {
-            threads: threads as u32,
+            threads: host.threads() as u32,
             spent: AtomicU64::new(0),
-            turnstile: Semaphore::new(TURNS as usize * threads),
+            turnstile: Semaphore::new(TURNS as usize * host.threads()),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
-            shed: metrics.counter("tributary_shed_reads_total", help),
+            wide_fills: Semaphore::new(WIDE_PER_THREAD * host.threads()),
+            fills: Semaphore::new(MOST_FILLS),
+            calls: Arc::new(Semaphore::new(MOST_CALLS)),
+            shed: host.metrics().counter("tributary_shed_reads_total", help),
+            host,
         }
     }
 
-    /// `None` if the work was refused, before it began.
-    pub async fn run<T>(&self, worth: Worth, work: impl Future<Output = T>) -> Option<T> {
-        if self.must_wait() && Box::pin(self.wait_turn(worth)).await.is_none() {
+    /// Runs `task` in its turn, unless this node has more such work than it can do.
+    pub async fn run<T>(&self, work: Work, task: impl Future<Output = T>) -> Result<T, ReadError> {
+        let (Work::Read(worth) | Work::Fill(worth, _)) = work;
+        let refuse = || {
             self.shed.increment();
-            return None;
+            ReadError::Overloaded
+        };
+        if worth != Worth::Trifle && self.must_wait() {
+            Box::pin(self.wait_turn(worth)).await.ok_or_else(refuse)?;
         }
-        let mut work = pin!(work);
+        let _places = match work {
+            Work::Read(_) => None,
+            Work::Fill(_, calls) => Some(self.places_for_fill(calls).await.ok_or_else(refuse)?),
+        };
+        if worth == Worth::Trifle {
+            return Ok(task.await);
+        }
+        self.charge(self.host.hidden_work());
+        let mut task = pin!(task);
         let timed = poll_fn(|context| {
             let started = Instant::now();
-            let poll = work.as_mut().poll(context);
+            let poll = task.as_mut().poll(context);
             self.charge(started.elapsed());
             poll
         });
-        Some(timed.await)
+        Ok(timed.await)
     }
 
-    pub fn count_shed(&self) {
-        self.shed.increment();
+    /// A place for a peer's call, to be taken before it is given a task.
+    pub(crate) fn place_for_call(&self) -> Option<OwnedSemaphorePermit> {
+        self.calls.clone().try_acquire_owned().inspect_err(|_| self.shed.increment()).ok()
+    }
+
+    /// The wide place comes first, or wide fills that are only waiting would leave no other place
+    /// for narrow ones.
+    async fn places_for_fill(&self, calls: f32) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
+        let wide = match calls >= WIDE_CALLS {
+            true => Box::pin(timeout(WIDE_PATIENCE, self.wide_fills.acquire())).await.ok()?.ok(),
+            false => None,
+        };
+        Some([wide, Some(self.fills.try_acquire().ok()?)])
     }
 
     fn charge(&self, time: Duration) {
@@ -97,6 +158,7 @@ impl Admission {
         self.is_slice_over() || self.is_overloaded()
     }
 
+    /// Whether work is waiting so long for its turn that some is refused.
     pub fn is_overloaded(&self) -> bool {
         self.pressure.load(Relaxed) >= OVERLOADED
     }
@@ -113,10 +175,14 @@ impl Admission {
         let _permit = match (self.is_overloaded(), worth) {
             (false, _) => self.turnstile.acquire_many(TURNS).await,
             (true, Worth::OneRead) => timeout(PATIENCE, self.turnstile.acquire()).await.ok()?,
-            (true, Worth::ManyReads) => self.turnstile.acquire().await,
+            (true, _) => self.turnstile.acquire().await,
         };
         if self.must_wait() {
             go_last().await;
+            // Nothing else would make a simulation's clock show the time that work has taken.
+            if !self.host.hidden_work().is_zero() {
+                sleep(self.host.hidden_work()).await;
+            }
             self.start_slice();
         }
         Some(())
@@ -145,13 +211,13 @@ impl Drop for Waiting<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures::FutureExt;
     use futures::future::join_all;
+    use tributary_host::memory::Network;
 
     use super::*;
 
+    const ONE_READ: Work = Work::Read(Worth::OneRead);
     const FILL: Duration = Duration::from_micros(200);
 
     /// Takes this much of the thread's time, without letting anything else run.
@@ -164,7 +230,7 @@ mod tests {
         let client = |admission: Arc<Admission>| async move {
             let mut done = 0;
             for _ in 0..fills {
-                done += usize::from(admission.run(Worth::OneRead, work(FILL)).await.is_some());
+                done += usize::from(admission.run(ONE_READ, work(FILL)).await.is_ok());
                 tokio::task::yield_now().await;
             }
             done
@@ -176,7 +242,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_delays_other_tasks_by_a_slice_and_is_refused_until_it_ends() {
-        let admission = Arc::new(Admission::new(&Metrics::default(), 1));
+        let admission = Arc::new(Admission::new(Network::new(1).start("a:1")));
         let hits = tokio::spawn(async {
             let mut longest = Duration::ZERO;
             for _ in 0..1000 {
@@ -188,7 +254,7 @@ mod tests {
         });
         let popular = async {
             for _ in 0..5 {
-                assert!(admission.run(Worth::ManyReads, work(FILL)).await.is_some());
+                assert!(admission.run(Work::Read(Worth::ManyReads), work(FILL)).await.is_ok());
                 tokio::time::sleep(5 * PATIENCE).await;
             }
         };
@@ -202,10 +268,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn pauses_and_the_bursts_behind_them_are_not_overload() {
-        let admission = Arc::new(Admission::new(&Metrics::default(), 1));
+        let admission = Arc::new(Admission::new(Network::new(1).start("a:1")));
         for _ in 0..20 {
-            let pause = admission.run(Worth::OneRead, work(Duration::from_secs(5)));
-            assert_eq!(tokio::join!(clients(&admission, 300, 1), pause), ((300, 0), Some(())));
+            let pause = admission.run(ONE_READ, work(Duration::from_secs(5)));
+            assert_eq!(tokio::join!(clients(&admission, 300, 1), pause), ((300, 0), Ok(())));
             assert_eq!(clients(&admission, 2, 100).await.1, 0);
         }
     }

@@ -16,15 +16,14 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tributary_epoch::{Cluster, Opening, ShardHost, ShardId, ShardInfo};
 use tributary_host::watch;
 use tributary_host::{AbortHandle, Address, CallError, Host};
 use tributary_replica::{Group, Replicas, Status};
 use tributary_store::Store;
 
-use self::admission::Admission;
-pub use self::admission::Worth;
+pub use self::admission::{Admission, Work, Worth};
 use self::leader::Leader;
 use self::queue::Job;
 use self::reads::ReadCounters;
@@ -33,8 +32,6 @@ use crate::{Reader, ShardMachine, Shards};
 
 /// Calls that a leader has yet to look at. More are declined.
 const INBOX: usize = 4096;
-/// Past this many at once, only maintenance is taken on.
-const MAX_READ_CALLS: usize = 2048;
 /// For about this many seconds after it is settled, an epoch can be read whatever is written since.
 const UNDO_SECONDS: usize = 5;
 
@@ -43,8 +40,6 @@ pub(crate) struct Service {
     cluster: Cluster,
     replicas: ArcSwap<FxHashMap<ShardId, Arc<Replica>>>,
     pub admission: Admission,
-    /// A permit for each read call in progress.
-    calls: Arc<Semaphore>,
     counters: ReadCounters,
 }
 
@@ -70,8 +65,7 @@ impl Service {
     pub fn start(host: Host, cluster: Cluster) -> Arc<Self> {
         let service = Arc::new(Self {
             replicas: ArcSwap::default(),
-            admission: Admission::new(host.metrics(), host.threads()),
-            calls: Arc::new(Semaphore::new(MAX_READ_CALLS)),
+            admission: Admission::new(host.clone()),
             counters: ReadCounters::new(host.metrics()),
             host: host.clone(),
             cluster,

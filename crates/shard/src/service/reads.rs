@@ -11,7 +11,7 @@ use tributary_epoch::ShardId;
 use tributary_host::{Counter, Metrics, Responder};
 use tributary_value::SqlState;
 
-use super::{Replica, Service, Worth};
+use super::{Replica, Service, Work, Worth};
 use crate::messages::{Answer, Question, Read, Unanswered};
 use crate::{Lane, ReadFailure, Reader, Status};
 
@@ -115,11 +115,10 @@ impl Service {
     }
 
     pub(super) fn on_read(self: &Arc<Self>, read: Read, responder: Responder<Read>) {
-        let permit = self.calls.clone().try_acquire_owned();
         let (count, may_shed) = (read.questions.len(), read.lane != Lane::Maintenance);
         let shed = move || (0..count).map(|_| Err(Unanswered::Overloaded)).collect();
-        if permit.is_err() && may_shed {
-            self.admission.count_shed();
+        let permit = may_shed.then(|| self.admission.place_for_call());
+        if let Some(None) = permit {
             return responder.reply(shed());
         }
         // A task of its own, so that one connection's reads are spread over the threads.
@@ -130,7 +129,11 @@ impl Service {
         self.host.spawn(async move {
             let answering = service.answer_all(&read);
             responder.reply(match may_shed {
-                true => service.admission.run(worth, answering).await.unwrap_or_else(shed),
+                true => service
+                    .admission
+                    .run(Work::Read(worth), answering)
+                    .await
+                    .unwrap_or_else(|_| shed()),
                 false => answering.await,
             });
             drop(permit);

@@ -7,35 +7,23 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
 use tributary_epoch::Epoch;
+use tributary_host::flights::{Flight, Flights, Role};
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lane, Shards, Worth};
+use tributary_shard::{KeyRange, Lane, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::Answer;
-use super::flights::{Flight, Flights, Role};
 use crate::dataflow::{Circuit, Page, Upstream};
 use crate::maintain::{Candidate, Resting, least_size};
-use crate::policy::Saving;
+use crate::policy::{POPULAR, Saving};
 use crate::render::{Overrides, render};
 use crate::resident::Key;
 use crate::{CacheHandle, Request, Served, Views};
 
-/// Beyond this many at once, fills are refused.
-const MOST_FILLS: usize = 512;
-/// A fill is *wide* if those of its cache make this many calls. Its work falls on other nodes, whose
-/// load this one cannot see. So each thread has only a few going, and the rest wait for a while.
-const WIDE_CALLS: f32 = 10.0;
-const WIDE_PER_THREAD: usize = 16;
-const WIDE_PATIENCE: Duration = Duration::from_millis(500);
-/// The fill of a key that has been read this often is not refused for overload.
-const POPULAR: u8 = 8;
 /// The most that one fill may read from the shards.
 const MOST_BYTES: usize = 512 << 20;
 /// A fill lets other tasks run each time that it has read this much.
@@ -44,30 +32,8 @@ const TURN_BYTES: usize = 128 << 10;
 const TURN_LOOKUPS: usize = 256;
 
 type Filled = (Epoch, SqlResult<Arc<Page>>);
-pub type FillFlight = Flight<Filled>;
-
-pub struct Fills {
-    flights: Flights<Filled>,
-    permits: Semaphore,
-    wide: Semaphore,
-}
-
-impl Fills {
-    pub fn new(threads: usize) -> Self {
-        let (permits, wide) =
-            (Semaphore::new(MOST_FILLS), Semaphore::new(WIDE_PER_THREAD * threads));
-        Self { flights: Flights::default(), permits, wide }
-    }
-
-    /// A wide fill waits here, so that it is refused before it has cost any other node anything.
-    async fn gate(&self, cache: &CacheHandle) -> SqlResult<Option<SemaphorePermit<'_>>> {
-        if cache.fill_cost.calls() < WIDE_CALLS {
-            return Ok(None);
-        }
-        let permit = Box::pin(timeout(WIDE_PATIENCE, self.wide.acquire())).await;
-        permit.map(Result::ok).map_err(|_| SqlError::refused("too many keys are being filled"))
-    }
-}
+pub type FillFlight = Flight<Key, Filled>;
+pub type Fills = Flights<Key, Filled>;
 
 /// The shards at a fill's epoch.
 struct Upqueries<'a> {
@@ -84,7 +50,8 @@ impl Upqueries<'_> {
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
-        let turn = if is_wide && self.shards.are_all_local() { TURN_LOOKUPS } else { usize::MAX };
+        let is_local = || self.shards.calls_for(ranges.len()) == 0.0;
+        let turn = if is_wide && is_local() { TURN_LOOKUPS } else { usize::MAX };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
             let found = self.shards.lookup(source, self.epoch, part, Lane::Fill).await?;
@@ -158,7 +125,7 @@ impl Views {
             if let Some(served) = self.0.residents.read(request, key, epoch, out) {
                 return Ok(Answer { served, was_resident });
             }
-            let filled = match self.0.fills.flights.join(key) {
+            let filled = match self.0.fills.join(key) {
                 Role::Follower(follower) => {
                     // A result that is only waiting to be let in is as good as resident.
                     was_resident &= follower.is_answered();
@@ -189,17 +156,9 @@ impl Views {
         write(request, epoch, &evaluated.page, out)
     }
 
-    /// In a flood of cold keys, many seem to have been read a few times. They would push out keys
-    /// whose readers then join the flood, so under overload only a popular key displaces another.
-    pub(super) fn is_worth_keeping(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
-        let policy = &self.0.policy;
-        policy.admits(saving, reads, bytes)
-            && (reads >= POPULAR || policy.bar() == 0.0 || !self.0.shards.is_overloaded())
-    }
-
     /// Starts to keep a key that another node owns, without making any reader wait for it.
     pub(super) fn adopt(&self, request: &Request, key: &Key, saving: Saving) {
-        let Role::Leader(flight) = self.0.fills.flights.join(key) else { return };
+        let Role::Leader(flight) = self.0.fills.join(key) else { return };
         let (views, cache, key) = (self.clone(), request.cache.clone(), key.clone());
         let args: Row = request.args.to_vec();
         self.0.host.spawn(async move {
@@ -228,7 +187,7 @@ impl Views {
         flight.answer(filled.clone());
         let Ok(Evaluated { circuit, page, cost }) = evaluated else { return filled };
         let (reads, saving) = (self.0.policy.estimate(key.hash), saving.unwrap_or(cost));
-        if self.is_worth_keeping(saving, reads, least_size(&page)) {
+        if self.0.policy.admits(saving, reads, least_size(&page)) {
             let keys = circuit.keys(&cache.definition.plan, args);
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             self.0.inbox.offer(Candidate {
@@ -255,12 +214,11 @@ impl Views {
         if epoch > self.0.cluster.newest() {
             self.0.cluster.wait_epoch(epoch).await;
         }
-        let evaluating = self.evaluate_now(cache, args, epoch);
-        // Refusing the cheapest fills would save nothing.
-        if cache.fill_cost.is_below_a_hop() {
-            return evaluating.await;
-        }
-        self.0.shards.in_turn(worth, evaluating).await?
+        let worth = if cache.fill_cost.is_below_a_hop() { Worth::Trifle } else { worth };
+        let (admission, work) =
+            (self.0.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
+        self.0.policy.set_overloaded(admission.is_overloaded());
+        admission.run(work, self.evaluate_now(cache, args, epoch)).await?
     }
 
     async fn evaluate_now(
@@ -269,14 +227,6 @@ impl Views {
         args: &[Value],
         epoch: Epoch,
     ) -> SqlResult<Evaluated> {
-        // First, or wide fills that are only waiting would leave no permit for narrow ones.
-        let _wide = self.0.fills.gate(cache).await?;
-        let _permit = self
-            .0
-            .fills
-            .permits
-            .try_acquire()
-            .map_err(|_| SqlError::refused("too many keys are being filled"))?;
         let (lookups, bytes, calls) = Default::default();
         let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
         let (circuit, page) = Circuit::open(&cache.definition.plan, args, &upqueries).await?;

@@ -6,20 +6,17 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use tributary_epoch::{Epoch, NodeId};
+use tributary_epoch::Epoch;
+use tributary_host::flights::{Flights, Role};
 use tributary_host::{Address, Counter, Lane, Message, Metrics, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlResult, SqlState, row};
 
 use super::Answer;
-use super::flights::{Flights, Role};
 use super::handover::Handover;
-use crate::maintain::RESULT_OVERHEAD;
-use crate::policy::Saving;
+use crate::policy::POPULAR;
 use crate::resident::Key;
 use crate::{At, Formats, Request, Served, Views};
 
@@ -27,12 +24,6 @@ use crate::{At, Formats, Request, Served, Views};
 const PATIENCE: Duration = Duration::from_millis(250);
 /// The owner carries on with the fill for this long.
 const LONGEST_FILL: Duration = Duration::from_secs(2);
-/// For this long after a silence, the owner is not asked.
-const SHUNNED_FOR: Duration = Duration::from_millis(500);
-/// Readers of a key that is read this often share one request. For others it is not worth a lock.
-const SHARED_FROM: u8 = 8;
-/// A key must be read this often here before it gets a second copy, however much room there is.
-const ADOPTED_FROM: u8 = 3;
 /// A larger result is not sent to another node, which fills the key itself.
 const MOST_BYTES: usize = 4 << 20;
 
@@ -65,9 +56,8 @@ impl tributary_host::Request for Ask {
 }
 
 pub struct Forwarding {
-    flights: Flights<(Formats, Reply)>,
+    flights: Flights<Key, (Formats, Reply)>,
     pub(super) handover: Handover,
-    shunned: RwLock<FxHashMap<NodeId, Instant>>,
     unanswered: Counter,
 }
 
@@ -75,17 +65,7 @@ impl Forwarding {
     pub fn new(metrics: &Metrics) -> Self {
         let help = "Reads filled here because their key's owner was slow, overloaded or silent.";
         let unanswered = metrics.counter("tributary_unanswered_forwards_total", help);
-        let (flights, handover, shunned) = Default::default();
-        Self { flights, handover, shunned, unanswered }
-    }
-
-    fn is_shunned(&self, node: NodeId) -> bool {
-        let Some(until) = self.shunned.read().get(&node).copied() else { return false };
-        let is_over = until <= Instant::now();
-        if is_over {
-            self.shunned.write().remove(&node);
-        }
-        !is_over
+        Self { flights: Flights::default(), handover: Handover::default(), unanswered }
     }
 }
 
@@ -99,24 +79,24 @@ impl Views {
         reads: u8,
         out: &mut BytesMut,
     ) -> Option<SqlResult<Answer>> {
-        if request.cache.fill_cost.is_below_a_hop() && self.0.shards.are_all_local() {
+        if request.cache.fill_cost.is_below_a_hop() {
             return None;
         }
         let reply = match self.share_call(request, key, epoch, reads).await? {
             Ok(reply) => reply,
             Err(error) => return Some(Err(error)),
         };
-        let saving = Saving::of_hop(reply.rows.len());
-        let size = RESULT_OVERHEAD + reply.rows.len() * 3 / 2;
-        // A copy takes a fill, which is worth it once asking has cost as much.
-        let due = ADOPTED_FROM.saturating_add(request.cache.fill_cost.in_hops() as u8);
-        if reply.was_resident && reads >= due && self.is_worth_keeping(saving, reads, size) {
+        let (policy, cost) = (&self.0.policy, &request.cache.fill_cost);
+        if reply.was_resident
+            && let Some(saving) = policy.saving_of_copy(cost, reads, reply.rows.len())
+        {
             self.adopt(request, key, saving);
         }
         out.extend_from_slice(&reply.rows);
         Some(Ok(Answer { served: reply.served, was_resident: reply.was_resident }))
     }
 
+    /// Readers of a popular key share one request. For other keys that is not worth a lock.
     async fn share_call(
         &self,
         request: &Request<'_>,
@@ -129,8 +109,8 @@ impl Views {
             *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
         };
         // The first flight may have left before this read began, but the second cannot have.
-        for _ in 0..if reads >= SHARED_FROM { 2 } else { 0 } {
-            self.other_owner(key)?;
+        for _ in 0..if reads >= POPULAR { 2 } else { 0 } {
+            let owner = self.other_owner(key)?;
             match self.0.forwarding.flights.join(key) {
                 Role::Follower(follower) => {
                     if let Some((_, reply)) = follower.wait(suits).await {
@@ -138,42 +118,44 @@ impl Views {
                     }
                 }
                 Role::Leader(flight) => {
-                    let reply = self.call(request, key, epoch).await?;
+                    let reply = self.call(&owner, request, key, epoch).await?;
                     return Some(
                         reply.inspect(|reply| flight.answer((request.formats, reply.clone()))),
                     );
                 }
             }
         }
-        self.call(request, key, epoch).await
+        self.call(&self.other_owner(key)?, request, key, epoch).await
     }
 
     /// The key's owner, if that is another node and is answering.
-    fn other_owner(&self, key: &Key) -> Option<(NodeId, Address)> {
+    fn other_owner(&self, key: &Key) -> Option<Address> {
         let membership = self.0.cluster.membership();
         let owner = self.0.forwarding.handover.owner(&membership, key.hash)?;
-        let is_worth_asking =
-            owner != self.0.cluster.node_id() && !self.0.forwarding.is_shunned(owner);
-        is_worth_asking.then(|| Some((owner, membership.address(owner)?.clone())))?
+        let address = membership.address(owner).filter(|_| owner != self.0.cluster.node_id())?;
+        (!self.0.shards.health().is_suspect(address)).then(|| address.clone())
     }
 
     async fn call(
         &self,
+        owner: &Address,
         request: &Request<'_>,
         key: &Key,
         epoch: Epoch,
     ) -> Option<SqlResult<Reply>> {
-        let (owner, address) = self.other_owner(key)?;
         let (cache, formats) = (request.cache.definition.id, request.formats);
         let epoch = epoch.max(self.0.cluster.settled());
         let at =
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
         let ask = Ask { cache, args: key.args.to_vec(), formats, at };
-        let reply = self.0.host.call(&address, ask, PATIENCE).await.unwrap_or_else(|_| {
-            self.0.forwarding.shunned.write().insert(owner, Instant::now() + SHUNNED_FOR);
-            None
-        });
-        self.0.forwarding.unanswered.add(reply.is_none().into());
+        let (health, sent) = (self.0.shards.health(), Instant::now());
+        let reply = self.0.host.call(owner, ask, PATIENCE).await;
+        let reply = reply.inspect_err(|_| health.failed(owner)).ok().flatten();
+        match &reply {
+            Some(Ok(Reply { was_resident: true, .. })) => health.answered(sent.elapsed()),
+            Some(_) => {}
+            None => self.0.forwarding.unanswered.increment(),
+        }
         reply
     }
 

@@ -4,7 +4,6 @@
 //! that disagree about who owns one, or an owner that does not answer, cost time and nothing else.
 
 mod fill;
-mod flights;
 mod forward;
 mod handover;
 mod list;

@@ -1,45 +1,49 @@
-//! Lets the readers of one key share one request.
+//! Single flight: lets all who want the same thing share one request for it.
 //!
-//! A flight lasts until its leader drops it, which may be long after it has an answer. An answer
-//! carries its epoch, and each follower must check that this suits it.
+//! The first to ask for a key is the flight's *leader*, and does the work. The others *follow*.
+//!
+//! A flight lasts until its leader drops it, which may be long after it has an answer. So an answer
+//! may be older than a follower's question, and each follower must check that it suits.
 
 use std::collections::hash_map::Entry;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tributary_host::watch;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::resident::Key;
+use crate::watch;
 
+/// Enough that a node's threads seldom want the same lock.
 const STRIPES: usize = 16;
 
-type Stripe<T> = Arc<Mutex<FxHashMap<Key, watch::Receiver<Option<T>>>>>;
+type Stripe<K, T> = Arc<Mutex<FxHashMap<K, watch::Receiver<Option<T>>>>>;
 
-pub struct Flights<T>([Stripe<T>; STRIPES]);
+pub struct Flights<K, T>([Stripe<K, T>; STRIPES]);
 
-pub enum Role<T> {
-    Leader(Flight<T>),
+pub enum Role<K: Hash + Eq, T> {
+    Leader(Flight<K, T>),
     Follower(Follower<T>),
 }
 
-pub struct Flight<T> {
-    stripe: Stripe<T>,
-    key: Key,
+pub struct Flight<K: Hash + Eq, T> {
+    stripe: Stripe<K, T>,
+    key: K,
     answer: watch::Sender<Option<T>>,
 }
 
 pub struct Follower<T>(watch::Receiver<Option<T>>);
 
-impl<T> Default for Flights<T> {
+impl<K, T> Default for Flights<K, T> {
     fn default() -> Self {
         Self(std::array::from_fn(|_| Arc::default()))
     }
 }
 
-impl<T> Flights<T> {
-    pub fn join(&self, key: &Key) -> Role<T> {
-        let stripe = &self.0[key.hash as usize % STRIPES];
+impl<K: Hash + Eq + Clone, T> Flights<K, T> {
+    pub fn join(&self, key: &K) -> Role<K, T> {
+        // The table inside uses the low bits and the highest.
+        let stripe = &self.0[(FxBuildHasher.hash_one(key) >> 32) as usize % STRIPES];
         match stripe.lock().entry(key.clone()) {
             Entry::Occupied(flight) => Role::Follower(Follower(flight.get().clone())),
             Entry::Vacant(gap) => {
@@ -51,13 +55,13 @@ impl<T> Flights<T> {
     }
 }
 
-impl<T> Flight<T> {
+impl<K: Hash + Eq, T> Flight<K, T> {
     pub fn answer(&self, answer: T) {
         self.answer.send_replace(Some(answer));
     }
 }
 
-impl<T> Drop for Flight<T> {
+impl<K: Hash + Eq, T> Drop for Flight<K, T> {
     fn drop(&mut self) {
         self.stripe.lock().remove(&self.key);
     }

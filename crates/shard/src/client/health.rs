@@ -1,0 +1,132 @@
+//! What this node has learned of its peers by calling them: who is slow, and who cannot be reached.
+//!
+//! The sequencer takes a second to call a node down, and never notices one that is merely slow or
+//! that only this node cannot reach. So everyone here who chooses among peers asks this table.
+//!
+//! Slow means slow by the others' standard. When all of them are, because they are busy or far
+//! away, asking two would only add to their work.
+//!
+//! Nothing here matters for safety: any peer that answers gives the same answer.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use tributary_host::Address;
+
+/// The usual wait is a moving average of about this many calls.
+const SMOOTHING: u64 = 32;
+/// A call is late after this many usual waits, by when all but a few in a hundred are answered.
+const SLACK: u32 = 4;
+/// A thread can be kept from its core for this long on a healthy machine.
+const LEAST_PATIENCE: Duration = Duration::from_millis(10);
+/// Leaves a step of the views time to ask someone else.
+const MOST_PATIENCE: Duration = Duration::from_millis(80);
+/// By then the sequencer knows if the peer is down.
+const LONGEST_SUSPICION: Duration = Duration::from_secs(1);
+/// A broken link is not news that anyone else brings, so it is remembered for longer.
+const DETOUR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Health {
+    /// Only those that have something held against them.
+    peers: RwLock<FxHashMap<Address, Record>>,
+    usual_micros: AtomicU64,
+}
+
+struct Record {
+    suspect_until: Instant,
+    /// How long it was last suspected for.
+    penalty: Duration,
+    detour_until: Instant,
+}
+
+impl Health {
+    /// How long to wait for one peer before trying another way as well.
+    pub fn patience(&self) -> Duration {
+        let usual = Duration::from_micros(self.usual_micros.load(Relaxed));
+        (SLACK * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    /// Some peer answered a small call after this long.
+    pub fn answered(&self, wait: Duration) {
+        let wait = wait.min(MOST_PATIENCE).as_micros() as u64;
+        let sum = self.usual_micros.load(Relaxed) * (SMOOTHING - 1) + wait;
+        self.usual_micros.store(sum / SMOOTHING, Relaxed);
+    }
+
+    /// The peer outlasted [`patience`](Self::patience). One stall costs it only a moment's calls,
+    /// but each time that it is late again as soon as it is asked, it is left alone for longer.
+    pub fn was_late(&self, peer: &Address) {
+        let (now, patience) = (Instant::now(), self.patience());
+        self.amend(peer, |record| {
+            if now >= record.suspect_until {
+                let is_repeat = now - record.suspect_until <= record.penalty + 2 * patience;
+                let penalty = if is_repeat { 4 * record.penalty } else { Duration::ZERO };
+                record.penalty = penalty.clamp(patience, LONGEST_SUSPICION);
+                record.suspect_until = now + record.penalty;
+            }
+        });
+    }
+
+    /// A call to the peer failed, or was never answered.
+    pub fn failed(&self, peer: &Address) {
+        self.amend(peer, |record| {
+            record.penalty = LONGEST_SUSPICION;
+            record.suspect_until = Instant::now() + LONGEST_SUSPICION;
+        });
+    }
+
+    /// Whether to ask others first.
+    pub fn is_suspect(&self, peer: &Address) -> bool {
+        self.peers.read().get(peer).is_some_and(|record| Instant::now() < record.suspect_until)
+    }
+
+    /// Whether what only this peer can do should be sent by way of a third node.
+    pub(super) fn needs_detour(&self, peer: &Address) -> bool {
+        self.peers.read().get(peer).is_some_and(|record| Instant::now() < record.detour_until)
+    }
+
+    pub(super) fn set_detour(&self, peer: &Address, is_needed: bool) {
+        let until = Instant::now() + if is_needed { DETOUR } else { Duration::ZERO };
+        self.amend(peer, |record| record.detour_until = until);
+    }
+
+    fn amend(&self, peer: &Address, change: impl FnOnce(&mut Record)) {
+        let (mut peers, now) = (self.peers.write(), Instant::now());
+        if peers.len() == peers.capacity() {
+            peers.retain(|_, it| now < it.detour_until.max(it.suspect_until + it.penalty));
+        }
+        let clean = Record { suspect_until: now, penalty: Duration::ZERO, detour_until: now };
+        change(peers.entry(peer.clone()).or_insert(clean));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// The share of ten seconds for which a peer is asked, if it is late whenever `is_late` says.
+    async fn share_asked(is_late: impl Fn(u32) -> bool) -> f64 {
+        let (health, peer, mut asked) = (Health::default(), Address::new("a:1"), 0);
+        for millisecond in 0..10_000 {
+            asked += u32::from(!health.is_suspect(&peer));
+            if !health.is_suspect(&peer) && is_late(millisecond) {
+                health.was_late(&peer);
+            }
+            advance(Duration::from_millis(1)).await;
+        }
+        f64::from(asked) / 10_000.0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_peer_is_seldom_asked_and_one_that_stalls_now_and_then_nearly_always() {
+        assert!(share_asked(|_| true).await < 0.01);
+        assert!(share_asked(|millisecond| millisecond % 200 == 0).await > 0.9);
+    }
+}
