@@ -6,6 +6,30 @@ Each entry says what went wrong, what found it, and the fix.
   that the step admitting it had to change kept its first page as an "earlier version", labelled
   with that step's end. A read from before the step fell back to it. A version that its own step
   replaced is now never read.
+- **A group showed a spelling that none of its rows had, and could abort every node** (planner; an independent
+  review). `5` and `5.00`, or `'1 mon'` and `'30 days'`, are one group, and a stored total kept whichever came first. A
+  result's own copy of that total could keep the other, and an assertion then failed on each node that held the key. Such
+  a total now has an entry for each spelling, and they are added up in memory (`plan/src/spelling.rs`). Storing one
+  canonical spelling would have been simpler, but shows `5` for a column that holds only `5.00`. A change that does not
+  fit a result's state now evicts that result, and is counted in `tributary_inconsistent_results_total`.
+  *Why it was missed:* the simulator and the history check have only integers and text. The query tester had `1` and
+  `1.0`, but rounded them before grouping so that each query would have one right answer, which removed just this
+  case. It now groups by the raw value and rounds what is shown, and has intervals and `-0`. A test by hand checks that
+  the spelling shown is one that some row has.
+- **A cache lost the order of a sorted subquery** (planner; the same review). Operators hold bags, so
+  `array_agg(v) FROM (... ORDER BY id)` came out sorted by `v`. The same held for `unnest`, `VALUES`, a join to a sorted
+  subquery, and `UNION ALL` of sorted branches. The planner now writes each such order out. *Why it was missed:* SQL
+  does not promise these orders, so the tester always gave aggregates an `ORDER BY` of their own and sorted other results
+  before comparing them. The simulator and the history check run a few fixed queries.
+- **Seven statements were accepted and answered otherwise than by PostgreSQL** (binder and values; the same review).
+  An interval's `1:02.5` was read as hours and minutes, and `P1` as a second. `DROP INDEX` removed a constraint. A view
+  kept a sequence's old id after `setval`, and a `CHECK` its old arithmetic after its column was widened. These are
+  fixed. An aggregate that reads the outer row only through a subquery, `DISTINCT ON` beside `unnest`, and a nested array
+  under a cast slipped past refusals that were meant for them, and are now refused. *Why they were missed:* each is two
+  features at once, or a spelling of a literal. The comparisons with PostgreSQL list such cases by hand, one feature at a
+  time, and the random tester generates none of these features.
+- **What only PostgreSQL has was called unknown** (`42883`, `42704`, `42P01`) and not unsupported. Short lists written by
+  hand told the two apart. The list is now made from PostgreSQL's own catalogs (`value/src/resolve/postgres.sql`).
 - **The wrong first rows of several keys** (planner; query tester, seed 81). For
   `WHERE a = ANY($1) ORDER BY a, b LIMIT n`, or an order by a join column, the source left `a` out of
   its order because its key fixes it. But one window spans several keys, so it held the least `b`s

@@ -21,10 +21,11 @@ and here those are what decides a plan.
 
 - expressions that can fail, and values at the ends of their types (`extremes.rs` has a few by hand);
 - a `LIMIT` or `DISTINCT ON` between tied rows that look different;
-- a choice between `1.5` and `1.50`, as in `GROUP BY` or `min`: such values are rounded first;
+- a choice between `1.5` and `1.50`, `'1 mon'` and `'30 days'`, or `0` and `-0`, as in `GROUP BY` or `min`: such values
+  are grouped as they are, but only what they have in common is shown (`corners.rs` checks the spelling itself);
 - float sums that depend on their order.
 
-Also left out: `json`, array, `bytea`, `char(n)`, `time` and `interval` columns; binary parameters;
+Also left out: `json`, array, `bytea`, `char(n)` and `time` columns; binary parameters;
 reads that race with writes, and faults, which are the simulator's job; and adding or dropping columns
 in a script that has full joins, whose caches depend on every column. A query with a full join that
 PostgreSQL cannot run is skipped, and not counted.

@@ -162,10 +162,6 @@ fn is_bare_tally(stored: &Stored) -> bool {
     stored.base.tally.is_some() && stored.attachments.is_empty()
 }
 
-fn ascending(var: Var) -> SortKey {
-    SortKey { expr: Expr::Column(var), direction: Direction::ASCENDING }
-}
-
 impl Conditions {
     /// The conditions of an unordered lookup.
     pub fn of(stored: &Stored) -> Self {

@@ -8,6 +8,7 @@ use tributary_schema::{Matching, SortKey};
 use tributary_value::Expr;
 
 use crate::logic::*;
+use crate::spelling::{has_spellings, may_see_spelling};
 
 /// One join of a block.
 pub struct Step {
@@ -146,16 +147,23 @@ fn push(relation: &mut Relation, condition: &Expr) -> bool {
         select.block.conditions.extend(can_pass.then_some(inside));
         can_pass
     };
+    // `price::text = '5'` holds for only some of the rows of a group.
+    let keeps_groups_whole = |input: &Select| {
+        let mut columns = vars.iter().zip(&input.columns);
+        columns
+            .all(|(var, it)| !may_see_spelling(condition, *var) || !has_spellings(it, &input.block))
+    };
     match form {
         Form::Union(branches) => branches.iter_mut().all(|branch| push_into(branch, vars.len())),
         Form::Aggregate { input, .. } => {
             let groups = input.columns.len();
-            groups > 0 && push_into(input, groups)
+            groups > 0 && keeps_groups_whole(input) && push_into(input, groups)
         }
         Form::First { input, groups, .. } => {
             let is_group = |column: &Expr| input.columns[..*groups].contains(column);
             let mut read = vars.iter().zip(&input.columns);
             read.all(|(var, column)| is_group(column) || !condition.columns().contains(var))
+                && keeps_groups_whole(input)
                 && push_into(input, vars.len())
         }
         Form::Values(_) | Form::Unnest { .. } | Form::Top(_) => false,

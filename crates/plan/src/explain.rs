@@ -54,7 +54,9 @@ impl Drawing<'_> {
             Operator::Map { input, filter: None, .. } => return self.operator(depth, input),
             Operator::Map { input, .. } => ("Filter", "".into(), vec![input]),
             Operator::Values { rows } => ("Values", format!(", {} row(s)", rows.len()), Vec::new()),
-            Operator::Unnest { .. } => ("Each element of a list", "".into(), Vec::new()),
+            Operator::Unnest { .. } | Operator::Numbered { .. } => {
+                ("Each element of a list", "".into(), Vec::new())
+            }
             Operator::Join(join) => {
                 let kind = match join.matching {
                     Matching::Inner => "Join",

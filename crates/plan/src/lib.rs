@@ -18,7 +18,9 @@ mod arrange;
 mod explain;
 mod logic;
 mod lower;
+mod spelling;
 mod split;
+mod stages;
 mod summarise;
 mod translate;
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use tributary_schema::{Aggregate, Matching, Ranking, SortKey, TableId};
-use tributary_value::{Comparison, Expr};
+use tributary_value::{Comparison, Direction, Expr};
 
 pub type Var = usize;
 pub type Vars = BTreeSet<Var>;
@@ -39,6 +39,9 @@ pub struct Select {
 pub struct Ranked {
     pub select: Select,
     pub ranking: Ranking,
+    /// Orders the rows that the ranking leaves equal, as the elements of one row's array are. SQL
+    /// does not promise this order, but applications lean on it. No source has to be kept in it.
+    pub ties: Vec<SortKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +53,7 @@ pub enum Relation {
 #[derive(Clone, Debug)]
 pub enum Form {
     Values(Vec<Vec<Expr>>),
+    /// If its relation has a second variable, that is the element's position.
     Unnest {
         array: Expr,
         distinct: bool,
@@ -93,6 +97,8 @@ pub struct Base {
     /// For a tally: its groups, its number of rows, and its sums.
     pub vars: Vec<Var>,
     pub key: Vec<Var>,
+    /// Those of `vars` that may hold two [spellings](crate::spelling) of one value.
+    pub spelled: Vars,
     /// Whether `key` starts with the table's shard key.
     pub colocated: bool,
 }
@@ -198,6 +204,16 @@ impl Select {
     }
 }
 
+impl Ranked {
+    pub fn new(select: Select, ranking: Ranking) -> Self {
+        Self { select, ranking, ties: Vec::new() }
+    }
+
+    pub fn whole_order(&self) -> Vec<SortKey> {
+        [&self.ranking.order[..], &self.ties].concat()
+    }
+}
+
 impl Relation {
     pub fn vars(&self) -> Vec<Var> {
         match self {
@@ -220,8 +236,8 @@ impl Relation {
                 &input.mentions() | &mentions(aggregates.iter().flat_map(inputs_of))
             }
             Form::First { input, order, .. } => &input.mentions() | &mentions(sorted_by(order)),
-            Form::Top(Ranked { select, ranking }) => {
-                let bounds = ranking.limit.iter().chain(&ranking.offset);
+            Form::Top(Ranked { select, ranking, ties }) => {
+                let bounds = ranking.limit.iter().chain(&ranking.offset).chain(sorted_by(ties));
                 &select.mentions() | &mentions(sorted_by(&ranking.order).chain(bounds))
             }
         }
@@ -238,6 +254,10 @@ pub fn sorted_by(order: &[SortKey]) -> impl Iterator<Item = &Expr> {
 
 pub fn inputs_of(aggregate: &Aggregate) -> impl Iterator<Item = &Expr> {
     [&aggregate.argument].into_iter().chain(&aggregate.filter).chain(sorted_by(&aggregate.order))
+}
+
+pub fn ascending(var: Var) -> SortKey {
+    SortKey { expr: Expr::Column(var), direction: Direction::ASCENDING }
 }
 
 pub fn map_order(order: &[SortKey], mut f: impl FnMut(&Expr) -> Expr) -> Vec<SortKey> {

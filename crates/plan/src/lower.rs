@@ -10,18 +10,20 @@ use crate::logic::*;
 use crate::split::{expand_lists, limit_branches, split_alternatives};
 
 pub fn lower(sources: &mut Sources, ranked: Ranked, arguments: usize) -> Plan {
-    let Ranked { select: Select { mut block, columns }, ranking } = ranked;
+    let order = ranked.whole_order();
+    let Ranked { select: Select { mut block, columns }, ranking, .. } = ranked;
+    let whole = Ranking { order, ..ranking.clone() };
     let env: Vec<Var> = (0..arguments).collect();
-    let list = (ranking == Ranking::default()).then(|| find_list(&block, &columns, &env)).flatten();
-    let decorations = peel_decorations(&mut block, &ranking.order, &env);
+    let list = (whole == Ranking::default()).then(|| find_list(&block, &columns, &env)).flatten();
+    let decorations = peel_decorations(&mut block, &whole.order, &env);
     let shown = mentions(&columns);
-    let mut needed = &shown | &mentions(sorted_by(&ranking.order));
+    let mut needed = &shown | &mentions(sorted_by(&whole.order));
     needed.extend(decorations.iter().flat_map(|stored| mentions(&stored.conditions)));
 
     // Translation numbered its variables from the other end.
     let mut lowering = Lowering { sources, names: Names(Var::MAX / 2) };
     let body = lowering.block(block, &needed, &env, window(&ranking));
-    let ranking = resolve_ranking(&ranking, &body.layout, &env);
+    let ranking = resolve_ranking(&whole, &body.layout, &env);
     let mut layout = body.layout.clone();
     let mut decorate = |stored: &Stored| {
         let access = lowering.sources.access(stored, &shown, None);
@@ -158,7 +160,7 @@ impl Lowering<'_, '_> {
         match relation {
             Relation::Derived { mut vars, mut form } => {
                 prune(&mut vars, &mut form, needed);
-                Lowered { operator: self.derived(form, env), layout: vars }
+                Lowered { operator: self.derived(form, vars.len(), env), layout: vars }
             }
             Relation::Stored(stored) => {
                 let access = self.sources.access(&stored, needed, order);
@@ -169,12 +171,15 @@ impl Lowering<'_, '_> {
     }
 
     /// An operator whose first columns are the form's.
-    fn derived(&mut self, form: Form, env: &[Var]) -> Operator {
+    fn derived(&mut self, form: Form, width: usize, env: &[Var]) -> Operator {
         let constant = |expr: &Expr| resolve(expr, &[], env);
         match form {
             Form::Values(rows) => Operator::Values {
                 rows: rows.iter().map(|row| row.iter().map(constant).collect()).collect(),
             },
+            Form::Unnest { array, .. } if width == 2 => {
+                Operator::Numbered { array: constant(&array) }
+            }
             Form::Unnest { array, distinct } => {
                 Operator::Unnest { array: constant(&array), distinct }
             }
@@ -191,11 +196,13 @@ impl Lowering<'_, '_> {
                     order,
                 })
             }
-            Form::Top(Ranked { select, ranking }) => {
+            Form::Top(ranked) => {
+                let (order, Ranked { select, ranking, .. }) = (ranked.whole_order(), ranked);
                 let bounds =
                     resolve_ranking(&Ranking { order: Vec::new(), ..ranking.clone() }, &[], env);
-                self.sorted(select, &ranking.order, env, window(&ranking), |input, order| {
-                    Operator::Top { input, ranking: Ranking { order, ..bounds } }
+                self.sorted(select, &order, env, window(&ranking), |input, order| Operator::Top {
+                    input,
+                    ranking: Ranking { order, ..bounds },
                 })
             }
         }
@@ -252,6 +259,9 @@ fn prune(vars: &mut Vec<Var>, form: &mut Form, needed: &Vars) {
     let selects = match form {
         Form::Union(branches) => &mut branches[..],
         Form::Top(top) => std::slice::from_mut(&mut top.select),
+        Form::Unnest { .. } => {
+            return vars.truncate(1 + usize::from(needed.contains(&vars[vars.len() - 1])));
+        }
         _ => return,
     };
     for select in selects {

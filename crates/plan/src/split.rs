@@ -82,7 +82,7 @@ pub fn limit_branches(block: &mut Block, ranking: &Ranking, names: &mut Names) {
         let inside = |expr: &Expr| substitute(expr, vars, &select.columns);
         select.block.conditions.extend(conditions.iter().map(inside));
         let ranking = Ranking { order: map_order(&ranking.order, inside), ..ranking.clone() };
-        let (vars, form) = (names.fresh(vars.len()), Form::Top(Ranked { select, ranking }));
+        let (vars, form) = (names.fresh(vars.len()), Form::Top(Ranked::new(select, ranking)));
         branch.columns = columns_of(&vars);
         branch.block = Block::of(Relation::Derived { vars, form });
     }

@@ -10,10 +10,11 @@
 //! Whatever is left is aggregated in memory.
 
 use tributary_schema::{Aggregate, AggregateFunction, Matching, Ranking, SortKey};
-use tributary_value::resolve::{self, Coercion};
-use tributary_value::{Comparison, Direction, Expr, Type, Value};
+use tributary_value::{Comparison, Direction, Expr, Type};
 
 use crate::logic::*;
+use crate::spelling::{has_spellings, spelling_of};
+use crate::stages::{combine, int, numeric, partials, quotient, unless_empty};
 
 /// The columns of `input` are the groups. Those of the result are the groups, then the aggregates.
 pub fn summarise(names: &mut Names, input: Select, aggregates: Vec<Aggregate>) -> Select {
@@ -36,10 +37,6 @@ fn is_storable(expr: &Expr, own: &Vars) -> bool {
     expr.is_total() && expr.columns().is_subset(own)
 }
 
-fn int(value: i64) -> Expr {
-    Expr::Const(Value::Int(value))
-}
-
 fn can_tally(aggregate: &Aggregate, own: &Vars) -> bool {
     let is_additive = match aggregate.function {
         AggregateFunction::Count => true,
@@ -49,7 +46,24 @@ fn can_tally(aggregate: &Aggregate, own: &Vars) -> bool {
     is_additive && !aggregate.distinct && inputs_of(aggregate).all(|e| is_storable(e, own))
 }
 
+/// A tally, with an entry for each [spelling](crate::spelling) of a group if it can have several.
 fn tally(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<Select> {
+    let (table, own) = (table_of(input.block.single()?)?, input.block.vars());
+    let lifted = input.block.conditions.iter().filter(|c| !is_storable(c, &own));
+    let groups = tally_groups(table, input, &lifted.cloned().collect::<Vec<_>>());
+    let spelled = groups.iter().filter(|group| has_spellings(group, &input.block));
+    let finer: Vec<Expr> = input.columns.iter().cloned().chain(spelled.map(spelling_of)).collect();
+    if finer.len() == input.columns.len() {
+        return plain_tally(names, input, aggregates);
+    }
+    let (width, by_spelling) = (finer.len(), Select { block: input.block.clone(), columns: finer });
+    let mut parts = plain_tally(names, &by_spelling, &partials(aggregates)?)?;
+    let totals = parts.columns.split_off(width);
+    parts.columns.truncate(input.columns.len());
+    Some(combine(names, parts, totals, aggregates))
+}
+
+fn plain_tally(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<Select> {
     let table = table_of(input.block.single()?)?;
     let own = input.block.vars();
     let storable = |expr: &Expr| is_storable(expr, &own);
@@ -70,7 +84,9 @@ fn tally(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<
     let is_grouped = !columns.is_empty();
     let mut sums = Sums { table, rows: names.fresh(1)[0], names, sums: Vec::new(), is_grouped };
     columns.extend(aggregates.iter().map(|aggregate| sums.finish(aggregate)));
-    let base = sums.into_base(key, &groups, conjunction(filter));
+    let spelled = key.iter().zip(&groups).filter(|(_, group)| has_spellings(group, &input.block));
+    let spelled = spelled.map(|(var, _)| *var).collect();
+    let base = Base { spelled, ..sums.into_base(key, &groups, conjunction(filter)) };
     let relation = Relation::Stored(Stored::of(base));
     let block = match is_grouped {
         true => Block { items: vec![Item::inner(relation)], conditions },
@@ -131,11 +147,9 @@ impl Sums<'_> {
         let value = match (&aggregate.function, aggregate.argument_type) {
             (AggregateFunction::Sum, Type::Int2 | Type::Int4) => sum,
             (AggregateFunction::Sum, _) => numeric(sum),
-            _ => resolve::operator("/", Some(Type::Numeric), Type::Numeric)
-                .expect("numerics can be divided")
-                .build(vec![numeric(sum), numeric(count.clone())]),
+            _ => quotient(sum, count.clone()),
         };
-        when(Expr::compare(Comparison::Gt, count, int(0)), value, Expr::NULL)
+        unless_empty(count, value)
     }
 
     /// How many rows the aggregate takes in. Only key columns are trusted to stay `NOT NULL`.
@@ -174,14 +188,10 @@ impl Sums<'_> {
             tally: Some(tally),
             vars: key.iter().copied().chain(totals).collect(),
             key,
+            spelled: Vars::new(),
             colocated: groups.first() == Some(&Expr::Column(self.table.key[0])),
         }
     }
-}
-
-fn numeric(integer: Expr) -> Expr {
-    resolve::cast(integer, Type::Int8, Type::Numeric, -1, Coercion::Implicit)
-        .expect("integers cast to numeric")
 }
 
 fn extremes(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<Select> {
@@ -216,7 +226,7 @@ fn first_value(block: &Block, aggregate: &Aggregate, direction: Direction) -> Ra
     block.conditions.extend(aggregate.filter.iter().cloned().chain([is_not_null(expr.clone())]));
     let order = vec![SortKey { expr: expr.clone(), direction }];
     let ranking = Ranking { order, limit: Some(int(1)), offset: None };
-    Ranked { select: Select { block, columns: vec![expr] }, ranking }
+    Ranked::new(Select { block, columns: vec![expr] }, ranking)
 }
 
 fn group_join(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<Select> {

@@ -2,14 +2,18 @@
 //!
 //! Projections disappear by substitution, inner joins merge, and subqueries become outer items.
 //! Only what changes the number of rows in a way that a join cannot gets a relation of its own.
+//!
+//! Operators hold bags, so any order that a query shows without its cache has to be written out
+//! here: that of a sorted subquery, a list or an array, through joins, unions and aggregates.
 
-use tributary_schema::AggregateFunction::{Max, Min};
+use tributary_schema::AggregateFunction::{self, Max, Min};
 use tributary_schema::{
-    Catalog, JoinKind, Matching, Query, Ranking, Rel, SortKey, SubqueryKind, TableId,
+    Aggregate, Catalog, JoinKind, Matching, Query, Ranking, Rel, SortKey, SubqueryKind, TableId,
 };
 use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Value};
 
 use crate::logic::*;
+use crate::stages::int;
 use crate::summarise::summarise;
 
 /// Ordering a block's joins takes cubic time, and every node holds every plan. A view or a `WITH`
@@ -50,32 +54,17 @@ impl Translator<'_> {
             Rel::System { name, .. } => {
                 return Err(SqlError::unsupported(format!("caching the system relation {name}")));
             }
-            Rel::Values { rows, width } => self.values(rows, *width)?,
+            Rel::Values { rows, width } => return self.values(rows, *width),
             Rel::Unnest { array } => {
                 let array = self.bind(array, &[])?;
-                self.derive(1, Form::Unnest { array, distinct: false })
+                return Ok(by_last_column(self.derive(2, Form::Unnest { array, distinct: false })));
             }
-            Rel::Union { inputs } => {
-                let branches = inputs.iter().map(|input| self.select(input));
-                let branches = branches.collect::<SqlResult<_>>()?;
-                self.derive(rel.width(), Form::Union(branches))
-            }
+            Rel::Union { inputs } => return self.union(inputs),
             Rel::Join { kind, left, right, on, lateral } => {
-                self.join(*kind, left, right, on, *lateral)?
+                return self.join(*kind, left, right, on, *lateral);
             }
             Rel::Aggregate { input, groups, aggregates } => {
-                let input = self.select(input)?;
-                let groups = self.bind_all(groups, &input.columns)?;
-                for expr in aggregates.iter().flat_map(inputs_of) {
-                    self.bind(expr, &input.columns)?;
-                }
-                let bind = |aggregate| map_aggregate(aggregate, |e| self.place(e, &input.columns));
-                let aggregates = aggregates.iter().map(bind).collect();
-                summarise(
-                    &mut self.names,
-                    Select { block: input.block, columns: groups },
-                    aggregates,
-                )
+                self.aggregate(input, groups, aggregates)?
             }
             Rel::Filter { input, condition } => return self.filter(input, condition),
             Rel::Project { input, columns } => {
@@ -93,7 +82,54 @@ impl Translator<'_> {
                 return Ok(input);
             }
         };
-        Ok(Ranked { select, ranking: Ranking::default() })
+        Ok(Ranked::new(select, Ranking::default()))
+    }
+
+    fn aggregate(&mut self, input: &Rel, by: &[Expr], all: &[Aggregate]) -> SqlResult<Select> {
+        let input = self.unlimited(input)?;
+        let (order, Select { block, columns }) = (input.whole_order(), input.select);
+        let groups = self.bind_all(by, &columns)?;
+        for expr in all.iter().flat_map(inputs_of) {
+            self.bind(expr, &columns)?;
+        }
+        let bind = |aggregate| {
+            let mut bound = map_aggregate(aggregate, |expr| self.place(expr, &columns));
+            match bound.function {
+                _ if bound.distinct => {}
+                AggregateFunction::Array | AggregateFunction::String { .. } => {
+                    bound.order.extend(order.iter().cloned().chain(primary_order(&block)));
+                }
+                // Floats round differently in another order.
+                _ if bound.argument_type.is_float() && is_sum(&bound) => {
+                    bound.order.extend(order.iter().cloned());
+                }
+                _ => {}
+            }
+            bound
+        };
+        let aggregates = all.iter().map(bind).collect();
+        Ok(summarise(&mut self.names, Select { block, columns: groups }, aggregates))
+    }
+
+    /// If any branch has an order, the branches follow each other, each in its own.
+    fn union(&mut self, inputs: &[Rel]) -> SqlResult<Ranked> {
+        let branches = inputs.iter().map(|input| self.unlimited(input));
+        let branches = branches.collect::<SqlResult<Vec<_>>>()?;
+        let is_constant = |branch: &Ranked| branch.select.block.items.is_empty();
+        let mut order: Vec<SortKey> = branches.iter().flat_map(Ranked::whole_order).collect();
+        let is_ordered = !order.is_empty() || branches.iter().any(is_constant);
+        let (mut selects, mut before) = (Vec::new(), 0);
+        for (branch, number) in branches.into_iter().zip(0..) {
+            let (own, mut select) = (branch.whole_order(), branch.select);
+            let mut keys = vec![Expr::NULL; order.len()];
+            keys.splice(before..before + own.len(), sorted_by(&own).cloned());
+            before += own.len();
+            select.columns.extend(is_ordered.then(|| int(number)).into_iter().chain(keys));
+            selects.push(select);
+        }
+        order.splice(0..0, is_ordered.then(|| ascending(0)));
+        let union = self.derive(inputs[0].width() + order.len(), Form::Union(selects));
+        Ok(ordered_by_tail(union, &order))
     }
 
     /// `rel` with any limit enclosed in a relation, so that conditions and joins can be added.
@@ -102,22 +138,18 @@ impl Translator<'_> {
         if ranked.ranking.limit.is_none() && ranked.ranking.offset.is_none() {
             return Ok(ranked);
         }
-        let (width, order) = (ranked.select.columns.len(), ranked.ranking.order.clone());
+        let (width, order) = (ranked.select.columns.len(), ranked.whole_order());
         ranked.select.columns.extend(sorted_by(&order).cloned());
         let select = self.derive(width + order.len(), Form::Top(ranked));
         Ok(ordered_by_tail(select, &order))
     }
 
-    fn select(&mut self, rel: &Rel) -> SqlResult<Select> {
-        Ok(self.unlimited(rel)?.select)
-    }
-
     /// `rel`, which sees `columns` as its outer row.
-    fn correlated(&mut self, rel: &Rel, columns: &[Expr]) -> SqlResult<Select> {
+    fn correlated(&mut self, rel: &Rel, columns: &[Expr]) -> SqlResult<Ranked> {
         self.outer.push(columns.to_vec());
-        let select = self.select(rel);
+        let ranked = self.unlimited(rel);
         self.outer.pop();
-        select
+        ranked
     }
 
     fn derive(&mut self, width: usize, form: Form) -> Select {
@@ -130,21 +162,28 @@ impl Translator<'_> {
         let vars = self.names.fresh(table.columns.len());
         let columns = columns_of(&vars[..width]);
         let key = table.key.iter().map(|column| vars[*column]).collect();
-        let base = Base { table: id, tally: None, vars, key, colocated: true };
+        let spelled = vars.iter().zip(&table.columns);
+        let spelled = spelled.filter(|(_, column)| column.ty.has_spellings(column.modifier));
+        let spelled = spelled.map(|(var, _)| *var).collect();
+        let base = Base { table: id, tally: None, vars, key, spelled, colocated: true };
         Select { block: Block::of(Relation::Stored(Stored::of(base))), columns }
     }
 
-    fn values(&mut self, rows: &[Vec<Expr>], width: usize) -> SqlResult<Select> {
+    fn values(&mut self, rows: &[Vec<Expr>], width: usize) -> SqlResult<Ranked> {
         let rows = rows.iter().map(|row| self.bind_all(row, &[]));
         let mut rows = rows.collect::<SqlResult<Vec<_>>>()?;
-        Ok(match rows.len() {
+        let select = match rows.len() {
             0 => {
                 let block = Block { items: Vec::new(), conditions: vec![Expr::FALSE] };
                 Select { block, columns: vec![Expr::NULL; width] }
             }
             1 => Select { block: Block::default(), columns: rows.remove(0) },
-            _ => self.derive(width, Form::Values(rows)),
-        })
+            _ => {
+                rows.iter_mut().zip(0..).for_each(|(row, number)| row.push(int(number)));
+                return Ok(by_last_column(self.derive(width + 1, Form::Values(rows))));
+            }
+        };
+        Ok(Ranked::new(select, Ranking::default()))
     }
 
     fn filter(&mut self, input: &Rel, condition: &Expr) -> SqlResult<Ranked> {
@@ -198,7 +237,8 @@ impl Translator<'_> {
     }
 
     fn distinct_on(&mut self, input: &Rel, on: &[Expr]) -> SqlResult<Ranked> {
-        let Ranked { select, ranking: Ranking { order, .. } } = self.unlimited(input)?;
+        let input = self.unlimited(input)?;
+        let (order, select) = (input.whole_order(), input.select);
         let mut columns = self.bind_all(on, &select.columns)?;
         columns.extend(select.columns.into_iter().chain(sorted_by(&order).cloned()));
         let width = columns.len();
@@ -216,10 +256,18 @@ impl Translator<'_> {
         right: &Rel,
         on: &Expr,
         lateral: bool,
-    ) -> SqlResult<Select> {
-        let mut left = self.select(left)?;
-        let mut right =
-            if lateral { self.correlated(right, &left.columns)? } else { self.select(right)? };
+    ) -> SqlResult<Ranked> {
+        let Ranked { select: mut left, ranking, mut ties } = self.unlimited(left)?;
+        let right =
+            if lateral { self.correlated(right, &left.columns)? } else { self.unlimited(right)? };
+        // Each left row's own list stays together and in order.
+        let is_listed = lateral && !is_at_most_one_row(&right.select.block);
+        let listed = if is_listed { right.whole_order() } else { Vec::new() };
+        if !listed.is_empty() {
+            ties.extend(primary_order(&left.block));
+        }
+        let (width, mut right) = (left.columns.len() + right.select.columns.len(), right.select);
+        right.columns.extend(sorted_by(&listed).cloned());
         if kind == JoinKind::Left && !(*on == Expr::TRUE && is_one_row(&right.block)) {
             right = self.paddable(right);
             let on = self.bind(on, &[&left.columns[..], &right.columns].concat())?;
@@ -230,13 +278,15 @@ impl Translator<'_> {
             left.columns.extend(right.columns);
             left.block.conditions.extend(self.bind(on, &left.columns)?.into_conjuncts());
         }
-        Ok(left)
+        let mut keys = left.columns.split_off(width).into_iter();
+        ties.extend(map_order(&listed, |_| keys.next().expect("one column for each key")));
+        Ok(Ranked { select: left, ranking, ties })
     }
 
     /// A subquery adds a column but no rows, so it may go beneath a limit.
     fn subquery(&mut self, kind: SubqueryKind, input: &Rel, query: &Rel) -> SqlResult<Ranked> {
         let mut input = self.rel(input)?;
-        let query = self.correlated(query, &input.select.columns)?;
+        let query = self.correlated(query, &input.select.columns)?.select;
         let block = &mut input.select.block;
         let column = match kind {
             SubqueryKind::Exists => self.exists(block, query.block),
@@ -260,7 +310,7 @@ impl Translator<'_> {
             None => {
                 let select = Select { block: query, columns: vec![Expr::TRUE] };
                 let ranking = Ranking { limit: Some(ONE), ..Ranking::default() };
-                self.derive(1, Form::Top(Ranked { select, ranking }))
+                self.derive(1, Form::Top(Ranked::new(select, ranking)))
             }
         };
         is_not_null(attach(block, probe, Matching::Left, Vec::new()).remove(0))
@@ -322,6 +372,13 @@ fn is_one_row(block: &Block) -> bool {
     block.conditions.is_empty() && block.items.iter().all(adds_no_rows)
 }
 
+fn is_at_most_one_row(block: &Block) -> bool {
+    block.single().is_some_and(|item| match &item.relation {
+        Relation::Derived { form: Form::Top(top), .. } => top.ranking.limit == Some(ONE),
+        _ => false,
+    })
+}
+
 fn is_existence_test(top: &Ranked) -> bool {
     top.select.columns == [Expr::TRUE]
         && top.ranking == Ranking { limit: Some(ONE), ..Ranking::default() }
@@ -335,7 +392,22 @@ fn is_var_of(expr: &Expr, own: &Vars) -> bool {
 fn ordered_by_tail(mut select: Select, order: &[SortKey]) -> Ranked {
     let mut keys = select.columns.split_off(select.columns.len() - order.len()).into_iter();
     let order = map_order(order, |_| keys.next().expect("one column for each key"));
-    Ranked { select, ranking: Ranking { order, ..Ranking::default() } }
+    Ranked::new(select, Ranking { order, ..Ranking::default() })
+}
+
+fn by_last_column(select: Select) -> Ranked {
+    ordered_by_tail(select, &[ascending(0)])
+}
+
+/// The order in which nested loops over primary keys would give the block's rows.
+fn primary_order(block: &Block) -> impl Iterator<Item = SortKey> {
+    let is_looked_up = |item: &&Item| item.stored().is_some_and(|it| it.is_unique_under(&item.on));
+    let stored = block.items.iter().filter(move |it| !is_looked_up(it)).filter_map(Item::stored);
+    stored.flat_map(|stored| stored.base.key.iter().copied().map(ascending))
+}
+
+fn is_sum(aggregate: &Aggregate) -> bool {
+    matches!(aggregate.function, AggregateFunction::Sum | AggregateFunction::Avg)
 }
 
 /// Adds a paddable select to `block` as an outer item, and returns its padded columns.

@@ -68,6 +68,10 @@ pub enum Operator {
     Union {
         inputs: Vec<Operator>,
     },
+    /// Each element, followed by its position.
+    Numbered {
+        array: Expr,
+    },
 }
 
 /// The entries of one key of a source.
@@ -110,6 +114,7 @@ impl Operator {
             Operator::Scan(scan) => scan.width(),
             Operator::Values { rows } => rows.first().map_or(0, Vec::len),
             Operator::Unnest { .. } => 1,
+            Operator::Numbered { .. } => 2,
             Operator::Map { columns, .. } => columns.len(),
             Operator::Join(join) => join.left.width() + join.right.width(),
             Operator::Aggregate { groups, aggregates, .. } => groups + aggregates.len(),

@@ -43,7 +43,7 @@ impl Catalog {
 fn visit_scans(operator: &mut Operator, visit: &mut impl FnMut(&mut Scan)) {
     match operator {
         Operator::Scan(scan) => visit(scan),
-        Operator::Values { .. } | Operator::Unnest { .. } => {}
+        Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => {}
         Operator::Map { input, .. }
         | Operator::Aggregate { input, .. }
         | Operator::First { input, .. }

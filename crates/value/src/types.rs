@@ -156,6 +156,15 @@ impl Type {
         !matches!(self.element().unwrap_or(self), Type::Json | Type::Jsonb | Type::Void)
     }
 
+    /// Whether two values that fit `modifier` can be equal and yet differ, as `5` and `5.00`,
+    /// `'1 mon'` and `'30 days'`, or `0` and `-0` do.
+    pub fn has_spellings(self, modifier: i32) -> bool {
+        match self.element().unwrap_or(self) {
+            Type::Numeric | Type::Bpchar => modifier < 0,
+            ty => ty.is_float() || ty == Type::Interval,
+        }
+    }
+
     /// The modifier for the numbers in `varchar(10)` or `numeric(8, 2)`; -1 for none.
     pub fn modifier(self, args: &[i32]) -> SqlResult<i32> {
         let invalid =

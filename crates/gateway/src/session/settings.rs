@@ -12,6 +12,7 @@ use tributary_query::{Environment, Isolation};
 use tributary_schema::Access;
 use tributary_sql::Modes;
 use tributary_system::{DATABASE, USER};
+use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, Zone};
 
 use super::Session;
@@ -147,6 +148,9 @@ pub fn spelling(name: &str) -> &str {
 }
 
 pub fn unrecognized(name: &str) -> SqlError {
+    if postgres::has(Kind::Setting, &name.to_ascii_lowercase()) {
+        return SqlError::unsupported(format_args!("the configuration parameter \"{name}\""));
+    }
     SqlError::new(
         SqlState::UNDEFINED_OBJECT,
         format!("unrecognized configuration parameter \"{name}\""),

@@ -168,3 +168,86 @@ async fn what_would_differ_is_refused() {
     let explicit = "ALTER TABLE j ADD CHECK (at > '2024-01-01Z'), ALTER at SET DEFAULT now()";
     assert_eq!(cluster.run(&change(explicit)).await.error, None);
 }
+
+/// Each query is read uncached, gets a cache, and is read again after each write.
+fn compare_through(setup: &str, queries: &[String], writes: &[String], is_ordered: bool) {
+    let reads = || queries.iter().map(|sql| step(Role::Read { is_ordered }, sql, false));
+    let mut steps: Vec<Step> = [change(setup)].into_iter().chain(reads()).collect();
+    steps.extend(caches(&queries.iter().map(String::as_str).collect::<Vec<_>>()));
+    for write in writes {
+        steps.extend(reads().chain([change(write)]));
+    }
+    steps.extend(reads());
+    compare(steps);
+}
+
+#[test]
+fn a_group_shows_a_spelling_that_one_of_its_rows_has() {
+    let kinds = [
+        ("numeric", "5", "5.00"),
+        ("interval", "30 days", "1 mon"),
+        ("float8", "0", "-0"),
+        ("bpchar", "a", "a  "),
+        ("numeric[]", "{1.0}", "{1}"),
+    ];
+    let (mut setup, mut queries, mut writes) = (String::new(), Vec::new(), Vec::new());
+    for (t, (ty, one, other)) in kinds.iter().enumerate() {
+        setup += &format!("CREATE TABLE s{t} (id int PRIMARY KEY, k int, v {ty});");
+        setup += &format!("CREATE TABLE p{t} (v {ty}, id int, PRIMARY KEY (v, id));");
+        for from in [format!("s{t} WHERE k = 1"), format!("s{t}"), format!("p{t}")] {
+            let shapes = [
+                format!("SELECT v, count(*) AS n, avg(id) AS m FROM {from} GROUP BY v"),
+                format!("SELECT DISTINCT v, 1 AS n, 1 AS m FROM {from}"),
+                format!(
+                    "SELECT v, count(*) AS n, 1 AS m FROM {from} GROUP BY v ORDER BY 2 LIMIT 3"
+                ),
+                format!("SELECT max(v) AS v, count(*) AS n, 1 AS m FROM {from}"),
+            ];
+            let held = format!("ARRAY(SELECT format('%s', v) FROM {from})");
+            let is_held = format!("format('%s', v) = ANY({held})");
+            queries.extend(shapes.map(|sql| format!("SELECT n, m, {is_held} FROM ({sql}) x")));
+            let and = if from.contains("WHERE") { "AND" } else { "WHERE" };
+            queries.push(format!("SELECT count(*), sum(id) FROM {from} {and} v = '{one}'"));
+        }
+        for table in [format!("s{t}"), format!("p{t}")] {
+            let (columns, k) =
+                if table.starts_with('s') { ("id, v, k", ", 1") } else { ("id, v", "") };
+            let insert = |id, v| format!("INSERT INTO {table} ({columns}) VALUES ({id}, '{v}'{k})");
+            writes.push([
+                insert(1, one),
+                insert(2, other),
+                format!("DELETE FROM {table} WHERE id = 1"),
+                format!("UPDATE {table} SET v = '{one}'"),
+                format!("DELETE FROM {table}; {}", insert(3, other)),
+            ]);
+        }
+    }
+    let round = |at: usize| writes.iter().map(|all| &*all[at]).collect::<Vec<_>>().join(";");
+    compare_through(&setup, &queries, &Vec::from_iter((0..5).map(round)), false);
+}
+
+#[test]
+fn a_cache_keeps_the_order_of_subqueries_lists_and_arrays() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, g int, v int, f float8, tags text[]);
+        INSERT INTO t VALUES (1, 1, 30, 1e16, '{z,a,m}'), (2, 1, 10, 1, '{y,b}'), (3, 1, 20, -1e16, '{}')";
+    let sorted = "(SELECT * FROM t WHERE g = 1 ORDER BY id DESC) s";
+    let queries = [
+        format!("SELECT array_agg(v), string_agg(v::text, ',') FROM {sorted}"),
+        format!("SELECT g, array_agg(v) FROM {sorted} GROUP BY g"),
+        format!("SELECT ARRAY(SELECT v FROM {sorted})"),
+        format!("SELECT v, (SELECT count(*) FROM t WHERE t.v < s.v) FROM {sorted}"),
+        format!("SELECT s.v, e FROM {sorted}, unnest(s.tags) e"),
+        "SELECT sum(f) FROM (SELECT f FROM t ORDER BY abs(f) DESC, id) s".into(),
+        "SELECT array_agg(v) FROM (SELECT v FROM t ORDER BY id LIMIT 3) s".into(),
+        "SELECT unnest(tags) FROM t WHERE id = 1".into(),
+        "SELECT id, unnest(tags) FROM t ORDER BY id DESC LIMIT 4".into(),
+        "SELECT id, ARRAY(SELECT upper(e) FROM unnest(tags) e) FROM t ORDER BY id".into(),
+        "SELECT string_agg(e, '') FROM t, unnest(tags) e WHERE id = 1".into(),
+        "SELECT x, (SELECT v FROM t WHERE id = x) FROM (VALUES (3), (1), (2)) l (x)".into(),
+        "(SELECT v FROM t ORDER BY id DESC) UNION ALL SELECT 0 UNION ALL (SELECT v FROM t ORDER BY id)"
+            .into(),
+    ];
+    let writes =
+        ["INSERT INTO t VALUES (0, 1, 25, 2, '{k,c}')", "UPDATE t SET tags = '{q,p}' WHERE id = 1"];
+    compare_through(setup, &queries, &writes.map(String::from), true);
+}

@@ -13,11 +13,18 @@ pub enum Kind {
     Timestamp,
     Bool,
     Float,
+    Interval,
 }
 
 impl Kind {
     pub fn name(self) -> &'static str {
-        ["int", "text", "uuid", "numeric", "date", "timestamp", "bool", "float8"][self as usize]
+        ["int", "text", "uuid", "numeric", "date", "timestamp", "bool", "float8", "interval"]
+            [self as usize]
+    }
+
+    /// Whether it has equal values that print differently, like `1.5` and `1.50`.
+    pub fn has_spellings(self) -> bool {
+        matches!(self, Kind::Numeric | Kind::Float | Kind::Interval)
     }
 
     /// Whether every PostgreSQL has `min` and `max` of it.
@@ -53,7 +60,8 @@ impl Dice {
 
     pub fn kind(&mut self) -> Kind {
         use Kind::*;
-        let others = [Text, Text, Uuid, Numeric, Numeric, Date, Timestamp, Bool, Float];
+        let others =
+            [Text, Text, Uuid, Numeric, Numeric, Date, Timestamp, Bool, Float, Float, Interval];
         if self.percent(45) { Int } else { self.pick(&others) }
     }
 
@@ -68,6 +76,10 @@ impl Dice {
             Kind::Date => format!("2024-0{}-{}", 1 + n % 3, 27 + n / 3 % 3),
             Kind::Timestamp => format!("2024-0{}-27 0{}:00:00.{}", 1 + n % 2, n / 2 % 9, n / 3),
             Kind::Bool => self.pick(&["true", "false"]).into(),
+            Kind::Interval => {
+                self.pick(&["1 mon", "30 days", "720:00", "1 day", "24:00", "0"]).into()
+            }
+            Kind::Float if n == 1 => self.pick(&["0", "-0"]).into(),
             Kind::Float => (n as f64 * 0.5 - 0.5).to_string(),
         }
     }

@@ -11,18 +11,23 @@ pub struct Term {
     pub sql: String,
     pub kind: Kind,
     /// Whether it may give equal values that print differently, like `1.5` and `1.50`.
-    pub varies_in_scale: bool,
+    pub has_spellings: bool,
 }
 
 impl Term {
     pub fn new(sql: String, kind: Kind) -> Term {
-        Term { sql, kind, varies_in_scale: kind == Numeric }
+        Term { sql, kind, has_spellings: kind.has_spellings() }
     }
 
     /// For places where SQL may pick any one of several equal values.
     pub fn pickable(self) -> Term {
-        let sql = if self.varies_in_scale { format!("round({}, 2)", self.sql) } else { self.sql };
-        Term { sql, varies_in_scale: false, ..self }
+        let sql = match self.kind {
+            _ if !self.has_spellings => self.sql,
+            Float => format!("({} + 0)", self.sql),
+            Interval => format!("(extract(epoch FROM {})::float8 * interval '1 s')", self.sql),
+            _ => format!("round({}, 2)", self.sql),
+        };
+        Term { sql, has_spellings: false, ..self }
     }
 }
 
@@ -68,6 +73,9 @@ const FORMS: &[(Kind, &str, &[Kind])] = &[
     (Timestamp, "#::timestamp", &[Date]),
     (Float, "(# + #)", &[Float, Float]),
     (Float, "#::float8", &[Int]),
+    (Text, "#::text", &[Float]),
+    (Text, "#::text", &[Interval]),
+    (Timestamp, "(# + #)", &[Timestamp, Interval]),
 ];
 
 const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">="];

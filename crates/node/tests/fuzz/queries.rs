@@ -54,7 +54,7 @@ impl Relation {
         let columns = table.columns.iter().map(|column| Term {
             sql: column.name.clone(),
             kind: column.kind,
-            varies_in_scale: column.declared == "numeric",
+            has_spellings: column.kind.has_spellings() && column.declared != "numeric(9,2)",
         });
         let columns: Vec<_> = columns.collect();
         let key = Some(columns[..table.key_length].to_vec());
@@ -154,7 +154,7 @@ impl<'a> Generator<'a> {
         let is_page = self.aliases == 0 && wanted.is_none() && self.dice.percent(30);
         let mut body = if is_page { self.page() } else { self.body(outer, wanted, depth) };
         if is_branch {
-            for column in body.columns.iter_mut().filter(|column| column.kind == Kind::Numeric) {
+            for column in body.columns.iter_mut().filter(|column| column.kind.has_spellings()) {
                 *column = Term::new(column.sql.clone(), column.kind).pickable();
             }
         }
@@ -252,6 +252,8 @@ impl<'a> Generator<'a> {
             Some(key) if self.dice.percent(35) => key.clone(),
             _ => (0..self.dice.below(3)).map(|_| self.any_value(&from.columns, 0)).collect(),
         };
+        // A group may show any of its spellings, so only what they have in common is used.
+        let written = list(groups.iter().map(|group| group.sql.clone()));
         let groups: Vec<_> = groups.into_iter().map(Term::pickable).collect();
         let last = from.columns.len().saturating_sub(6);
         let own = if self.dice.percent(60) { &from.columns[last..] } else { &from.columns };
@@ -266,7 +268,7 @@ impl<'a> Generator<'a> {
             columns.splice(0..0, groups.iter().filter(|_| self.dice.percent(85)).cloned());
         }
         if !groups.is_empty() {
-            sql += &format!(" GROUP BY {}", list(groups.iter().map(|group| group.sql.clone())));
+            sql += &format!(" GROUP BY {written}");
         }
         if self.dice.percent(25) {
             let scope = [groups.clone(), vec![self.aggregate(own, Kind::Int)]].concat();

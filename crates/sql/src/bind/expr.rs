@@ -86,7 +86,12 @@ impl Binder<'_> {
         let expr = match (ast::kind(input)?, ty.element()) {
             // The cast is what gives the elements their type, even if there are none.
             (N::AArrayExpr(array), Some(element)) => {
-                let elements = self.exprs(&array.elements)?.into_iter();
+                let is_nested = each!(AArrayExpr, array.elements).next().is_some();
+                let elements = self.exprs(&array.elements)?;
+                if is_nested || elements.iter().any(|it| it.ty.element().is_some()) {
+                    return unsupported("an array of more than one dimension");
+                }
+                let elements = elements.into_iter();
                 let cast = elements.map(|e| self.cast(e, (element, modifier), Coercion::Explicit));
                 build::array(cast.collect::<SqlResult<_>>()?)
             }

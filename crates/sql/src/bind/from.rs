@@ -1,6 +1,7 @@
 //! The items of `FROM`: tables, views, common table expressions, subqueries and functions.
 
 use tributary_schema::{Field, Rel, SystemRelation};
+use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{Expr, Function, SqlResult, Type, Value};
 
 use super::scope::{Clause, Output, Scope};
@@ -80,6 +81,10 @@ impl Binder<'_> {
             return Ok(Named { rel: build::scan(table), scope: Scope::of_table(table, name) });
         }
         let Some(view) = self.catalog.views.get(name) else {
+            refuse(&[
+                (postgres::has(Kind::Relation, name), &format!("the relation pg_catalog.{name}")),
+                (self.catalog.sequence_named(name).is_some(), "reading a sequence as a table"),
+            ])?;
             bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
         };
         if view.reads_zone && self.zone_in_use().is_some() {

@@ -1,5 +1,7 @@
 //! Calls: of scalar functions, of those that return sets, and of aggregates.
 
+use std::collections::BTreeSet;
+
 use tributary_schema::{Aggregate, AggregateFunction as Agg, Rel, SortKey};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{
@@ -8,12 +10,12 @@ use tributary_value::{
 
 use super::scope::Clause;
 use super::select::direction;
-use super::subquery::{AGGREGATES, Appended};
+use super::subquery::{AGGREGATES, APPENDED, Appended};
 use super::types::{Typed, array_of, check_elements, check_equality, check_not_jsonb, check_order};
 use super::{Binder, check_list};
 use crate::ast::{self, Node, each, pg, required};
-use crate::error::{bail, error, refuse, unsupported};
-use crate::reference::lift;
+use crate::error::{bail, refuse, unsupported};
+use crate::reference::{lift, referenced};
 
 const AGGREGATES_HERE: &[&str] = &[
     "count",
@@ -26,29 +28,6 @@ const AGGREGATES_HERE: &[&str] = &[
     "bool_or",
     "array_agg",
     "string_agg",
-];
-
-/// PostgreSQL has these, so their absence here is not a misspelling.
-const ABSENT_AGGREGATES: &[&str] = &[
-    "any_value",
-    "bit_and",
-    "bit_or",
-    "bit_xor",
-    "corr",
-    "covar_pop",
-    "covar_samp",
-    "json_agg",
-    "json_object_agg",
-    "jsonb_agg",
-    "jsonb_object_agg",
-    "range_agg",
-    "stddev",
-    "stddev_pop",
-    "stddev_samp",
-    "var_pop",
-    "var_samp",
-    "variance",
-    "xmlagg",
 ];
 
 impl Binder<'_> {
@@ -77,7 +56,6 @@ impl Binder<'_> {
             (call.over.is_some(), "a window function"),
             (call.agg_within_group, "WITHIN GROUP"),
             (call.func_variadic, "VARIADIC"),
-            (ABSENT_AGGREGATES.contains(&name), &format!("the aggregate {name}")),
         ])?;
         if AGGREGATES_HERE.contains(&name) {
             return Ok((self.aggregate(name, call)?, false));
@@ -87,6 +65,8 @@ impl Binder<'_> {
             || call.agg_filter.is_some()
             || !call.agg_order.is_empty()
         {
+            let args = self.exprs(&call.args)?;
+            self.function(name, args)?;
             bail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
         }
         match (name, &call.args[..]) {
@@ -171,10 +151,12 @@ impl Binder<'_> {
     fn aggregate(&mut self, name: &str, call: &pg::FuncCall) -> SqlResult<Typed> {
         let inner = Clause::row("the arguments of an aggregate");
         let (aggregate, ty) = self.in_clause(inner, |binder| binder.aggregate_parts(name, call))?;
-        let inputs = || std::iter::once(&aggregate.argument).chain(&aggregate.filter);
-        if inputs().all(|input| input.columns().is_empty())
-            && !inputs().all(Expr::is_row_independent)
-        {
+        let keys = aggregate.order.iter().map(|key| &key.expr);
+        let mut reaches = BTreeSet::new();
+        for input in [&aggregate.argument].into_iter().chain(&aggregate.filter).chain(keys) {
+            self.gather_reaches(input, &mut reaches);
+        }
+        if reaches.first().is_some_and(|nearest| *nearest > 0) {
             return unsupported("an aggregate of an outer query's columns");
         }
         let level = self.level();
@@ -188,6 +170,26 @@ impl Binder<'_> {
             });
         check_list(level.aggregates.len())?;
         Ok(Typed::new(Expr::Column(AGGREGATES + index), ty))
+    }
+
+    /// Which rows `expr` reads, counted outwards from its own, also by way of its subqueries. An
+    /// aggregate belongs to the nearest query whose row it reads.
+    fn gather_reaches(&mut self, expr: &Expr, reaches: &mut BTreeSet<usize>) {
+        let (appended, mut seen) = (&self.level().appended, BTreeSet::new());
+        let mut waiting = vec![(expr.clone(), 0)];
+        while let Some((expr, level)) = waiting.pop() {
+            expr.visit(&mut |node| match referenced(node) {
+                Some((reach, column @ APPENDED..AGGREGATES)) if reach == level => {
+                    if seen.insert(column) {
+                        let query = &appended[column - APPENDED].query;
+                        query
+                            .each_expression(1, &mut |it, level| waiting.push((it.clone(), level)));
+                    }
+                }
+                Some((reach, _)) => reaches.extend(reach.checked_sub(level)),
+                None => {}
+            });
+        }
     }
 
     fn aggregate_parts(&mut self, name: &str, call: &pg::FuncCall) -> SqlResult<(Aggregate, Type)> {
@@ -260,11 +262,7 @@ fn overload(name: &str, args: &[Typed]) -> SqlResult<(Agg, Type, Type)> {
             };
             (Agg::String { separator: separator.as_str().unwrap_or("").to_owned() }, Text, Text)
         }
-        _ => {
-            let types: Vec<_> = types.iter().map(Type::to_string).collect();
-            let error =
-                error!(UNDEFINED_FUNCTION, "function {name}({}) does not exist", types.join(", "));
-            return Err(error.with_hint("You might need to add explicit type casts."));
-        }
+        // No scalar function has an aggregate's name, so this says what is wrong.
+        _ => return Err(resolve::function(name, &types).expect_err("it is an aggregate")),
     })
 }

@@ -1,7 +1,7 @@
 //! What names mean: the columns of `FROM`, at each level of subquery.
 
 use tributary_schema::{Aggregate, Field, Table};
-use tributary_value::{Expr, SqlResult};
+use tributary_value::{Expr, SqlError, SqlResult};
 
 use super::Binder;
 use super::subquery::Appended;
@@ -154,6 +154,13 @@ pub(super) fn find<'a>(columns: &'a [Output], name: &str) -> SqlResult<Option<&'
     }
 }
 
+fn missing_column(name: &str, written: &str) -> SqlError {
+    if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") {
+        return SqlError::unsupported(format_args!("the system column {name}"));
+    }
+    error!(UNDEFINED_COLUMN, "column {written} does not exist")
+}
+
 impl Binder<'_> {
     /// Runs `bind` over a row of `scope`.
     pub(super) fn within<T>(
@@ -206,8 +213,7 @@ impl Binder<'_> {
             Some((name, [])) => self.unqualified(name)?,
             Some((name, qualifier)) => {
                 let (reach, item) = self.item(qualifier)?;
-                let missing =
-                    || error!(UNDEFINED_COLUMN, "column {}.{name} does not exist", item.name);
+                let missing = || missing_column(name, &format!("{}.{name}", item.name));
                 (reach, find(&item.columns, name)?.ok_or_else(missing)?)
             }
             None => bail!(SYNTAX_ERROR, "a column needs a name"),
@@ -227,7 +233,7 @@ impl Binder<'_> {
         if self.levels.last().is_some_and(|level| level.clause.name == "DEFAULT expressions") {
             bail!(NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
         }
-        bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")
+        Err(missing_column(name, &format!("\"{name}\"")))
     }
 
     /// What `*` or `qualifier.*` stands for.

@@ -367,6 +367,11 @@ impl Binder<'_> {
         // `ORDER BY random()` must sort by the very value that it may also return.
         let is_volatile = tail.keys().any(|key| key.is_volatile());
         let has_set = self.level().appended.iter().any(|appended| appended.kind.is_none());
+        // Whether PostgreSQL expands the set before or after it picks rows depends on its plan.
+        refuse(&[(
+            has_set && !tail.distinct_on.is_empty(),
+            "DISTINCT ON beside a set-returning function",
+        )])?;
         if tail.distinct || is_volatile || has_set {
             tail.expressions().try_for_each(|expr| self.place(&mut stage, expr))?;
         }

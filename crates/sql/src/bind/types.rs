@@ -1,6 +1,7 @@
 //! Typed expressions, the names of types, and coercions, which are also what types a parameter.
 
 use tributary_schema::{Column, Rel};
+use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::resolve::{self, Coercion, Signature};
 use tributary_value::{Expr, SqlResult, Type};
 
@@ -9,42 +10,6 @@ use super::scope::Output;
 use crate::ast::{self, Node, pg};
 use crate::build;
 use crate::error::{At, bail, error, refuse, unsupported};
-
-/// PostgreSQL has these, so their absence here is not a misspelling.
-const ABSENT_TYPES: &[&str] = &[
-    "bit",
-    "box",
-    "cidr",
-    "circle",
-    "daterange",
-    "inet",
-    "int2vector",
-    "int4range",
-    "int8range",
-    "jsonpath",
-    "line",
-    "lseg",
-    "macaddr",
-    "money",
-    "numrange",
-    "oidvector",
-    "path",
-    "point",
-    "polygon",
-    "record",
-    "regconfig",
-    "regproc",
-    "regrole",
-    "tid",
-    "timetz",
-    "tsquery",
-    "tsrange",
-    "tstzrange",
-    "tsvector",
-    "varbit",
-    "xid",
-    "xml",
-];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Typed {
@@ -69,7 +34,7 @@ pub(crate) fn type_named(name: &pg::TypeName) -> SqlResult<(Type, i32)> {
     let text = ast::builtin_name(&name.names)?;
     let ty = match Type::from_name(text) {
         Some(ty) => ty,
-        None if ABSENT_TYPES.contains(&text) => {
+        None if postgres::has(Kind::Type, text) => {
             return unsupported(format_args!("the type {text}")).at(name.location);
         }
         None => {

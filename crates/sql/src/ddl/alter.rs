@@ -66,7 +66,13 @@ impl Editor {
                 )?;
             }
             (Kind::AtDropConstraint | Kind::AtValidateConstraint, _)
-                if !self.has_constraint(id, name) =>
+                if !self.has_constraint(id, name)
+                    || self
+                        .catalog
+                        .texts
+                        .indexes
+                        .get(name)
+                        .is_some_and(|index| index.table == id && index.unique) =>
             {
                 let missing =
                     format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
@@ -237,6 +243,26 @@ impl Editor {
             claims
                 .filter(|(_, of)| **of == index)
                 .for_each(|(copy, _)| (copy.ty, copy.modifier) = (ty, modifier));
+        }
+        self.rebind_checks(id, index)
+    }
+
+    /// A check means what its text does for the column's new type: `x + 1` may now be a `bigint`.
+    fn rebind_checks(&mut self, id: TableId, column: usize) -> SqlResult<()> {
+        let table = self.table(id).clone();
+        for (at, check) in table.checks.iter().enumerate() {
+            let sql = self.catalog.texts.constraints.get(&(id, check.name.clone()));
+            let Some(sql) = sql.filter(|_| check.condition.columns().contains(&column)) else {
+                continue;
+            };
+            let node = crate::spelling::read_expression(sql)?;
+            let condition = Binder::new(&self.catalog).check(&node, &table)?;
+            // Wider integers give the same results, so the older rows need no second look.
+            refuse(&[(
+                condition != check.condition && !table.columns[column].ty.is_integer(),
+                "a change of type that changes the meaning of a CHECK",
+            )])?;
+            self.revise(id).checks[at].condition = condition;
         }
         Ok(())
     }

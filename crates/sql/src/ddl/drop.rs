@@ -6,7 +6,7 @@ use tributary_value::{Expr, SqlResult};
 
 use super::Editor;
 use super::lineage::{reads_column, reads_table};
-use super::sequence::next_value;
+use super::sequence::is_call_of;
 use crate::ast::{self, pg};
 use crate::error::{bail, error, unsupported};
 
@@ -137,7 +137,13 @@ impl Editor {
                 "cannot drop index {name} because a primary key requires it"
             );
         }
-        self.catalog.texts.indexes.remove(name);
+        if self.catalog.texts.indexes.remove(name).is_none() && self.has_constraint(id, name) {
+            let error = error!(
+                DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop index {name} because constraint {name} requires it"
+            );
+            return Err(error.with_hint("Use ALTER TABLE ... DROP CONSTRAINT."));
+        }
         match self.table(id).indexes.iter().position(|index| index.name == name) {
             Some(position) => drop(self.annotate(id).indexes.remove(position)),
             None => self.remove_constraint(id, name),
@@ -160,12 +166,12 @@ impl Editor {
         owned.map_or(Vec::new(), |id| self.remove_sequence(id))
     }
 
-    /// Also removes, and names, the defaults that draw from it.
+    /// Also removes, and names, the defaults and views that draw from it.
     fn remove_sequence(&mut self, id: SequenceId) -> Vec<String> {
         self.catalog.sequences.remove(&id);
-        let call = next_value(id);
-        let draws = |default: &Expr| default.contains(&|node| *node == call);
-        let mut dependents = Vec::new();
+        let draws = |expr: &Expr| expr.contains(&|node| is_call_of(node, id));
+        let reads = |rel: &Rel| rel.any(&|rel| rel.expressions().into_iter().any(draws));
+        let mut dependents = self.remove_dependents(reads, |_| false);
         for table in self.catalog.tables.clone().values() {
             for (index, column) in
                 table.visible_columns().filter(|(_, c)| c.default.as_ref().is_some_and(draws))

@@ -11,7 +11,14 @@ use crate::ast::{self, Node, each, option_flag, option_text, pg, required};
 use crate::bind::column_of;
 use crate::error::{bail, error, refuse, unsupported};
 
-pub(super) fn next_value(id: SequenceId) -> Expr {
+/// Whether `node` is `nextval`, `currval` or `setval` of this sequence.
+pub(super) fn is_call_of(node: &Expr, id: SequenceId) -> bool {
+    use AmbientCall::{CurrVal, NextVal, SetVal};
+    matches!(node, Expr::Call(Function::Ambient(NextVal | CurrVal | SetVal), args)
+        if args.first() == Some(&Expr::Const(Value::Int(id.0.into()))))
+}
+
+fn next_value(id: SequenceId) -> Expr {
     Expr::Call(Function::Ambient(AmbientCall::NextVal), vec![Expr::Const(Value::Int(id.0.into()))])
 }
 
@@ -37,16 +44,24 @@ impl Editor {
         let id = SequenceId(self.catalog.next_id());
         self.catalog.sequences.remove(&old.id);
         self.catalog.sequences.insert(id, Arc::new(Sequence { id, start, ..old.clone() }));
-        let call = next_value(old.id);
+        let draws = |expr: &Expr| expr.contains(&|node| is_call_of(node, old.id));
+        let renumber = |expr: &mut Expr| {
+            expr.visit_mut(&mut |node| {
+                if is_call_of(node, old.id) {
+                    *node.children_mut()[0] = Expr::Const(Value::Int(id.0.into()));
+                }
+            });
+        };
         for table in self.catalog.tables.clone().values() {
             for (index, column) in table.visible_columns() {
-                if let Some(default) =
-                    column.default.clone().filter(|default| default.contains(&|node| *node == call))
-                {
-                    let default = default
-                        .transform(&mut |node| if node == call { next_value(id) } else { node });
-                    self.annotate(table.id).columns[index].default = Some(default);
+                if column.default.as_ref().is_some_and(draws) {
+                    self.annotate(table.id).columns[index].default.iter_mut().for_each(renumber);
                 }
+            }
+        }
+        for view in self.catalog.views.values_mut() {
+            if view.query.rel.any(&|rel| rel.expressions().into_iter().any(draws)) {
+                Arc::make_mut(view).query.rel.each_expression_mut(0, &mut |expr, _| renumber(expr));
             }
         }
     }

@@ -7,7 +7,7 @@ SELECT rank() OVER () FROM t
 SELECT a FROM t GROUP BY ROLLUP (a)
 --> 0A000: GROUPING SETS, ROLLUP or CUBE is not supported
 SELECT stddev(a) FROM t
---> 0A000: the aggregate stddev is not supported (at 8)
+--> 0A000: the function stddev(integer) is not supported (at 8)
 SELECT (SELECT max(t.a)) FROM t
 --> 0A000: an aggregate of an outer query's columns is not supported (at 16)
 SELECT t FROM t
@@ -94,3 +94,25 @@ ALTER TABLE t ENABLE ROW LEVEL SECURITY
 --> 0A000: ALTER TABLE ... ENABLE ROW SECURITY is not supported
 DROP SCHEMA public
 --> 0A000: DROP SCHEMA is not supported
+SELECT DISTINCT ON (a) a, unnest(ARRAY[1, 2]) FROM t ORDER BY a
+--> 0A000: DISTINCT ON beside a set-returning function is not supported
+SELECT (SELECT max((SELECT o.a))) FROM t o
+--> 0A000: an aggregate of an outer query's columns is not supported (at 16)
+SELECT ARRAY[['a', 'b'], ['c', 'd']]::text[]
+--> 0A000: an array of more than one dimension is not supported (at 37)
+SELECT ARRAY[ARRAY[a]]::text[] FROM t
+--> 0A000: an array of more than one dimension is not supported (at 23)
+SELECT width_bucket(1.5, 0, 10, 5)
+--> 0A000: the function width_bucket(numeric, integer, integer, integer) is not supported (at 8)
+SELECT stddev(DISTINCT a) FROM t
+--> 0A000: the function stddev(integer) is not supported (at 8)
+SELECT '[1]'::jsonb @? '$[0]'
+--> 0A000: the operator jsonb @? unknown is not supported (at 21)
+SELECT '1'::pg_lsn
+--> 0A000: the type pg_lsn is not supported (at 13)
+SELECT ctid FROM t
+--> 0A000: the system column ctid is not supported (at 8)
+SELECT * FROM pg_stat_bgwriter
+--> 0A000: the relation pg_catalog.pg_stat_bgwriter is not supported (at 15)
+SELECT date 'Jan 31 2024'
+--> 0A000: writing a date as "Jan 31 2024" is not supported (at 13)

@@ -149,10 +149,13 @@ impl<'a> Cursor<'a> {
 
     /// Microseconds, and whether the minutes and seconds are in range.
     fn clock(&mut self) -> Option<(i128, bool)> {
-        let hours = self.number()?;
-        let minutes = self.eat(":").then(|| self.number())??;
-        let (seconds, fraction) =
-            if self.eat(":") { (self.number()?, self.fraction()?) } else { (0, 0.0) };
+        let (first, second) = (self.number()?, self.eat(":").then(|| self.number())??);
+        let (hours, minutes, seconds, fraction) = match self.0.chars().next() {
+            Some(':') if self.eat(":") => (first, second, self.number()?, self.fraction()?),
+            // Only seconds have a fraction, so `1:02.5` has no hours.
+            Some('.') => (0, first, second, self.fraction()?),
+            _ => (first, second, 0, 0.0),
+        };
         let rest = minutes * MINUTE + seconds * SECOND + (fraction * 1e6).round_ties_even() as i64;
         Some((
             i128::from(hours) * i128::from(HOUR) + i128::from(rest),
@@ -191,9 +194,25 @@ fn field_overflow(text: &str) -> SqlError {
     )
 }
 
+/// Whether it looks like what only PostgreSQL reads: `Jan 31 2024`, `1/31/2024`, `1:45 pm`, or a
+/// time with the name of a zone.
+fn is_in_another_style(text: &str) -> bool {
+    const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec";
+    let lower = text.to_ascii_lowercase();
+    let numbers = lower.split(|c: char| !c.is_ascii_digit()).filter(|it| !it.is_empty());
+    let (first, count) = (numbers.clone().next().unwrap_or_default(), numbers.count());
+    let has_word = lower.split(|c: char| !c.is_ascii_alphabetic()).any(|word| word.len() > 1);
+    let has_month = MONTHS.split(' ').any(|month| lower.contains(month));
+    count >= 2 && (has_month || has_word && lower.contains(':')) || count >= 3 && first.len() <= 2
+}
+
 fn parse_parts(text: &str, ty: Type) -> SqlResult<Parts> {
     let invalid = || {
-        SqlError::invalid_text(ty, text).with_hint(
+        let error = match is_in_another_style(text) {
+            true => SqlError::unsupported(format_args!("writing a {ty} as \"{text}\"")),
+            false => SqlError::invalid_text(ty, text),
+        };
+        error.with_hint(
             "Write it as in 2024-01-31 13:45:00+01, with UTC or an offset for a time zone.",
         )
     };
@@ -278,42 +297,103 @@ pub fn lacks_zone(text: &str) -> bool {
 }
 
 pub fn parse_interval(text: &str) -> SqlResult<Interval> {
-    let lower = text.trim_ascii().to_ascii_lowercase();
-    let parts =
-        interval_parts(&lower).ok_or_else(|| SqlError::invalid_text(Type::Interval, text))?;
-    Interval::from_parts(parts)
+    let parts = match text.strip_prefix('P') {
+        Some(rest) => iso_parts(rest),
+        None => worded_parts(&text.trim_ascii().to_ascii_lowercase()),
+    };
+    Interval::from_parts(parts.ok_or_else(|| SqlError::invalid_text(Type::Interval, text))?)
 }
 
-/// Reads `1 year -2.5 days 03:00 ago`, or ISO 8601's `P1Y2DT3H`.
-fn interval_parts(text: &str) -> Option<[i128; 3]> {
+impl Cursor<'_> {
+    /// So many of the unit that `unit` reads after the number.
+    fn amount(&mut self, unit: impl FnOnce(&mut Self) -> Option<Unit>) -> Option<[i128; 3]> {
+        let whole: i64 = if self.0.starts_with('.') { 0 } else { self.digits().parse().ok()? };
+        let fraction = self.fraction()?;
+        Some(quantity(whole.into(), fraction, unit(self)?))
+    }
+}
+
+fn add(total: &mut [i128; 3], sign: i64, parts: [i128; 3]) {
+    total.iter_mut().zip(parts).for_each(|(total, part)| *total += i128::from(sign) * part);
+}
+
+/// Reads `1 year -2.5 days 03:00 ago`, or SQL's `1-2 3 04:05:06`. No unit may come twice.
+fn worded_parts(text: &str) -> Option<[i128; 3]> {
     let (text, ago) = text.strip_suffix(" ago").map_or((text, 1), |text| (text, -1));
     let mut cursor = Cursor(text.trim_ascii_end());
     cursor.eat("@");
-    let iso = cursor.eat("p");
-    let (mut total, mut in_iso_date) = ([0; 3], iso);
+    let (mut total, mut used) = ([0; 3], Vec::new());
     loop {
-        in_iso_date &= !(iso && cursor.eat("t"));
         let sign = cursor.skip_spaces().sign().unwrap_or(1);
-        let parts = if cursor.skip_spaces().at_clock() {
+        let after_digits = cursor.skip_spaces().0.trim_start_matches(|c: char| c.is_ascii_digit());
+        let parts = if cursor.at_clock() {
+            used.extend([HOUR, MINUTE, SECOND, 1000, 1].map(Unit::Time));
             [0, 0, cursor.clock().filter(|(_, valid)| *valid)?.0]
+        } else if after_digits.starts_with('-') {
+            used.push(Unit::Months(1));
+            let (years, months) = (cursor.number()?, cursor.eat("-").then(|| cursor.number())??);
+            [(months < 12).then_some(years * 12 + months)?.into(), 0, 0]
         } else {
-            let whole: i64 =
-                if cursor.0.starts_with('.') { 0 } else { cursor.digits().parse().ok()? };
-            let fraction = cursor.fraction()?;
-            let name = cursor.skip_spaces().take(|c| c.is_ascii_alphabetic() && !(iso && c == 't'));
-            let unit = match name {
-                "m" if in_iso_date => Unit::Months(1),
-                "" if cursor.0.is_empty() => Unit::Time(SECOND),
-                "" if Cursor(cursor.0.trim_start_matches(['+', '-'])).at_clock() => Unit::Day,
-                _ => Unit::from_name(name)?,
-            };
-            quantity(whole.into(), fraction, unit)
+            cursor.amount(|cursor| {
+                let unit = match cursor.skip_spaces().take(|c| c.is_ascii_alphabetic()) {
+                    "" if cursor.0.is_empty() => Unit::Time(SECOND),
+                    "" if Cursor(cursor.0.trim_start_matches(['+', '-'])).at_clock() => Unit::Day,
+                    name => Unit::from_name(name).filter(|unit| *unit != Unit::Months(3))?,
+                };
+                used.push(unit);
+                Some(unit)
+            })?
         };
-        total = [0, 1, 2].map(|part| total[part] + i128::from(sign * ago) * parts[part]);
+        add(&mut total, sign * ago, parts);
+        if (1..used.len()).any(|at| used[..at].contains(&used[at])) {
+            return None;
+        }
         if cursor.0.is_empty() {
             return Some(total);
         }
     }
+}
+
+/// Reads what follows ISO 8601's `P`: `1Y2DT3H`, or `0001-00-02T03:00:00`.
+fn iso_parts(text: &str) -> Option<[i128; 3]> {
+    const DATE: [(&str, Unit); 4] =
+        [("Y", Unit::Months(12)), ("M", Unit::Months(1)), ("D", Unit::Day), ("W", Unit::Week)];
+    const TIME: [(&str, Unit); 3] =
+        [("H", Unit::Time(HOUR)), ("M", Unit::Time(MINUTE)), ("S", Unit::Time(SECOND))];
+    let (date, time) = text.split_once('T').unwrap_or((text, ""));
+    let mut total = iso_half(date, &DATE, "-", 8)?;
+    add(&mut total, 1, iso_half(time, &TIME, ":", 6)?);
+    (!text.is_empty()).then_some(total)
+}
+
+/// Numbers that are each followed by a unit's letter, or else stand for the first three `units`
+/// in turn, with a `separator` between them or packed into so many `digits`.
+fn iso_half(
+    text: &str,
+    units: &[(&str, Unit)],
+    separator: &str,
+    digits: usize,
+) -> Option<[i128; 3]> {
+    let (mut cursor, mut total) = (Cursor(text), [0; 3]);
+    if text.len() == digits && text.bytes().all(|byte| byte.is_ascii_digit()) {
+        let packed = i128::from(cursor.number()?);
+        for (number, (_, unit)) in
+            [packed / 10_000, packed / 100 % 100, packed % 100].into_iter().zip(units)
+        {
+            add(&mut total, 1, quantity(number, 0.0, *unit));
+        }
+    }
+    let has_letters = text.bytes().any(|byte| byte.is_ascii_alphabetic());
+    let mut in_turn = units[..3].iter().map(|(_, unit)| *unit);
+    while !cursor.0.is_empty() {
+        let sign = if cursor.eat("-") { -1 } else { 1 };
+        let parts = cursor.amount(|cursor| match has_letters {
+            true => units.iter().find(|(letter, _)| cursor.eat(letter)).map(|(_, unit)| *unit),
+            false => in_turn.next().filter(|_| cursor.0.is_empty() || cursor.eat(separator)),
+        });
+        add(&mut total, sign, parts?);
+    }
+    Some(total)
 }
 
 fn quantity(whole: i128, fraction: f64, unit: Unit) -> [i128; 3] {

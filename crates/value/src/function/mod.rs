@@ -48,6 +48,8 @@ pub enum Function {
     Array(ArrayOp),
     Json(JsonOp),
     Zone(crate::ZoneOp),
+    /// A value's row encoding, as bytes, which tell `5` from `5.00`. Only planners call it.
+    Spelling,
 }
 
 impl Function {
@@ -55,7 +57,7 @@ impl Function {
     pub(crate) fn is_total(self, args: &[Expr]) -> bool {
         match self {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => true,
-            Function::Subscript => true,
+            Function::Subscript | Function::Spelling => true,
             Function::Print(ty) => ty.element().is_none(),
             Function::Math(op, ty) => op.is_total(ty, args),
             Function::Text(op) => op.is_total(),
@@ -121,6 +123,7 @@ impl Function {
                 let index = usize::try_from(*index).ok().and_then(|index| index.checked_sub(1));
                 Ok(index.and_then(|index| elements.get(index)).cloned().unwrap_or_default())
             }
+            (Function::Spelling, [value]) => Ok(Value::Bytes(crate::row::encode([value]).into())),
             (Function::Print(ty), [value]) => Ok(wire::to_text(value, ty).into()),
             (Function::Math(op, ty), _) => op.call(ty, args),
             (Function::Text(op), _) => op.call(args),

@@ -3,8 +3,10 @@
 //! The rules are those of the chapter "Type Conversion" in PostgreSQL's manual.
 
 mod overloads;
+pub mod postgres;
 
 use self::overloads::Recipe;
+use self::postgres::Kind;
 use crate::{
     AmbientCall, CatalogCall, Expr, Function, SqlError, SqlResult, SqlState, Type, Value,
     cast as casts,
@@ -53,9 +55,12 @@ pub fn operator(name: &str, left: Option<Type>, right: Type) -> SqlResult<Signat
         return Ok(candidates.swap_remove(at));
     }
     choose(candidates, &args).map_err(|state| {
-        let problem =
-            if state == SqlState::UNDEFINED_FUNCTION { "does not exist" } else { "is not unique" };
+        let is_absent = state == SqlState::UNDEFINED_FUNCTION;
+        let problem = if is_absent { "does not exist" } else { "is not unique" };
         let left = left.map(|left| format!("{left} ")).unwrap_or_default();
+        if is_absent && postgres::can_call(Kind::Operator, name, &args) {
+            return SqlError::unsupported(format_args!("the operator {left}{name} {right}"));
+        }
         SqlError::new(state, format!("operator {problem}: {left}{name} {right}"))
             .with_hint(CAST_HINT)
     })
@@ -66,11 +71,13 @@ pub fn operator(name: &str, left: Option<Type>, right: Type) -> SqlResult<Signat
 /// `session_user`, `current_catalog`, `current_schema`.
 pub fn function(name: &str, args: &[Type]) -> SqlResult<Signature> {
     choose(overloads::functions(name, args), args).map_err(|state| {
-        let problem =
-            if state == SqlState::UNDEFINED_FUNCTION { "does not exist" } else { "is not unique" };
-        let args: Vec<_> = args.iter().map(Type::to_string).collect();
-        SqlError::new(state, format!("function {name}({}) {problem}", args.join(", ")))
-            .with_hint(CAST_HINT)
+        let is_absent = state == SqlState::UNDEFINED_FUNCTION;
+        let problem = if is_absent { "does not exist" } else { "is not unique" };
+        let list = args.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
+        if is_absent && postgres::can_call(Kind::Function, name, args) {
+            return SqlError::unsupported(format_args!("the function {name}({list})"));
+        }
+        SqlError::new(state, format!("function {name}({list}) {problem}")).with_hint(CAST_HINT)
     })
 }
 
@@ -186,6 +193,9 @@ pub fn cast(
     coercion: Coercion,
 ) -> SqlResult<Expr> {
     let explicit = coercion == Coercion::Explicit;
+    if !can_cast(from, to, Coercion::Explicit) && postgres::can_convert(from, to) {
+        return Err(SqlError::unsupported(format_args!("a cast from {from} to {to}")));
+    }
     if !can_cast(from, to, coercion) {
         let state = if explicit { SqlState::CANNOT_COERCE } else { SqlState::DATATYPE_MISMATCH };
         return Err(SqlError::new(state, format!("cannot cast type {from} to {to}")));

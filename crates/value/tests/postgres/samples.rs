@@ -28,12 +28,12 @@ pub const SAMPLES: &[(Type, &str)] = &[
         Type::Date,
         "2024-02-29|2000-01-01|0001-12-31 BC|20210103|1900-03-01 10:00|-infinity|2023-13-01|0000-01-01",
     ),
-    (Type::Time, "00:00|13:45:59.9995|24:00:00|24:00:01|10:61"),
+    (Type::Time, "00:00|13:45:59.9995|24:00:00|24:00:01|10:61|1:02.5"),
     (Type::Timestamp, MOMENTS),
     (Type::Timestamptz, MOMENTS),
     (
         Type::Interval,
-        "0|1 mon|30 days|-1 year 2 mons -3 days 04:05:06.7|1.5 weeks 2h ago|1.55 years|P1Y2M3DT4H5M6S|3 -1:30|1 eon",
+        "0|1 mon|30 days|-1 year 2 mons -3 days 04:05:06.7|1.5 weeks 2h ago|1.55 years|P1Y2M3DT4H5M6S|3 -1:30|1 eon|1:02.5|P1|PT1|P0001-02-03T04:05:06|P00010203T040506|P1.5DT-2M|P|1-2|-1-2 3 4:05|1 day 1 day|1 hour 1:00|1 quarter",
     ),
     (
         Type::Uuid,

@@ -107,7 +107,7 @@ impl Group {
         let width = if matches!(operator, Operator::First { .. }) { usize::MAX } else { groups };
         let member =
             |(row, _, count): &Input| Ok((row.part(&row[..prefix_length(row, width)?]), *count));
-        self.members.apply(inputs.iter().map(member).collect::<SqlResult<_>>()?);
+        self.members.apply(inputs.iter().map(member).collect::<SqlResult<_>>()?)?;
         if self.accumulators.is_empty() {
             self.accumulators = aggregates.iter().map(Accumulator::new).collect();
         }
@@ -173,7 +173,7 @@ impl Accumulator {
             }
         }
         if let Self::Inputs(bag) | Self::Distinct(bag) | Self::Sorted(bag) = self {
-            bag.apply(delta);
+            bag.apply(delta)?;
         }
         Ok(())
     }

@@ -122,9 +122,9 @@ impl<'a> Pairing<'a> {
 }
 
 impl Group {
-    fn new(join: &Join, key: Blob, left_rows: Rows, right: Opened) -> Self {
-        let right_rows = if keeps_right_rows(join) { Bag::of(right.rows) } else { Bag::default() };
-        Self { key, left_rows: Bag::of(left_rows), right: right.state, right_rows }
+    fn new(join: &Join, key: Blob, left_rows: Rows, right: Opened) -> SqlResult<Self> {
+        let right_rows = if keeps_right_rows(join) { Bag::of(right.rows)? } else { Bag::default() };
+        Ok(Self { key, left_rows: Bag::of(left_rows)?, right: right.state, right_rows })
     }
 
     /// `L(old) ⋈ ΔR`.
@@ -138,14 +138,14 @@ impl Group {
         if pairing.join.matching == Matching::Inner {
             pairing.pair(&self.left_rows, &delta, env, out)?;
             if keeps_right_rows(pairing.join) {
-                self.right_rows.apply(delta);
+                self.right_rows.apply(delta)?;
             }
             return Ok(());
         }
         let leaving: Rows =
             self.left_rows.iter().map(|(row, count)| (row.clone(), -count)).collect();
         pairing.pair(&leaving, &self.right_rows, env, out)?;
-        self.right_rows.apply(delta);
+        self.right_rows.apply(delta)?;
         pairing.pair(&self.left_rows, &self.right_rows, env, out)
     }
 }
@@ -178,7 +178,7 @@ pub async fn open(
         let mut joined = Builder::with_capacity(count, sizes.sum::<usize>().min(1 << 20));
         for ((key, left_rows), right) in groups.into_iter().zip(&mut rights) {
             pairing.pair(&left_rows, &right.rows, env, &mut joined)?;
-            state.groups.push(Group::new(join, key, left_rows, right));
+            state.groups.push(Group::new(join, key, left_rows, right)?);
         }
         let mut rows = Rows::new();
         joined.finish(&mut rows);
@@ -243,7 +243,7 @@ impl JoinState {
                         true => pairing.pair(&delta, &group.right_rows, env, out)?,
                         false => pairing.pair(&delta, &next_opened().rows, env, out)?,
                     }
-                    group.left_rows.apply(delta);
+                    group.left_rows.apply(delta)?;
                     if group.left_rows.is_empty() {
                         self.groups.remove(position);
                     }
@@ -251,7 +251,7 @@ impl JoinState {
                 Err(gap) => {
                     let right = next_opened();
                     pairing.pair(&delta, &right.rows, env, out)?;
-                    self.groups.insert(gap, Group::new(join, key, delta, right));
+                    self.groups.insert(gap, Group::new(join, key, delta, right)?);
                 }
             }
         }

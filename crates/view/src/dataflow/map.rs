@@ -85,3 +85,14 @@ pub fn unnest(array: &Expr, distinct: bool, envs: &[Env]) -> SqlResult<Vec<Opene
     };
     envs.iter().map(instance).collect()
 }
+
+pub fn numbered(array: &Expr, envs: &[Env]) -> SqlResult<Vec<Opened>> {
+    let instance = |env: &Env| {
+        let array = array.eval(&[], &Scope::new(env))?;
+        let elements = array.as_array().unwrap_or_default().iter().zip(1..);
+        let rows =
+            elements.map(|(element, at)| (row::encode([element, &Value::Int(at)]).into(), 1));
+        Ok(Opened { rows: rows.collect(), ..Opened::default() })
+    };
+    envs.iter().map(instance).collect()
+}

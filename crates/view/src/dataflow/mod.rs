@@ -88,6 +88,7 @@ fn open<'a>(
         Operator::Unnest { array, distinct } => {
             async { map::unnest(array, *distinct, envs) }.boxed()
         }
+        Operator::Numbered { array } => async { map::numbered(array, envs) }.boxed(),
         Operator::Map { input, filter, columns } => async move {
             let mut opened = open(input, envs, horizon, upstream).await?;
             let mut map = map::Map::new(filter.as_ref(), columns);
@@ -135,7 +136,9 @@ fn step<'a>(
     async move {
         match (operator, state) {
             (Operator::Scan(scan), state) => scan::step(scan, state, env, horizon, upstream),
-            (Operator::Values { .. } | Operator::Unnest { .. }, _) => Ok(Rows::new()),
+            (Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. }, _) => {
+                Ok(Rows::new())
+            }
             (Operator::Map { input, filter, columns }, state) => {
                 let mut delta = step(input, state, env, horizon, upstream).await?;
                 map::Map::new(filter.as_ref(), columns).apply(&mut delta, env)?;
@@ -173,7 +176,7 @@ fn keys(operator: &Operator, state: &State, env: &[Value], visit: &mut impl FnMu
                 visit(KeyHash::of(scan.source.id, &key));
             }
         }
-        (Operator::Values { .. } | Operator::Unnest { .. }, _) => {}
+        (Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. }, _) => {}
         (Operator::Map { input, .. }, state) => keys(input, state, env, visit),
         (Operator::Join(join), State::Join(state)) => state.keys(join, env, visit),
         (

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tributary_schema::{Blob, SortKey};
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, row};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, Value, key, row};
 
 /// Up to this many changed rows, moving the tail for each is cheaper than sorting everything.
 const FEW: usize = 8;
@@ -75,22 +75,27 @@ pub fn consolidate(rows: &mut Rows) {
     rows.retain(|(_, count)| *count != 0);
 }
 
+/// A delta removes only rows that exist, unless there is a bug. That costs one result, not the node.
+fn require_present(is_present: bool) -> SqlResult<()> {
+    is_present.then_some(()).ok_or_else(|| SqlError::internal("a change removes an absent row"))
+}
+
 /// Consolidated rows, all with positive counts.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Bag(Rows);
 
 impl Bag {
-    pub fn of(mut rows: Rows) -> Self {
+    pub fn of(mut rows: Rows) -> SqlResult<Self> {
         consolidate(&mut rows);
-        assert!(rows.iter().all(|(_, count)| *count > 0), "a delta removes only rows that exist");
-        Self(rows)
+        require_present(rows.iter().all(|(_, count)| *count > 0))?;
+        Ok(Self(rows))
     }
 
-    pub fn apply(&mut self, mut delta: Rows) {
+    pub fn apply(&mut self, mut delta: Rows) -> SqlResult<()> {
         if delta.len() > FEW {
             delta.append(&mut self.0);
-            *self = Self::of(delta);
-            return;
+            *self = Self::of(delta)?;
+            return Ok(());
         }
         consolidate(&mut delta);
         for (row, count) in delta {
@@ -99,11 +104,12 @@ impl Bag {
                 gap
             });
             self.0[position].1 += count;
-            assert!(self.0[position].1 >= 0, "a delta removes only rows that exist");
+            require_present(self.0[position].1 >= 0)?;
             if self.0[position].1 == 0 {
                 self.0.remove(position);
             }
         }
+        Ok(())
     }
 }
 
@@ -214,7 +220,7 @@ impl<'a> Sorter<'a> {
     pub fn apply(&mut self, sorted: &mut Vec<Blob>, mut delta: Rows) -> SqlResult<()> {
         if delta.len() > FEW {
             delta.extend(sorted.drain(..).map(|row| (row, 1)));
-            *sorted = self.sort(Bag::of(delta).0)?;
+            *sorted = self.sort(Bag::of(delta)?.0)?;
             return Ok(());
         }
         consolidate(&mut delta);
@@ -224,7 +230,7 @@ impl<'a> Sorter<'a> {
                 sorted.splice(start..start, std::iter::repeat_n(row, times));
             } else {
                 let last = sorted.get(start + times - 1);
-                assert!(last == Some(&row), "a delta removes only rows that exist");
+                require_present(last == Some(&row))?;
                 sorted.drain(start..start + times);
             }
         }

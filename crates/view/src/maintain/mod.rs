@@ -181,6 +181,7 @@ pub struct Maintainer {
     /// Drives the sampling of victims.
     random: u64,
     evictions: Counter,
+    inconsistencies: Counter,
     bytes: Gauge,
 }
 
@@ -195,6 +196,10 @@ impl Maintainer {
             overdue: BTreeSet::new(),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),
+            inconsistencies: host.metrics().counter(
+                "tributary_inconsistent_results_total",
+                "Results evicted because a change did not fit their state. Each is a bug.",
+            ),
             bytes: host.metrics().gauge("tributary_cache_bytes", "Memory held by view state."),
             views,
         }

@@ -20,7 +20,7 @@ use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, KeyHash, SourceId};
 use tributary_shard::KeyRange;
-use tributary_value::{SqlResult, row};
+use tributary_value::{SqlResult, SqlState, row};
 
 use super::changes::{Backlog, Changes, Interest, Since, Upqueries};
 use super::ledger::{Ledger, Slot};
@@ -222,9 +222,17 @@ impl Maintainer {
         while let Ok(Some((count, (slot, step, update)))) =
             timeout_at(deadline, stepped.next()).await
         {
-            if let Ok((state, keys, page)) = update {
-                self.ledger.update(slot, step, state, keys, page);
-                waiting.remove(&slot);
+            match update {
+                Ok((state, keys, page)) => {
+                    self.ledger.update(slot, step, state, keys, page);
+                    waiting.remove(&slot);
+                }
+                Err(error) if error.state == SqlState::INTERNAL_ERROR => {
+                    let cache = &self.ledger.results()[slot].resident.cache.definition.name;
+                    tracing::error!(cache, %error, "evicted a result whose state was inconsistent");
+                    self.inconsistencies.increment();
+                }
+                Err(_) => {}
             }
             if count % TURN == TURN - 1 {
                 tokio::task::yield_now().await;

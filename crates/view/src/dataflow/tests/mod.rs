@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tributary_query::MemoryTables;
-use tributary_schema::{Cache, Catalog, Scan};
+use tributary_schema::{Cache, Catalog, Rel, Scan};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Row, Scope, SqlResult, Type, Value, row};
 
@@ -53,7 +53,7 @@ fn run(catalog: &Catalog, seed: u64) {
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {
                     let mut actual = outputs(cache, args, &page, &model);
-                    if cache.plan.ranking.order.is_empty() {
+                    if !is_ordered(&cache.query.rel) {
                         actual.sort();
                         expected.sort();
                     }
@@ -66,6 +66,17 @@ fn run(catalog: &Catalog, seed: u64) {
                 (actual, expected) => panic!("{context}: {actual:?}, but expected {expected:?}"),
             }
         }
+    }
+}
+
+fn is_ordered(rel: &Rel) -> bool {
+    match rel {
+        Rel::Sort { .. } => true,
+        Rel::Project { input, .. } | Rel::Filter { input, .. } | Rel::Limit { input, .. } => {
+            is_ordered(input)
+        }
+        Rel::Subquery { input, .. } | Rel::DistinctOn { input, .. } => is_ordered(input),
+        _ => false,
     }
 }
 

@@ -1,0 +1,84 @@
+//! An aggregate in two stages: totals of the parts of each group, which shards can keep, and then
+//! the total of those in memory.
+
+use tributary_schema::{Aggregate, AggregateFunction};
+use tributary_value::resolve::{self, Coercion};
+use tributary_value::{Comparison, Expr, Type, Value};
+
+use crate::logic::*;
+
+/// What to compute for each part. None if some aggregate cannot be put together from parts.
+pub fn partials(aggregates: &[Aggregate]) -> Option<Vec<Aggregate>> {
+    use AggregateFunction::{Avg, Count, Max, Min, Sum};
+    let mut partials = Vec::new();
+    for aggregate in aggregates {
+        let with = |function| Aggregate { function, ..aggregate.clone() };
+        let is_integer = aggregate.argument_type.is_integer();
+        match aggregate.function {
+            Min | Max => partials.push(aggregate.clone()),
+            _ if aggregate.distinct => return None,
+            Count => partials.push(aggregate.clone()),
+            Sum if is_integer => partials.push(aggregate.clone()),
+            Avg if is_integer => partials.extend([with(Sum), with(Count)]),
+            _ => return None,
+        }
+    }
+    Some(partials)
+}
+
+/// The `aggregates` of the groups of `parts`, each row of which has the [`partials`] `totals`.
+pub fn combine(
+    names: &mut Names,
+    parts: Select,
+    totals: Vec<Expr>,
+    aggregates: &[Aggregate],
+) -> Select {
+    let vars = names.fresh(parts.columns.len() + totals.len());
+    let (groups, merged) = vars.split_at(parts.columns.len());
+    let (mut totals, mut merges) = (totals.into_iter().zip(merged), Vec::new());
+    let mut merge = |function, argument_type| {
+        let (argument, var) = totals.next().expect("a total for each partial");
+        let (distinct, filter, order) = Default::default();
+        merges.push(Aggregate { function, argument, argument_type, distinct, filter, order });
+        Expr::Column(*var)
+    };
+    let mut finish = |aggregate: &Aggregate| {
+        use AggregateFunction::{Avg, Count, Sum};
+        // As a sum of `integer`s, a sum of counts is a `bigint`.
+        let summed = if aggregate.argument_type == Type::Int8 { Type::Numeric } else { Type::Int4 };
+        match &aggregate.function {
+            Count => Expr::Coalesce(vec![merge(Sum, Type::Int4), int(0)]),
+            Sum => merge(Sum, summed),
+            Avg => {
+                let (sum, count) = (merge(Sum, summed), merge(Sum, Type::Int4));
+                unless_empty(count.clone(), quotient(sum, count))
+            }
+            extreme => merge(extreme.clone(), aggregate.argument_type),
+        }
+    };
+    let columns =
+        columns_of(groups).into_iter().chain(aggregates.iter().map(&mut finish)).collect();
+    let form = Form::Aggregate { input: parts, aggregates: merges };
+    Select { block: Block::of(Relation::Derived { vars, form }), columns }
+}
+
+pub fn int(value: i64) -> Expr {
+    Expr::Const(Value::Int(value))
+}
+
+pub fn numeric(integer: Expr) -> Expr {
+    resolve::cast(integer, Type::Int8, Type::Numeric, -1, Coercion::Implicit)
+        .expect("integers cast to numeric")
+}
+
+/// The average of `count` integers.
+pub fn quotient(sum: Expr, count: Expr) -> Expr {
+    resolve::operator("/", Some(Type::Numeric), Type::Numeric)
+        .expect("numerics can be divided")
+        .build(vec![numeric(sum), numeric(count)])
+}
+
+/// A sum or an average of no values is null.
+pub fn unless_empty(count: Expr, value: Expr) -> Expr {
+    when(Expr::compare(Comparison::Gt, count, int(0)), value, Expr::NULL)
+}
