@@ -54,6 +54,7 @@ pub(crate) fn public_name<'a>(schema: &str, name: &'a str) -> SqlResult<&'a str>
         "pg_catalog" | "information_schema" | "tributary" => {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {schema}")
         }
+        "pg_temp" => unsupported("a temporary object"),
         _ => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
     }
 }

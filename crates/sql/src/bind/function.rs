@@ -180,11 +180,11 @@ impl Binder<'_> {
         while let Some((expr, level)) = waiting.pop() {
             expr.visit(&mut |node| match referenced(node) {
                 Some((reach, column @ APPENDED..AGGREGATES)) if reach == level => {
-                    if seen.insert(column) {
-                        let query = &appended[column - APPENDED].query;
-                        query
-                            .each_expression(1, &mut |it, level| waiting.push((it.clone(), level)));
-                    }
+                    let query = &appended[column - APPENDED].query;
+                    let is_new = seen.insert(column);
+                    query.each_expression(1, &mut |it, level| {
+                        waiting.extend(is_new.then(|| (it.clone(), level)));
+                    });
                 }
                 Some((reach, _)) => reaches.extend(reach.checked_sub(level)),
                 None => {}

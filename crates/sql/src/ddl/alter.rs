@@ -16,7 +16,7 @@ use crate::error::{bail, refuse, unsupported};
 
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &pg::AlterTableStmt) -> SqlResult<()> {
-        let Some(id) = self.find_table(required(&alter.relation)?, alter.missing_ok)? else {
+        let Some(id) = self.altered_table(required(&alter.relation)?, alter.missing_ok)? else {
             return Ok(());
         };
         let width = self.table(id).columns.len();
@@ -40,6 +40,14 @@ impl Editor {
             return Err(error.with_hint("Use two statements."));
         }
         Ok(())
+    }
+
+    /// PostgreSQL's `ALTER TABLE` also takes other relations.
+    fn altered_table(&mut self, it: &pg::RangeVar, missing_ok: bool) -> SqlResult<Option<TableId>> {
+        let name = ast::relation_name(it)?;
+        let is_other = self.catalog.table_named(name).is_none() && self.is_relation(name);
+        refuse(&[(is_other, "ALTER TABLE of a view, an index or a sequence")])?;
+        self.find_table(it, missing_ok)
     }
 
     fn alter(&mut self, id: TableId, command: &pg::AlterTableCmd) -> SqlResult<()> {
@@ -268,7 +276,7 @@ impl Editor {
     }
 
     pub(super) fn rename(&mut self, rename: &pg::RenameStmt) -> SqlResult<()> {
-        let Some(id) = self.find_table(required(&rename.relation)?, rename.missing_ok)? else {
+        let Some(id) = self.altered_table(required(&rename.relation)?, rename.missing_ok)? else {
             return Ok(());
         };
         let name = rename.newname.clone();

@@ -249,7 +249,8 @@ fn shard_key(options: &[Node]) -> SqlResult<Option<String>> {
         match option.defname.as_str() {
             "shard_key" => shard_key = Some(option_text(option)?),
             // These tune PostgreSQL's heap, and change nothing that a statement can see.
-            name if name == "fillfactor" || name.starts_with("autovacuum_") => {}
+            name if name.starts_with("autovacuum_") || name.starts_with("vacuum_") => {}
+            "fillfactor" | "toast_tuple_target" | "parallel_workers" => {}
             name => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
         }
     }

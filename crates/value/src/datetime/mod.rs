@@ -131,8 +131,8 @@ impl Unit {
     pub fn from_name(name: &str) -> Option<Unit> {
         let singular = name.strip_suffix('s').filter(|rest| rest.len() > 1).unwrap_or(name);
         Some(match singular {
-            "microsecond" | "usec" | "us" => Unit::Time(1),
-            "millisecond" | "msec" | "ms" => Unit::Time(1000),
+            "microsecond" | "usecond" | "usec" | "us" => Unit::Time(1),
+            "millisecond" | "msecond" | "msec" | "ms" => Unit::Time(1000),
             "second" | "sec" | "s" => Unit::Time(SECOND),
             "minute" | "min" | "m" => Unit::Time(MINUTE),
             "hour" | "hr" | "h" => Unit::Time(HOUR),
@@ -141,9 +141,9 @@ impl Unit {
             "month" | "mon" => Unit::Months(1),
             "quarter" | "qtr" => Unit::Months(3),
             "year" | "yr" | "y" => Unit::Months(12),
-            "decade" => Unit::Months(120),
-            "century" | "centurie" => Unit::Months(1200),
-            "millennium" | "millennia" => Unit::Months(12_000),
+            "decade" | "dec" => Unit::Months(120),
+            "century" | "centurie" | "cent" | "c" => Unit::Months(1200),
+            "millennium" | "millennia" | "mil" => Unit::Months(12_000),
             _ => return None,
         })
     }

@@ -194,8 +194,8 @@ fn field_overflow(text: &str) -> SqlError {
     )
 }
 
-/// Whether it looks like what only PostgreSQL reads: `Jan 31 2024`, `1/31/2024`, `1:45 pm`, or a
-/// time with the name of a zone.
+/// Whether it looks like what only PostgreSQL reads: `Jan 31 2024`, `1/31/2024`, `1:45 pm`,
+/// `20240131T134500`, or a time with the name of a zone.
 fn is_in_another_style(text: &str) -> bool {
     const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec";
     let lower = text.to_ascii_lowercase();
@@ -203,7 +203,10 @@ fn is_in_another_style(text: &str) -> bool {
     let (first, count) = (numbers.clone().next().unwrap_or_default(), numbers.count());
     let has_word = lower.split(|c: char| !c.is_ascii_alphabetic()).any(|word| word.len() > 1);
     let has_month = MONTHS.split(' ').any(|month| lower.contains(month));
-    count >= 2 && (has_month || has_word && lower.contains(':')) || count >= 3 && first.len() <= 2
+    let is_packed = !lower.contains([':', '-', '/']) && (first.len() >= 6 || count >= 3);
+    is_packed
+        || count >= 2 && (has_month || has_word && lower.contains(':'))
+        || count >= 3 && first.len() <= 2
 }
 
 fn parse_parts(text: &str, ty: Type) -> SqlResult<Parts> {
@@ -324,6 +327,7 @@ fn worded_parts(text: &str) -> Option<[i128; 3]> {
     cursor.eat("@");
     let (mut total, mut used) = ([0; 3], Vec::new());
     loop {
+        cursor.eat(",");
         let sign = cursor.skip_spaces().sign().unwrap_or(1);
         let after_digits = cursor.skip_spaces().0.trim_start_matches(|c: char| c.is_ascii_digit());
         let parts = if cursor.at_clock() {

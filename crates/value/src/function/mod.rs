@@ -87,6 +87,7 @@ impl Function {
             Function::Template(TemplateOp::Timestamp) => (100, 600),
             Function::Time(_) => (100, 8),
             Function::Zone(_) | Function::Ambient(_) => (500, 8),
+            Function::Spelling => (0, 1),
         }
     }
 
