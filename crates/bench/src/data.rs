@@ -156,6 +156,11 @@ impl Data {
         self.thread_index(thread).map_or(0, count)
     }
 
+    /// Every thread, from about the most votes to the fewest.
+    pub fn threads_by_votes(&self) -> impl Iterator<Item = i64> {
+        (0..self.threads).map(|rank| self.popularity.invert(rank) as i64 + 1)
+    }
+
     /// Who cast vote `index` of the thread's `votes`. Ids ascend with the index.
     pub fn voter(&self, thread: i64, index: i64, votes: i64) -> i64 {
         let gap = self.users / votes as u64;

@@ -101,7 +101,7 @@ fn stat(pid: u32) -> Option<Vec<u64>> {
     Some(fields.map(|field| field.parse().unwrap_or(0)).collect())
 }
 
-fn kibibytes(pid: u32, file: &str, field: &str) -> Option<u64> {
+fn number(pid: u32, file: &str, field: &str) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
     text.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.parse().ok()
 }
@@ -122,6 +122,10 @@ impl Processes {
         ticks as f64 / rustix::param::clock_ticks_per_second() as f64
     }
 
+    pub fn disk_read_bytes(&self) -> u64 {
+        self.with_children().iter().filter_map(|(pid, _)| number(*pid, "io", "read_bytes:")).sum()
+    }
+
     /// Forgets the peaks so far, where the kernel lets us.
     pub fn reset_peak_memory(&self) {
         self.0.iter().for_each(|pid| _ = fs::write(format!("/proc/{pid}/clear_refs"), "5"));
@@ -135,8 +139,8 @@ impl Processes {
             self.0.contains(&pid) && all.iter().all(|(_, stat)| stat[0] != u64::from(pid))
         };
         let sizes = all.iter().filter_map(|(pid, _)| match is_alone(*pid) {
-            true => kibibytes(*pid, "status", "VmHWM:"),
-            false => kibibytes(*pid, "smaps_rollup", "Pss:"),
+            true => number(*pid, "status", "VmHWM:"),
+            false => number(*pid, "smaps_rollup", "Pss:"),
         });
         sizes.sum::<u64>() * 1024
     }

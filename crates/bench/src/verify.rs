@@ -79,7 +79,7 @@ async fn run(
             let findings = RefCell::new(Sample::default());
             let check_some = async || {
                 let nodes = 0..target.sql.len();
-                let links = try_join_all(nodes.map(|node| Link::open(&target, node))).await?;
+                let links = try_join_all(nodes.map(|node| Link::open_any(&target, node))).await?;
                 while let Some(check) = work.0.get(work.1.fetch_add(1, Relaxed)) {
                     if let Some(complaint) = check.run(&links, &model, deadline).await? {
                         findings.borrow_mut().complain(complaint);

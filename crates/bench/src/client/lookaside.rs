@@ -5,7 +5,13 @@
 //! missing comes from PostgreSQL in one pipelined batch. A new or deleted thread deletes the feeds
 //! of its author's followers. Only rankings, which any vote may change, expire after a second. Like
 //! the real thing, it shows a stale value for a while when a fill races a write.
+//!
+//! All the clients of a thread share one connection to each Redis, as they would in an application
+//! server. Redis then reads many commands with one system call, which is most of what it costs.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,6 +19,7 @@ use futures::future::{try_join_all, try_join3};
 use redis::aio::MultiplexedConnection;
 use redis::io::tcp::TcpSettings;
 use redis::{AsyncConnectionConfig, FromRedisValue, RedisResult};
+use tokio::sync::OnceCell;
 use tokio_postgres::{Client, Row, Statement};
 
 use super::sql::{Prepared, Raw, number, query_by_key, timestamp};
@@ -88,6 +95,17 @@ pub async fn connect_redis(address: &str) -> RedisResult<MultiplexedConnection> 
     client.get_multiplexed_async_connection_with_config(&config).await
 }
 
+thread_local! {
+    static SHARED: RefCell<BTreeMap<String, Rc<OnceCell<MultiplexedConnection>>>> =
+        RefCell::default();
+}
+
+/// This thread's connection to that Redis.
+async fn shared_redis(address: &str) -> RedisResult<MultiplexedConnection> {
+    let shared = SHARED.with_borrow_mut(|all| all.entry(address.into()).or_default().clone());
+    shared.get_or_try_init(|| connect_redis(address)).await.cloned()
+}
+
 pub(super) struct Lookaside {
     servers: Vec<MultiplexedConnection>,
     lists: Vec<Statement>,
@@ -160,7 +178,7 @@ fn column(row: &Row, index: usize) -> &[u8] {
 impl Lookaside {
     pub async fn open(addresses: &[String], sql: &Client) -> Result<Lookaside, Failure> {
         Ok(Lookaside {
-            servers: try_join_all(addresses.iter().map(|address| connect_redis(address))).await?,
+            servers: try_join_all(addresses.iter().map(|address| shared_redis(address))).await?,
             lists: try_join_all(LISTS.map(|list| sql.prepare(list))).await?,
             threads: sql.prepare(THREADS).await?,
             names: sql.prepare(NAMES).await?,

@@ -2,6 +2,9 @@
 //!
 //! Invariant: a write is retried until its outcome is known. Every write names its one row and
 //! its new value, so a second attempt after an unknown outcome does no harm.
+//!
+//! Nothing here waits for ever. A server that loses power closes no connection, and TCP takes from
+//! a quarter of an hour to two hours to notice, or never does if the server is only frozen.
 
 mod lookaside;
 mod sql;
@@ -11,6 +14,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use tokio::time::timeout;
 use tokio_postgres::Row;
 use tokio_postgres::error::SqlState;
 
@@ -22,6 +26,9 @@ use crate::job::{Line, Query, Read, RowKey, Write};
 
 /// A request that still fails after this long fails the run.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+/// A connection that gives no answer for this long is taken to be dead. A live node refuses sooner.
+const SILENCE: Duration = Duration::from_secs(10);
+const CONNECTING: Duration = Duration::from_secs(5);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -105,7 +112,7 @@ struct Session {
 
 impl Session {
     async fn open(target: &Target, node: usize) -> Result<Session, Failure> {
-        let sql = Prepared::open(target, node).await?;
+        let sql = within(CONNECTING, Prepared::open(target, node)).await?;
         let cache = match target.system {
             System::PostgresRedis => Some(Lookaside::open(&target.redis, sql.client()).await?),
             _ => None,
@@ -127,6 +134,14 @@ impl Session {
         }
         Ok(changed)
     }
+}
+
+async fn within<T>(
+    limit: Duration,
+    attempt: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let silent = |_| Err(Failure::Lost(anyhow!("no answer for {limit:?}")));
+    timeout(limit, attempt).await.unwrap_or_else(silent)
 }
 
 /// What it took to get an outcome.
@@ -157,6 +172,17 @@ impl Link {
                 Err(failure) => attempts.back_off(failure).await?,
             }
         }
+    }
+
+    /// [`Link::open`], or to the next node that answers if that one is gone.
+    pub async fn open_any(target: &Target, node: usize) -> Result<Link> {
+        let mut link = Link::open(target, node).await;
+        for next in node + 1..node + target.sql.len() {
+            if link.is_err() {
+                link = Link::open(target, next).await;
+            }
+        }
+        link
     }
 
     pub async fn read(&self, read: Read) -> Result<(Answer, Effort)> {
@@ -190,11 +216,11 @@ impl Link {
         let mut attempts = Attempts::default();
         loop {
             let (node, session) = self.current.borrow().clone();
-            match attempt(&session).await {
+            match within(SILENCE, attempt(&session)).await {
                 Ok(outcome) => return Ok((outcome, attempts.effort)),
                 Err(failure) => {
                     if matches!(failure, Failure::Lost(_)) {
-                        Box::pin(self.move_on(node + attempts.effort.retries as usize + 1)).await;
+                        Box::pin(self.move_on(node)).await;
                     }
                     Box::pin(attempts.back_off(failure)).await?;
                 }
@@ -202,11 +228,13 @@ impl Link {
         }
     }
 
-    async fn move_on(&self, node: usize) {
-        let opening =
-            tokio::time::timeout(Duration::from_secs(5), Session::open(&self.target, node));
-        if let Ok(Ok(session)) = opening.await {
-            self.current.replace((node, Rc::new(session)));
+    /// Tries each node once, and the one that was lost last.
+    async fn move_on(&self, lost: usize) {
+        for node in lost + 1..=lost + self.target.sql.len() {
+            if let Ok(session) = Session::open(&self.target, node).await {
+                self.current.replace((node, Rc::new(session)));
+                return;
+            }
         }
     }
 }

@@ -150,6 +150,8 @@ impl Options {
             dir: None,
             keep: false,
             secure: false,
+            program: None,
+            redis_servers: None,
         };
         if redis {
             return Servers::start_redis(&resources).await;

@@ -7,6 +7,7 @@ mod demo;
 mod hits;
 mod quillhouse;
 mod ramp;
+mod rates;
 mod report;
 mod saturate;
 mod scenario;

@@ -21,6 +21,9 @@ pub struct Options {
     /// Requests per second from this machine [default: search for the highest within the limit]
     #[arg(long, value_name = "R")]
     rate: Option<NonZeroU64>,
+    /// Measure the most that the servers can answer, whatever the latency
+    #[arg(long, conflicts_with = "rate")]
+    saturate: bool,
     /// Seconds of the measured run
     #[arg(long, value_name = "SECONDS", default_value = "30")]
     duration: NonZeroU64,
@@ -28,7 +31,7 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = 20)]
     warmup: u64,
     /// Seconds of each step of the search
-    #[arg(long, value_name = "SECONDS", default_value = "4")]
+    #[arg(long, value_name = "SECONDS", default_value = "2")]
     step: NonZeroU64,
     /// The limit on each query's p99, in milliseconds
     #[arg(long, value_name = "MS", default_value_t = LIMIT_MS)]
@@ -86,10 +89,13 @@ impl Options {
         };
         let rate = self.rate.map(|rate| rate.get() as f64);
         let first = FIRST_RATE * facts.server_cores as f64;
-        let peak = search.warm_up(self.warmup, first, rate.unwrap_or(f64::INFINITY)).await?;
+        let (most, seconds) = (rate.unwrap_or(f64::INFINITY), self.duration.get());
+        let warm_up = if self.saturate { 0 } else { self.warmup };
+        let peak = search.warm_up(warm_up, first, most).await?;
         let run = match rate {
-            Some(rate) => search.run(rate, self.duration.get(), false).await?,
-            None => search.highest(peak, self.step.get(), self.duration.get()).await?,
+            Some(rate) => search.run(rate, seconds, false).await?,
+            None if self.saturate => search.saturate(4.0 * first, self.warmup, seconds).await?,
+            None => search.highest(peak, self.step.get(), seconds).await?,
         };
         let peak_memory = servers.peak_memory(&run.counters);
         let Search { engine, total, steps, strict, .. } = search;
@@ -109,6 +115,8 @@ impl Options {
             limit_ms: self.limit,
             pipeline: self.pipeline.get(),
             searched: rate.is_none(),
+            saturated: self.saturate,
+            warm_up_peak: peak,
             void,
             measured: Measured::new(&facts, &run, peak_memory),
             best_hit_rate,

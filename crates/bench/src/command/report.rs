@@ -25,6 +25,10 @@ pub struct Report {
     pub pipeline: usize,
     /// Whether the rate was searched for, or given.
     pub searched: bool,
+    /// Whether the servers were offered more than they could answer, so that no limit applies.
+    pub saturated: bool,
+    /// The most requests that were answered in one second of the warm-up.
+    pub warm_up_peak: f64,
     pub void: bool,
     #[serde(flatten)]
     pub measured: Measured,
@@ -54,6 +58,7 @@ pub struct Measured {
     cache_budget_bytes: u64,
     server_cores_busy: f64,
     server_cores_polling: f64,
+    disk_read_bytes_per_second: f64,
     peak_memory_bytes: u64,
     generator: Generator,
 }
@@ -144,6 +149,7 @@ impl Measured {
             cache_budget_bytes: counters.cache_budget as u64,
             server_cores_busy: counters.cpu_seconds / seconds,
             server_cores_polling: counters.polling_seconds / seconds,
+            disk_read_bytes_per_second: counters.disk_read_bytes / seconds,
             peak_memory_bytes,
             generator: Generator {
                 busy,
@@ -161,10 +167,13 @@ impl Report {
     /// The main number is zero for a run that is void or over the limit.
     pub fn summary(&self) -> String {
         let m = &self.measured;
-        let counts = m.within_limit && !self.void;
+        let is_over = !m.within_limit && !self.saturated;
+        let counts = !is_over && !self.void;
         let notes = [
             (self.void, " VOID"),
-            (!m.within_limit, " OVER-LIMIT"),
+            (is_over, " OVER-LIMIT"),
+            (self.saturated, " SATURATED"),
+            (self.setup.on_disk, " ON-DISK"),
             (m.generator.bottleneck, " GENERATOR-BOUND"),
             (!self.searched, " FIXED-RATE"),
             (self.limit_ms != LIMIT_MS, " OTHER-LIMIT"),
@@ -235,7 +244,9 @@ impl fmt::Display for Measured {
         let (busy, polling) = (self.server_cores_busy, self.server_cores_polling);
         writeln!(
             f,
-            "servers    {busy:.2} cores busy ({polling:.2} only polling), {memory} at peak"
+            "servers    {busy:.2} cores busy ({polling:.2} only polling), {memory} at peak, \
+             {}/s from disk",
+            ByteSize(self.disk_read_bytes_per_second as u64)
         )?;
         writeln!(
             f,

@@ -1,25 +1,25 @@
 //! Finds the highest rate at which every query meets its latency limit.
 //!
 //! A ramp warms the caches and finds roughly where the servers saturate. Short steps then close in
-//! on the limit, and a long run confirms it. Only a long run is ever reported, and every step is
-//! listed, so a lucky step cannot become the result.
+//! on the limit, and long runs confirm it (see `rates`). Only a long run is ever reported, and
+//! every step is listed, so a lucky step cannot become the result.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 
+use super::rates::{Bracket, LEAST_RATE, Staircase};
 use crate::engine::{Engine, Sample};
 use crate::servers::{Counters, Servers};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// The search ends when the rates that passed and failed are this close.
-const PRECISION: f64 = 0.04;
-const MOST_STEPS: usize = 14;
-/// After a long run fails, the next is tried at these shares of the rate before.
-const RETREATS: [f64; 5] = [0.92, 0.88, 0.8, 0.7, 0.6];
-/// Below this, a step has too few reads for a p99.
-const LEAST_RATE: f64 = 1000.0;
+/// How often a run checks whether it can still pass.
+const GLANCE: Duration = Duration::from_millis(500);
+/// A run whose p99 is within this share of the limit suggests that a higher rate would pass.
+const ROOM: f64 = 0.6;
+/// To stay saturated, servers are offered this many times what they have been answering.
+const EXCESS: f64 = 1.5;
 
 /// A stretch of load at one rate.
 pub struct Run {
@@ -102,11 +102,12 @@ impl Search<'_> {
         let before = self.servers.counters().await;
         self.take();
         let mut sample = Sample::default();
-        for second in 1..=seconds {
-            tokio::time::sleep(SECOND).await;
+        let glances = (SECOND * seconds as u32).div_duration_f64(GLANCE) as u64;
+        for glance in 1..=glances {
+            tokio::time::sleep(GLANCE).await;
             sample.add(&self.take());
             // Were every read from now on in time, this quantile would end up as the p99.
-            let quantile = 1.0 - 0.01 * seconds as f64 / second as f64;
+            let quantile = 1.0 - 0.01 * glances as f64 / glance as f64;
             let is_lost = quantile > 0.0 && sample.slowest(quantile).1 > self.limit_ms;
             if self.is_void() || (give_up && is_lost) {
                 break;
@@ -122,36 +123,47 @@ impl Search<'_> {
         Ok(run)
     }
 
-    /// The last long run, which is at the highest rate that passed if any did.
+    /// The long run at the highest rate that passed, or else one that shows why none did.
     pub async fn highest(&mut self, peak: f64, step_seconds: u64, seconds: u64) -> Result<Run> {
-        let (mut passed, mut failed) = (None, None);
-        let mut rate = (peak * 0.6).max(LEAST_RATE);
-        for _ in 0..MOST_STEPS {
-            // One hiccup can fail a short step, and must not end the climb.
-            let ok = self.run(rate, step_seconds, true).await?.passed
-                || self.run(rate, step_seconds, true).await?.passed;
-            *(if ok { &mut passed } else { &mut failed }) = Some(rate);
-            rate = match (passed, failed) {
-                _ if self.is_void() => break,
-                (Some(low), Some(high)) if high - low <= high * PRECISION => break,
-                (Some(low), Some(high)) => f64::midpoint(low, high),
-                (Some(low), None) => low * 1.3,
-                (None, _) if rate <= LEAST_RATE => break,
-                (None, _) => (rate / 2.0).max(LEAST_RATE),
-            };
+        let mut stairs = Staircase::from(peak * 0.7);
+        while let Some(rate) = stairs.next().filter(|_| !self.is_void()) {
+            stairs.record(self.run(rate, step_seconds, true).await?.passed);
         }
-        // If nothing passed, a moderate load says more about why than a trickle would.
-        let Some(mut rate) = passed else {
-            return self.run((peak * 0.3).max(LEAST_RATE), seconds, false).await;
-        };
-        for retreat in RETREATS {
-            let run = self.run(rate, seconds, true).await?;
-            if run.passed || self.is_void() {
-                return Ok(run);
+        let mut best = None;
+        if let Some(mut bracket) = stairs.estimate().map(Bracket::from) {
+            while let Some(rate) = bracket.next().filter(|_| !self.is_void()) {
+                let run = self.run(rate, seconds, true).await?;
+                bracket.record(rate, run.passed, run.sample.slowest(0.99).1 < ROOM * self.limit_ms);
+                best = Some(run).filter(|run| run.passed).or(best);
             }
-            rate *= retreat;
         }
-        self.run(rate, seconds, false).await
+        match best {
+            Some(best) => Ok(best),
+            // A moderate load says more than a trickle would.
+            None => self.run((peak * 0.3).max(LEAST_RATE), seconds, false).await,
+        }
+    }
+
+    /// Offers more than the servers can answer, so that every connection is always busy.
+    pub async fn saturate(&mut self, first: f64, warm_up: u64, seconds: u64) -> Result<Run> {
+        let (mut rate, mut sample, mut before) = (first, Sample::default(), Counters::default());
+        for second in 0..warm_up + seconds {
+            if second == warm_up {
+                (sample, before) = (Sample::default(), self.servers.counters().await);
+                self.take();
+            }
+            self.engine.set_rate(rate);
+            tokio::time::sleep(SECOND).await;
+            let latest = self.take();
+            rate = rate.max(latest.per_second(latest.answered()) * EXCESS);
+            sample.add(&latest);
+        }
+        let counters = self.servers.counters().await.since(before);
+        self.engine.drain().await?;
+        self.take();
+        let run = Run::new(rate, sample, counters, self.limit_ms);
+        self.log(&run);
+        Ok(run)
     }
 
     fn log(&mut self, Run { rate, sample, counters, passed }: &Run) {

@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -21,6 +22,15 @@ use crate::servers::{Resources, Servers};
 const VIEW_SHARE: f64 = 0.1;
 /// The least that a node accepts.
 const LEAST_VIEW_MEMORY: u64 = 2 << 20;
+/// What one copy of the tables and their sources takes in Tributary's store at scale 1, as measured.
+/// It is fixed here so that every build and every rival gets the same memory. Runs report the truth.
+const STORED_BYTES: f64 = 140e9;
+const REPLICAS: usize = 3;
+/// With `--on-disk`, a node's memory for tables is this share of what it stores.
+const MEMORY_SHARE: f64 = 0.1;
+/// Of that memory, this share is left for what the page cache holds between two sweeps.
+const PAGE_CACHE_SHARE: f64 = 0.05;
+const QUIET: Duration = Duration::from_secs(5);
 const LOADED_FILE: &str = "quillhouse.json";
 
 #[derive(Clone, clap::Args)]
@@ -61,6 +71,15 @@ pub struct Setup {
     /// Each node's memory for caching tables
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     pub storage_cache: ByteSize,
+    /// Give each node memory for a tenth of what it stores, and keep tables out of the page cache
+    #[arg(long, conflicts_with_all = ["hosts", "storage_cache"])]
+    pub on_disk: bool,
+    /// Run the local cluster with another build's `tributary` [default: this one]
+    #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
+    pub server: Option<PathBuf>,
+    /// Redis servers of that rival [default: one for every two cores]
+    #[arg(long, value_name = "N")]
+    pub redis_servers: Option<NonZeroUsize>,
     /// Connections, over all nodes [default: 128 for each server core, or 48 for a rival's]
     #[arg(long, value_name = "N")]
     pub connections: Option<NonZeroUsize>,
@@ -136,6 +155,9 @@ pub struct Facts {
     pub all_results_bytes: u64,
     pub view_memory_bytes: u64,
     pub storage_cache_bytes: u64,
+    pub on_disk: bool,
+    /// The size of the tables once loaded, over all local servers.
+    pub stored_bytes: u64,
     pub load: Option<Imported>,
 }
 
@@ -180,7 +202,12 @@ impl Setup {
                 .map_or(per_core * server_cores / part.of as usize, NonZeroUsize::get),
             all_results_bytes,
             view_memory_bytes: self.view_memory.map_or(tenth, |size| size.0),
-            storage_cache_bytes: self.storage_cache.0,
+            storage_cache_bytes: match self.on_disk {
+                true => memory_for_tables(scale, nodes),
+                false => self.storage_cache.0,
+            },
+            on_disk: self.on_disk,
+            stored_bytes: 0,
             load: None,
         };
         eprintln!("{facts}");
@@ -193,14 +220,22 @@ impl Setup {
         Ok(Stage { servers, model, generator, facts })
     }
 
-    pub async fn load(&self, Stage { servers, model, facts, .. }: &mut Stage) -> Result<()> {
-        if self.skip_load {
-            return Ok(());
+    pub async fn load(&self, stage: &mut Stage) -> Result<()> {
+        if !self.skip_load {
+            self.import(stage).await?;
         }
+        stage.facts.stored_bytes = stage.servers.stored_bytes();
+        if self.on_disk { stage.servers.deny_page_cache() } else { Ok(()) }
+    }
+
+    async fn import(&self, Stage { servers, model, facts, .. }: &mut Stage) -> Result<()> {
         let part = self.part.unwrap_or(Part::WHOLE);
         let connections = (2 * facts.server_cores / part.of as usize).clamp(1, 64);
         let import = Import { part, connections, caches_first: self.caches_first };
-        facts.load = Some(import.run(&servers.target, model).await?);
+        let imported = import.run(&servers.target, model).await?;
+        // A small load leaves little behind.
+        servers.settle(Duration::from_secs_f64(imported.copy_seconds / 3.0).min(QUIET)).await;
+        facts.load = Some(imported);
         if let Some(dir) = &self.dir {
             let loaded = Loaded { seed: facts.seed, scale: facts.scale };
             std::fs::write(dir.join(LOADED_FILE), serde_json::to_vec(&loaded)?)?;
@@ -250,8 +285,16 @@ impl Setup {
             dir: self.dir.clone(),
             keep: self.keep,
             secure: self.secure,
+            program: self.server.clone(),
+            redis_servers: self.redis_servers.map(NonZeroUsize::get),
         }
     }
+}
+
+/// Each node's storage cache, when the data is to be on disk.
+fn memory_for_tables(scale: f64, nodes: usize) -> u64 {
+    let stored = STORED_BYTES * scale * REPLICAS.min(nodes) as f64 / nodes as f64;
+    (stored * MEMORY_SHARE * (1.0 - PAGE_CACHE_SHARE)) as u64
 }
 
 fn wire_size(model: &Model) -> u64 {
@@ -282,6 +325,10 @@ impl std::fmt::Display for Facts {
             ByteSize(self.view_memory_bytes),
             ByteSize(self.all_results_bytes),
             ByteSize(self.storage_cache_bytes * self.nodes as u64)
-        )
+        )?;
+        if self.stored_bytes > 0 {
+            write!(f, " for {} of tables", ByteSize(self.stored_bytes))?;
+        }
+        write!(f, "{}", if self.on_disk { ", and no page cache" } else { "" })
     }
 }

@@ -53,7 +53,7 @@ impl Model {
             Query::VoteCount => judge.count(key, lines[0].votes, before.votes),
             Query::CommentPage => judge.comment_page(),
             Query::Feed => judge.feed(),
-            Query::TopThreads | Query::FrontPage => worst(lines.iter().map(|l| judge.ranked(l))),
+            Query::TopThreads | Query::FrontPage => judge.ranking(),
         }
     }
 }
@@ -128,6 +128,27 @@ impl Judge<'_> {
             skipped.map(move |id| self.absent(&[RowKey::Thread(id), follow(author)]))
         });
         worst(shown.chain(absent))
+    }
+
+    fn ranking(&self) -> Verdict {
+        let contenders = self.view.state.contenders.of(self.before.read).iter();
+        let absent = contenders.filter(|(id, _)| self.lines.iter().all(|line| line.id != *id));
+        let absent = absent.map(|&(id, loaded)| self.unranked(id, loaded));
+        worst(self.lines.iter().map(|line| self.ranked(line)).chain(absent))
+    }
+
+    /// Judges the absence of a loaded thread from a ranking, by the fewest votes that it can have.
+    fn unranked(&self, id: i64, loaded: i64) -> Verdict {
+        let (state, row) = (self.view.state, RowKey::Thread(id));
+        let votes = state.votes.get(&id);
+        let least = loaded - votes.map_or(0, |votes| votes.sent.retracted);
+        let fresh = least + votes.map_or(0, |votes| votes.cast_before(self.before.sent));
+        let belongs = |votes| self.skips(Line { id, votes, ..Line::default() });
+        if !belongs(fresh) || state.is_deleted(row) {
+            return Verdict::Right;
+        }
+        let complaint = || format!("thread {id} is missing, with at least {least} votes");
+        require(!belongs(least), complaint).max(Verdict::Stale)
     }
 
     fn ranked(&self, line: &Line) -> Verdict {
@@ -239,8 +260,37 @@ mod tests {
                 damage(&mut lines);
                 assert!(is_wrong(&model, read, &lines), "{read:?}");
             }
-            let lists_all = matches!(query, Query::CommentPage | Query::Feed);
-            assert!(!lists_all || is_wrong(&model, read, &[]), "{read:?}");
+            assert!(is_wrong(&model, read, &[]), "{read:?}");
+        }
+    }
+
+    #[test]
+    fn a_ranking_is_wrong_without_a_leader_and_stale_without_a_thread_that_has_climbed() {
+        let model = model();
+        let board = model.data.board(9).into();
+        let rankings =
+            [Query::TopThreads, Query::FrontPage].map(|query| Read { query, key: board });
+        let old = rankings.map(|read| model.answer(read));
+        for (read, old) in rankings.iter().zip(&old) {
+            assert!(old.iter().all(|line| line.id != 9));
+            // The page is still full, as it would be if a server had lost track of the thread.
+            let next = model.data.threads_on(board).min_by_key(|id| model.data.votes(*id)).unwrap();
+            let (votes, text) = (model.data.votes(next), model.data.title(next, 0).as_bytes());
+            let lines = [&old[1..], &[Line { id: next, votes, text, ..Line::default() }]].concat();
+            let verdict = model.judge(model.before(*read), &lines, true);
+            assert!(matches!(&verdict, Verdict::Wrong(why) if why.contains("missing")));
+        }
+        for count in 0..=old[1][0].votes {
+            if count == old[1][0].votes {
+                std::thread::sleep(crate::model::MILESTONE_GAP);
+            }
+            let vote = Write::Vote { thread: 9, user: model.new_id() };
+            assert!(model.claim(&vote));
+            model.acknowledge(&vote, false);
+        }
+        for (read, old) in rankings.into_iter().zip(old) {
+            assert_eq!(model.judge(model.before(read), &old, true), Verdict::Stale);
+            assert_eq!(model.judge(model.before(read), &model.answer(read), true), Verdict::Right);
         }
     }
 }

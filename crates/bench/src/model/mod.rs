@@ -9,13 +9,15 @@
 
 mod answers;
 mod choose;
+mod contenders;
 mod judge;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 
+use self::contenders::{CLIMB, Contenders};
 pub use self::judge::Verdict;
 use crate::data::Data;
 use crate::job::{RowKey, Write};
@@ -26,6 +28,8 @@ use crate::keys::{Keys, unix_micros};
 const GENERATOR_BITS: u32 = 10;
 pub const MAX_GENERATORS: u64 = 1 << GENERATOR_BITS;
 const FIRST_NEW_ID: i64 = 1 << 50;
+/// Longer than most reads take.
+const MILESTONE_GAP: Duration = Duration::from_millis(100);
 
 pub struct Model {
     pub data: Data,
@@ -47,6 +51,7 @@ struct State {
     /// The board and author of each new thread.
     posts: BTreeMap<i64, (i32, i64)>,
     posts_by_author: BTreeSet<(i64, i64)>,
+    contenders: Contenders,
 }
 
 /// What has been done to a row.
@@ -66,6 +71,22 @@ struct Votes {
     /// Voters of this run whose votes can be taken back.
     voters: Vec<i64>,
     loaded_retracted: i64,
+    /// How many had been cast and acknowledged by two recent times, the later first.
+    milestones: [Option<(Instant, i64)>; 2],
+}
+
+impl Votes {
+    fn acknowledge(&mut self, write: &Write, now: Instant) {
+        self.acknowledged.count(write);
+        if self.milestones[0].is_none_or(|(at, _)| now - at >= MILESTONE_GAP) {
+            self.milestones = [Some((now, self.acknowledged.cast)), self.milestones[0]];
+        }
+    }
+
+    /// At least this many had been cast and acknowledged before then.
+    fn cast_before(&self, time: Instant) -> i64 {
+        self.milestones.iter().flatten().find(|(at, _)| *at < time).map_or(0, |(_, cast)| *cast)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -95,7 +116,8 @@ impl Model {
     /// `generator` tells apart the machines that load one cluster at once.
     pub fn new(data: Data, zipf: f64, generator: u64, complete: bool) -> anyhow::Result<Model> {
         assert!(generator < MAX_GENERATORS);
-        let state = State { last_id: generator as i64, ..State::default() };
+        let contenders = if complete { Contenders::loaded(&data) } else { Contenders::default() };
+        let state = State { last_id: generator as i64, contenders, ..State::default() };
         let keys = Keys::new(&data, zipf)?;
         Ok(Model { data, keys, complete, salt: rand::random(), state: RwLock::new(state) })
     }
@@ -129,9 +151,13 @@ impl Model {
         let mut state = self.state.write();
         if let RowKey::Vote { thread, user } = write.row() {
             let votes = state.votes.entry(thread).or_default();
-            votes.acknowledged.count(write);
-            if matches!(write, Write::Vote { .. }) && !in_doubt {
+            votes.acknowledge(write, Instant::now());
+            let is_cast = matches!(write, Write::Vote { .. });
+            if is_cast && !in_doubt {
                 votes.voters.push(user);
+            }
+            if is_cast && votes.acknowledged.cast == CLIMB && self.data.has_thread(thread) {
+                state.contenders.add(thread, self.data.board(thread), self.data.votes(thread));
             }
         } else {
             let mark = state.rows.entry(write.row()).or_default();

@@ -3,11 +3,13 @@
 //! Invariant: servers that we start do not outlive us, even if we are killed, unless asked to.
 
 mod janitor;
+mod page_cache;
 mod postgres;
 mod redis;
 mod tributary;
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -15,8 +17,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use self::janitor::Janitor;
+use self::page_cache::Sweeper;
 use crate::client::{System, Target};
 use crate::machine::{Cpus, Processes};
+
+/// Servers that each use less than this have settled.
+const IDLE_CORES: f64 = 0.1;
+const GLANCE: Duration = Duration::from_millis(500);
+const LONGEST_SETTLING: Duration = Duration::from_secs(60);
 
 /// What any system is given.
 #[derive(Clone)]
@@ -36,6 +44,10 @@ pub struct Resources {
     /// Whether to leave the servers running.
     pub keep: bool,
     pub secure: bool,
+    /// The `tributary` command that runs the nodes. `None` is this program.
+    pub program: Option<PathBuf>,
+    /// How many Redis servers the rival has. `None` is one for every two cores.
+    pub redis_servers: Option<usize>,
 }
 
 pub struct Servers {
@@ -45,7 +57,10 @@ pub struct Servers {
     certs_dir: Option<PathBuf>,
     pub processes: Processes,
     /// Of a local Tributary cluster.
-    dir: Option<PathBuf>,
+    cluster: Option<tributary::Local>,
+    /// The directories in which local servers keep their tables.
+    tables: Vec<PathBuf>,
+    sweeper: Option<Sweeper>,
     /// In the order in which they must go.
     janitors: Vec<Janitor>,
 }
@@ -56,6 +71,8 @@ pub struct Counters {
     pub cpu_seconds: f64,
     /// The part of that which found no work.
     pub polling_seconds: f64,
+    /// What local servers had the disk read.
+    pub disk_read_bytes: f64,
     pub hits: f64,
     pub misses: f64,
     pub evictions: f64,
@@ -71,6 +88,7 @@ impl Counters {
         Counters {
             cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
             polling_seconds: self.polling_seconds - earlier.polling_seconds,
+            disk_read_bytes: self.disk_read_bytes - earlier.disk_read_bytes,
             hits: self.hits - earlier.hits,
             misses: self.misses - earlier.misses,
             evictions: self.evictions - earlier.evictions,
@@ -98,7 +116,9 @@ impl Servers {
             http,
             certs_dir: None,
             processes: Processes::default(),
-            dir: None,
+            cluster: None,
+            tables: Vec::new(),
+            sweeper: None,
             janitors: Vec::new(),
         }
     }
@@ -112,7 +132,8 @@ impl Servers {
         let mut buffers = resources.storage_cache * resources.nodes as u64;
         if system == System::PostgresRedis {
             // One Redis uses one core, and would hold back a larger machine.
-            let count = resources.cpus.as_ref().map_or(1, |cpus| cpus.len().div_ceil(2));
+            let usual = resources.cpus.as_ref().map_or(1, |cpus| cpus.len().div_ceil(2));
+            let count = resources.redis_servers.unwrap_or(usual);
             redis::start(&mut servers, resources, &dir, count).await?;
         } else {
             buffers += resources.view_memory;
@@ -156,6 +177,32 @@ impl Servers {
         Ok(())
     }
 
+    /// Waits a while for local servers to finish the work that loading left, such as compaction.
+    /// That may begin only after a pause, so they have to stay idle for `quiet`.
+    pub async fn settle(&self, quiet: Duration) {
+        let (started, mut busy) = (Instant::now(), Instant::now());
+        let idle = IDLE_CORES * self.processes.0.len() as f64 * GLANCE.as_secs_f64();
+        while idle > 0.0 && busy.elapsed() < quiet && started.elapsed() < LONGEST_SETTLING {
+            let before = self.processes.cpu_seconds();
+            tokio::time::sleep(GLANCE).await;
+            if self.processes.cpu_seconds() - before >= idle {
+                busy = Instant::now();
+            }
+        }
+        eprintln!("settled in {:.1} s", started.elapsed().as_secs_f64());
+    }
+
+    /// The size of the local servers' tables, over all of them.
+    pub fn stored_bytes(&self) -> u64 {
+        page_cache::files(&self.tables).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// From now on, what the servers do not cache themselves has to come from the disk.
+    pub fn deny_page_cache(&mut self) -> Result<()> {
+        self.sweeper = Some(Sweeper::start(self.tables.clone())?);
+        Ok(())
+    }
+
     /// For servers on other machines, it is what they last said that they use.
     pub fn peak_memory(&self, last: &Counters) -> u64 {
         if self.processes.0.is_empty() {
@@ -191,6 +238,7 @@ impl Servers {
         let mut counters = Counters {
             cpu_seconds: sum("process_cpu_seconds_total"),
             polling_seconds: sum("tributary_polling_seconds"),
+            disk_read_bytes: self.processes.disk_read_bytes() as f64,
             hits: sum("tributary_cache_hits_total"),
             misses: sum("tributary_cache_misses_total"),
             evictions: sum("tributary_evictions_total"),
@@ -220,7 +268,7 @@ async fn metrics(address: &str, certs_dir: Option<&Path>) -> Result<String> {
         stream.read_to_string(&mut response).await?;
         Ok(response)
     };
-    tokio::time::timeout(std::time::Duration::from_secs(2), get).await?
+    tokio::time::timeout(Duration::from_secs(2), get).await?
 }
 
 /// The sum of a metric over its labels.

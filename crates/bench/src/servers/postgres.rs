@@ -86,6 +86,7 @@ pub async fn start(
     }
     let pid = fs::read_to_string(&pid_file)?.lines().next().unwrap_or_default().parse()?;
     servers.processes.0.push(pid);
+    servers.tables.push(data.join("base"));
     let url = format!("postgres://tributary@127.0.0.1:{}/postgres", resources.base_port);
     servers.target.sql.push(url);
     Ok(())

@@ -1,7 +1,7 @@
-//! Starts a local Tributary cluster, through this same program's `cluster` command, and crashes
-//! its nodes. Nodes are numbered as in `cluster.json`, from 0.
+//! Starts a local Tributary cluster, through the `cluster` command of this build or another, and
+//! crashes its nodes. Nodes are numbered as in `cluster.json`, from 0.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -23,16 +23,27 @@ struct Node {
     peer: String,
     sql: String,
     http: String,
+    data_dir: PathBuf,
+}
+
+/// A cluster on this machine.
+pub struct Local {
+    program: PathBuf,
+    dir: PathBuf,
+}
+
+impl Local {
+    fn command(&self, verb: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(["cluster", verb, "--dir"]).arg(&self.dir);
+        command
+    }
 }
 
 pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> Result<()> {
-    let program = std::env::current_exe()?;
-    let cluster = |verb| {
-        let mut command = Command::new(&program);
-        command.args(["cluster", verb, "--dir"]).arg(dir);
-        command
-    };
-    servers.on_exit(resources, &cluster("down"))?;
+    let program = resources.program.clone().map_or_else(std::env::current_exe, Ok)?;
+    let cluster = Local { program, dir: dir.into() };
+    servers.on_exit(resources, &cluster.command("down"))?;
     let flags = [
         ("--nodes", Some(resources.nodes.to_string())),
         ("--base-port", Some(resources.base_port.to_string())),
@@ -41,14 +52,15 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
         ("--cpus", resources.cpus.as_ref().map(ToString::to_string)),
         ("--shards", resources.shards.map(|shards| shards.to_string())),
     ];
-    let mut up = cluster("up");
+    let mut up = cluster.command("up");
     up.args(flags.into_iter().filter_map(|(flag, value)| Some(format!("{flag}={}", value?))));
     up.args(resources.secure.then_some("--secure"));
     complete(up).await?;
     servers.certs_dir = resources.secure.then(|| dir.join("certs"));
-    servers.dir = Some(dir.into());
+    servers.cluster = Some(cluster);
     for node in servers.nodes()? {
         servers.processes.0.push(node.pid);
+        servers.tables.push(node.data_dir.join("store"));
         servers.target.sql.push(match &servers.certs_dir {
             Some(certs_dir) => secure_url(&node.sql, certs_dir)?,
             None => node.sql,
@@ -66,12 +78,12 @@ pub struct Placement {
 }
 
 impl Servers {
-    fn dir(&self) -> Result<&Path> {
-        self.dir.as_deref().context("only a local Tributary cluster can be made to fail")
+    fn cluster(&self) -> Result<&Local> {
+        self.cluster.as_ref().context("only a local Tributary cluster can be made to fail")
     }
 
     fn nodes(&self) -> Result<Vec<Node>> {
-        let manifest = std::fs::read(self.dir()?.join("cluster.json"))?;
+        let manifest = std::fs::read(self.cluster()?.dir.join("cluster.json"))?;
         Ok(serde_json::from_slice::<Manifest>(&manifest)?.nodes)
     }
 
@@ -82,16 +94,12 @@ impl Servers {
 
     /// Starts the nodes that are not running, and ends once they serve.
     pub fn revive(&self) -> Result<impl Future<Output = Result<()>> + use<>> {
-        let mut up = Command::new(std::env::current_exe()?);
-        up.args(["cluster", "up", "--dir"]).arg(self.dir()?);
-        Ok(complete(up))
+        Ok(complete(self.cluster()?.command("up")))
     }
 
     /// Stops every node and starts it again, with nothing in memory.
     pub async fn restart(&mut self) -> Result<()> {
-        let mut down = Command::new(std::env::current_exe()?);
-        down.args(["cluster", "down", "--dir"]).arg(self.dir()?);
-        complete(down).await?;
+        complete(self.cluster()?.command("down")).await?;
         self.revive()?.await?;
         self.processes.0 = self.nodes()?.iter().map(|node| node.pid).collect();
         Ok(())
@@ -99,7 +107,7 @@ impl Servers {
 
     pub async fn placement(&self) -> Result<Placement> {
         let nodes = self.nodes()?;
-        let mut status = tokio::process::Command::new(std::env::current_exe()?);
+        let mut status = tokio::process::Command::new(&self.cluster()?.program);
         status.envs(self.certs_dir.iter().map(|dir| ("TRIBUTARY_CERTS_DIR", dir)));
         let status = status.args(["status", "--json", "--peer", &nodes[0].peer]).output().await?;
         let status: serde_json::Value = serde_json::from_slice(&status.stdout)?;

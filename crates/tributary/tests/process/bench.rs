@@ -96,6 +96,21 @@ async fn a_node_that_crashes_under_load_costs_no_write_and_no_answer() {
     assert!(report["retries"].as_u64() > Some(0), "the crash missed the load");
 }
 
+/// A frozen process closes no connection, like a machine that has lost power.
+#[test]
+fn a_node_that_goes_silent_for_good_does_not_hang_the_benchmark() {
+    let cluster = Cluster::start(3);
+    let mut bench = tributary(&format!("bench {} {SMALL} {SHORT}", hosts(&cluster)));
+    let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("warmed up")));
+    let pid = Pid::from_raw(cluster.describe(0, "pid").parse().unwrap()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let output = bench.wait_with_output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{printed}{:?}", progress.collect::<Vec<_>>());
+}
+
 #[test]
 fn an_interrupted_demo_leaves_nothing_running() {
     let ports = Ports::claim();
