@@ -147,10 +147,16 @@ impl Engine {
     /// Runs one statement as a transaction of its own.
     pub async fn write(
         &self,
-        write: &PreparedWrite,
+        write: &Arc<PreparedWrite>,
         params: &[Value],
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
+        if write.locks_what_it_reads() {
+            let batch = [(write.clone(), params.to_vec())];
+            let (Outcome { result, epoch, commit }, _) =
+                Box::pin(Transaction::run_batch(self, &batch, context)).await;
+            return Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit };
+        }
         let Context { catalog, epoch, deadline, .. } = *context;
         let ambience = self.ambience(context);
         let mut direct = match ambience.compute(|statement| write.direct(params, statement)).await {

@@ -17,6 +17,7 @@ mod convoy;
 mod copy;
 mod engine;
 mod exec;
+mod locks;
 mod plan;
 mod scalar;
 mod system;

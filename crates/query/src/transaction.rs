@@ -4,19 +4,25 @@
 //! answer that the client got. The ops' guards see to that. They are sometimes stricter than they
 //! need be, so under `READ COMMITTED` a lost commit is drafted again at a newer epoch, and reaches
 //! the client as `40001` only if an answer then differs.
+//!
+//! Each level adds guards of its own. `READ COMMITTED` has those of [`Locks`]. `REPEATABLE READ`
+//! writes only rows that are as they were at its snapshot. `SERIALIZABLE` checks all that it read.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use tributary_epoch::Epoch;
-use tributary_schema::{Cache, Catalog, Query};
-use tributary_shard::{Expect, Op, Verb, WriteError, Written};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, key};
+use tributary_schema::{Cache, Catalog, Query, Rel};
+use tributary_shard::{Op, WriteError, Written};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::Hold;
 use crate::engine::{Attempts, failed_op, is_outdated, serialization_failure};
-use crate::exec::{fetch, timed_out};
-use crate::tables::{Evidence, Overlaid, Overlay, Scrutiny, Tables, Witness, table_of};
+use crate::exec::timed_out;
+use crate::locks::Locks;
+use crate::scalar::row_size;
+use crate::tables::{Evidence, Overlaid, Overlay, Reach, Scrutiny, Tables, Witness};
 use crate::write::{Assurance, Draft, Revisions, Size};
 use crate::{Affected, Context, Engine, Outcome, PreparedWrite};
 
@@ -43,6 +49,8 @@ impl Isolation {
 /// How many cached reads a transaction remembers, and the largest key. Others go to the tables.
 const MAX_CACHED_READS: usize = 256;
 const MAX_CACHED_KEY_BYTES: usize = 64 << 10;
+/// About how much a transaction keeps of its `SELECT`s in order to run them again.
+const MAX_KEPT_QUERY_BYTES: usize = 1 << 20;
 
 /// Statements that are buffered here until they commit as one write.
 pub struct Transaction {
@@ -70,11 +78,16 @@ pub struct Transaction {
     /// What caches answered at the snapshot. If the transaction goes on to write, these are read
     /// from the tables at its commit, to learn what they rest on.
     cached: Vec<(Arc<Cache>, Row)>,
+    /// How much more it may keep of its `SELECT`s. `None` once the client has had an answer that is
+    /// not among the steps, so that drafting those again would prove nothing.
+    room_for_queries: Option<usize>,
 }
 
 struct Step {
-    /// `None` for a `SELECT` that read the transaction's own writes: its ops are its guards.
+    /// `None` for a `SELECT` that cannot be run again.
     statement: Option<Repeatable>,
+    /// A `SELECT`'s ops are its guards on the transaction's own writes, and its count is a digest of
+    /// its rows.
     draft: Draft,
     /// Of this step and all before it.
     total: Size,
@@ -82,9 +95,20 @@ struct Step {
 
 /// All that it takes to draft a statement again.
 struct Repeatable {
-    write: Arc<PreparedWrite>,
+    work: Work,
     params: Vec<Value>,
     tape: Tape,
+}
+
+enum Work {
+    Write(Arc<PreparedWrite>),
+    Select { rel: Rel, locks: bool },
+}
+
+impl Step {
+    fn is_write(&self) -> bool {
+        matches!(self.statement, Some(Repeatable { work: Work::Write(_), .. }))
+    }
 }
 
 /// A point that a transaction can return to. The session keeps the names.
@@ -111,6 +135,7 @@ impl Engine {
             read: Evidence::default(),
             implied: Evidence::default(),
             cached: Vec::new(),
+            room_for_queries: Some(MAX_KEPT_QUERY_BYTES),
         }
     }
 }
@@ -133,6 +158,11 @@ impl Transaction {
         }
         (self.isolation, self.read_only) = (isolation, read_only);
         Ok(())
+    }
+
+    /// Notes a statement of this transaction that was answered without it, as by a cache.
+    pub fn note_query(&mut self) {
+        self.queried = true;
     }
 
     /// Whether a plain `SELECT` may be answered by a cache instead of by [`Transaction::select`].
@@ -211,10 +241,22 @@ impl Transaction {
             self.check_writable("SELECT FOR UPDATE")?;
         }
         let epoch = self.epoch(context.epoch);
+        self.query((&query.rel, locks), params, Tape::default(), epoch, context).await
+    }
+
+    async fn query(
+        &mut self,
+        (rel, locks): (&Rel, bool),
+        params: &[Value],
+        tape: Tape,
+        epoch: Epoch,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Vec<Row>> {
         let stored = self.engine.stored(context.catalog, epoch);
         let may_write = !self.read_only || !self.steps.is_empty();
+        let mut locked = Evidence::default();
         let evidence = match self.isolation {
-            _ if locks => Some(&mut self.locked),
+            _ if locks => Some(&mut locked),
             Isolation::ReadCommitted => None,
             _ => may_write.then_some(&mut self.read),
         };
@@ -223,13 +265,55 @@ impl Transaction {
         let witness = evidence.map(|evidence| Witness::new(&stored, scrutiny, evidence));
         let base = witness.as_ref().map_or(&stored as &dyn Tables, |witness| witness);
         let tables = Overlaid::new(base, &self.overlay);
-        let ambience = Ambience::new(&self.engine, context, self.started.clone(), Tape::default());
-        let rows = ambience.query(&query.rel, params, &tables).await?;
-        let ops = tables.take_guards();
-        if !ops.is_empty() {
-            self.push(None, Draft::of_guards(ops))?;
+        let ambience = Ambience::new(&self.engine, context, self.started.clone(), tape);
+        let rows = ambience.query(rel, params, &tables).await;
+        let (mut draft, reach) = (Draft::of_guards(tables.take_guards()), tables.reach());
+        let tape = ambience.into_tape();
+        draft.locks.take_pinned(locked.guards().unwrap_or_default());
+        self.locked.absorb(locked);
+        let rows = rows?;
+        if reach == Reach::OtherRows {
+            self.rely_on_locks(epoch, context).await?;
+        }
+        if reach == Reach::Nothing || !locks && self.steps.is_empty() {
+            return Ok(rows);
+        }
+        let statement = self.keep(rel, params).map(|rel| {
+            draft.affected.count = BuildHasherDefault::<DefaultHasher>::new().hash_one(&rows);
+            Repeatable { work: Work::Select { rel, locks }, params: params.to_vec(), tape }
+        });
+        if statement.is_some() || locks || !draft.ops.is_empty() {
+            self.push(statement, draft)?;
         }
         Ok(rows)
+    }
+
+    /// A copy of a `SELECT`, if the commit may run it again.
+    fn keep(&mut self, rel: &Rel, params: &[Value]) -> Option<Rel> {
+        let room = self.room_for_queries.take()?;
+        let (mut bytes, mut is_volatile) = (size_of::<Step>() + row_size(params), false);
+        rel.each_expression(0, &mut |expr, _| {
+            is_volatile |= expr.is_volatile();
+            expr.visit(&mut |node| bytes += 64 + node.as_const().map_or(0, Value::heap_size));
+        });
+        if is_volatile || self.isolation != Isolation::ReadCommitted {
+            return None;
+        }
+        self.room_for_queries = Some(room.checked_sub(bytes)?);
+        Some(rel.clone())
+    }
+
+    /// After a read, at `epoch`, of rows that the locks taken so far may be meant to protect.
+    async fn rely_on_locks(&mut self, epoch: Epoch, context: &Context<'_>) -> SqlResult<()> {
+        let first = self.steps.partition_point(|step| step.draft.locks.is_relied_on());
+        let locks = self.steps[first..].iter_mut().map(|step| &mut step.draft.locks);
+        if self.isolation != Isolation::ReadCommitted {
+            locks.for_each(Locks::rely);
+            return Ok(());
+        }
+        let stored = self.engine.stored(context.catalog, epoch);
+        let guarded = Locks::guard(locks.collect(), &stored, context.catalog);
+        tokio::time::timeout_at(context.deadline, guarded).await.map_err(|_| timed_out())?
     }
 
     /// Buffers a statement. It reads at the context's epoch or earlier, and an error changes nothing.
@@ -241,33 +325,48 @@ impl Transaction {
     ) -> SqlResult<Affected> {
         self.check_writable(write.command())?;
         let epoch = self.epoch(context.epoch);
-        let statement =
-            Repeatable { write: write.clone(), params: params.to_vec(), tape: Tape::default() };
-        self.draft(statement, epoch, context).await.cloned()
+        self.draft(write.clone(), params.to_vec(), Tape::default(), epoch, context).await.cloned()
     }
 
     async fn draft(
         &mut self,
-        Repeatable { write, params, tape }: Repeatable,
+        write: Arc<PreparedWrite>,
+        params: Vec<Value>,
+        tape: Tape,
         epoch: Epoch,
         context: &mut Context<'_>,
     ) -> SqlResult<&Affected> {
+        let (searches, locks) = (!write.is_self_contained(), write.locks_what_it_reads());
+        if searches {
+            self.rely_on_locks(epoch, context).await?;
+        }
+        let (is_witnessed, assurance) = match self.isolation {
+            Isolation::ReadCommitted => (locks, Assurance::Guarded),
+            Isolation::RepeatableRead => (searches, Assurance::Exact),
+            Isolation::Serializable => (true, Assurance::Guarded),
+        };
         let stored = self.engine.stored(context.catalog, epoch);
         let ambience = Ambience::new(&self.engine, context, self.started.clone(), tape);
         let mut evidence = Evidence::default();
-        let scrutiny = Scrutiny { whole_rows: false, phantoms: true };
-        let witness = Witness::new(&stored, scrutiny, &mut evidence);
-        let base: &dyn Tables =
-            if self.isolation == Isolation::Serializable { &witness } else { &stored };
-        let draft =
-            ambience.draft(&write, &params, (base, &self.overlay), Assurance::Guarded).await;
-        if write.is_self_contained() { &mut self.implied } else { &mut self.read }.absorb(evidence);
+        let phantoms = self.isolation == Isolation::Serializable;
+        let witness =
+            Witness::new(&stored, Scrutiny { whole_rows: locks, phantoms }, &mut evidence);
+        let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
+        let mut draft = ambience.draft(&write, &params, (base, &self.overlay), assurance).await;
+        if locks && let Ok(draft) = &mut draft {
+            let guards = evidence.guards().ok_or_else(read_too_much)?;
+            draft.locks.take_pinned(guards);
+            draft.locks.guards = guards.to_vec();
+        }
+        if self.isolation != Isolation::ReadCommitted {
+            if searches { &mut self.read } else { &mut self.implied }.absorb(evidence);
+        }
         if draft.is_err() {
             self.read.absorb(std::mem::take(&mut self.implied));
         }
         let tape = ambience.into_tape();
         write.table().inspect(|table| self.revisions.note(table));
-        self.push(Some(Repeatable { write, params, tape }), draft?)
+        self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft?)
     }
 
     fn push(&mut self, statement: Option<Repeatable>, draft: Draft) -> SqlResult<&Affected> {
@@ -289,42 +388,50 @@ impl Transaction {
     /// Forgets the writes since `savepoint`, and with them any later savepoints.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         if savepoint.steps < self.steps.len() {
+            let told = !self.steps[savepoint.steps..].iter().all(Step::is_write);
             self.read.absorb(std::mem::take(&mut self.implied));
             self.steps.truncate(savepoint.steps);
+            // What the client was told since may rest on what remains.
+            if told && !self.steps.is_empty() {
+                self.room_for_queries = None;
+            }
             self.overlay = Overlay::default();
             self.steps.iter().for_each(|step| self.overlay.apply(&step.draft.edits));
         }
     }
 
-    /// Costs nothing if nothing was written.
+    /// Costs nothing if nothing was written or locked.
     pub async fn commit(mut self, context: &mut Context<'_>) -> Outcome<()> {
         let Context { catalog, mut epoch, deadline, .. } = *context;
-        if self.steps.is_empty() {
+        let needs_no_check = match &self.steps[..] {
+            [] => true,
+            // It may as well have ended with its only statement.
+            [only] => !only.is_write() && !only.draft.locks.is_relied_on() && !self.has_snapshot(),
+            _ => false,
+        };
+        if needs_no_check {
             return Outcome::at(epoch, Ok(()));
         }
-        if !self.cached.is_empty()
-            && let Err(error) = Box::pin(self.witness_cached(context)).await
-        {
-            return Outcome::at(epoch, Err(error));
-        }
-        let mut guards = match self.guards(context).await {
+        let guards = match self.guards(context).await {
             Ok(guards) => guards,
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
         let engine = self.engine.clone();
         let mut attempts = Attempts::new(&engine, epoch, deadline);
-        self.revisions.revise(&mut guards, catalog);
         loop {
-            self.steps.iter_mut().for_each(|it| self.revisions.revise(&mut it.draft.ops, catalog));
-            let ops = guards.iter().chain(self.ops()).cloned().collect();
+            let ops = match self.ops(catalog) {
+                Ok(ops) => guards.iter().cloned().chain(ops).collect(),
+                Err(error) => return Outcome::at(epoch, Err(error)),
+            };
             let Written { result, commit } = engine.commit(catalog, ops, deadline).await;
             let error = match result {
                 Ok(_) => return Outcome { result: Ok(()), epoch, commit },
                 Err(error) => error,
             };
-            let step = failed_op(&error).and_then(|op| self.step_of(op.checked_sub(guards.len())?));
-            let wrote = step.is_some_and(|step| self.steps[step].statement.is_some());
-            if !(wrote && is_outdated(&error) && self.isolation == Isolation::ReadCommitted) {
+            let may_repeat = self.isolation == Isolation::ReadCommitted
+                && self.room_for_queries.is_some()
+                && failed_op(&error).is_some_and(|op| op >= guards.len());
+            if !(may_repeat && is_outdated(&error)) {
                 return Outcome { result: Err(as_told(error)), epoch, commit };
             }
             if let Err(error) = attempts.again(commit).await {
@@ -346,7 +453,8 @@ impl Transaction {
     ) -> (Outcome<Vec<Affected>>, usize) {
         let mut this = engine.begin(Isolation::ReadCommitted, false);
         for (write, params) in batch.iter().cloned() {
-            let statement = Some(Repeatable { write, params, tape: Tape::default() });
+            let statement =
+                Some(Repeatable { work: Work::Write(write), params, tape: Tape::default() });
             this.steps.push(Step { statement, draft: Draft::default(), total: Size::default() });
         }
         let mut attempts = Attempts::new(engine, context.epoch, context.deadline);
@@ -355,7 +463,10 @@ impl Transaction {
             if let Err(error) = this.draft_again(epoch, context).await {
                 return (Outcome::at(epoch, Err(error)), this.steps.len());
             }
-            let ops = this.ops().cloned().collect();
+            let ops = match this.ops(context.catalog) {
+                Ok(ops) => ops,
+                Err(error) => return (Outcome::at(epoch, Err(error)), last),
+            };
             let Written { result, commit } =
                 engine.send(context.catalog, ops, context.deadline).await;
             let (result, at) = match result {
@@ -375,18 +486,35 @@ impl Transaction {
 
     /// Drafts every statement at `epoch`. After an error, only the steps before it remain.
     async fn draft_again(&mut self, epoch: Epoch, context: &mut Context<'_>) -> SqlResult<()> {
-        self.overlay = Overlay::default();
+        (self.overlay, self.room_for_queries) = (Overlay::default(), Some(MAX_KEPT_QUERY_BYTES));
         for step in std::mem::take(&mut self.steps) {
-            match step.statement {
-                Some(statement) => self.draft(statement, epoch, context).await?,
-                None => self.push(None, step.draft)?,
-            };
+            let Repeatable { work, params, tape } =
+                step.statement.ok_or_else(serialization_failure)?;
+            match work {
+                Work::Write(write) => _ = self.draft(write, params, tape, epoch, context).await?,
+                Work::Select { rel, locks } => {
+                    self.query((&rel, locks), &params, tape, epoch, context).await?;
+                }
+            }
         }
         Ok(())
     }
 
-    fn ops(&self) -> impl Iterator<Item = &Op> {
-        self.steps.iter().flat_map(|step| &step.draft.ops)
+    /// The guards on the steps' locks, then the steps' own ops, and then the stamps of the locks.
+    fn ops(&self, catalog: &Catalog) -> SqlResult<Vec<Op>> {
+        let locks = self.steps.iter().map(|step| &step.draft.locks);
+        let own = self.steps.iter().flat_map(|step| &step.draft.ops);
+        let mut ops = locks.clone().flat_map(|locks| &locks.guards).chain(own).cloned().collect();
+        self.revisions.revise(&mut ops, catalog)?;
+        // A lock matters to others only for what else was written under it.
+        let protects = match &self.steps[..] {
+            [only] => !only.draft.locks.guards.is_empty() && only.is_write(),
+            steps => steps.iter().any(Step::is_write),
+        };
+        if protects {
+            ops.extend(Locks::stamps(locks, || self.engine.host().random() as i64, catalog)?);
+        }
+        Ok(ops)
     }
 
     fn answers(&self) -> Vec<Affected> {
@@ -395,7 +523,7 @@ impl Transaction {
 
     /// The step that has the op at this position among [`Transaction::ops`].
     fn step_of(&self, op: usize) -> Option<usize> {
-        let mut end = 0;
+        let mut end: usize = self.steps.iter().map(|step| step.draft.locks.guards.len()).sum();
         self.steps.iter().position(|step| {
             end += step.draft.ops.len();
             op < end
@@ -403,42 +531,29 @@ impl Transaction {
     }
 
     /// The guards on the stored tables, which go before any of the transaction's own writes.
-    async fn guards(&mut self, context: &Context<'_>) -> SqlResult<Vec<Op>> {
-        let too_much = || {
-            let message = "the transaction read too many rows for its commit to check them";
-            SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-                .with_hint("Read by primary key, or use REPEATABLE READ without FOR UPDATE.")
-        };
-        let epoch = self.epoch(context.epoch);
-        let mut guards = self.locked.guards().ok_or_else(too_much)?.to_vec();
-        match self.read.guards() {
-            Some(read) => guards.extend_from_slice(read),
-            None if self.isolation == Isolation::Serializable => return Err(too_much()),
-            None => {
-                let unchanged = self.written_rows_unchanged(context.catalog, epoch);
-                let unchanged = tokio::time::timeout_at(context.deadline, unchanged).await;
-                guards.extend(unchanged.map_err(|_| timed_out())??);
+    async fn guards(&mut self, context: &mut Context<'_>) -> SqlResult<Vec<Op>> {
+        let mut guards = self.locked.guards().ok_or_else(read_too_much)?.to_vec();
+        // If it wrote nothing, it is as if it ran alone at its snapshot.
+        if self.steps.iter().any(Step::is_write) {
+            if !self.cached.is_empty() {
+                Box::pin(self.witness_cached(context)).await?;
+            }
+            match self.read.guards() {
+                Some(read) => guards.extend_from_slice(read),
+                None if self.isolation == Isolation::Serializable => return Err(read_too_much()),
+                // Its exact writes still make it snapshot isolation, which is all that is owed.
+                None => {}
             }
         }
+        self.revisions.revise(&mut guards, context.catalog)?;
         Ok(guards)
     }
+}
 
-    /// Guards that every row that it writes is as it was at `snapshot`: the first committer wins.
-    async fn written_rows_unchanged(
-        &self,
-        catalog: &Catalog,
-        snapshot: Epoch,
-    ) -> SqlResult<Vec<Op>> {
-        let (stored, mut guards) = (self.engine.stored(catalog, snapshot), Vec::new());
-        for (table, keys) in self.overlay.keys() {
-            let table = table_of(catalog, table)?;
-            for (key, row) in keys.iter().zip(fetch(&stored, table, &keys).await?) {
-                let read = Op::new(table, Verb::Read { key: key::decode(key)?, filter: None });
-                guards.push(Op { expect: Some(Expect::Rows(Vec::from_iter(row))), ..read });
-            }
-        }
-        Ok(guards)
-    }
+fn read_too_much() -> SqlError {
+    let message = "the transaction read too many rows for its commit to check them";
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_hint("Read by primary key, or use REPEATABLE READ without FOR UPDATE.")
 }
 
 /// The error for a commit. The client was told that each statement succeeded, so one that breaks a

@@ -19,8 +19,13 @@ macro_rules! ids {
 }
 ids!(TableId, SourceId, CacheId, SequenceId);
 
+impl TableId {
+    /// The hidden table that every catalog has, in which transactions leave word of their row locks.
+    pub const LOCKS: TableId = TableId(1 << 31);
+}
+
 /// A catalog is immutable. DDL builds the next version and swaps it in at the sequencer.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: u64,
     /// Ids of all kinds come from this one counter.
@@ -39,6 +44,25 @@ pub struct Catalog {
     /// write may give them a value.
     pub provisional: BTreeSet<(TableId, usize)>,
     pub texts: Texts,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self {
+            version: 0,
+            last_id: 0,
+            tables: [(TableId::LOCKS, Arc::new(Table::of_locks()))].into(),
+            sources: Default::default(),
+            caches: Default::default(),
+            views: Default::default(),
+            sequences: Default::default(),
+            roles: Default::default(),
+            declarations: Default::default(),
+            unvalidated: Default::default(),
+            provisional: Default::default(),
+            texts: Default::default(),
+        }
+    }
 }
 
 impl Catalog {
@@ -107,11 +131,35 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub uniques: Vec<Unique>,
     pub indexes: Vec<Index>,
-    /// Whether this only holds the claims of another table's [`Unique`].
+    /// Whether this only holds the claims of another table's [`Unique`], or is [`TableId::LOCKS`].
     pub hidden: bool,
 }
 
 impl Table {
+    fn of_locks() -> Self {
+        let column = |name: &str| Column {
+            name: name.into(),
+            ty: Type::Int8,
+            modifier: -1,
+            not_null: true,
+            default: None,
+            missing: Value::Null,
+            hidden: false,
+        };
+        Self {
+            id: TableId::LOCKS,
+            name: "locks".into(),
+            revision: 0,
+            columns: vec![column("slot"), column("stamp")],
+            key: vec![0],
+            key_name: String::new(),
+            checks: Vec::new(),
+            uniques: Vec::new(),
+            indexes: Vec::new(),
+            hidden: true,
+        }
+    }
+
     /// With their positions.
     pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.hidden)

@@ -12,6 +12,8 @@ pub struct Mutation {
     pub params: Vec<Type>,
     /// Over the row as written, or as it was for a delete. Empty without `RETURNING`.
     pub returning: Vec<(Field, Expr)>,
+    /// Whether it has a subquery with `FOR UPDATE` or `FOR SHARE`.
+    pub locks: bool,
 }
 
 /// Expressions that produce a column's value already hold the cast to its type.

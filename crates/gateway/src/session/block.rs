@@ -79,9 +79,13 @@ impl Session {
     pub(super) fn open_block(&mut self) -> &mut Block {
         self.block.get_or_insert_with(|| {
             let settings = &self.locals.settings;
-            let isolation = Isolation::from_name(settings.isolation()).unwrap_or_default();
+            let mut transaction =
+                self.shared.engine.begin(settings.isolation(), settings.is_read_only());
+            if std::mem::take(&mut self.has_queried) {
+                transaction.note_query();
+            }
             Box::new(Block {
-                transaction: self.shared.engine.begin(isolation, settings.is_read_only()),
+                transaction,
                 explicit: false,
                 failed: false,
                 settings_before: settings.overrides(),
@@ -89,6 +93,18 @@ impl Session {
                 restarts: None,
             })
         })
+    }
+
+    /// Before any read. Above `READ COMMITTED` it belongs to a transaction even without `BEGIN`:
+    /// more may follow before `Sync`, which must see the same snapshot, or check this read.
+    pub(super) fn start_query(&mut self) {
+        match &mut self.block {
+            Some(block) => block.transaction.note_query(),
+            None if self.locals.settings.isolation() == Isolation::ReadCommitted => {
+                self.has_queried = true;
+            }
+            None => self.open_block().transaction.note_query(),
+        }
     }
 
     pub(super) fn check_writable(&self, command: &str) -> SqlResult<()> {
@@ -101,6 +117,7 @@ impl Session {
 
     /// After an error.
     pub(super) fn abort_block(&mut self) {
+        self.has_queried = false;
         match &mut self.block {
             Some(block) if block.explicit => {
                 block.failed = true;
@@ -152,6 +169,7 @@ impl Session {
         if matches!(control, Control::Commit | Control::Rollback)
             && explicit(&mut self.block, "").is_err()
         {
+            self.has_queried = false;
             self.out.warning(
                 SqlState::NO_ACTIVE_SQL_TRANSACTION,
                 "there is no transaction in progress",
@@ -188,6 +206,12 @@ impl Session {
 
     pub(super) fn set_modes(&mut self, modes: &Modes) -> SqlResult<()> {
         let isolation = modes.isolation.as_deref().and_then(Isolation::from_name);
+        let current = self.locals.settings.isolation();
+        // Rolling back would restore the setting, and not the level.
+        if isolation.is_some_and(|new| new != current) && !self.open_block().savepoints.is_empty() {
+            let message = "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
         self.open_block().transaction.set_mode(isolation, modes.read_only)?;
         self.record_modes(modes, [settings::ISOLATION, settings::READ_ONLY], true)
     }

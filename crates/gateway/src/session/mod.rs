@@ -59,6 +59,8 @@ pub struct Session {
     named: statements::Named,
     cursors: cursors::Cursors,
     block: Option<Box<Block>>,
+    /// Whether the implicit transaction has run a query, for which it needs no block.
+    has_queried: bool,
     deferred: write::Deferred,
     next_sample: Countdown,
 }
@@ -123,6 +125,7 @@ impl Session {
             named: statements::Named::default(),
             cursors: cursors::Cursors::default(),
             block: None,
+            has_queried: false,
             deferred: write::Deferred::default(),
         }
     }
@@ -301,6 +304,7 @@ impl Session {
 
     /// Ends a reply with `ReadyForQuery`.
     pub(crate) fn ready(&mut self) {
+        self.has_queried = false;
         self.locals.settings.report_changes(&mut self.out);
         let status = match self.block {
             None => b'I',

@@ -56,6 +56,7 @@ impl Session {
         if self.has_failed() {
             return None;
         }
+        self.start_query();
         let cluster = &self.shared.cluster;
         match self.block.as_mut().map(|block| &mut block.transaction) {
             Some(transaction) if !transaction.may_read_caches() => {
@@ -172,6 +173,7 @@ impl Session {
         catalog: &Catalog,
     ) -> SqlResult<Vec<Row>> {
         self.catch_up().await?;
+        self.start_query();
         if locks {
             self.open_block();
         }

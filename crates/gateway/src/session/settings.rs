@@ -38,6 +38,7 @@ enum Accepts {
     IsolationLevel,
     CommitLevel,
     TimeZone,
+    SearchPath,
     /// Spellings, in lower case and without spaces, that all behave as the default does.
     Only(&'static [&'static str]),
 }
@@ -120,7 +121,7 @@ const DEFINITIONS: &[Definition] = {
         quiet("plan_cache_mode", "auto", Anything),
         quiet("role", "none", Only(&["none", USER])),
         quiet("row_security", "on", Boolean),
-        quiet("search_path", "\"$user\", public", Anything),
+        quiet("search_path", "\"$user\", public", SearchPath),
         reported("server_encoding", "UTF8", Nothing),
         reported("server_version", SERVER_VERSION, Nothing),
         quiet("server_version_num", "150000", Nothing),
@@ -173,6 +174,14 @@ fn show_millis(millis: u64) -> String {
     unit.map_or("0".into(), |(unit, scale)| format!("{}{unit}", millis / scale))
 }
 
+/// Whether names can be taken to be in `public`. PostgreSQL passes over schemas that do not exist,
+/// and a path of none but its own is set by tools that qualify every name.
+fn finds_public(path: &str) -> bool {
+    let mut schemas = path.split(',').map(|schema| schema.trim_matches('"'));
+    schemas.clone().any(|schema| schema == "public")
+        || schemas.all(|schema| matches!(schema, "" | "pg_catalog" | "pg_temp"))
+}
+
 /// The value as `SHOW` gives it.
 fn normalize(name: &str, value: &str) -> SqlResult<String> {
     let Some(definition) = definition(name) else {
@@ -194,7 +203,11 @@ fn normalize(name: &str, value: &str) -> SqlResult<String> {
             return Err(SqlError::unsupported(format!("{name} = '{value}'")).with_hint(hint));
         }
         Accepts::Only(_) => Some(definition.default.into()),
-        Accepts::Anything => Some(value.into()),
+        Accepts::SearchPath if !finds_public(&plain) => {
+            let hint = "There is one schema, public.";
+            return Err(SqlError::unsupported(format!("{name} = '{value}'")).with_hint(hint));
+        }
+        Accepts::Anything | Accepts::SearchPath => Some(value.into()),
         Accepts::TimeZone if UTC.contains(&&*plain) => Some(definition.default.into()),
         Accepts::TimeZone => Some(Zone::named(value)?.name().into()),
         Accepts::Boolean => boolean,
@@ -234,6 +247,7 @@ pub struct Settings {
     timeout: Duration,
     waits_until_visible: bool,
     read_only: bool,
+    isolation: Isolation,
     zone: Option<Zone>,
 }
 
@@ -250,6 +264,7 @@ impl Default for Settings {
             timeout: NO_TIMEOUT,
             waits_until_visible: true,
             read_only: false,
+            isolation: Isolation::default(),
             zone: None,
         };
         settings.refresh();
@@ -299,8 +314,8 @@ impl Settings {
         self.zone.as_ref()
     }
 
-    pub fn isolation(&self) -> &str {
-        self.get(ISOLATION).unwrap_or_default()
+    pub fn isolation(&self) -> Isolation {
+        self.isolation
     }
 
     /// Without a value, resets.
@@ -351,6 +366,7 @@ impl Settings {
         // Even `off` waits for a majority: no setting may lose an acknowledged write.
         self.waits_until_visible = !matches!(self.get("synchronous_commit"), Some("local" | "off"));
         self.read_only = self.get(READ_ONLY) == Some("on");
+        self.isolation = self.get(ISOLATION).and_then(Isolation::from_name).unwrap_or_default();
         let zone = self.get("timezone").filter(|name| *name != "UTC");
         if zone != self.zone.as_ref().map(Zone::name) {
             self.zone = zone.and_then(|name| Zone::named(name).ok());

@@ -76,13 +76,13 @@ impl Session {
         !self.deferred.writes.is_empty()
     }
 
-    /// Only a transaction checks that what a write searched for is still all that there is.
+    /// Only a transaction keeps to a snapshot, and checks what a write found there.
     pub(super) fn may_defer(&self, prepared: &Prepared) -> bool {
-        let isolation = || Isolation::from_name(self.locals.settings.isolation());
         let Some((write, _)) = &prepared.write else { return false };
         self.block.is_none()
             && restarts(prepared).is_none()
-            && (write.is_self_contained() || isolation() != Some(Isolation::Serializable))
+            && (write.is_self_contained()
+                || self.locals.settings.isolation() == Isolation::ReadCommitted)
     }
 
     pub(super) fn defer(&mut self, call: Call) -> SqlResult<()> {
@@ -162,6 +162,7 @@ impl Session {
 
     /// Commits whatever was written outside `BEGIN` since the last call.
     pub(crate) async fn commit_implicit(&mut self) -> SqlResult<()> {
+        self.has_queried = false;
         if self.has_deferred() {
             Box::pin(self.commit_deferred()).await
         } else if self.in_implicit_block() {

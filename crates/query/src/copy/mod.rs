@@ -256,8 +256,13 @@ async fn insert(
     let rows = rows.iter().map(|(_, row)| row.iter().cloned().map(Expr::Const).collect()).collect();
     let action =
         Action::Insert { rows: Rel::Values { rows, width: copy.row.len() }, on_conflict: None };
-    let mutation =
-        Mutation { table: copy.table, action, params: Vec::new(), returning: Vec::new() };
+    let mutation = Mutation {
+        table: copy.table,
+        action,
+        params: Vec::new(),
+        returning: Vec::new(),
+        locks: false,
+    };
     let write = PreparedWrite::new(mutation, context.catalog)?;
     transaction.write(&write, &[], context).await.map(drop)
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 pub use memory::MemoryTables;
-pub(crate) use overlay::{Edit, Overlaid, Overlay};
+pub(crate) use overlay::{Edit, Overlaid, Overlay, Reach};
 use rustc_hash::FxHashSet;
 pub(crate) use stored::Stored;
 use tributary_schema::Blob;

@@ -56,11 +56,6 @@ impl Overlay {
             }
         }
     }
-
-    /// The encoded keys of the rows that it changes, by table.
-    pub fn keys(&self) -> impl Iterator<Item = (TableId, Vec<Vec<u8>>)> {
-        self.tables.iter().map(|(table, layer)| (*table, layer.rows.keys().cloned().collect()))
-    }
 }
 
 impl Layer {
@@ -76,15 +71,35 @@ impl Layer {
     }
 }
 
+/// How far a statement's reads went.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    #[default]
+    Nothing,
+    /// Only to rows that the transaction has written, each by its key.
+    OwnRows,
+    OtherRows,
+}
+
 pub(crate) struct Overlaid<'a> {
     base: &'a dyn Tables,
     overlay: &'a Overlay,
     guards: Mutex<Guards>,
+    reach: Mutex<Reach>,
 }
 
 impl<'a> Overlaid<'a> {
     pub fn new(base: &'a dyn Tables, overlay: &'a Overlay) -> Self {
-        Self { base, overlay, guards: Mutex::default() }
+        Self { base, overlay, guards: Mutex::default(), reach: Mutex::default() }
+    }
+
+    pub fn reach(&self) -> Reach {
+        *self.reach.lock()
+    }
+
+    fn extend_reach(&self, to: Reach) {
+        let mut reach = self.reach.lock();
+        *reach = to.max(*reach);
     }
 
     /// The guards on the provisional rows that have been read since the last call.
@@ -140,6 +155,7 @@ fn widen(selection: &Selection, row: &[Value]) -> Row {
 
 impl Tables for Overlaid<'_> {
     fn scan(&self, selection: Selection) -> Batches<'_> {
+        self.extend_reach(Reach::OtherRows);
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.scan(selection);
         };
@@ -162,9 +178,14 @@ impl Tables for Overlaid<'_> {
         order: KeyOrder,
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
-        let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
-            return self.base.lookup(selection, order, ranges);
-        };
+        let layer = self.overlay.tables.get(&selection.table.id);
+        let is_own = |range: &KeyRange| layer.is_some_and(|layer| layer.hides(&range.key));
+        self.extend_reach(if ranges.iter().all(is_own) {
+            Reach::OwnRows
+        } else {
+            Reach::OtherRows
+        });
+        let Some(layer) = layer else { return self.base.lookup(selection, order, ranges) };
         async move {
             let mut pages = match layer.opaque {
                 true => ranges.iter().map(|_| Page::default()).collect(),
@@ -188,6 +209,7 @@ impl Tables for Overlaid<'_> {
         index: &'a Index,
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
+        self.extend_reach(Reach::OtherRows);
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.search(selection, index, ranges);
         };

@@ -18,6 +18,7 @@ use super::direct::{on_duplicate, resolve_set};
 use super::{Affected, Kind, PreparedWrite, RowWrite, Size, delete_all, with_claims};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
+use crate::locks::{Cause, Locks};
 use crate::scalar::{conjoin, is_value, pick, row_size};
 use crate::tables::{Edit, Overlaid, encoded_key, guard};
 
@@ -29,6 +30,8 @@ const FEW_ROWS: usize = 64;
 pub(crate) enum Assurance {
     /// The ops fail unless [`Draft::affected`] and [`Draft::edits`] are what they do.
     Guarded,
+    /// They also fail unless each row that they write is still as it was read, in every column.
+    Exact,
     /// The ops go out at once, and the answer is in their replies. So one of many rows that no
     /// longer passes the filter is just left out.
     FromReplies,
@@ -41,6 +44,8 @@ pub(crate) struct Draft {
     pub counted: Vec<usize>,
     pub edits: Vec<Edit>,
     pub affected: Affected,
+    /// The rows that PostgreSQL would have locked.
+    pub locks: Locks,
     /// Of the rows that it writes.
     bytes: usize,
 }
@@ -132,7 +137,7 @@ impl<'a> Writer<'a> {
     }
 
     fn is_guarded(&self) -> bool {
-        self.assurance == Assurance::Guarded
+        self.assurance != Assurance::FromReplies
     }
 
     /// Between rows.
@@ -183,6 +188,13 @@ impl<'a> Writer<'a> {
         self.known.insert((table.id, key.clone()), row.clone());
         if self.is_guarded() {
             self.draft.edits.push(Edit::Row { table: table.id, key, row, provisional });
+        }
+    }
+
+    fn lock(&mut self, key: &[u8], is_changed: bool) {
+        if self.is_guarded() {
+            let cause = if is_changed { Cause::Changed } else { Cause::Touched };
+            self.draft.locks.take(self.table().id, key.to_vec(), cause);
         }
     }
 
@@ -283,7 +295,8 @@ impl<'a> Writer<'a> {
         let (key, encoded) = (pick(&old, &table.key), encoded_key(table, &old));
         let moves = new.as_ref().is_some_and(|new| pick(new, &table.key) != key);
         let portable = set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
-        let filter = filter.filter(|_| !moves && portable);
+        let filter = filter.filter(|_| !moves && portable && self.assurance != Assurance::Exact);
+        self.lock(&encoded, new.as_ref() != Some(&old));
 
         let trade = |(unique, claims)| {
             let after = new.as_ref().and_then(|new| target.claim(unique, new));
@@ -359,7 +372,9 @@ impl<'a> Writer<'a> {
         let arrivals: Vec<_> = rows.iter().flat_map(|row| self.with_claims(row)).collect();
         let Some(on_conflict) = on_conflict else { return self.admit(arrivals).await };
         self.prefetch(&arrivals).await?;
-        let (table, in_place) = (self.table(), self.write.target.settles_in_place(on_conflict));
+        let table = self.table();
+        let in_place =
+            self.assurance != Assurance::Exact && self.write.target.settles_in_place(on_conflict);
         let mut written = BTreeSet::new();
         for row in rows {
             check_constraints(table, &row)?;
@@ -434,6 +449,9 @@ impl<'a> Writer<'a> {
             }
             (Some(_), _) => None,
         };
+        if on_conflict.update.is_some() {
+            self.lock(&encoded_key(self.table(), &row), new.is_some() && new != old);
+        }
         let expect = self.is_guarded().then_some(Expect::Count(new.is_some().into()));
         let op = Op { expect, ..Op::new(self.table(), Verb::Insert { row, on_duplicate }) };
         match &new {
@@ -466,6 +484,7 @@ impl<'a> Writer<'a> {
             self.statement.eval(&condition, &old, &Scope::default())? == Value::Bool(true);
         change.filter = Some(condition).filter(Expr::is_deterministic);
         if !applies {
+            self.lock(&encoded_key(table, &old), false);
             let key = pick(&old, &table.key);
             self.draft.ops.extend(change.filter.map(|filter| guard(table, key, Some(filter), 0)));
             return Ok(None);

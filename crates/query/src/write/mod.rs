@@ -55,6 +55,7 @@ struct RowWrite {
     /// If that filter names one row: its primary key.
     key: Option<Vec<Expr>>,
     direct: Option<direct::Direct>,
+    locks: bool,
 }
 
 /// A table that is written, with the tables that hold its claims.
@@ -171,8 +172,8 @@ impl PreparedWrite {
             target.table.key.iter().map(value).collect()
         });
         let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
-        let action = mutation.action;
-        let mut write = RowWrite { target, action, returning, filter, key, direct: None };
+        let Mutation { action, locks, .. } = mutation;
+        let mut write = RowWrite { target, action, returning, filter, key, direct: None, locks };
         write.direct = write.analyse();
         Ok(Arc::new(Self(Kind::Rows(Box::new(write)))))
     }
@@ -222,6 +223,11 @@ impl PreparedWrite {
         let Kind::Rows(write) = &self.0 else { return true };
         write.key.is_some()
             || matches!(write.action, Action::Insert { rows: Rel::Values { .. }, .. })
+    }
+
+    /// Whether it reads rows `FOR UPDATE` or `FOR SHARE`. Every row that it reads then counts so.
+    pub(crate) fn locks_what_it_reads(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if write.locks) && !self.is_self_contained()
     }
 
     /// Whether its answer can be worked out after it has committed, without the risk of an error.

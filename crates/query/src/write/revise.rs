@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tributary_schema::{Catalog, Table, TableId};
-use tributary_shard::{OnDuplicate, Op, Verb};
-use tributary_value::{Expr, Row};
+use tributary_shard::{Expect, OnDuplicate, Op, Verb};
+use tributary_value::{Expr, Row, SqlResult};
+
+use crate::engine::serialization_failure;
 
 /// Each table as it was when a transaction first drafted an op for it.
 #[derive(Default)]
@@ -20,16 +22,25 @@ impl Revisions {
     }
 
     /// Makes `ops` fit `catalog`. One that cannot is left as it is, for the shard to refuse.
-    pub fn revise(&self, ops: &mut Vec<Op>, catalog: &Catalog) {
+    ///
+    /// A write to a table that is gone can be thought of as dropped with it. A guard cannot: what it
+    /// read may have changed first, and the claims of a dropped `UNIQUE` stood for rows that remain.
+    pub fn revise(&self, ops: &mut Vec<Op>, catalog: &Catalog) -> SqlResult<()> {
+        let is_gone = |op: &Op| !catalog.tables.contains_key(&op.table);
+        if ops.iter().any(|op| matches!(op.verb, Verb::Read { .. }) && is_gone(op)) {
+            let detail = "A table or a unique index that the transaction read has been dropped.";
+            return Err(serialization_failure().with_detail(detail));
+        }
         ops.retain_mut(|op| {
             let Some(table) = catalog.tables.get(&op.table) else { return false };
             let carries = || self.0.get(&op.table).is_none_or(|old| carries_over(old, table));
             if op.revision < table.revision && carries() {
                 op.revision = table.revision;
-                widen(&mut op.verb, table);
+                widen(op, table);
             }
             true
         });
+        Ok(())
     }
 }
 
@@ -39,11 +50,14 @@ fn carries_over(old: &Table, new: &Table) -> bool {
         && new.uniques.iter().all(|new| old.uniques.iter().any(|old| old.claims == new.claims))
 }
 
-fn widen(verb: &mut Verb, table: &Table) {
+fn widen(op: &mut Op, table: &Table) {
     let pad = |row: &mut Row| {
         row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
     };
-    match verb {
+    if let Some(Expect::Rows(rows)) = &mut op.expect {
+        rows.iter_mut().for_each(pad);
+    }
+    match &mut op.verb {
         Verb::Insert { row, on_duplicate } => {
             if let OnDuplicate::Update(upsert) = on_duplicate {
                 // The columns of `excluded` follow those of the existing row.

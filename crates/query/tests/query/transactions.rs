@@ -34,11 +34,11 @@ async fn race(level: &str, mine: &str, theirs: &str) -> String {
 const RACES: &str = "
 UPDATE a SET n = n - 1 WHERE id = 1
 UPDATE a SET n = n + 10 WHERE id = 1
-ok 1009 1000 1000 1000 / same / same
+ok 1009 1000 1000 1000 / 40001 1010 1000 1000 1000 / ok 1009 1000 1000 1000
 
 UPDATE a SET n = n - 1 WHERE id = 1 RETURNING id, kind
 UPDATE a SET n = n + 10 WHERE id = 1
-ok 1009 1000 1000 1000 / same / same
+ok 1009 1000 1000 1000 / 40001 1010 1000 1000 1000 / ok 1009 1000 1000 1000
 
 UPDATE a SET n = n - 1 WHERE id = 1 RETURNING n
 UPDATE a SET n = n + 10 WHERE id = 1

@@ -24,7 +24,9 @@ impl Binder<'_> {
         refuse(&[(copy.where_clause.is_some(), "COPY ... WHERE")])?;
         let options = options(&copy.options)?;
         if let Some(query) = &copy.query {
-            return Ok(Statement::CopyTo { query: self.query(ast::select(query)?)?, options });
+            let query = self.query(ast::select(query)?)?;
+            refuse(&[(self.locks, "FOR UPDATE in COPY")])?;
+            return Ok(Statement::CopyTo { query, options });
         }
         let table = self.table(required(&copy.relation)?)?;
         let columns = listed_columns(table, &ast::names(&copy.attlist))?;

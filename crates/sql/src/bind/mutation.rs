@@ -131,7 +131,8 @@ impl<'a> Binder<'a> {
             Some(returning) => self.returning(target, returning)?,
             None => Vec::new(),
         };
-        Ok(Mutation { table: target.table.id, action, params: self.param_types()?, returning })
+        let (params, locks) = (self.param_types()?, self.locks);
+        Ok(Mutation { table: target.table.id, action, params, returning, locks })
     }
 
     fn returning(
@@ -436,6 +437,7 @@ impl<'a> Binder<'a> {
                 action,
                 params: Vec::new(),
                 returning: Vec::new(),
+                locks: false,
             });
         }
         Ok(Statement::Truncate(deletes, restarts))

@@ -102,7 +102,11 @@ impl Binder<'_> {
             (select.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES"),
         ])?;
         for lock in each!(LockingClause, select.locking_clause) {
-            refuse(&[(lock.wait_policy() == LockWaitPolicy::LockWaitSkip, "SKIP LOCKED")])?;
+            // Both ask whether another transaction has the row, which nothing here knows.
+            refuse(&[
+                (lock.wait_policy() == LockWaitPolicy::LockWaitSkip, "SKIP LOCKED"),
+                (lock.wait_policy() == LockWaitPolicy::LockWaitError, "NOWAIT"),
+            ])?;
             self.locks = true;
         }
         self.with(select.with_clause.as_ref(), |binder| {
