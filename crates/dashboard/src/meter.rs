@@ -66,9 +66,14 @@ impl Reading {
         self.nodes.extend(other.nodes);
         add(&mut self.sums, other.sums);
         add(&mut self.hot_keys, other.hot_keys);
-        for (shape, Cost { calls, time }) in other.uncached {
+        for (shape, Cost { calls, time, bytes, keys }) in other.uncached {
             let cost = self.uncached.entry(shape).or_default();
-            *cost = Cost { calls: cost.calls + calls, time: cost.time + time };
+            *cost = Cost {
+                calls: cost.calls + calls,
+                time: cost.time + time,
+                bytes: cost.bytes + bytes,
+                keys: cost.keys + keys,
+            };
         }
         keep_greatest(&mut self.hot_keys, KEPT_KEYS, |rate| *rate);
         keep_greatest(&mut self.uncached, KEPT_QUERIES, |cost| cost.time.as_secs_f64());

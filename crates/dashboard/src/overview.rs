@@ -110,9 +110,9 @@ fn hot_keys(reading: &Reading, schema: &Schema) -> Value {
 
 fn uncached(reading: &Reading, Schema { catalog, .. }: &Schema) -> Value {
     let costliest = greatest_first(&reading.uncached, |cost| cost.time.as_secs_f64());
-    let names = (1..).map(|n| format!("cache_{n}")).filter(|it| catalog.cache_named(it).is_none());
-    let queries = costliest.zip(names).filter_map(|((shape, cost), name)| {
-        let suggestion = tributary_gateway::suggestion(shape, &name, catalog)?;
+    let mut adviser = tributary_gateway::Adviser::new(catalog);
+    let queries = costliest.filter_map(|(shape, cost)| {
+        let suggestion = adviser.advise(shape, cost)?.suggestion;
         Some(
             json!({"suggestion": suggestion, "calls": cost.calls, "time": cost.time.as_secs_f64()}),
         )

@@ -5,6 +5,7 @@
 //!
 //! Invariant: whatever a client sends, or fails to read, costs only that client its connection.
 
+mod advice;
 mod prepared;
 mod sampler;
 mod session;
@@ -20,8 +21,9 @@ use tributary_security::NodeSecrets;
 use tributary_shard::Shards;
 use tributary_view::Views;
 
+pub use advice::{Advice, Adviser};
 pub use sampler::{KeyReads, Tally};
-pub use session::{Answer, Session, suggestion, verifier_of};
+pub use session::{Answer, Session, verifier_of};
 pub use uncached::Cost;
 pub use wire::refuse;
 

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a [`Prepared`] is good for exactly one version of the catalog, and says which.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
@@ -10,7 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
 use tributary_sql::{Bound, Parsed, Statement};
-use tributary_value::{Expr, SqlResult, Type, Zone};
+use tributary_value::{Expr, SqlResult, Type, Value, Zone};
 use tributary_view::{CacheHandle, Views};
 
 use crate::session::report_fields;
@@ -98,6 +98,13 @@ impl Prepared {
 
     pub fn matches_a_cache(&self) -> bool {
         !self.caches.is_empty()
+    }
+
+    /// The same for calls that one key of a cache would serve.
+    pub fn hash_of_call(&self, params: &[Value]) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.parsed.as_ref().map(Parsed::text), params).hash(&mut hasher);
+        hasher.finish()
     }
 
     /// The same for all statements that one cache would serve.

@@ -3,7 +3,7 @@
 //! Invariant: the table is bounded. When it is full, the cheaper half is forgotten.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,33 +16,63 @@ const MAX_SHAPE_BYTES: usize = 16 << 10;
 pub struct Cost {
     pub calls: u64,
     pub time: Duration,
+    /// Of all the answers.
+    pub bytes: u64,
+    /// About how many different arguments the calls had.
+    pub keys: u64,
 }
 
 #[derive(Default)]
-pub struct Costs(Mutex<BTreeMap<String, Cost>>);
+struct Shape {
+    cost: Cost,
+    /// The hashes of the arguments seen that start with `thinning` zeros: one in two to that power.
+    sample: BTreeSet<u64>,
+    thinning: u32,
+}
+
+impl Shape {
+    /// Enough to count the keys to within about 6%.
+    const MOST_SAMPLED: usize = 512;
+
+    fn record(&mut self, arguments: u64, time: Duration, bytes: usize) {
+        self.sample.extend((arguments.leading_zeros() >= self.thinning).then_some(arguments));
+        if self.sample.len() > Self::MOST_SAMPLED {
+            self.thinning += 1;
+            self.sample.retain(|hash| hash.leading_zeros() >= self.thinning);
+        }
+        self.cost.calls += 1;
+        self.cost.time += time;
+        self.cost.bytes += bytes as u64;
+        self.cost.keys = ((self.sample.len() as u64) << self.thinning).min(self.cost.calls);
+    }
+}
+
+#[derive(Default)]
+pub struct Costs(Mutex<BTreeMap<String, Shape>>);
 
 impl Costs {
-    pub fn record(&self, shape: &str, time: Duration) {
-        let mut costs = self.0.lock();
-        if let Some(cost) = costs.get_mut(shape) {
-            cost.calls += 1;
-            cost.time += time;
+    /// `arguments` is a hash of all that tells this call from others of its shape.
+    pub fn record(&self, shape: &str, arguments: u64, time: Duration, bytes: usize) {
+        let mut shapes = self.0.lock();
+        if let Some(known) = shapes.get_mut(shape) {
+            known.record(arguments, time, bytes);
         } else if shape.len() <= MAX_SHAPE_BYTES {
-            if costs.len() == MAX_SHAPES {
-                let ranked = rank(std::mem::take(&mut costs));
-                costs.extend(ranked.into_iter().take(MAX_SHAPES / 2));
+            if shapes.len() == MAX_SHAPES {
+                for (cheap, _) in rank(&shapes).split_off(MAX_SHAPES / 2) {
+                    shapes.remove(&cheap);
+                }
             }
-            costs.insert(shape.into(), Cost { calls: 1, time });
+            shapes.entry(shape.into()).or_default().record(arguments, time, bytes);
         }
     }
 
     pub fn costliest_first(&self) -> Vec<(String, Cost)> {
-        rank(self.0.lock().clone())
+        rank(&self.0.lock())
     }
 }
 
-fn rank(costs: BTreeMap<String, Cost>) -> Vec<(String, Cost)> {
-    let mut ranked: Vec<_> = costs.into_iter().collect();
+fn rank(shapes: &BTreeMap<String, Shape>) -> Vec<(String, Cost)> {
+    let mut ranked: Vec<_> = shapes.iter().map(|(text, it)| (text.clone(), it.cost)).collect();
     ranked.sort_by_key(|(_, cost)| Reverse((cost.time, cost.calls)));
     ranked
 }

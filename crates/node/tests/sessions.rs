@@ -348,3 +348,46 @@ async fn one_timeout_covers_all_the_messages_of_a_statement() {
     assert_eq!(receive(&mut client, b"CE").await.0, b'E');
     assert!(sent.elapsed() < Duration::from_millis(1100), "{:?}", sent.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_caches_that_would_have_paid_are_suggested() {
+    let (_network, nodes) = start(9).await;
+    let session = &mut nodes[0].gateway.session();
+    for n in 0..60 {
+        run(session, &format!("SELECT thread FROM votes WHERE voter = {}", n % 3)).await;
+        run(session, &format!("SELECT voter FROM votes WHERE thread = 1 AND voter > {n}")).await;
+        run(session, &format!("SELECT count(*) FROM votes WHERE thread + voter > {}", n % 3)).await;
+    }
+    let shown = session.execute("SHOW UNCACHED QUERIES", &[]).await.unwrap().rows;
+    let mut advice: Vec<_> = shown.iter().map(|row| row[3].as_str().unwrap()).collect();
+    advice.sort();
+    assert!(advice[0].starts_with("-- each key would depend on every row of votes"), "{advice:?}");
+    assert!(advice[1].starts_with("-- its arguments seldom repeat"), "{advice:?}");
+    assert!(advice[2].starts_with("CREATE CACHE votes_by_voter AS "), "{advice:?}");
+    run(session, advice[2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_that_does_not_serve_says_why() {
+    let (_network, nodes) = start(10).await;
+    let session = &mut nodes[0].gateway.session();
+    run(session, "CREATE CACHE latest AS SELECT * FROM votes WHERE thread = $1 ORDER BY voter")
+        .await;
+    for (query, cache, clause) in [
+        ("* FROM votes WHERE thread = 1 ORDER BY voter DESC", "latest", "ORDER BY"),
+        ("* FROM votes WHERE thread = 1 ORDER BY voter LIMIT 1", "latest", "LIMIT"),
+        ("voter FROM votes WHERE thread = 1 ORDER BY voter", "latest", "the columns"),
+        ("count(*) FROM votes WHERE voter = 1", "votes_for", "WHERE"),
+    ] {
+        let plan = session.execute(&format!("EXPLAIN SELECT {query}"), &[]).await.unwrap().rows;
+        let last = plan.last().unwrap()[0].as_str().unwrap();
+        assert!(
+            last.starts_with(&format!("Nearest cache: {cache}, which differs in {clause}")),
+            "{last}"
+        );
+    }
+    let outdated = "SELECT string_agg(name, ',') FROM tributary.caches WHERE state = 'outdated'";
+    assert_eq!(run(session, outdated).await, Value::Null);
+    run(session, "ALTER TABLE votes ADD weight int").await;
+    assert_eq!(run(session, outdated).await, Value::text("latest"));
+}

@@ -16,6 +16,7 @@
 mod access;
 mod arrange;
 mod explain;
+mod footprint;
 mod logic;
 mod lower;
 mod spelling;
@@ -30,6 +31,7 @@ use tributary_schema::{Cache, CacheId, Catalog, Query};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use explain::{Step, explain, outline};
+pub use footprint::{Excess, describe, excess};
 
 /// The catalog with a new cache for `query`, and the sources that it needs.
 pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {

@@ -37,6 +37,10 @@ relations! {
     "tributary.shards" = 15002 {
         shard: Int4, leader: Int4, replicas: INTEGERS,
     }
+    "tributary.caches" = 15100 {
+        name: Text, state: Text, keys: Int8, bytes: Int8, hits: Int8, misses: Int8,
+        hit_rate: Float8, lag_seconds: Float8, query: Text,
+    }
     "pg_catalog.pg_namespace" = 2615 {
         oid: Oid, nspname: Name, nspowner: Oid, nspacl: TEXTS,
     }

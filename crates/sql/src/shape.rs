@@ -7,6 +7,7 @@
 //! does. Columns are compared through a map, since a table may have gained some since the cache
 //! was made, which moves every column to its right.
 
+use std::collections::BTreeSet;
 use std::mem::discriminant;
 
 use tributary_schema::{Aggregate, Cache, Query, Rel, SortKey};
@@ -25,11 +26,49 @@ pub(crate) fn match_query(cached: &Query, query: &Query) -> Option<Vec<Expr>> {
     require(
         cached.columns.iter().map(|field| field.ty).eq(query.columns.iter().map(|field| field.ty)),
     )?;
-    let mut matcher = Matcher { arguments: vec![None; cached.params.len()], rows: Vec::new() };
+    let mut matcher = Matcher::new(cached);
     let columns = matcher.rel(&cached.rel, &query.rel)?;
     require(columns == identity(query.columns.len()))?;
     // A parameter that the cache never reads can be anything.
     Some(matcher.arguments.into_iter().map(|argument| argument.unwrap_or(Expr::NULL)).collect())
+}
+
+/// Where a query first departs from a cache, going from the tables to the result.
+pub struct Mismatch {
+    /// How many operators and parts of expressions the two had in common until then.
+    pub agreed: usize,
+    pub clause: &'static str,
+}
+
+/// `None` if `cache` serves `query`.
+pub fn mismatch(cache: &Cache, query: &Query) -> Option<Mismatch> {
+    require(match_shape(cache, query).is_none())?;
+    let mut matcher = Matcher::new(&cache.query);
+    let is_alike = matcher.rel(&cache.query.rel, &query.rel).is_some();
+    let clause = if is_alike { "the columns that it returns" } else { matcher.clause };
+    Some(Mismatch { agreed: matcher.agreed, clause })
+}
+
+fn clause_of(rel: &Rel) -> &'static str {
+    match rel {
+        Rel::Table { .. } | Rel::System { .. } => "the order of its tables",
+        Rel::Values { .. } | Rel::Unnest { .. } => "a list of values",
+        Rel::Filter { .. } => "WHERE or HAVING: a condition, a literal, or their order",
+        Rel::Project { .. } => "the columns that it returns",
+        Rel::Join { .. } => "a join: its kind, or its condition",
+        Rel::Subquery { .. } => "a subquery",
+        Rel::Aggregate { .. } => "GROUP BY, DISTINCT or an aggregate",
+        Rel::DistinctOn { .. } => "DISTINCT ON",
+        Rel::Union { .. } => "UNION",
+        Rel::Sort { .. } => "ORDER BY",
+        Rel::Limit { .. } => "LIMIT or OFFSET",
+    }
+}
+
+/// The clauses on the way from `rel` down to its first table.
+fn kinds(rel: &Rel) -> BTreeSet<&'static str> {
+    let firsts = std::iter::successors(Some(rel), |rel| Some(rel.inputs().first()?.0));
+    firsts.map(clause_of).collect()
 }
 
 /// For each column of one of the cache's relations, where the query's has it.
@@ -47,11 +86,22 @@ struct Matcher {
     arguments: Vec<Option<Expr>>,
     /// The rows that expressions can see. The last is their own.
     rows: Vec<Columns>,
+    /// For a [`Mismatch`].
+    agreed: usize,
+    clause: &'static str,
 }
 
 impl Matcher {
+    fn new(cached: &Query) -> Self {
+        Self { arguments: vec![None; cached.params.len()], rows: Vec::new(), agreed: 0, clause: "" }
+    }
+
     fn rel(&mut self, cached: &Rel, rel: &Rel) -> Option<Columns> {
-        require(is_same_operator(cached, rel))?;
+        self.clause = clause_of(cached);
+        if !is_same_operator(cached, rel) {
+            return self.depart(cached, rel);
+        }
+        self.agreed += 1;
         let (cached_inputs, inputs) = (cached.inputs(), rel.inputs());
         require(cached_inputs.len() == inputs.len())?;
         let row = match (cached, &cached_inputs[..], &inputs[..]) {
@@ -75,10 +125,21 @@ impl Matcher {
             _ => Vec::new(),
         };
         let mut row = row;
+        self.clause = clause_of(cached);
         self.over(&mut row, |matcher| matcher.own_expressions(cached, rel))?;
         let makes_columns =
             inputs.is_empty() || matches!(cached, Rel::Project { .. } | Rel::Aggregate { .. });
         Some(if makes_columns { identity(cached.width()) } else { row })
+    }
+
+    /// Notes how two operators differ, and how much of what is under them still agrees.
+    #[cold]
+    fn depart(&mut self, cached: &Rel, rel: &Rel) -> Option<Columns> {
+        let (ours, theirs) = (kinds(cached), kinds(rel));
+        self.agreed += ours.intersection(&theirs).count();
+        let is_ours = ours.contains(clause_of(rel));
+        self.clause = clause_of(if is_ours { cached } else { rel });
+        None
     }
 
     fn over<T>(
@@ -110,6 +171,7 @@ impl Matcher {
 
     fn expr(&mut self, cached: &Expr, expr: &Expr) -> Option<()> {
         use Comparison::Eq;
+        self.agreed += 1;
         if let Some((reach, column)) = referenced(cached) {
             let row = self.rows.iter().rev().nth(reach)?;
             return require(referenced(expr) == Some((reach, *row.get(column)?)));

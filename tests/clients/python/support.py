@@ -18,7 +18,7 @@ def paste_suggestions(prefix, page):
     before = {row[3].partition(" AS ")[2]: row[0] for row in query("SHOW UNCACHED QUERIES")}
     page()
     names = []
-    for calls, _, _, suggestion in query("SHOW UNCACHED QUERIES"):
+    for calls, _, _, suggestion, *_ in query("SHOW UNCACHED QUERIES"):
         shape = suggestion.partition(" AS ")[2]
         if prefix in suggestion and calls != before.get(shape):
             assert suggestion.startswith("CREATE CACHE"), suggestion

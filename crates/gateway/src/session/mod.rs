@@ -41,7 +41,6 @@ pub use direct::Answer;
 use interrupts::Interrupts;
 use progress::Progress;
 pub(crate) use report::report_fields;
-pub use report::suggestion;
 pub use roles::verifier_of;
 use settings::Settings;
 

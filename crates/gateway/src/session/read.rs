@@ -155,7 +155,10 @@ impl Session {
         let time = started.elapsed();
         self.shared.metrics.uncached_reads.observe(time);
         if !locks && reads_tables {
-            self.shared.uncached.record(call.prepared.shape(), time);
+            let (shape, hash) = (call.prepared.shape(), call.prepared.hash_of_call(call.params));
+            let values = rows.iter().flatten().flatten();
+            let bytes = values.map(|value| value.heap_size().max(8)).sum();
+            self.shared.uncached.record(shape, hash, time, bytes);
         }
         let (rows, start) = (rows?, self.out.0.len());
         self.out.rows(&rows, &query.columns, call.formats);
@@ -177,6 +180,7 @@ impl Session {
         if locks {
             self.open_block();
         }
+        let query = &*self.with_caches_listed(query, catalog).await?;
         let deadline = self.locals.deadline;
         let mut context =
             self.locals.context(catalog, self.progress.read_epoch(&self.shared.cluster));

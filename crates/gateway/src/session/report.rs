@@ -1,13 +1,18 @@
 //! Statements that describe the node or the session: `SHOW` and `EXPLAIN`.
 //!
-//! Sizes, counts and costs are this node's alone.
+//! The figures of caches are the whole cluster's, and those of uncached queries are this node's.
 
-use tributary_schema::{Cache, Catalog, Field, Query, Rel};
+use std::borrow::Cow;
+use std::time::Duration;
+
+use tributary_schema::{Cache, Catalog, Field, Query, Rel, SystemRelation};
 use tributary_sql::Statement;
-use tributary_value::{Row, SqlError, SqlResult, Type, Value};
+use tributary_value::{Expr, Row, SqlError, SqlResult, Type, Value};
 
 use super::{Call, Session, settings};
+use crate::advice::{self, Adviser};
 use crate::prepared;
+use crate::uncached::Cost;
 use crate::wire::Tag;
 
 const UNCACHED_SHOWN: usize = 50;
@@ -21,20 +26,17 @@ pub fn report_fields(statement: &Statement) -> Option<Vec<Field>> {
             &[("name", Text), ("setting", Text), ("description", Text)]
         }
         Statement::Show { name } => &[(settings::spelling(name), Text)],
-        Statement::ShowCaches => &[
-            ("name", Text),
-            ("state", Text),
+        Statement::ShowCaches => SystemRelation::named("tributary", "caches")?.columns,
+        Statement::ShowUncachedQueries => &[
+            ("calls", Int8),
+            ("total_ms", Float8),
+            ("mean_ms", Float8),
+            ("suggestion", Text),
+            ("saving_ms", Float8),
             ("keys", Int8),
-            ("bytes", Int8),
-            ("hits", Int8),
-            ("misses", Int8),
-            ("hit_rate", Float8),
-            ("lag_seconds", Float8),
-            ("query", Text),
+            ("bytes_per_key", Int8),
+            ("warning", Text),
         ],
-        Statement::ShowUncachedQueries => {
-            &[("calls", Int8), ("total_ms", Float8), ("mean_ms", Float8), ("suggestion", Text)]
-        }
         _ => return None,
     };
     let field = |(name, ty): &(&str, Type)| Field { name: (*name).into(), ty: *ty, modifier: -1 };
@@ -49,27 +51,20 @@ fn rounded(number: f64) -> Value {
     if number.is_finite() { Value::float((number * 1000.0).round() / 1000.0) } else { Value::Null }
 }
 
-/// A `CREATE CACHE` for the shape. `None` if a cache now serves it, or it no longer means anything.
-pub fn suggestion(shape: &str, name: &str, catalog: &Catalog) -> Option<String> {
-    let bind = |text: &str| match &tributary_sql::parse(text)?[..] {
-        [parsed] => tributary_sql::bind(parsed, catalog, &[]),
-        _ => Err(SqlError::internal("not one statement")),
-    };
-    let Statement::Select { query, .. } = bind(shape).ok()? else { return None };
-    if !prepared::matches(&query, 0, catalog).is_empty() {
-        return None;
+fn millis(time: Duration) -> Value {
+    rounded(time.as_secs_f64() * 1000.0)
+}
+
+fn is_list_of_caches(rel: &Rel) -> bool {
+    matches!(rel, Rel::System { name, .. } if name == "tributary.caches")
+}
+
+fn fill_in_caches(rel: &mut Rel, rows: &[Row]) {
+    if is_list_of_caches(rel) {
+        let rows = rows.iter().map(|row| row.iter().cloned().map(Expr::Const).collect());
+        *rel = Rel::Values { rows: rows.collect(), width: rel.width() };
     }
-    let create = format!("CREATE CACHE {name} AS {shape}");
-    let planned = bind(&create).and_then(|statement| match statement {
-        Statement::CreateCache { query, .. } => {
-            tributary_plan::create_cache(catalog, name, shape, query)
-        }
-        _ => Err(SqlError::internal("not a cache")),
-    });
-    Some(match planned {
-        Ok(_) => format!("{create};"),
-        Err(error) => format!("-- {}: {shape}", error.message),
-    })
+    rel.inputs_mut().into_iter().for_each(|(input, _)| fill_in_caches(input, rows));
 }
 
 impl Session {
@@ -116,7 +111,7 @@ impl Session {
             });
             vec![
                 Value::text(&cache.name),
-                Value::text(if self.is_published(cache) { "ready" } else { "building" }),
+                Value::text(self.state_of(cache, catalog)),
                 Value::Int(keys),
                 Value::Int(bytes),
                 Value::Int(hits),
@@ -129,17 +124,45 @@ impl Session {
         Ok(rows.collect())
     }
 
+    /// `query` with the rows of `tributary.caches` written into it, since the engine knows no views.
+    pub(super) async fn with_caches_listed<'a>(
+        &mut self,
+        query: &'a Query,
+        catalog: &Catalog,
+    ) -> SqlResult<Cow<'a, Query>> {
+        let mut query = Cow::Borrowed(query);
+        if query.rel.any(&is_list_of_caches) {
+            let rows = Box::pin(self.show_caches(catalog)).await?;
+            fill_in_caches(&mut query.to_mut().rel, &rows);
+        }
+        Ok(query)
+    }
+
     fn show_uncached(&self, catalog: &Catalog) -> Vec<Row> {
-        let mut names =
-            (1..).map(|n| format!("cache_{n}")).filter(|name| catalog.cache_named(name).is_none());
-        let rows =
-            self.shared.uncached.costliest_first().into_iter().filter_map(|(shape, cost)| {
-                let suggestion = suggestion(&shape, &names.next()?, catalog)?;
-                let total = cost.time.as_secs_f64() * 1000.0;
-                let (calls, mean) = (Value::Int(cost.calls as i64), total / cost.calls as f64);
-                Some(vec![calls, rounded(total), rounded(mean), Value::text(suggestion)])
-            });
-        rows.take(UNCACHED_SHOWN).collect()
+        let mut adviser = Adviser::new(catalog);
+        let row = |(shape, cost): (String, Cost)| {
+            let advice = adviser.advise(&shape, &cost)?;
+            Some(vec![
+                Value::Int(cost.calls as i64),
+                millis(cost.time),
+                millis(cost.time.div_f64(cost.calls as f64)),
+                advice.suggestion.into(),
+                millis(advice.saving),
+                Value::Int(cost.keys as i64),
+                Value::Int(advice.bytes_per_key as i64),
+                advice.warning.into(),
+            ])
+        };
+        let shapes = self.shared.uncached.costliest_first().into_iter();
+        shapes.filter_map(row).take(UNCACHED_SHOWN).collect()
+    }
+
+    fn state_of(&self, cache: &Cache, catalog: &Catalog) -> &'static str {
+        match self.is_published(cache) {
+            false => "building",
+            true if advice::is_outdated(cache, catalog) => "outdated",
+            true => "ready",
+        }
     }
 
     fn is_published(&self, cache: &Cache) -> bool {
@@ -173,10 +196,11 @@ impl Session {
                     tributary_plan::explain(catalog, &cache, shards),
                 )
             }
-            None => (
-                "Uncached: evaluated for each read".into(),
-                self.shared.engine.explain(&query.rel, catalog)?,
-            ),
+            None => {
+                let mut plan = self.shared.engine.explain(&query.rel, catalog)?;
+                plan.extend(advice::nearest(query, catalog));
+                ("Uncached: evaluated for each read".into(), plan)
+            }
         };
         Ok(std::iter::once(heading).chain(plan).collect())
     }
