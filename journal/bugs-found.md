@@ -135,3 +135,8 @@ Each entry says what went wrong, what found it, and the fix.
   took no writes for as long as the link was down. A node with no other choice now tries those that it takes to be down.
 - **A fault was taken for survivable while a node was recovering** (the simulator itself; seed 6033595). That node lagged,
   and still took itself for `up`. The newest membership must now show no node recovering.
+- **A cluster that had grown from one node could fork** (joining; an independent review). Its first node, on a disk from
+  before the growth, elected itself. The simulator lost disks only in clusters that *began* with three nodes, and it and
+  the history check always named several nodes in `--join`. We had even documented the case instead of closing it. Such a
+  cluster now [refuses to grow](recovery.md#a-disk-from-when-the-cluster-was-one-node) until that is safe, and the
+  simulator also swaps disks in clusters that have grown.

@@ -41,8 +41,28 @@ fails without each. The five-voter story above is only reasoned. Testing found t
   restarted, the group waits for the first. There is no override: an empty node at the missing one's
   address answers the survey, and is safe (see operations.md). A dead learner holds up a survey too.
 - A lone voter has no members to survey. A shard's also surveys the nodes that the placement names, which is current,
-  since its node has just joined. The sequencer's waits for its charter's voters and every `--join` peer. If those
-  name nobody, a wait of 1.2 s is all that protects it: nothing on the disk or the command line says that others exist.
+  since its node has just joined. The sequencer's waits for its charter's voters and every `--join` peer. See
+  the next section for why one of them always knows.
+
+## A disk from when the cluster was one node
+
+A cluster began as one node whose `--join` named only itself, and grew to three. That node was then given its old disk
+while the others were paused for 4 s. It acknowledged a write, and the cluster had two histories. All that protected it
+was a wait of 1.2 s for somebody to call.
+
+To that node, the disk, the command line and the silence are exactly those of a one-node cluster that restarts. So
+either that cluster does not restart by itself, or something outside the disk must differ. The options (reasoned):
+
+- **Wait longer.** Any wait loses to a longer partition.
+- **Notice that the disk is a copy**, by inode numbers or a file kept elsewhere. A snapshot of the volume or the machine
+  keeps both.
+- **Let new nodes join, but give them no replicas.** They would hold epochs that the old disk then makes again.
+- **Chosen: the only voter admits only nodes that its `--join` names.** The command line is what outlives a disk. The second
+  voter is therefore on it, records the growth before it votes, and is asked at every start that looks solitary.
+
+It is not enough that `--join` names *somebody*. The named node could be cut off while others take the sequencer's seats,
+and would later confirm, in good faith, that the cluster is one node. So nobody else is admitted, and no shard grows,
+until the sequencer has its second voter. The price is one restart of the first node.
 
 ## When a majority have lost their data
 

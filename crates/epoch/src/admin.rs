@@ -163,9 +163,14 @@ async fn step(boot: &Boot, operation: Operation) -> Step {
         (Operation::Init(_), Some(cluster)) => when_serving(cluster.status()),
         (Operation::Drain(node), Some(cluster)) => drain_step(cluster, node).await,
         (Operation::Split(shard, end), Some(cluster)) => split_step(cluster, shard, end).await,
-        (Operation::Init(init), None) => init_step(boot, init).await,
+        (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
+            init_step(boot, init).await
+        }
         (_, None) if boot.registry.charter().is_some() => {
-            Err(Hold::Waiting("the node has not yet heard from the sequencer".into()))
+            let rebuff = boot.rebuff.lock().clone();
+            Err(Hold::Waiting(
+                rebuff.unwrap_or("the node has not yet heard from the sequencer".into()),
+            ))
         }
         (_, None) => {
             Err(Hold::Refused("the node is in no cluster yet; run `tributary init`".into()))

@@ -83,6 +83,8 @@ struct Known {
     charter: Option<Charter>,
     standing: Standing,
     callers: BTreeSet<Address>,
+    /// The identities under which `--join` peers have answered.
+    named: BTreeSet<Address>,
 }
 
 /// Holds the node's charter.
@@ -105,13 +107,14 @@ impl Registry {
     ) -> Result<Arc<Registry>, Refusal> {
         let charter = load(&*store, host.address())?;
         let standing = if charter.is_some() { Standing::Unchecked } else { Standing::Checked };
+        let known = Known { charter, standing, callers: BTreeSet::new(), named: BTreeSet::new() };
         let registry = Arc::new(Registry {
             host: host.clone(),
             store,
             zone,
             seeds,
-            saved: tokio::sync::Mutex::new(charter.clone()),
-            known: Mutex::new(Known { charter, standing, callers: BTreeSet::new() }),
+            saved: tokio::sync::Mutex::new(known.charter.clone()),
+            known: Mutex::new(known),
             changed: Notify::new(),
         });
         let this = registry.clone();
@@ -125,6 +128,11 @@ impl Registry {
 
     pub fn seeds(&self) -> &[Address] {
         &self.seeds
+    }
+
+    /// Whether `--join` names this node, by its identity or by another name.
+    pub fn names(&self, node: &Address) -> bool {
+        self.seeds.contains(node) || self.known.lock().named.contains(node)
     }
 
     pub fn set_admitted(&self) {
@@ -165,8 +173,12 @@ impl Registry {
         let charter = known.charter.clone().filter(|_| known.standing > Standing::Unchecked);
         drop(known);
         let call = self.host.call(peer, Hello { charter, canvass }, GREETING_TIMEOUT);
+        let is_seed = self.seeds.contains(peer);
         async move {
             let greeting = call.await.ok()?;
+            if is_seed {
+                self.known.lock().named.insert(greeting.address.clone());
+            }
             let trusted =
                 greeting.charter.clone().filter(|_| greeting.standing > Standing::Unchecked);
             trusted.into_iter().for_each(|charter| self.adopt(charter));
@@ -209,7 +221,8 @@ impl Registry {
     }
 
     /// If the disk says that this node is the sequencer's only voter, waits until every `--join`
-    /// peer has answered, or one has said otherwise. The cluster may have grown since.
+    /// peer has answered, or one has said otherwise. The cluster may have grown since, and then one
+    /// of them was the first to join.
     pub async fn confirm_solitude(&self) {
         let is_alone =
             || self.charter().is_some_and(|it| it.voters == [self.host.address().clone()]);

@@ -3,10 +3,12 @@
 //! Invariant: a node has a [`Cluster`] only once the sequencer has committed its request to join,
 //! and starts from a state at least that new. So nothing on its disk, old or missing, can make it
 //! serve the past. The one disk that could admit itself is from when its node was the sequencer's only
-//! voter, so that node first hears from every other that it knows of.
+//! voter, so that node first hears from its `--join` peers. While it is the only voter, it admits
+//! nobody else, so one of those knows if the cluster has grown.
 
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tributary_host::{Address, Host, Responder};
@@ -40,6 +42,8 @@ pub(crate) struct Boot {
     pub registry: Arc<Registry>,
     pub started: Instant,
     pub cluster: OnceLock<Cluster>,
+    /// Why the sequencer last turned this node away, if it did.
+    pub rebuff: Mutex<Option<String>>,
     replicas: Replicas,
     sequencer: Arc<Sequencer>,
 }
@@ -53,9 +57,18 @@ impl Cluster {
         config: Config,
     ) -> Result<Joining, Refusal> {
         let (zone, seeds) = (config.zone.clone(), config.join.clone());
+        let registry = Registry::start(host.clone(), store.clone(), zone, seeds)?;
+        let sequencer = Sequencer::start(
+            host.clone(),
+            store,
+            replicas.clone(),
+            registry.clone(),
+            config.clone(),
+        );
         let boot = Arc::new(Boot {
-            registry: Registry::start(host.clone(), store.clone(), zone, seeds)?,
-            sequencer: Sequencer::start(host.clone(), store, replicas.clone(), config.clone()),
+            registry,
+            sequencer,
+            rebuff: Mutex::default(),
             host: host.clone(),
             config,
             replicas,
@@ -102,6 +115,7 @@ impl Boot {
         peers.rotate_left(host.random() as usize % voters.len().max(1));
         let request = Request::Join { address: address.clone(), zone: self.config.zone.clone() };
         let reply = ask(host, &peers, &request).await?;
+        self.note_rebuff((reply.answer == Answer::Unnamed).then_some(&reply.leader));
         let Answer::Done(epoch) = reply.answer else { return None };
         peers.insert(0, reply.leader.clone());
         let state = fetch::state(host, &peers, epoch).await?;
@@ -112,6 +126,22 @@ impl Boot {
         tracing::info!(node = id.0, epoch = state.epoch.0, "joined the cluster");
         let (config, sequencer) = (self.config.clone(), self.sequencer.clone());
         Some(Node::start(host.clone(), id, config, sequencer, state, pulse))
+    }
+
+    /// The node goes on asking, since it must be running when `founder` restarts as advised.
+    fn note_rebuff(&self, founder: Option<&Address>) {
+        let me = self.host.address();
+        let advice = founder.map(|founder| {
+            format!(
+                "refused: the cluster is the single node {founder}, whose --join does not name \
+                 {me}. If it grew now, an old disk there could start a second history. Leave this \
+                 node running, and restart {founder} with --join {founder},{me}"
+            )
+        });
+        let earlier = std::mem::replace(&mut *self.rebuff.lock(), advice.clone());
+        if let Some(advice) = advice.filter(|_| earlier.is_none()) {
+            tracing::error!("{advice}");
+        }
     }
 
     fn serve(&self, id: u64, node: Arc<Node>) -> Cluster {

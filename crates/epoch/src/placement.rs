@@ -173,8 +173,11 @@ impl<'a> Planner<'a> {
         self.membership.node(node).map_or("", |member| &member.zone)
     }
 
-    fn may_move(&self, replication: &Replication) -> bool {
+    /// The sequencer grows first. Until it has, one disk can take the whole cluster back in time,
+    /// whatever the shards' other replicas hold.
+    fn may_move(&self, group: Group, replication: &Replication) -> bool {
         self.moves_left > 0
+            && (group == Group::Sequencer || self.membership.sequencer().replicas.len() > 1)
             && !replication.is_moving()
             && has_majority(self.membership, replication)
     }
@@ -217,7 +220,7 @@ impl<'a> Planner<'a> {
             it.wanted.clone_from(&it.replicas);
             return;
         }
-        if !self.may_move(it) {
+        if !self.may_move(group, it) {
             return;
         }
         let size = match group {
@@ -239,7 +242,7 @@ impl<'a> Planner<'a> {
 
     /// Moves a replica of a healthy group to an emptier zone, or to an emptier node.
     fn balance(&mut self, group: Group, it: &mut Replication) {
-        if !self.may_move(it) || !it.replicas.iter().all(|node| self.is_up(*node)) {
+        if !self.may_move(group, it) || !it.replicas.iter().all(|node| self.is_up(*node)) {
             return;
         }
         let gain = |&from: &NodeId| {

@@ -312,7 +312,10 @@ impl Lane<'_> {
     }
 
     fn lose_data(&self, target: usize, disk: Option<Disk>) {
-        let is_covered = self.fleet.layout.nodes >= 3
+        // A cluster that began smaller still has old disks from that time.
+        let has_grown = |it: Arc<Membership>| it.groups().all(|(_, it)| it.replicas.len() >= 3);
+        let is_covered = (self.fleet.layout.nodes >= 3
+            || self.fleet.membership().is_some_and(has_grown))
             && self
                 .damage
                 .amnesiac

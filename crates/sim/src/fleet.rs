@@ -110,6 +110,11 @@ impl Fleet {
             is_retired: Cell::new(false),
         }));
         self.boot(index);
+        // A cluster of one admits the second only once its own `--join` names that.
+        if index == 1 && self.layout.nodes == 1 && self.network.is_running(&address(0)) {
+            self.kill(0);
+            self.boot(0);
+        }
         index
     }
 

@@ -124,6 +124,12 @@ impl Up {
             .with_context(|| format!("cannot make {}", self.dir.display()))?;
         let dir = &self.dir.canonicalize()?;
         let mut manifest = self.plan(dir)?;
+        // A cluster of one admits only nodes that its --join names, so it needs the new list.
+        if let Some(old) = Manifest::read(dir)?.filter(|old| old.nodes.len() == 1)
+            && manifest.nodes.len() > 1
+        {
+            stop(&old.nodes).await?;
+        }
         let certs_dir = self.certs_dir(dir);
         if let Some(certs_dir) = certs_dir.as_ref().filter(|certs_dir| !certs_dir.exists()) {
             let is_running = manifest.nodes.iter().any(|node| data_dir::is_in_use(&node.data_dir));
@@ -375,20 +381,25 @@ impl Down {
         let manifest = Manifest::read(&self.dir)?;
         let nodes =
             manifest.with_context(|| format!("{} has no {MANIFEST}", self.dir.display()))?.nodes;
-        for signal in [Signal::TERM, Signal::KILL] {
-            for node in &nodes {
-                node.signal(signal);
-                node.signal(Signal::CONT);
-            }
-            let deadline = Instant::now() + STOP_PATIENCE;
-            while Instant::now() < deadline {
-                if !nodes.iter().any(|node| data_dir::is_in_use(&node.data_dir)) {
-                    println!("stopped; the data is still in {}", self.dir.display());
-                    return Ok(());
-                }
-                sleep(POLL).await;
-            }
-        }
-        bail!("some nodes are still running")
+        stop(&nodes).await?;
+        println!("stopped; the data is still in {}", self.dir.display());
+        Ok(())
     }
+}
+
+async fn stop(nodes: &[LocalNode]) -> Result<()> {
+    for signal in [Signal::TERM, Signal::KILL] {
+        for node in nodes {
+            node.signal(signal);
+            node.signal(Signal::CONT);
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while Instant::now() < deadline {
+            if !nodes.iter().any(|node| data_dir::is_in_use(&node.data_dir)) {
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+    }
+    bail!("some nodes are still running")
 }

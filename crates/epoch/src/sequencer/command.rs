@@ -79,6 +79,8 @@ pub(crate) enum Answer {
     /// The first number of the block.
     Allocated(u64),
     Census(Census),
+    /// Nothing happened: the sequencer's only voter does not name the joining node in `--join`.
+    Unnamed,
 }
 
 /// How things stood at the sequencer when it was asked.

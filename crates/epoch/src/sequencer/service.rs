@@ -17,6 +17,7 @@ use super::GROUP;
 use super::command::{Answer, Applied, Command, Request};
 use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
+use crate::charter::Registry;
 use crate::node::Node;
 use crate::relay::messages::{Parcel, Roll};
 use crate::state::State;
@@ -32,7 +33,7 @@ pub(crate) struct Ask {
     forwarded: bool,
 }
 
-/// Comes only from a leader that has just committed the request.
+/// Comes only from a leader that has just committed the request, unless it is [`Answer::Unnamed`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub answer: Answer,
@@ -101,6 +102,7 @@ pub(crate) struct Sequencer {
     host: Host,
     store: Arc<dyn Store>,
     replicas: Replicas,
+    registry: Arc<Registry>,
     config: Config,
     ledger: Arc<Mutex<Ledger>>,
     replica: Mutex<Option<(Group<SequencerMachine>, AbortHandle)>>,
@@ -115,12 +117,14 @@ impl Sequencer {
         host: Host,
         store: Arc<dyn Store>,
         replicas: Replicas,
+        registry: Arc<Registry>,
         config: Config,
     ) -> Arc<Self> {
         let sequencer = Arc::new(Sequencer {
             host: host.clone(),
             store,
             replicas,
+            registry,
             config,
             ledger: Arc::default(),
             replica: Mutex::new(None),
@@ -194,8 +198,30 @@ impl Sequencer {
         self.wake.notify_one();
     }
 
+    /// Whether admitting this node would let a disk of today fork the cluster later.
+    ///
+    /// A disk on which this node is the only voter starts a sequencer by itself, once the `--join`
+    /// peers know no better. Only the command line outlives a disk, so the second voter must be on
+    /// it. That voter records the growth before it takes part, and is asked at every such start.
+    fn must_turn_away(&self, joiner: &Address) -> bool {
+        let me = self.host.address();
+        let is_alone = self.replica().is_some_and(|group| group.status().voters == [me.clone()]);
+        is_alone && joiner != me && !self.registry.names(joiner)
+    }
+
     fn on_ask(&self, Ask { request, forwarded }: Ask, responder: Responder<Ask>) {
+        let is_unnamed =
+            matches!(&request, Request::Join { address, .. } if self.must_turn_away(address));
         if let Some(leader) = &mut *self.leader.lock() {
+            if is_unnamed {
+                let (leader, now) = (self.host.address().clone(), leader.clock(Instant::now()));
+                return responder.reply(Some(Reply {
+                    answer: Answer::Unnamed,
+                    leader,
+                    term: 0,
+                    now,
+                }));
+            }
             return match leader.take_request(request, responder) {
                 Ok(()) => self.wake.notify_one(),
                 Err(responder) => responder.reply(None),

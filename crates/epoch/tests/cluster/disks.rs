@@ -96,6 +96,7 @@ async fn a_disk_from_when_the_cluster_was_one_node_waits_for_its_join_peers() {
     let mut harness = Harness::up(1, 1, Config::default()).await;
     let old = harness.member(1).disk.crash_image();
     (2..=3).for_each(|node| harness.start(node, Disk::default()));
+    harness.name_in_join(2);
     harness.all_up().await;
     let replicated =
         || harness.cluster(2).membership().groups().all(|(_, it)| it.replicas.len() == 3);
@@ -103,7 +104,6 @@ async fn a_disk_from_when_the_cluster_was_one_node_waits_for_its_join_peers() {
     let written = harness.write(2, 1, 1).await;
 
     harness.kill(1);
-    harness.config.join = addresses(1..=3);
     harness.network.isolate(&address(1));
     harness.start(1, old);
     sleep(millis(30_000)).await;
@@ -111,6 +111,25 @@ async fn a_disk_from_when_the_cluster_was_one_node_waits_for_its_join_peers() {
     harness.network.heal();
     harness.all_up().await;
     assert!(within(5000, harness.write(1, 1, 2)).await > written);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_of_one_grows_only_by_way_of_a_node_that_its_join_names() {
+    let mut harness = Harness::up(1, 1, Config::default()).await;
+    (2..=4).for_each(|node| harness.start(node, Disk::default()));
+    sleep(millis(30_000)).await;
+    assert_eq!(harness.cluster(1).membership().nodes().len(), 1);
+    let advice = status(&harness.operator, &address(2)).await.unwrap_err().0;
+    assert!(advice.contains("restart node1:1 with --join node1:1,node2:1"), "{advice}");
+
+    // The named node answers, and is lost before it can vote. It would never hear of any growth.
+    harness.name_in_join(2);
+    until(5000, "the first node is back", || harness.joined(1).is_some()).await;
+    harness.network.isolate(&address(2));
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(3).is_none() && harness.joined(4).is_none());
+    harness.network.heal();
+    harness.all_up().await;
 }
 
 #[tokio::test(start_paused = true)]

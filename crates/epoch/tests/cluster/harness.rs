@@ -106,6 +106,13 @@ impl Harness {
         });
     }
 
+    /// Restarts a cluster of one with `second` in its `--join`, without which it admits nobody.
+    pub fn name_in_join(&mut self, second: usize) {
+        let disk = self.kill(1);
+        self.config.join = vec![address(1), address(second)];
+        self.start(1, disk);
+    }
+
     /// Returns what a power loss leaves of its disk.
     pub fn kill(&self, node: usize) -> Disk {
         tracing::info!(node, "killed");

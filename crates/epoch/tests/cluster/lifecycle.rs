@@ -110,9 +110,11 @@ async fn the_replicas_of_a_node_that_stays_down_are_rebuilt_elsewhere() {
 
 #[tokio::test(start_paused = true)]
 async fn a_cluster_grows_from_one_node_and_outlives_it() {
-    let harness = Harness::up(1, 1, Config::default()).await;
+    let mut harness = Harness::up(1, 1, Config::default()).await;
     let written = harness.write(1, 1, 1).await;
     assert!(drain(&harness.operator, &address(1), NodeId(1)).await.is_err());
+    harness.name_in_join(2);
+    harness.config.join = vec![address(1)];
     for node in 2..=4 {
         harness.start(node, Disk::default());
         harness.all_up().await;
