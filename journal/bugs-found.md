@@ -140,3 +140,15 @@ Each entry says what went wrong, what found it, and the fix.
   the history check always named several nodes in `--join`. We had even documented the case instead of closing it. Such a
   cluster now [refuses to grow](recovery.md#a-disk-from-when-the-cluster-was-one-node) until that is safe, and the
   simulator also swaps disks in clusters that have grown.
+- **A live majority served nothing while one machine was missing** (recovery; an independent review). It was designed and
+  documented so. The simulator and the history check undo every fault before they demand service, and neither ever stopped a
+  node cleanly beside a dead one, so neither could object. See [a live majority](recovery.md#a-live-majority). The simulator now
+  stops nodes cleanly too, and `sim/tests/sim/majorities.rs` demands service while a machine stays away.
+- **600 idle sockets blocked `/healthz`** on a secure node (the same review). They took all 256 seats for ten seconds each. The
+  simulator has no sockets, and the history check's clients are polite. The oldest connection now makes way.
+- **Writes were refused for want of a leader just after `init` returned**, on a busy machine (the same review; we did not
+  reproduce it). `init` did not wait for a node that was so slow to start as to be marked down, nor for first leaders to hand over to
+  the planned ones, and a write gave an election 2 s. Simulated machines are never starved, and the history check retries a
+  refusal. `init` now waits for both, and while all of a shard's replicas are up a write waits for most of its timeout.
+- **The dashboard's freshness read 3 µs while writes took 4 to 30 ms to show** (the same review). It timed how long the newest
+  epoch still had to settle, and usually it had settled. No test compared it with a write. Shards' leaders now time real reports.

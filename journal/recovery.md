@@ -37,9 +37,8 @@ fails without each. The five-voter story above is only reasoned. Testing found t
 
 ## The price
 
-- A restarted replica cannot help while another is missing: with one of three down and a second
-  restarted, the group waits for the first. There is no override: an empty node at the missing one's
-  address answers the survey, and is safe (see operations.md). A dead learner holds up a survey too.
+- A restarted replica cannot help while another is missing, a dead learner included. [Below](#a-live-majority) is what
+  can be done about that.
 - A lone voter has no members to survey. A shard's also surveys the nodes that the placement names, which is current,
   since its node has just joined. The sequencer's waits for its charter's voters and every `--join` peer. See
   the next section for why one of them always knows.
@@ -63,6 +62,32 @@ either that cluster does not restart by itself, or something outside the disk mu
 It is not enough that `--join` names *somebody*. The named node could be cut off while others take the sequencer's seats,
 and would later confirm, in good faith, that the cluster is one node. So nobody else is admitted, and no shard grows,
 until the sequencer has its second voter. The price is one restart of the first node.
+
+## A live majority
+
+With one machine of three dead, a clean restart of a second stopped the cluster until the dead one returned. So did a power
+cut from which four of five came back. Every shard had a majority with good disks, and nothing served.
+
+The difficulty is one story. A is cut off for a second; B and C elect C and commit a write; C dies, and B comes back on
+yesterday's disk. To A and B that looks exactly like C dying and B crashing. So no rule can resume after a *crash* and
+also be safe against an old disk. The options (reasoned):
+
+| option | why not, or why |
+| --- | --- |
+| Mark the disk at a clean stop. | An old copy has the mark too. |
+| Trust A's lease: B cannot have voted so soon. | Safety would rest on clocks. |
+| Take a dead member's vote away, so that A and B are the whole group. | If C was only cut off, and the cut moves to A, then B and C cannot serve, as they can today. |
+| Let four of the sequencer's five voters end a survey, and check each shard against the cut. | It is safe against one old disk, but today's rule is safe against two, and a late fifth node would give that up. A shard could also lose `local` writes, and C could return with entries that it has applied and the others have replaced. |
+| **Chosen: a farewell**, kept in the leader's memory. | A follower that stops on purpose falls silent first, so the leader *knows* that it promised nothing more. Its next boot needs only that leader's report, whatever disk it has. |
+| **Chosen for the rest: `tributary resume`.** | The operator supplies the one fact that the nodes cannot: these disks are not copies. That makes it plain Raft, so the missing node may return. |
+
+The first draft of the farewell had two holes, both found by arguing against it. A boot in between could recover through
+another leader, make promises and be rolled back, and a farewell could be delayed past such a boot. The rules that close them
+are in `crates/replica/src/replica/farewell.rs`; two scripted stories lose a write when the first is waived. The second is only
+reasoned. A farewell is for groups of up to three voters, since with five a barrier can be committed without that leader.
+
+The older way out, an empty node at the missing one's address, needed that address and a promise that the old node would
+never run again. `resume` needs neither.
 
 ## When a majority have lost their data
 

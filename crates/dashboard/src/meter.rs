@@ -18,7 +18,7 @@ use crate::Parts;
 pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Later than this, nobody was looking, and the meter starts afresh.
 const LONGEST_INTERVAL: Duration = Duration::from_secs(10);
-const SETTLE_PATIENCE: Duration = Duration::from_millis(250);
+pub const SETTLE_PATIENCE: Duration = Duration::from_millis(250);
 /// Hot keys are sampled, so they are averaged over about this many readings.
 const SMOOTHING: u32 = 8;
 const KEPT_KEYS: usize = 64;
@@ -39,6 +39,7 @@ pub enum Series {
     /// By the bucket of a histogram.
     ReadTime(usize),
     WriteTime(usize),
+    Freshness(usize),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -141,13 +142,14 @@ impl Meter {
     }
 }
 
-fn counts(Parts { host, views, gateway, .. }: &Parts) -> BTreeMap<Series, f64> {
+fn counts(Parts { host, cluster, views, gateway, .. }: &Parts) -> BTreeMap<Series, f64> {
     let total = |family| host.metrics().total(family);
     let tally = gateway.tally();
     let mut counts =
         vec![(Series::UncachedReads, tally.uncached), (Series::Refusals, tally.refusals)];
     counts.extend((0..).map(Series::ReadTime).zip(tally.read_times));
     counts.extend((0..).map(Series::WriteTime).zip(tally.write_times));
+    counts.extend((0..).map(Series::Freshness).zip(cluster.freshness()));
     for (cache, stats) in views.local_stats() {
         counts.extend([(Series::Hits(cache), stats.hits), (Series::Misses(cache), stats.misses)]);
     }

@@ -8,7 +8,7 @@ use tributary_host::Histogram;
 use tributary_schema::Cache;
 
 use crate::Parts;
-use crate::meter::{Reading, Series, greatest_first, is_read, sum};
+use crate::meter::{Reading, SETTLE_PATIENCE, Series, greatest_first, is_read, sum};
 
 const KEYS_SHOWN: usize = 8;
 const QUERIES_SHOWN: usize = 6;
@@ -68,6 +68,9 @@ fn totals(Reading { nodes, sums, .. }: &Reading) -> Value {
         let weights = std::array::from_fn(|bucket| *sums.get(&series(bucket)).unwrap_or(&0.0));
         Histogram::quantile(&weights, 0.99).map(|time| time.as_secs_f64())
     };
+    // A node that is cut off settles nothing, and so has no samples.
+    let lag = nodes.values().map(|vitals| vitals.lag).reduce(f64::max);
+    let stuck = lag.filter(|lag| *lag >= SETTLE_PATIENCE.as_secs_f64());
     json!({
         "reads": rate(is_read),
         "hits": rate(|series| matches!(series, Series::Hits(_))),
@@ -76,7 +79,8 @@ fn totals(Reading { nodes, sums, .. }: &Reading) -> Value {
         "refusals": rate(|series| series == Series::Refusals),
         "readP99": p99(Series::ReadTime),
         "writeP99": p99(Series::WriteTime),
-        "lag": nodes.values().map(|vitals| vitals.lag).reduce(f64::max),
+        "lag": lag,
+        "freshness": p99(Series::Freshness).into_iter().chain(stuck).reduce(f64::max),
         "memory": nodes.values().map(|vitals| vitals.memory).sum::<f64>(),
         "budget": nodes.values().map(|vitals| vitals.budget).sum::<f64>(),
     })

@@ -17,7 +17,7 @@ const CHARTS = [
   { title: "Writes per second", tone: "violet", format: count, value: (t) => t.writes, note: (t) => `p99 ${seconds(t.writeP99)}` },
   { title: "Hit rate", tone: "teal", format: percent, value: hitRate, note: (t) => `${count(t.misses)} misses a second` },
   { title: "Read p99", tone: "blue", format: seconds, value: (t) => t.readP99, note: () => "inside the server" },
-  { title: "Freshness", tone: "violet", format: seconds, value: (t) => t.lag, note: () => "the slowest node's lag" },
+  { title: "Freshness", tone: "violet", format: seconds, value: (t) => t.freshness, note: () => "p99, from commit to every cache" },
   { title: "Cache memory", tone: "teal", format: bytes, value: (t) => t.memory, note: (t) => `of ${bytes(t.budget)}` },
 ];
 

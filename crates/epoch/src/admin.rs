@@ -1,4 +1,4 @@
-//! An operator's requests: `init`, `status`, `drain` and `split`.
+//! An operator's requests: `init`, `status`, `drain`, `split` and `resume`.
 //!
 //! Each is a call that takes one step and says how things stand, so the tool can be interrupted and
 //! run again at any point.
@@ -17,11 +17,13 @@ use tributary_host::{Address, Host, Lane, Message, Request};
 
 use crate::charter::Charter;
 use crate::join::Boot;
-use crate::relay::HEARTBEAT;
+use crate::relay::{CUT_OFF, HEARTBEAT};
+use crate::resume::{Inquiry, Resume, complaints};
 use crate::sequencer::command::{self, Answer};
 use crate::sequencer::service::ask;
 use crate::{
-    Cluster, Epoch, Member, Membership, NodeId, NodeState, Position, Refusal, ShardId, placement,
+    Cluster, Epoch, Member, Membership, NodeId, NodeState, Position, Refusal, Replication, ShardId,
+    placement,
 };
 
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
@@ -35,6 +37,10 @@ const SOLITUDE: Duration = Duration::from_millis(1500);
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a tool keeps trying a node that does not answer, since it may just be starting.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(30);
+/// For this long after a node has started, `init` also waits for what may never come.
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
+/// How long `resume` goes on while a group gives the same reason for staying stopped.
+const RESUME_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Init {
@@ -54,6 +60,32 @@ pub struct Status {
     pub membership: Membership,
     /// Each shard's place in the newest cut, and that entry's term.
     pub cut: Vec<(ShardId, Position, u64)>,
+}
+
+impl Status {
+    /// The nodes of which any one may be stopped now, leaving each of its groups a majority that has
+    /// caught up, before and after any move. None, if this node's knowledge is old.
+    pub fn safe_to_stop(&self) -> BTreeSet<NodeId> {
+        let membership = &self.membership;
+        let is_up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
+        let mut safe = BTreeSet::from_iter(membership.live_nodes().iter().copied());
+        for (_, group) in membership.groups() {
+            // A newcomer's node is up without its replica, so that counts only as a seat to fill.
+            let able = Vec::from_iter(group.replicas.iter().filter(|it| is_up(it)));
+            let staying =
+                Vec::from_iter(able.iter().copied().filter(|it| group.wanted.contains(it)));
+            let seats = BTreeSet::from_iter(group.replicas.iter().chain(&group.wanted)).len();
+            let outlives = |able: &[&NodeId], node: &NodeId, seats: usize| {
+                2 * able.iter().filter(|it| **it != node).count() > seats
+            };
+            for node in group.replicas.iter().chain(&group.wanted) {
+                if !outlives(&able, node, seats) || !outlives(&staying, node, group.wanted.len()) {
+                    safe.remove(node);
+                }
+            }
+        }
+        if self.lag < CUT_OFF / 2 { safe } else { BTreeSet::new() }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,6 +147,36 @@ pub async fn split(host: &Host, peer: &Address, shard: ShardId) -> Result<ShardI
     Ok(membership.shard_of(last_hash(&membership, shard)?.saturating_add(1)))
 }
 
+/// Which nodes are missing, and what the others wait for. It changes nothing.
+pub async fn inquire(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
+    call_to_resume(host, peer, false).await
+}
+
+/// Has every running node take its disk for current, and go on with a majority of each group.
+/// Returns once all of them are up, or those that are not have stopped making progress.
+pub async fn resume(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
+    let (mut waiting, mut changed) = (BTreeMap::new(), Instant::now());
+    loop {
+        let inquiry = call_to_resume(host, peer, true).await?;
+        if inquiry.waiting != waiting {
+            (waiting, changed) = (inquiry.waiting.clone(), Instant::now());
+        }
+        if waiting.is_empty() || changed.elapsed() > RESUME_PATIENCE {
+            return Ok(inquiry);
+        }
+        sleep(2 * HEARTBEAT).await;
+    }
+}
+
+async fn call_to_resume(
+    host: &Host,
+    peer: &Address,
+    trusts_disks: bool,
+) -> Result<Inquiry, Refusal> {
+    let inquiry = host.call(peer, Resume { trusts_disks }, STEP_TIMEOUT / 6).await;
+    inquiry.map_err(|error| Refusal(format!("no node answers at {peer}: {error}")))
+}
+
 fn last_hash(membership: &Membership, shard: ShardId) -> Result<u32, Refusal> {
     let end = membership.shard(shard).map(|info| *info.hashes.end());
     end.ok_or_else(|| Refusal(format!("there is no shard {}", shard.0)))
@@ -160,21 +222,27 @@ async fn step(boot: &Boot, operation: Operation) -> Step {
     }
     match (operation, boot.cluster.get()) {
         (Operation::Status, Some(cluster)) => Ok(cluster.status()),
-        (Operation::Init(_), Some(cluster)) => when_serving(cluster.status()),
+        (Operation::Init(_), Some(cluster)) => {
+            when_serving(cluster.status(), cluster.node().age() < FOUNDING_PATIENCE)
+        }
         (Operation::Drain(node), Some(cluster)) => drain_step(cluster, node).await,
         (Operation::Split(shard, end), Some(cluster)) => split_step(cluster, shard, end).await,
         (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
             init_step(boot, init).await
         }
-        (_, None) if boot.registry.charter().is_some() => {
-            let rebuff = boot.rebuff.lock().clone();
-            Err(Hold::Waiting(
-                rebuff.unwrap_or("the node has not yet heard from the sequencer".into()),
-            ))
-        }
+        (_, None) if boot.registry.charter().is_some() => Err(Hold::Waiting(why_not_joined(boot))),
         (_, None) => {
             Err(Hold::Refused("the node is in no cluster yet; run `tributary init`".into()))
         }
+    }
+}
+
+fn why_not_joined(boot: &Boot) -> String {
+    let waiting = "the node has not yet heard from the sequencer";
+    match (boot.rebuff.lock().clone(), complaints(boot).first()) {
+        (Some(rebuff), _) => rebuff,
+        (None, Some(why)) => format!("{waiting} ({why}); if that lasts, see `tributary resume`"),
+        (None, None) => waiting.into(),
     }
 }
 
@@ -193,10 +261,16 @@ impl Init {
     }
 }
 
-fn when_serving(status: Status) -> Step {
+/// A busy machine can be slow enough to start that it is taken for down, and a shard's first leader
+/// hands over to the one that was planned. While the cluster `is_young`, both are waited out.
+fn when_serving(status: Status, is_young: bool) -> Step {
     let membership = &status.membership;
-    let recovering = membership.nodes().filter(|it| it.state == NodeState::Recovering).count();
-    let leaderless = membership.shards().filter(|it| it.replication.leader.is_none()).count();
+    let is_late = |state| state == NodeState::Recovering || is_young && state == NodeState::Down;
+    let recovering = membership.nodes().filter(|it| is_late(it.state)).count();
+    let is_unled = |it: &Replication| {
+        it.leader.is_none() || is_young && it.wanted_leader.is_some_and(|id| it.leader != Some(id))
+    };
+    let leaderless = membership.shards().filter(|it| is_unled(&it.replication)).count();
     match (leaderless, recovering) {
         (0, 0) => Ok(status),
         (0, _) => Err(Hold::Waiting("waiting for the nodes to catch up".into())),

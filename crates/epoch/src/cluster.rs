@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::time::{sleep, timeout};
-use tributary_host::watch;
+use tributary_host::{Buckets, watch};
 use tributary_schema::{Catalog, KeyHash, SequenceId, SourceId};
 
 use crate::fetch::{self, PAGE_WEIGHT};
@@ -387,6 +387,11 @@ impl Cluster {
     /// How far behind the cluster this node's answers may be. Zero when it is idle and in touch.
     pub fn lag(&self) -> Duration {
         self.node().lag()
+    }
+
+    /// How long samples of the writes to shards that this node leads took to show everywhere.
+    pub fn freshness(&self) -> Buckets<u64> {
+        self.node().freshness.counts()
     }
 
     /// Whether this node has not heard from the sequencer for a couple of seconds. Takes no lock.

@@ -23,7 +23,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::{Sequencer, ask};
 use crate::steward::Steward;
-use crate::{Cluster, Config, Epoch, Refusal, admin};
+use crate::{Cluster, Config, Epoch, Refusal, admin, resume};
 
 /// A node that answers `init` and `status`, but has not yet heard from the sequencer.
 pub struct Joining(oneshot::Receiver<Result<Cluster, Refusal>>);
@@ -44,7 +44,7 @@ pub(crate) struct Boot {
     pub cluster: OnceLock<Cluster>,
     /// Why the sequencer last turned this node away, if it did.
     pub rebuff: Mutex<Option<String>>,
-    replicas: Replicas,
+    pub replicas: Replicas,
     sequencer: Arc<Sequencer>,
 }
 
@@ -76,6 +76,7 @@ impl Cluster {
             cluster: OnceLock::new(),
         });
         admin::serve(&boot);
+        resume::serve(&boot);
         let this = boot.clone();
         host.on_request(move |_, request, responder| this.on_fetch_frames(request, responder));
         let this = boot.clone();

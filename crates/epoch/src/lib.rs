@@ -17,7 +17,7 @@
 //! | `relay` | the tree, *done* and *settled* | `node` |
 //! | `state`, `timeline` | what a node knows of recent epochs | `node`, `fetch` |
 //!
-//! `charter`, `join` and `admin` bring a node, and a cluster, into being.
+//! `charter`, `join` and `admin` bring a node, and a cluster, into being, and `resume` back.
 
 mod admin;
 mod charter;
@@ -38,13 +38,14 @@ mod placement;
 mod relay;
 mod report;
 mod reporter;
+mod resume;
 mod sequencer;
 mod state;
 mod steward;
 mod timeline;
 mod token;
 
-pub use admin::{Init, Status, drain, init, split, status};
+pub use admin::{Init, Status, drain, init, inquire, resume, split, status};
 pub use cluster::Cluster;
 pub use config::{Config, Splitting};
 pub use error::*;
@@ -57,6 +58,7 @@ pub use notice::{Notice, Notices};
 pub use pending::Pending;
 pub use report::*;
 pub use reporter::Reporter;
+pub use resume::Inquiry;
 pub use sequencer::command::Census;
 pub use state::{Schema, SourceState};
 pub use timeline::Touch;

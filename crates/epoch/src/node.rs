@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, broadcast, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tributary_host::watch;
-use tributary_host::{Address, Counter, Host};
+use tributary_host::{Address, Counter, Histogram, Host};
 
 use crate::relay::messages::{Down, Parcel, Pulse, Up};
 use crate::relay::{CUT_OFF, Output, Relay};
@@ -27,8 +27,8 @@ use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::timeline::{Indexed, Page, Timeline, TouchTable};
 use crate::{
-    ClusterTime, Config, Epoch, Event, Frame, Membership, NodeId, Outcome, Schema, ShardId,
-    TransactionId,
+    ClusterTime, Config, Epoch, Event, Frame, Membership, NodeId, Outcome, Position, Schema,
+    ShardId, TransactionId,
 };
 
 /// Frames that arrive ahead of a gap are kept, up to this many.
@@ -121,6 +121,9 @@ struct Core {
     lines: BTreeMap<ShardId, Weak<Line>>,
     /// When the ticker will next run by itself.
     alarm: Instant,
+    /// A report of this node's that is being timed until it has settled: how far it goes, and when
+    /// it was sent.
+    timed: Option<(ShardId, Position, Instant)>,
 }
 
 pub(crate) struct Node {
@@ -147,6 +150,7 @@ pub(crate) struct Node {
     core: Mutex<Core>,
     tick_sooner: Notify,
     epochs: Counter,
+    pub freshness: Histogram,
 }
 
 impl Node {
@@ -160,8 +164,14 @@ impl Node {
     ) -> Arc<Node> {
         let (now, epoch) = (Instant::now(), state.epoch);
         let relay = Relay::new(id, &config, &state, pulse, now);
-        let core =
-            Core { relay, early: BTreeMap::new(), gap: None, lines: BTreeMap::new(), alarm: now };
+        let core = Core {
+            relay,
+            early: BTreeMap::new(),
+            gap: None,
+            lines: BTreeMap::new(),
+            alarm: now,
+            timed: None,
+        };
         let node = Arc::new(Node {
             host: host.clone(),
             id,
@@ -183,6 +193,10 @@ impl Node {
             core: Mutex::new(core),
             tick_sooner: Notify::new(),
             epochs: host.metrics().counter("tributary_epochs_total", "Epochs received."),
+            freshness: host.metrics().histogram(
+                "tributary_freshness_seconds",
+                "From a shard's report of a write until every healthy node's caches show it.",
+            ),
         });
         node.touched.skip_to(epoch);
         node.newest.raise(epoch);
@@ -207,7 +221,11 @@ impl Node {
             self.tend_lines(core, true, now);
         }
         let pulse = core.relay.pulse();
-        self.settled.raise(pulse.settled.min(self.newest.get()));
+        let settled = pulse.settled.min(self.newest.get());
+        if settled > self.settled.get() {
+            self.settled.raise(settled);
+            self.time_settling(&mut core.timed, now);
+        }
         self.everywhere.raise(pulse.everywhere);
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
         self.pulsed.store(pulsed.as_millis() as u64, Ordering::Relaxed);
@@ -216,6 +234,16 @@ impl Node {
             self.tick_sooner.notify_one();
         }
         result
+    }
+
+    fn time_settling(&self, timed: &mut Option<(ShardId, Position, Instant)>, now: Instant) {
+        let has_settled = |(shard, through, _): &mut (ShardId, Position, Instant)| {
+            let moment = self.timeline.read().moment(*shard, self.settled.get());
+            moment.is_ok_and(|moment| moment.position >= *through)
+        };
+        if let Some((.., sent)) = timed.take_if(has_settled) {
+            self.freshness.observe(now - sent);
+        }
     }
 
     /// Returns whether there is a new path to the sequencer.
@@ -391,7 +419,12 @@ impl Node {
     }
 
     pub fn send(&self, parcel: Parcel) {
-        self.act(|core, now| core.relay.send(parcel, now));
+        self.act(|core, now| {
+            if let Parcel::Report(it) = &parcel {
+                core.timed.get_or_insert((it.shard, it.report.through, now));
+            }
+            core.relay.send(parcel, now);
+        });
     }
 
     pub fn nudge(&self, address: &Address) {
@@ -412,6 +445,11 @@ impl Node {
 
     pub fn clock(&self) -> ClusterTime {
         self.core.lock().relay.clock(Instant::now())
+    }
+
+    /// How long ago this node joined.
+    pub fn age(&self) -> Duration {
+        self.started.elapsed()
     }
 
     pub fn is_cut_off(&self) -> bool {

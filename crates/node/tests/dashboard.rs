@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tokio::time::sleep;
 use tributary_epoch::Init;
-use tributary_host::memory::Network;
+use tributary_host::memory::{Conditions, Network};
 use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
 use tributary_store::MemoryStore;
@@ -19,22 +19,27 @@ async fn overview(node: &Node) -> Value {
     serde_json::from_str(&node.dashboard.overview().await).unwrap()
 }
 
-#[tokio::test(start_paused = true)]
-async fn every_node_is_counted_once_and_sampled_only_while_somebody_looks() {
-    let network = Network::new(1);
+async fn start(network: &Network, count: usize) -> Vec<Node> {
     let start = |node| {
         let (host, mut config) = (network.start(format!("n{node}:1")), Config::default());
         config.cluster.join = vec!["n0:1".into()];
         let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
         host.run(Node::start(host.clone(), store, log, config))
     };
-    let starting: Vec<_> = (0..NODES).map(start).collect();
-    let init = Init { nodes: NODES, shards: Some(4), replicas: 3 };
+    let starting: Vec<_> = (0..count).map(start).collect();
+    let init = Init { nodes: count, shards: Some(4), replicas: 3 };
     tributary_epoch::init(&network.start("operator"), &"n0:1".into(), init, |_| {}).await.unwrap();
     let mut nodes = Vec::new();
     for node in starting {
         nodes.push(node.await.unwrap().unwrap());
     }
+    nodes
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_is_counted_once_and_sampled_only_while_somebody_looks() {
+    let network = Network::new(1);
+    let nodes = start(&network, NODES).await;
     for sql in
         ["CREATE TABLE t (k int PRIMARY KEY)", "CREATE CACHE c AS SELECT k FROM t WHERE k = $1"]
     {
@@ -63,4 +68,21 @@ async fn every_node_is_counted_once_and_sampled_only_while_somebody_looks() {
     sleep(Duration::from_secs(11)).await;
     read(&nodes[1]).await;
     assert!(nodes[1].gateway.sample_for(Duration::ZERO).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn freshness_is_how_long_writes_take_to_show_even_if_none_is_under_way() {
+    let (network, delay) = (Network::new(1), Duration::from_millis(5));
+    network.set_conditions(Conditions { delay, ..Conditions::default() });
+    let nodes = start(&network, 3).await;
+    let mut session = nodes[0].gateway.session();
+    session.execute("CREATE TABLE t (k int PRIMARY KEY)", &[]).await.unwrap();
+    overview(&nodes[0]).await;
+    for k in 0..20 {
+        session.execute(&format!("INSERT INTO t VALUES ({k})"), &[]).await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    let freshness = overview(&nodes[0]).await["totals"]["freshness"].as_f64().unwrap();
+    // An epoch is committed, sent down, reported done and settled.
+    assert!((4 * delay..16 * delay).contains(&Duration::from_secs_f64(freshness)), "{freshness}");
 }

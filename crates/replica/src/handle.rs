@@ -15,10 +15,10 @@ use tributary_store::{KeyRange, Store};
 use crate::apply::ledger::Ledger;
 use crate::apply::{self, Applier, Job};
 use crate::rounds::{Crowd, Presence};
-use crate::shared::{Node, Outcome, Proposed, Shared};
+use crate::shared::{Departure, Node, Outcome, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
-use crate::{Evidence, Haste, Log, Machine, driver};
+use crate::{Evidence, Haste, Log, Machine, Obstacle, driver};
 
 /// Names a group across the cluster, and is never reused. `u32::MAX` is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -202,6 +202,34 @@ impl Replicas {
         for group in groups {
             _ = group.status.subscribe().wait_for(is_relieved).await;
         }
+    }
+
+    /// The last thing that a node does before it stops. Its followers fall silent for good and tell
+    /// their leaders, so that its next boot can help them even if another member is missing. The
+    /// caller bounds the wait.
+    pub async fn depart(&self) {
+        let groups: Vec<_> = self.node.groups.lock().values().cloned().collect();
+        groups.iter().for_each(|group| group.ask_to_depart());
+        for group in groups {
+            _ = group.departure.subscribe().wait_for(|it| *it == Departure::Over).await;
+        }
+    }
+
+    /// Takes an operator's word that the disk is current, for the replicas that are open now. They
+    /// then wait for only a majority. If it is not true, acknowledged writes can be lost.
+    pub fn trust_disk(&self) {
+        for group in self.node.groups.lock().values() {
+            group.is_trusted.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
+    /// Why each replica that has neither a leader nor its vote is waiting.
+    pub fn obstacles(&self) -> Vec<(GroupId, Obstacle)> {
+        let groups = self.node.groups.lock();
+        groups
+            .values()
+            .filter_map(|group| Some((group.id, group.obstacle.lock().clone()?)))
+            .collect()
     }
 
     /// Whether any open group is recovering.

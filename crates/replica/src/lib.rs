@@ -34,4 +34,4 @@ mod wire;
 pub use handle::{Goal, Group, GroupId, Options, Proposal, ProposeError, Replicas, Status};
 pub use log::{DiskLog, Log, LogWrite, MemoryLog};
 pub use machine::{EntryId, Haste, Machine};
-pub use recovery::Evidence;
+pub use recovery::{Evidence, Obstacle};

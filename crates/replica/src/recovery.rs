@@ -16,6 +16,10 @@
 //! highest, and any entry that we helped to commit is in the best log. We adopt that term, never
 //! vote in it, and support only logs as good as that one. New groups start in the same way.
 //!
+//! **Fewer reports will do in two cases.** A leader may vouch for a boot whose predecessor took its
+//! leave (`replica/farewell.rs`). Or an operator may say that our disk is [current](Disk), and we then
+//! have forgotten nothing, as in plain Raft.
+//!
 //! A group that another gives birth to needs neither, on a node that had recovered in the parent
 //! by then: the birth came after this boot's barrier, so there is nothing to have forgotten.
 //!
@@ -23,7 +27,8 @@
 //! Where there is [`Evidence`] that they are not, the survey does not end, and the group stays
 //! stopped rather than go on without writes that it acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
@@ -38,6 +43,7 @@ pub enum Rule {
     NoAcknowledgementWhileSurveying,
     SupportOnlyTheBestLog,
     ForgetEarlierBoots,
+    VouchOnlyForTheNextBoot,
 }
 
 impl Rule {
@@ -63,6 +69,41 @@ pub enum Evidence {
     NoVoterWasBlank,
 }
 
+/// What is known of the disk that a replica started from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Disk {
+    Doubtful,
+    /// An operator has said that it holds all that was ever written to it.
+    Current,
+    /// An operator has said so, but it is blank, or its log and its store do not meet.
+    Damaged,
+}
+
+/// Why a survey does not end.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    Silence(BTreeSet<Address>),
+    /// See [`Disk::Damaged`].
+    Damage,
+    /// There is [`Evidence`] that committed entries are on none of the voters that reported.
+    Loss,
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Obstacle::Silence(nodes) => {
+                let nodes: Vec<_> = nodes.iter().map(Address::as_str).collect();
+                write!(f, "waiting to hear from {}", nodes.join(" and "))
+            }
+            Obstacle::Damage => f.write_str("this node has lost data, and another is missing"),
+            Obstacle::Loss => {
+                f.write_str("acknowledged writes are on none of the disks that answer")
+            }
+        }
+    }
+}
+
 /// A replica's answer to a survey.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -70,6 +111,8 @@ pub struct Report {
     pub last: EntryId,
     /// The newest that it knows of.
     pub membership: Membership,
+    /// The receiver's earlier boots promised nothing beyond this term and this log.
+    pub vouches: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,8 +125,7 @@ enum Phase {
 pub struct Recovery {
     phase: Phase,
     reports: BTreeMap<Address, Report>,
-    /// Whether the survey is complete, but shows a loss.
-    bereft: bool,
+    obstacle: Option<Obstacle>,
     barrier: Option<EntryId>,
     /// The newest membership heard of. It may be ahead of our log.
     pub newest: Membership,
@@ -94,7 +136,7 @@ impl Recovery {
         Self {
             phase: Phase::Surveying,
             reports: BTreeMap::new(),
-            bereft: false,
+            obstacle: None,
             barrier: None,
             newest,
         }
@@ -104,8 +146,10 @@ impl Recovery {
         self.phase == Phase::Surveying
     }
 
-    pub fn is_bereft(&self) -> bool {
-        self.bereft && !self.is_over()
+    /// Silence no longer matters once a survey has ended, but a loss that shows later does.
+    pub fn obstacle(&self) -> Option<&Obstacle> {
+        let matters = |it: &&Obstacle| self.is_surveying() || **it == Obstacle::Loss;
+        self.obstacle.as_ref().filter(|_| !self.is_over()).filter(matters)
     }
 
     pub fn is_over(&self) -> bool {
@@ -131,22 +175,21 @@ impl Recovery {
         }
     }
 
-    /// Ends the survey if every member and each of `others` has reported, returning the term to
-    /// adopt. After that it only revises the best log, whose unsynced end may have died since.
+    /// Ends the survey if it has heard enough, returning the term to adopt. After that it only
+    /// revises the best log, whose unsynced end may have died since.
     pub fn conclude<'a>(
         &'a mut self,
         others: impl Iterator<Item = &'a Address>,
         evidence: Evidence,
+        disk: Disk,
     ) -> Option<u64> {
-        let mut everyone = self.newest.seats.keys().chain(others);
-        if !self.newest.is_known() || !everyone.all(|node| self.reports.contains_key(node)) {
-            return None;
-        }
         // A learner's log decides nothing, and waiting to equal it could be waiting forever.
-        let best = self.newest.with(Seat::Voter).map(|node| self.reports[node].last).max()?;
-        self.bereft = self.shows_loss(best, evidence);
+        let best = self.voters_logs().max()?;
+        self.obstacle = self
+            .lacks_reports(others, disk)
+            .or_else(|| Some(Obstacle::Loss).filter(|_| self.shows_loss(best, evidence)));
         match self.phase {
-            _ if self.bereft => {}
+            _ if self.obstacle.is_some() => {}
             Phase::Surveying => {
                 let term = self.reports.values().map(|report| report.term).max()?;
                 self.phase = Phase::Surveyed { term, best };
@@ -158,14 +201,36 @@ impl Recovery {
         None
     }
 
+    /// Where the logs end of the voters that have reported.
+    fn voters_logs(&self) -> impl Iterator<Item = EntryId> {
+        self.newest.with(Seat::Voter).filter_map(|node| Some(self.reports.get(node)?.last))
+    }
+
+    fn lacks_reports<'a>(
+        &self,
+        others: impl Iterator<Item = &'a Address>,
+        disk: Disk,
+    ) -> Option<Obstacle> {
+        let is_silent = |node: &&Address| !self.reports.contains_key(*node);
+        let mut silent: BTreeSet<_> = others.filter(is_silent).cloned().collect();
+        let has_majority = 2 * self.voters_logs().count() > self.newest.with(Seat::Voter).count();
+        let may_excuse_members = silent.is_empty() && has_majority;
+        silent.extend(self.newest.seats.keys().filter(is_silent).cloned());
+        match disk {
+            _ if silent.is_empty() || self.reports.values().any(|report| report.vouches) => None,
+            Disk::Current if may_excuse_members => None,
+            Disk::Damaged if may_excuse_members => Some(Obstacle::Damage),
+            _ => Some(Obstacle::Silence(silent)),
+        }
+    }
+
     fn shows_loss(&self, best: EntryId, evidence: Evidence) -> bool {
         match evidence {
             Evidence::Nothing => false,
             Evidence::Reached(known) => best.term < known.term || best.index < known.index,
             Evidence::NoVoterWasBlank => {
-                let voters = self.newest.with(Seat::Voter);
-                let blank = voters.clone().filter(|node| self.reports[node].last.index == 0);
-                self.newest.is_logged() && 2 * blank.count() > voters.count()
+                let blank = self.voters_logs().filter(|last| last.index == 0).count();
+                self.newest.is_logged() && 2 * blank > self.newest.with(Seat::Voter).count()
             }
         }
     }

@@ -14,7 +14,7 @@ use tributary_store::Store;
 use crate::apply::{Applier, Job};
 use crate::driver::Event;
 use crate::rounds::Crowd;
-use crate::{EntryId, Goal, GroupId, Haste, Log, Options, ProposeError, Status};
+use crate::{EntryId, Goal, GroupId, Haste, Log, Obstacle, Options, ProposeError, Status};
 
 /// Past this, a group's proposals are refused.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -128,6 +128,14 @@ enum Tenure {
     Released,
 }
 
+/// How far a replica is with saying farewell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Departure {
+    Staying,
+    Asked,
+    Over,
+}
+
 /// One replica, from its opening to its removal.
 pub struct Shared {
     pub id: GroupId,
@@ -139,6 +147,11 @@ pub struct Shared {
     tenure: Mutex<Tenure>,
     pub status: watch::Sender<Status>,
     pub removed: watch::Sender<bool>,
+    pub departure: watch::Sender<Departure>,
+    /// An operator has said that the disk is current.
+    pub is_trusted: AtomicBool,
+    /// As of the last tick, and only while the group has no leader.
+    pub obstacle: Mutex<Option<Obstacle>>,
     /// The bytes that are committed and waiting for the machine.
     pub backlog: AtomicUsize,
     /// The last index whose writes the store holds, flushed or not.
@@ -174,6 +187,9 @@ impl Shared {
             tenure: Mutex::new(Tenure::Wanted),
             status: watch::Sender::new(status),
             removed: watch::Sender::new(false),
+            departure: watch::Sender::new(Departure::Staying),
+            is_trusted: AtomicBool::new(false),
+            obstacle: Mutex::default(),
             backlog: AtomicUsize::new(0),
             written: AtomicU64::new(0),
             births: Mutex::default(),
@@ -208,6 +224,11 @@ impl Shared {
             *tenure = Tenure::Released;
         }
         *tenure == Tenure::Released
+    }
+
+    pub fn ask_to_depart(&self) {
+        self.departure.send_replace(Departure::Asked);
+        _ = self.events.send(Event::Proposed(self.id));
     }
 
     pub fn enqueue(&self, job: Job) {

@@ -71,6 +71,8 @@ pub struct Storage {
     reads_left: Cell<u8>,
     /// Whether a follower's entries were not read, for lack of those.
     pub has_put_off: Cell<bool>,
+    /// Whether it was opened blank, or had to be dropped for not meeting the store.
+    pub was_lost: bool,
 }
 
 impl Storage {
@@ -92,6 +94,7 @@ impl Storage {
             recent_bytes: 0,
             reads_left: Cell::new(READS_PER_TURN),
             has_put_off: Cell::new(false),
+            was_lost: false,
             node,
             group,
             state,
@@ -102,6 +105,7 @@ impl Storage {
         // A log that does not meet the store is from another time. Losing it makes an old disk.
         let mismatched =
             storage.term_at(applied.index) != Some(applied.term) || replica.needs_snapshot(applied);
+        storage.was_lost = mismatched || storage.last_index == 0;
         if mismatched {
             storage.reset(applied);
         }

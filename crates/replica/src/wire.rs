@@ -55,6 +55,13 @@ pub enum Body {
     /// A committed entry, as of which the receiver has no seat, and the births that the receiver
     /// may have taken part in.
     Release(EntryId, BTreeSet<EntryId>),
+    /// The sender will never vote or acknowledge again, and got no further than this term.
+    Farewell {
+        term: u64,
+        meeting: u64,
+    },
+    /// The meeting that a farewell must name, or `None` if there is no more to say.
+    Echo(Option<u64>),
 }
 
 /// The kinds that cross the network. A kind's number on the wire is its place here.

@@ -168,6 +168,11 @@ impl Lane<'_> {
             Fault::Drain => self.drain(target).await,
             _ => {
                 let must_serve = length >= FAILOVER && self.is_survivable(fault);
+                // Some stops are clean, even before a disk is swapped.
+                let is_clean = length.as_millis().is_multiple_of(3);
+                if is_clean && matches!(fault, Fault::Kill | Fault::OldDisk | Fault::EmptyDisk) {
+                    self.fleet.stop(target).await;
+                }
                 self.begin(fault, target);
                 sleep(length).await;
                 if must_serve {

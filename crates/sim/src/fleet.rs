@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::time::sleep;
-use tributary_epoch::{Init, Membership, NodeId, NodeState};
+use tokio::time::{sleep, timeout};
+use tributary_epoch::{Init, Inquiry, Membership, NodeId, NodeState};
 use tributary_host::{Address, Host};
 use tributary_host::{Bug, memory::Network};
 use tributary_node::{Config, Node};
@@ -21,6 +21,7 @@ use crate::{Connection, Verdict};
 const DISK_FULL: &str = "simulated: no space left on device";
 /// What a node says that restarts after it was drained.
 const RETIRED: &str = "drained and retired";
+const STOP_PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 
 /// How a cluster starts out.
@@ -164,6 +165,23 @@ impl Fleet {
     /// The disk keeps even what was not synced.
     pub fn kill(&self, index: usize) {
         self.network.kill(&self.address(index));
+    }
+
+    /// As on `SIGTERM`: hands over what it leads, says farewell, and ends.
+    pub async fn stop(&self, index: usize) {
+        if let Some(Node { host, replicas, .. }) = self.node(index) {
+            let leave = host.run(async move {
+                _ = timeout(STOP_PATIENCE, replicas.resign()).await;
+                _ = timeout(STOP_PATIENCE, replicas.depart()).await;
+            });
+            _ = timeout(2 * STOP_PATIENCE, leave).await;
+        }
+        self.kill(index);
+    }
+
+    /// The operator's `tributary resume --disks-are-current`, through one machine.
+    pub async fn resume_service(&self, index: usize) -> Verdict<Inquiry> {
+        tributary_epoch::resume(&self.operator, &self.address(index)).await.map_err(|it| it.0)
     }
 
     pub fn cut_power(&self, index: usize) {

@@ -5,9 +5,9 @@ use std::io::Write as _;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
-use tributary_epoch::{NodeId, Replication, ShardId};
+use tributary_epoch::{Inquiry, NodeId, Replication, ShardId};
 use tributary_host::{Address, Host, tcp};
 use tributary_security::{PeerClient, certs};
 
@@ -134,6 +134,46 @@ impl Drain {
 }
 
 #[derive(clap::Args)]
+pub struct Resume {
+    #[command(flatten)]
+    at: Peer,
+    /// Confirm that no running node was started from a copy, a snapshot or an emptied directory
+    #[arg(long)]
+    disks_are_current: bool,
+}
+
+const ASSUMPTION: &str = "\
+This assumes that each running node has the very disk that it last ran on: not a copy or a snapshot
+from earlier. If one does not, acknowledged writes may be lost. It checks that each group has a
+majority, that no disk is blank, and that each shard has every write that the sequencer published.
+Nothing is assumed of the missing nodes, and they may come back.";
+
+impl Resume {
+    pub async fn run(self) -> Result<()> {
+        let (host, peer) = (self.at.host().await?, &self.at.peer);
+        let inquiry = tributary_epoch::inquire(&host, peer).await?;
+        print_inquiry(&inquiry);
+        if !inquiry.waiting.is_empty() {
+            println!("\n{ASSUMPTION}\n");
+            ensure!(self.disks_are_current, "if that is so, add --disks-are-current");
+            let outcome = tributary_epoch::resume(&host, peer).await?;
+            print_inquiry(&outcome);
+            ensure!(outcome.waiting.is_empty(), "some nodes are not up yet; see the runbook");
+        }
+        println!("every running node is up");
+        Ok(())
+    }
+}
+
+fn print_inquiry(Inquiry { missing, waiting }: &Inquiry) {
+    missing.iter().for_each(|node| println!("{node} does not answer"));
+    for (node, complaints) in waiting {
+        println!("{node} is not up");
+        complaints.iter().for_each(|complaint| println!("  {complaint}"));
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Split {
     #[command(flatten)]
     at: Peer,
@@ -173,10 +213,11 @@ impl Status {
 }
 
 fn as_json(status: &tributary_epoch::Status) -> serde_json::Value {
-    let members = &status.membership;
+    let (members, safe) = (&status.membership, status.safe_to_stop());
     let nodes = members.nodes().map(|node| {
         let state = node.state.to_string();
-        json!({"id": node.id, "peer": node.address, "zone": node.zone, "state": state, "draining": node.draining})
+        json!({"id": node.id, "peer": node.address, "zone": node.zone, "state": state, "draining": node.draining,
+            "safe_to_stop": safe.contains(&node.id)})
     });
     let shards = members.shards().map(|shard| {
         let Replication { leader, replicas, wanted, .. } = &shard.replication;
@@ -203,16 +244,27 @@ fn as_tables(status: &tributary_epoch::Status) -> Result<String> {
     )?;
     writeln!(
         text,
-        "{:<6}{:<24}{:<12}{:<10}{:<7}zone",
-        "node", "peer", "state", "replicas", "leads"
+        "{:<6}{:<24}{:<12}{:<10}{:<7}{:<14}zone",
+        "node", "peer", "state", "replicas", "leads", "safe to stop"
     )?;
+    let safe = status.safe_to_stop();
     for node in members.nodes() {
         let groups = members.groups().map(|(_, replication)| replication);
         let held = groups.clone().filter(|group| group.replicas.contains(&node.id)).count();
         let led = groups.filter(|group| group.leader == Some(node.id)).count();
         let draining = if node.draining { " (draining)" } else { "" };
         let (id, peer, state, zone) = (node.id.0, &node.address, node.state, &node.zone);
-        writeln!(text, "{id:<6}{peer:<23} {state:<12}{held:<10}{led:<7}{zone}{draining}")?;
+        let stop = if safe.contains(&node.id) {
+            "yes"
+        } else if members.is_live(node.id) {
+            "no"
+        } else {
+            ""
+        };
+        writeln!(
+            text,
+            "{id:<6}{peer:<23} {state:<12}{held:<10}{led:<7}{stop:<14}{zone}{draining}"
+        )?;
     }
     writeln!(text, "\n{:<11}{:<8}replicas", "shard", "leader")?;
     let shards = members.shards().map(|shard| (shard.id.0.to_string(), &shard.replication));

@@ -1,20 +1,35 @@
 //! A node's HTTP port, for the dashboard, probes and monitoring. It answers from the moment the
 //! process starts.
+//!
+//! Invariant: a new connection is always served at once. If there are too many, the oldest makes
+//! way, so that idle sockets can neither block a probe nor use up the descriptors.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use tokio::net::TcpListener;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 use tributary_host::Host;
 use tributary_node::Node;
 use tributary_security::NodeSecrets;
 
 /// The browser is to load nothing from elsewhere.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+const MAX_CONNECTIONS: usize = 256;
+/// For a handshake, and for each request to arrive.
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A running process, which becomes a node once it has joined its cluster.
 pub struct Process {
@@ -45,9 +60,44 @@ pub async fn serve(listener: TcpListener, process: Arc<Process>) {
     if let Some(secrets) = process.secrets.clone() {
         return crate::https::serve(listener, routes, process, secrets).await;
     }
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!(%error, "the HTTP port has stopped");
+    accept(&process.host, listener, |stream| converse(stream, routes.clone())).await;
+}
+
+pub async fn accept<F>(host: &Host, listener: TcpListener, serve: impl Fn(TcpStream) -> F)
+where
+    F: Future<Output = anyhow::Result<()>> + Send + 'static,
+{
+    // Dropping a seat ends its connection.
+    let mut seats = VecDeque::<oneshot::Sender<()>>::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(PATIENCE / 100).await;
+            continue;
+        };
+        _ = stream.set_nodelay(true);
+        seats.retain(|seat| !seat.is_closed());
+        if seats.len() == MAX_CONNECTIONS {
+            seats.pop_front();
+        }
+        let ((seat, unseated), serving) = (oneshot::channel(), serve(stream));
+        seats.push_back(seat);
+        host.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = serving => {}
+                _ = unseated => {}
+            }
+        });
     }
+}
+
+pub async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Router,
+) -> anyhow::Result<()> {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
+    Ok(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes)).await?)
 }
 
 async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoResponse, StatusCode> {

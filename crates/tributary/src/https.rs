@@ -4,7 +4,6 @@
 //! whole router, so a route cannot be added outside it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -12,22 +11,15 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tributary_host::Counter;
 use tributary_security::NodeSecrets;
 
-use crate::http::Process;
+use crate::http::{PATIENCE, Process, accept, converse};
 
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
-const MAX_CONNECTIONS: usize = 256;
-/// For a handshake, and for each request to arrive.
-const PATIENCE: Duration = Duration::from_secs(10);
 /// The first byte of TLS, which starts no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -51,18 +43,11 @@ pub async fn serve(
         Guard { process, secrets: secrets.clone(), turn: Semaphore::new(1).into(), failed_logins };
     let plain = routes.clone().layer(from_fn(only_probes));
     let guarded = routes.layer(from_fn_with_state(Arc::new(guard), demand_password));
-    let seats = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(seat) = seats.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(PATIENCE / 100).await;
-            continue;
-        };
+    let serve = |stream| {
         let (secrets, plain, guarded) = (secrets.clone(), plain.clone(), guarded.clone());
-        host.spawn(async move {
-            _ = serve_connection(stream, &secrets, plain, guarded).await;
-            drop(seat);
-        });
-    }
+        async move { serve_connection(stream, &secrets, plain, guarded).await }
+    };
+    accept(&host, listener, serve).await;
 }
 
 async fn serve_connection(
@@ -72,7 +57,6 @@ async fn serve_connection(
     guarded: Router,
 ) -> anyhow::Result<()> {
     let mut first = [0];
-    stream.set_nodelay(true)?;
     timeout(PATIENCE, stream.peek(&mut first)).await??;
     match first {
         [TLS_HANDSHAKE] => {
@@ -80,15 +64,6 @@ async fn serve_connection(
         }
         _ => converse(stream, plain).await,
     }
-}
-
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    routes: Router,
-) -> anyhow::Result<()> {
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
-    Ok(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes)).await?)
 }
 
 async fn only_probes(request: Request, next: Next) -> Response {

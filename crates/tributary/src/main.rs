@@ -47,6 +47,10 @@ enum Command {
     Status(admin::Status),
     /// Move every replica off a node, so that it can be stopped for good
     Drain(admin::Drain),
+    /// Serve again while a node is missing that restarted nodes are waiting for
+    ///
+    /// Without --disks-are-current it only says who is missing, who waits, and what it would assume.
+    Resume(admin::Resume),
     /// Split a shard in two, while it serves
     ///
     /// Shards also split by themselves when they grow large or hot, or the cluster grows.
@@ -104,6 +108,7 @@ fn run() -> anyhow::Result<()> {
         Command::Init(init) => block_on(init.run()),
         Command::Status(status) => block_on(status.run()),
         Command::Drain(drain) => block_on(drain.run()),
+        Command::Resume(resume) => block_on(resume.run()),
         Command::Split(split) => block_on(split.run()),
         Command::Backup(backup) => block_on(backup.run()),
         Command::CheckBackup(check) => check.run(),

@@ -66,6 +66,7 @@ impl Replica {
         let raft = &self.raft.raft;
         raft.promotable()
             && !self.released
+            && !self.has_departed
             && self.unsynced.is_empty()
             && self.restoring.is_none()
             && raft.raft_log.persisted == raft.raft_log.last_index()

@@ -15,7 +15,7 @@ use super::{MAX_UNSYNCED_TURNS, Peer, Replica, SILENCE_TICKS};
 use crate::apply::Job;
 use crate::driver::Turn;
 use crate::membership::raft_id;
-use crate::recovery::{Report, Rule};
+use crate::recovery::{Disk, Report, Rule};
 use crate::snapshot::Applied;
 use crate::wire::{Body, Envelope, Standing};
 use crate::{EntryId, Evidence};
@@ -35,7 +35,7 @@ impl Replica {
         match envelope.body {
             Body::Spare => return self.answer_spare(from, turn),
             Body::Release(entry, births) => return self.take_release(entry, &births),
-            Body::Raft(_) if self.released => return,
+            Body::Raft(_) if self.released || self.has_departed => return,
             _ => {}
         }
         if self.meet(from, envelope.from_boot, envelope.standing) && self.recovery.is_surveying() {
@@ -66,7 +66,12 @@ impl Replica {
                 self.heed_newest_membership();
             }
             Body::Barrier(barrier) if for_this_boot => self.recovery.set_barrier(barrier),
-            Body::Report(_) | Body::Barrier(_) | Body::Spare | Body::Release(..) => {}
+            Body::Farewell { term, meeting } if for_this_boot => {
+                self.take_farewell(id, term, meeting, turn);
+            }
+            Body::Echo(meeting) if for_this_boot => self.take_echo(id, meeting, turn),
+            Body::Report(_) | Body::Barrier(_) | Body::Farewell { .. } | Body::Echo(_) => {}
+            Body::Spare | Body::Release(..) => {}
         }
         if matches!(envelope.standing, Standing::Surveying | Standing::CatchingUp) {
             self.raise_barrier(id, turn);
@@ -74,6 +79,9 @@ impl Replica {
     }
 
     fn step(&mut self, message: Message) {
+        if message.msg_type == MessageType::MsgAppend && message.term >= self.raft.raft.term {
+            self.farewells.forget();
+        }
         // Raft then answers an append by asking for a snapshot, and takes none of its entries.
         let refusing = message.msg_type == MessageType::MsgAppend
             && self.raft.raft.raft_log.last_index() == 0
@@ -89,7 +97,9 @@ impl Replica {
         let peer = self.peers.entry(id).or_insert_with(|| Peer::new(address.clone()));
         let restarted = peer.boot != boot;
         if restarted {
-            *peer = Peer { boot, ..Peer::new(address.clone()) };
+            self.meetings += 1;
+            self.farewells.meet(id, boot);
+            *peer = Peer { boot, meeting: self.meetings, ..Peer::new(address.clone()) };
             let raft = &mut self.raft.raft;
             let fresh = Progress::new(raft.raft_log.last_index() + 1, raft.max_inflight);
             if let Some(progress) = raft.mut_prs().get_mut(id)
@@ -171,9 +181,12 @@ impl Replica {
             term: self.raft.raft.term,
             last: self.last_entry(),
             membership: self.recovery.newest.clone(),
+            vouches: false,
         };
         for id in std::mem::take(&mut self.surveyors) {
-            self.send(id, Body::Report(report.clone()), turn);
+            let vouches =
+                self.peers.get(&id).is_some_and(|it| self.farewells.vouch_for(id, it.boot));
+            self.send(id, Body::Report(Report { vouches, ..report.clone() }), turn);
         }
         let lone = self.recovery.newest.seats.len() == 1 && report.term > 0;
         if lone && self.now < LONE_WAIT_TICKS {
@@ -185,13 +198,26 @@ impl Replica {
             _ => Evidence::Nothing,
         };
         self.recovery.record(self.address().clone(), report);
+        let disk = self.disk();
         let in_touch = self.peers.values().filter(|peer| peer.in_touch(self.now, SILENCE_TICKS));
         let others = in_touch.map(|peer| &peer.address).chain(&witnesses);
-        if let Some(term) = self.recovery.conclude(others, evidence) {
+        if let Some(term) = self.recovery.conclude(others, evidence, disk) {
             if term > self.raft.raft.term {
                 self.raft.raft.become_follower(term, raft::INVALID_ID);
             }
             self.join_elections();
+        }
+    }
+
+    /// The operator's word counts only once the members that are alive have had time to report,
+    /// since the best of their logs is checked against the evidence.
+    fn disk(&self) -> Disk {
+        if !self.group.is_trusted.load(Relaxed) || self.now < SILENCE_TICKS {
+            Disk::Doubtful
+        } else if self.raft.store().was_lost && !self.node.options.accepts_loss {
+            Disk::Damaged
+        } else {
+            Disk::Current
         }
     }
 
@@ -200,9 +226,10 @@ impl Replica {
         let is_too_old =
             self.group.needs_snapshot(self.applied.entry) && applied.entry.index < self.group.floor;
         let births = self.group.births.lock().clone();
-        if is_too_old || self.released || self.owes_a_birth(&births) {
+        if is_too_old || self.released || self.has_departed || self.owes_a_birth(&births) {
             return self.group.enqueue(Job::Settle { install: false });
         }
+        self.farewells.forget();
         let raft = &self.raft.raft;
         let (msg_type, from, to) = (MessageType::MsgSnapshot, raft_id(from), raft.id);
         let mut message = Message { msg_type, from, to, term, ..Message::default() };

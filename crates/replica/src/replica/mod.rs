@@ -2,10 +2,11 @@
 //!
 //! The library replicates and counts votes. We decide when to campaign (`election`), which
 //! messages it may see and send while recovering (`inbound`, `outbound`), what a leader
-//! proposes (`lead`), and when a replica may go (`release`). Nothing here waits: writes and messages
+//! proposes (`lead`), and how a replica goes (`release`, `farewell`). Nothing here waits: writes and messages
 //! go into the driver's [`Turn`], and committed entries to the applier.
 
 mod election;
+mod farewell;
 mod inbound;
 mod lead;
 mod outbound;
@@ -20,7 +21,7 @@ use tributary_host::{AbortHandle, Address, Bug};
 use crate::apply::Role;
 use crate::driver::Turn;
 use crate::membership::{Membership, raft_id};
-use crate::recovery::Recovery;
+use crate::recovery::{Obstacle, Recovery};
 use crate::shared::{Node, Shared, Waiter};
 use crate::snapshot::Applied;
 use crate::storage::Storage;
@@ -47,10 +48,15 @@ pub struct Replica {
     /// Ticks since opening.
     now: u64,
     recovery: Recovery,
-    /// For how many ticks the survey has shown that committed entries are gone.
-    bereft_ticks: u64,
+    /// For how many ticks the survey has been unable to end, with no leader to help.
+    stuck_ticks: u64,
     /// It is about to be erased, and only answers surveys.
     released: bool,
+    /// It has said farewell, and takes no further part.
+    has_departed: bool,
+    farewells: farewell::Farewells,
+    /// How many times a peer's boot has been news.
+    meetings: u64,
     /// The last entry handed to the applier, and the membership as of then.
     applied: Applied,
     /// Every other member, and any stranger heard from lately, by Raft id.
@@ -78,6 +84,8 @@ struct Peer {
     address: Address,
     /// Zero until it is heard from.
     boot: u64,
+    /// Which of our meetings was with this boot.
+    meeting: u64,
     standing: Standing,
     heard: u64,
     /// What we appended, as leader, on meeting this boot.
@@ -116,6 +124,7 @@ impl Peer {
         Self {
             address,
             boot: 0,
+            meeting: 0,
             standing,
             heard: 0,
             barrier: None,
@@ -163,8 +172,11 @@ impl Replica {
             boot: node.host.random().max(1),
             now: 0,
             recovery,
-            bereft_ticks: 0,
+            stuck_ticks: 0,
             released: false,
+            has_departed: false,
+            farewells: Default::default(),
+            meetings: 0,
             applied: Applied { entry, membership },
             peers: BTreeMap::new(),
             surveyors: Vec::new(),
@@ -191,11 +203,14 @@ impl Replica {
 
     pub fn tick(&mut self, turn: &mut Turn) {
         self.now += 1;
+        if self.has_departed {
+            return;
+        }
         self.seek_release(turn);
         if self.released {
             return;
         }
-        self.complain_of_loss();
+        self.complain();
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
             peer.acknowledged = None;
@@ -246,16 +261,23 @@ impl Replica {
         self.holders().map(|holders| if is_alone { holders } else { BTreeSet::new() })
     }
 
-    fn complain_of_loss(&mut self) {
-        let is_stopped = self.recovery.is_bereft() && self.leader().is_none();
-        self.bereft_ticks = if is_stopped { self.bereft_ticks + 1 } else { 0 };
-        // Reports can be a little older than the evidence, so a moment of this means nothing.
-        if self.bereft_ticks % COMPLAINT_TICKS == SILENCE_TICKS {
-            tracing::error!(
-                group = self.group.id.0,
+    fn complain(&mut self) {
+        let obstacle = self.recovery.obstacle().filter(|_| self.leader().is_none());
+        *self.group.obstacle.lock() = obstacle.cloned();
+        self.stuck_ticks = if obstacle.is_some() { self.stuck_ticks + 1 } else { 0 };
+        // Nodes start apart, and reports can be older than the evidence: a moment means nothing.
+        let group = self.group.id.0;
+        match obstacle.filter(|_| self.stuck_ticks % COMPLAINT_TICKS == 2 * SILENCE_TICKS) {
+            Some(Obstacle::Loss) => tracing::error!(
+                group,
                 "a majority of this group's replicas have lost their data, so it stays stopped; \
                  bring back one of their disks, or see --accept-data-loss in the runbook"
-            );
+            ),
+            Some(obstacle) => tracing::warn!(
+                group,
+                "{obstacle}; bring the missing node back, or see `tributary resume`"
+            ),
+            None => {}
         }
     }
 

@@ -22,6 +22,7 @@ use crate::{EntryId, ProposeError, format, storage};
 impl Replica {
     /// Acts on all that happened in this turn. True if there is more to do.
     pub fn act(&mut self, turn: &mut Turn) -> Result<bool> {
+        self.depart_if_asked(turn);
         self.propose_queued(turn);
         self.resume_catching_up();
         if self.raft.has_ready() {
@@ -177,6 +178,7 @@ impl Replica {
             changed.map_err(|error| Error::Corrupt(format!("membership {next:?}: {error}")))?;
         }
         self.recovery.newest.learn(next);
+        self.farewells.forget();
         self.meet_members();
         if !next.is_voter(self.address()) && self.raft.raft.state != raft::StateRole::Follower {
             self.step_down();

@@ -149,6 +149,14 @@ impl Cluster {
         (node.disk, node.running) = (node.disk.image(), None);
     }
 
+    /// A stop on purpose. The node leads nothing, so there is nothing to hand over.
+    pub async fn stop(&mut self, node: usize) {
+        if let Some(running) = &self.nodes[node].running {
+            _ = tokio::time::timeout(200 * MS, running.replicas.depart()).await;
+        }
+        self.crash(node);
+    }
+
     pub fn restart_on(&mut self, node: usize, disk: Disk) {
         self.crash(node);
         self.nodes[node].disk = disk;

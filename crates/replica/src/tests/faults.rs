@@ -23,6 +23,8 @@ struct Storm {
     rng: StdRng,
     voters: usize,
     moves: bool,
+    /// Whether nodes say farewell before they restart.
+    is_polite: bool,
     old_disks: Vec<Vec<Disk>>,
     /// The nodes that have lost data, and not recovered since.
     damaged: BTreeSet<usize>,
@@ -30,6 +32,15 @@ struct Storm {
 
 impl Storm {
     async fn run(seed: u64, voters: usize, spares: usize) -> Vec<(u64, Vec<u64>)> {
+        Storm::run_with(seed, voters, spares, false).await
+    }
+
+    async fn run_with(
+        seed: u64,
+        voters: usize,
+        spares: usize,
+        is_polite: bool,
+    ) -> Vec<(u64, Vec<u64>)> {
         let mut cluster = Cluster::new(seed, voters, spares, GROUPS);
         (0..voters + spares).for_each(|node| cluster.start(node));
         cluster.settle().await;
@@ -38,6 +49,7 @@ impl Storm {
             old_disks: vec![Vec::new(); voters + spares],
             damaged: BTreeSet::new(),
             moves: spares > 0,
+            is_polite,
             cluster,
             voters,
         };
@@ -77,7 +89,11 @@ impl Storm {
         let (node, other) = (self.victim(), self.victim());
         let (network, address) = (self.cluster.network.clone(), self.cluster.address(node).clone());
         let everyone = 0..self.cluster.nodes.len();
-        match self.rng.random_range(0..22) {
+        let blow = self.rng.random_range(0..22);
+        if self.is_polite && blow <= 6 && self.rng.random_bool(0.6) {
+            self.cluster.stop(node).await;
+        }
+        match blow {
             0 => self.cluster.crash(node),
             1 | 2 => self.cluster.start(node),
             3 => {
@@ -187,6 +203,13 @@ fn five_voters() {
 #[test]
 fn three_voters_moving_over_six_nodes() {
     weather(3, 3);
+}
+
+#[test]
+fn three_voters_that_say_farewell() {
+    let run = |seed| simulate(Storm::run_with(seed, 3, 3 * (seed as usize % 2), true));
+    let failed: Vec<_> = seeds().filter(|&seed| catch_unwind(|| run(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "replay with REPLICA_SEEDS=n..n+1 for n in {failed:?}");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::cluster::{Cluster, Disk, HEALTHY, MS, SECOND, simulate};
 use crate::membership::Membership;
 use crate::recovery::Rule;
 use crate::storage::LogState;
-use crate::{EntryId, GroupId, Log, LogWrite, Replicas, format};
+use crate::{EntryId, GroupId, Log, LogWrite, Obstacle, Replicas, format};
 
 fn holds_only_with(rule: Rule, story: fn(u64)) {
     (0..20).for_each(story);
@@ -334,6 +334,96 @@ fn a_learner_that_never_opened_its_replica_does_not_hold_up_a_restart() {
         let _none_open =
             Replicas::start(host, Arc::new(store), Arc::new(log), cluster.options.clone());
         (0..3).for_each(|node| cluster.start(node));
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_replica_that_said_farewell_helps_again_on_any_disk_while_another_is_dead() {
+    for (seed, pause) in (0..12).zip([MS, 10 * SECOND].into_iter().cycle()) {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            let [_, restarted, dead] = cluster.roles();
+            let old = cluster.nodes[restarted].disk.image();
+            cluster.crash(dead);
+            cluster.write(5).await;
+            cluster.stop(restarted).await;
+            sleep(pause).await;
+            let own = cluster.nodes[restarted].disk.image();
+            cluster.restart_on(restarted, [own, old, Disk::empty()][seed as usize % 3].clone());
+            cluster.write(5).await;
+            cluster.start(dead);
+            cluster.settle().await;
+        });
+    }
+}
+
+/// The replica that said farewell to `witness` has come back. It commits writes with the third
+/// replica alone, forgets them, and is then left with `witness`.
+async fn forget_after_farewell(mut cluster: Cluster, [witness, forgetful, keeper]: [usize; 3]) {
+    cluster.until("recovery", |cluster| !cluster.recovering(forgetful)).await;
+    let old = cluster.nodes[forgetful].disk.image();
+    cluster.network.heal();
+    cluster.network.isolate(cluster.address(witness));
+    cluster.write(5).await;
+    cluster.crash(keeper);
+    cluster.restart_on(forgetful, old);
+    cluster.network.heal();
+    assert!(!cluster.write_within(0, 5 * SECOND).await);
+    cluster.start(keeper);
+    cluster.settle().await;
+}
+
+#[test]
+fn a_farewell_serves_only_the_next_boot() {
+    holds_only_with(Rule::VouchOnlyForTheNextBoot, |seed| {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            let roles @ [_, forgetful, _] = cluster.roles();
+            cluster.stop(forgetful).await;
+            cluster.start(forgetful);
+            forget_after_farewell(cluster, roles).await;
+        });
+    });
+}
+
+#[test]
+fn a_farewell_does_not_outlive_a_boot_that_only_another_leader_met() {
+    holds_only_with(Rule::VouchOnlyForTheNextBoot, |seed| {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            let roles @ [witness, forgetful, keeper] = cluster.roles();
+            cluster.stop(forgetful).await;
+            cluster.steer(&[0, 1, 2], Some(keeper));
+            cluster.until("the hand-over", |cluster| cluster.leader(0) == Some(keeper)).await;
+            cluster
+                .network
+                .partition(&cluster.addresses(&[witness]), &cluster.addresses(&[forgetful]));
+            cluster.start(forgetful);
+            forget_after_farewell(cluster, roles).await;
+        });
+    });
+}
+
+#[test]
+fn a_trusted_disk_needs_only_a_majority_unless_it_is_plainly_not_current() {
+    simulate(async {
+        let mut cluster = Cluster::settled(1, 3).await;
+        cluster.write(5).await;
+        (0..3).for_each(|node| cluster.crash(node));
+        let good = cluster.nodes[1].disk.image();
+        cluster.start(0);
+        cluster.restart_on(1, Disk::empty());
+        (0..2).for_each(|node| cluster.running(node).replicas.trust_disk());
+        assert!(!cluster.write_within(0, 10 * SECOND).await);
+        assert_eq!(cluster.running(1).replicas.obstacles(), [(GroupId(0), Obstacle::Damage)]);
+
+        // The operator's word was for that boot only.
+        cluster.restart_on(1, good);
+        assert!(!cluster.write_within(0, 10 * SECOND).await);
+        cluster.running(1).replicas.trust_disk();
+        cluster.write(5).await;
+        cluster.start(2);
         cluster.settle().await;
     });
 }

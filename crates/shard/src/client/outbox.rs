@@ -30,7 +30,7 @@ const MAX_WRITES: usize = 16_384;
 /// Behind a queue that is this long, and has stood for this long, a write is refused at once rather
 /// than at its deadline. An election takes less.
 const STANDING_QUEUE: (usize, Duration) = (64, Duration::from_millis(1500));
-/// How long to look for a leader before refusing.
+/// How long to look for a leader before refusing, unless an election can be expected to end.
 const MAX_SEARCH: Duration = Duration::from_secs(2);
 /// How long a leader may queue a call on a lock, which is less than the call's timeout.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -210,7 +210,10 @@ impl Flight {
         while let Some(first_deadline) = self.deadlines().min() {
             // Early enough for the caller to be told for certain.
             let last_call = self.started + first_deadline.duration_since(self.started) * 4 / 5;
-            let reason = match route.call(self.message(last_call)).await {
+            let outcome = route.call(self.message(last_call)).await;
+            // On a busy machine an election can take seconds, though nothing has failed.
+            let is_electing = matches!(outcome, Err(Miss::NoLeader)) && route.are_all_up();
+            let reason = match outcome {
                 Ok(results) => {
                     self.hear(results);
                     continue;
@@ -226,7 +229,8 @@ impl Flight {
                 Err(Miss::NoLeader) => "a shard has no leader",
                 Err(Miss::Busy) => "a shard is overloaded",
             };
-            if Instant::now() >= last_call.min(self.started + MAX_SEARCH) {
+            let patience = if is_electing { last_call } else { self.started + MAX_SEARCH };
+            if Instant::now() >= last_call.min(patience) {
                 return WriteError::Refused(reason);
             }
         }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tributary_epoch::ShardId;
+use tributary_epoch::{NodeId, NodeState, ShardId};
 use tributary_host::{Address, CallError};
 
 use super::{Client, Lane};
@@ -142,6 +142,14 @@ impl<'a> Route<'a> {
         others.retain(|other| self.believed.as_ref() != Some(other));
         let turn = self.misses.checked_rem(others.len());
         turn.map(|turn| others.swap_remove(turn)).or_else(|| self.believed.clone())
+    }
+
+    /// Whether all of the shard's replicas are up, as far as a node that is in touch knows.
+    pub fn are_all_up(&self) -> bool {
+        let (cluster, membership) = (&self.client.cluster, self.client.cluster.membership());
+        let is_up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
+        let shard = membership.shard(self.shard).filter(|_| !cluster.is_cut_off());
+        shard.is_some_and(|shard| shard.replication.replicas.iter().all(is_up))
     }
 
     fn live_replicas(&self) -> Vec<Address> {

@@ -4,6 +4,7 @@ mod costs;
 mod growth;
 mod hazards;
 mod losses;
+mod majorities;
 mod outages;
 mod seeds;
 mod stage;

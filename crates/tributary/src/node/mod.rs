@@ -39,6 +39,8 @@ const DEFAULT_LOGS: &str = "warn,tributary=info,raft_engine=error";
 const PROBE_PERIOD: Duration = Duration::from_millis(250);
 /// A hand-over takes a tenth of a second, unless there is nobody to hand over to.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+/// A farewell takes two round trips, unless the leader is stopping too.
+const FAREWELL_PATIENCE: Duration = Duration::from_millis(500);
 const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
 /// The scrub takes 0.2% of a core, in turns too short to hold up a read.
 const SCRUB_TURN: Duration = Duration::from_micros(400);
@@ -168,6 +170,7 @@ async fn stop(process: &Process, store: Arc<RocksStore>) {
             timeout(HAND_OVER_PATIENCE, node.replicas.resign()),
             timeout(STATEMENT_PATIENCE, node.gateway.shut_down()),
         );
+        _ = timeout(FAREWELL_PATIENCE, node.replicas.depart()).await;
     }
     // The log has everything. Flushing only spares the next start from replaying it.
     _ = timeout(FLUSH_PATIENCE, process.host.blocking(move || store.flush())).await;

@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -71,6 +71,19 @@ impl Cluster {
         succeed(&mut self.up_command());
     }
 
+    /// Adds nodes, and starts those that are not running.
+    pub fn grow(&mut self, nodes: usize) {
+        self.nodes = nodes;
+        self.up();
+    }
+
+    /// Starts one node by its recorded command line. `cluster down` stops it like the others.
+    pub fn start_node(&self, node: usize) -> Child {
+        let command: Vec<String> =
+            serde_json::from_value(self.entry(node)["command"].take()).unwrap();
+        Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null()).spawn().unwrap()
+    }
+
     pub fn up_command(&self) -> Command {
         let (nodes, port) = (self.nodes, self.ports.base);
         let up = format!("cluster up --threads 2 --nodes {nodes} --base-port {port} --dir");
@@ -85,9 +98,13 @@ impl Cluster {
 
     /// What `cluster.json` says of a node, counting from 0.
     pub fn describe(&self, node: usize, field: &str) -> String {
+        self.entry(node)[field].to_string().replace('"', "")
+    }
+
+    fn entry(&self, node: usize) -> serde_json::Value {
         let manifest = std::fs::read(self.dir().join("cluster.json")).unwrap();
-        let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-        manifest["nodes"][node][field].to_string().replace('"', "")
+        let mut manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+        manifest["nodes"][node].take()
     }
 
     /// Returns once the process is gone.

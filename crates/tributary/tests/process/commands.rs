@@ -60,6 +60,19 @@ fn a_node_refuses_the_disk_of_another_cluster() {
 }
 
 #[test]
+fn idle_sockets_do_not_keep_a_probe_waiting() {
+    let cluster = Cluster::start_secure(1);
+    let http = cluster.describe(0, "http");
+    let mut idle: Vec<_> = (0..600).map(|_| TcpStream::connect(&http).unwrap()).collect();
+    assert!(get(&http, "/healthz").starts_with("HTTP/1.0 200"));
+    // Had the probe waited its turn, this one would have timed out to make way.
+    let (stream, mut response) = (&mut idle[400], String::new());
+    write!(stream, "GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.0 200"));
+}
+
+#[test]
 fn status_and_metrics_describe_the_cluster() {
     let cluster = Cluster::start(3);
     let status =

@@ -1,0 +1,118 @@
+//! `tributary resume`: serving again while a node is missing that restarted replicas wait for.
+//!
+//! They wait because their own disks might be old. The operator says that they are not, which makes
+//! them ordinary Raft replicas. So nothing is assumed of the missing node, and it may come back.
+//!
+//! Invariant: the operator's word covers only replicas that are open when it arrives, and ends with
+//! their boot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tributary_host::{Address, Lane, Message, Request};
+use tributary_replica::{GroupId, Obstacle};
+
+use crate::NodeState;
+use crate::join::Boot;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What is known of the nodes that are running.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Those that did not answer.
+    pub missing: Vec<Address>,
+    /// Those that are not yet up, and what each of them waits for.
+    pub waiting: BTreeMap<Address, Vec<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Inquire {
+    trusts_disks: bool,
+}
+
+impl Message for Inquire {
+    const NAME: &str = "epoch.inquire";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Request for Inquire {
+    /// `None` if the node is up.
+    type Response = Option<Vec<String>>;
+}
+
+pub(crate) fn serve(boot: &Arc<Boot>) {
+    let this = boot.clone();
+    boot.host.on_request(move |_, Inquire { trusts_disks }, responder| {
+        if trusts_disks {
+            this.replicas.trust_disk();
+        }
+        responder.reply((!is_up(&this)).then(|| complaints(&this)));
+    });
+    let this = boot.clone();
+    boot.host.on_request(move |_, Resume { trusts_disks }, responder| {
+        let boot = this.clone();
+        this.host.spawn(async move { responder.reply(canvass(&boot, trusts_disks).await) });
+    });
+}
+
+fn is_up(boot: &Boot) -> bool {
+    boot.cluster.get().is_some_and(|cluster| {
+        let state = cluster.membership().node(cluster.node_id()).map(|it| it.state);
+        state == Some(NodeState::Up) && !cluster.is_cut_off()
+    })
+}
+
+/// What keeps this node's replicas from voting, one line for each cause.
+pub(crate) fn complaints(boot: &Boot) -> Vec<String> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (group, obstacle) in boot.replicas.obstacles() {
+        groups.entry(obstacle).or_default().push(name(group));
+    }
+    let line =
+        |(obstacle, groups): (Obstacle, Vec<_>)| format!("{}: {obstacle}", groups.join(", "));
+    groups.into_iter().map(line).collect()
+}
+
+fn name(group: GroupId) -> String {
+    match group {
+        crate::sequencer::GROUP => "the sequencer".into(),
+        GroupId(shard) => format!("shard {shard}"),
+    }
+}
+
+/// Asks every node that this one knows of. Until it has joined, that is the sequencer's voters.
+async fn canvass(boot: &Boot, trusts_disks: bool) -> Inquiry {
+    let mut nodes = BTreeSet::from([boot.host.address().clone()]);
+    nodes.extend(boot.registry.charter().into_iter().flat_map(|charter| charter.voters));
+    if let Some(cluster) = boot.cluster.get() {
+        nodes.extend(cluster.membership().nodes().map(|member| member.address.clone()));
+    }
+    let calls = nodes.iter().map(|node| boot.host.call(node, Inquire { trusts_disks }, TIMEOUT));
+    let (answers, mut inquiry) = (join_all(calls).await, Inquiry::default());
+    for (node, answer) in nodes.into_iter().zip(answers) {
+        match answer {
+            Ok(complaints) => inquiry.waiting.extend(complaints.map(|it| (node, it))),
+            Err(_) => inquiry.missing.push(node),
+        }
+    }
+    inquiry
+}
+
+/// An operator's call for [`canvass`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resume {
+    pub trusts_disks: bool,
+}
+
+impl Message for Resume {
+    const NAME: &str = "epoch.resume";
+    const LANE: Lane = Lane::Data;
+}
+
+impl Request for Resume {
+    type Response = Inquiry;
+}

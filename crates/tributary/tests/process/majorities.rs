@@ -1,0 +1,99 @@
+//! Real processes with one of them missing, and a cluster of one that is asked to grow.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, Ports, connect, succeed, tributary};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.expect("it happens in the end");
+}
+
+/// Writes twenty more rows, which reach every shard, and returns how many there are.
+async fn write_and_count(cluster: &Cluster, node: usize, batch: i32) -> i64 {
+    let rows: Vec<_> = (0..20).map(|row| format!("({})", 20 * batch + row)).collect();
+    let insert = format!("INSERT INTO t VALUES {} ON CONFLICT DO NOTHING", rows.join(","));
+    let mut count = None;
+    let mut attempt = async || {
+        let client = connect(&cluster.url(node)).await.ok()?;
+        client.batch_execute(&insert).await.ok()?;
+        count = Some(client.query_one("SELECT count(*) FROM t", &[]).await.ok()?.get(0));
+        count
+    };
+    eventually(async || attempt().await.is_some()).await;
+    count.unwrap()
+}
+
+async fn with_table(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(nodes);
+    cluster.connect(0).await.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    cluster
+}
+
+fn safe_to_stop(peer: &str) -> usize {
+    let status = succeed(&mut tributary(&format!("status --json --peer {peer}")));
+    status.matches("\"safe_to_stop\": true").count()
+}
+
+#[tokio::test]
+async fn two_of_three_serve_after_a_clean_restart_and_on_request_after_a_power_cut() {
+    let cluster = with_table(3).await;
+    let peer = cluster.describe(0, "peer");
+    eventually(async || safe_to_stop(&peer) == 3).await;
+    cluster.kill(2);
+    assert_eq!(write_and_count(&cluster, 0, 0).await, 20);
+    eventually(async || safe_to_stop(&peer) == 0).await;
+
+    cluster.terminate(1);
+    let mut second = cluster.start_node(1);
+    assert_eq!(write_and_count(&cluster, 1, 1).await, 40);
+
+    cluster.kill(0);
+    second.kill().and_then(|()| second.wait()).unwrap();
+    let nodes = [0, 1].map(|node| cluster.start_node(node));
+    let resume = format!("resume --peer {peer}");
+    let waits = format!("waiting to hear from {}", cluster.describe(2, "peer"));
+    eventually(async || {
+        let dry_run = tributary(&resume).output().unwrap();
+        let said = String::from_utf8(dry_run.stdout).unwrap();
+        assert!(!dry_run.status.success());
+        said.matches(&waits).count() == 2 && said.contains("This assumes")
+    })
+    .await;
+    succeed(tributary(&resume).arg("--disks-are-current"));
+    assert_eq!(write_and_count(&cluster, 1, 2).await, 60);
+    cluster.up();
+    assert_eq!(write_and_count(&cluster, 2, 3).await, 80);
+    cluster.down();
+    nodes.into_iter().for_each(|mut node| _ = node.wait());
+}
+
+#[tokio::test]
+async fn a_cluster_of_one_refuses_a_node_that_it_does_not_name_and_says_what_to_change() {
+    let (mut cluster, ports) = (with_table(1).await, Ports::claim());
+    let [sql, peer, http] = [0, 1, 2].map(|i| format!("127.0.0.1:{}", ports.base + i));
+    let founder = cluster.describe(0, "peer");
+    let mut node = tributary(&format!("node --sql {sql} --peer {peer} --http {http} --threads 1"));
+    node.args(["--join", &founder, "--data-dir"]).arg(cluster.dir().join("stranger"));
+    let mut stranger = node.stderr(Stdio::null()).spawn().unwrap();
+    let advice = format!("restart {founder} with --join {founder},{peer}");
+    let is_advised = async || {
+        let status = tributary(&format!("status --peer {peer}")).output().unwrap();
+        String::from_utf8_lossy(&status.stderr).contains(&advice)
+    };
+    eventually(is_advised).await;
+    stranger.kill().and_then(|()| stranger.wait()).unwrap();
+
+    assert_eq!(write_and_count(&cluster, 0, 0).await, 20);
+    cluster.grow(3);
+    assert_eq!(write_and_count(&cluster, 2, 1).await, 40);
+}
