@@ -56,6 +56,8 @@ struct Shared {
     connections: wire::Connections,
     /// DDL from one node takes turns, rather than lose races for the catalog to itself.
     ddl_turn: tokio::sync::Mutex<()>,
+    /// Large statements take turns to be parsed and bound, which takes a core and much memory.
+    parsing_turns: Arc<tokio::sync::Semaphore>,
     secrets: Option<Arc<NodeSecrets>>,
     metrics: Metrics,
 }
@@ -107,6 +109,7 @@ impl Gateway {
             sampler: sampler::Sampler::default(),
             connections: wire::Connections::new(&host, config.max_connections),
             ddl_turn: tokio::sync::Mutex::new(()),
+            parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
             secrets: config.secrets,
             metrics,
             host,

@@ -10,7 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
 use tributary_sql::{Bound, Parsed, Statement};
-use tributary_value::{Expr, SqlResult, Type, Value, Zone};
+use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter};
 use tributary_view::{CacheHandle, Views};
 
 use crate::session::report_fields;
@@ -35,6 +35,8 @@ pub struct Prepared {
     pub write: Option<(Arc<PreparedWrite>, &'static str)>,
     caches: Vec<Match>,
     shape: OnceLock<String>,
+    /// At most what its constants take, which may be far more than their text.
+    constant_bytes: usize,
 }
 
 /// A cache that can serve a statement.
@@ -47,6 +49,17 @@ pub struct Match {
 
 impl Prepared {
     pub fn bind(
+        parsed: Option<Parsed>,
+        declared: &[Option<Type>],
+        catalog: Arc<Catalog>,
+        zone: Option<&Zone>,
+    ) -> SqlResult<Prepared> {
+        let mut meter = Meter::new(meter::EVALUATION_STEPS);
+        let bound = meter.run(|| Self::bind_unmetered(parsed, declared, catalog, zone))?;
+        Ok(Prepared { constant_bytes: (meter.used() / meter::STEPS_PER_BYTE) as usize, ..bound })
+    }
+
+    fn bind_unmetered(
         parsed: Option<Parsed>,
         declared: &[Option<Type>],
         catalog: Arc<Catalog>,
@@ -67,6 +80,7 @@ impl Prepared {
             description: fields(&statement).map(RowDescription::new),
             write: analyse_write(&statement, &catalog)?,
             shape: OnceLock::new(),
+            constant_bytes: 0,
             zone: zone.cloned(),
             reads_zone: reads_zone || params.iter().any(|ty| is_instant(*ty)),
             parsed,
@@ -83,7 +97,8 @@ impl Prepared {
 
     /// A rough guess at the memory that it takes.
     pub fn weight(&self) -> usize {
-        2048 + 16 * self.parsed.as_ref().map_or(0, |parsed| parsed.text().len())
+        2048 + self.constant_bytes
+            + 16 * self.parsed.as_ref().map_or(0, |parsed| parsed.text().len())
     }
 
     /// The oldest matching cache that has been published.
@@ -202,7 +217,8 @@ impl Statements {
     }
 
     pub fn insert(&self, text: &str, declared: &[Option<Type>], prepared: &Arc<Prepared>) {
-        if text.len() > MAX_SHARED_TEXT_BYTES {
+        let bytes = text.len() + prepared.constant_bytes / 16;
+        if bytes > MAX_SHARED_TEXT_BYTES {
             return;
         }
         let hash = FxBuildHasher.hash_one((text, declared));
@@ -210,7 +226,7 @@ impl Statements {
             Entry { text: text.into(), declared: declared.into(), prepared: prepared.clone() };
         let mut generations = self.0.write();
         generations.young.insert(hash, entry);
-        generations.young_bytes += text.len();
+        generations.young_bytes += bytes;
         if generations.young.len() > GENERATION_STATEMENTS
             || generations.young_bytes > GENERATION_TEXT_BYTES
         {

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
 use tributary_schema::{Catalog, Sequence, SequenceId};
-use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, key};
+use tributary_value::{AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Value, key, meter};
 
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::exec::{Statement, timed_out};
@@ -34,6 +34,11 @@ pub trait Environment: Send + Sync {
 
     /// Fails if the session may not move a sequence, which even a `SELECT` can do.
     fn check_may_move_sequences(&self) -> SqlResult<()> {
+        Ok(())
+    }
+
+    /// Fails if the client has cancelled the statement, or gone.
+    fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
     }
 }
@@ -155,7 +160,8 @@ impl<'a> Ambience<'a> {
     /// Evaluates what cannot wait, again if a sequence runs dry.
     pub async fn compute<T>(&self, attempt: impl Fn(&Statement) -> SqlResult<T>) -> SqlResult<T> {
         loop {
-            let result = attempt(&self.statement());
+            let mut meter = Meter::new(meter::EVALUATION_STEPS);
+            let result = meter.watch(&|_| self.watch(), || attempt(&self.statement())).flatten();
             let Some(sequence) = self.take_dry() else { return result };
             Box::pin(self.refill(sequence)).await?;
         }
@@ -167,11 +173,25 @@ impl<'a> Ambience<'a> {
         F: Future<Output = SqlResult<T>>,
     {
         loop {
-            let result = timeout_at(self.deadline, attempt(self.statement())).await;
+            let watched =
+                Meter::new(u64::MAX).supervise(|_| self.watch(), attempt(self.statement()));
+            let result = timeout_at(self.deadline, watched).await;
             let result = result.map_err(|_| timed_out())?;
             let Some(sequence) = self.take_dry() else { return result };
             self.refill(sequence).await?;
         }
+    }
+
+    /// Whether an evaluation that is taking long may go on. It has had no effect yet.
+    fn watch(&self) -> SqlResult<()> {
+        self.environment.check_is_wanted()?;
+        if Instant::now() >= self.deadline {
+            return Err(timed_out());
+        }
+        if tributary_host::workers::is_one_too_many() {
+            return Err(SqlError::refused("too many costly statements are running"));
+        }
+        Ok(())
     }
 
     fn take_dry(&self) -> Option<SequenceId> {
@@ -284,6 +304,10 @@ impl Tape {
         args: &[Value],
         draw: impl FnOnce() -> SqlResult<Value>,
     ) -> SqlResult<Value> {
+        // Only a setting's name or value can be long, and the session answers the same each time.
+        if args.iter().any(|arg| arg.weight() > 256) {
+            return draw();
+        }
         let (key, full) = ((call, args.to_vec()), self.length >= MAX_TAPED);
         if full && !self.tracks.contains_key(&key) {
             return draw();

@@ -100,7 +100,10 @@ impl Expr {
         }
         match self {
             Expr::Param(_) | Expr::Call(Function::Ambient(_), _) if constant => {
-                *self = Expr::Const(self.eval_with(&[], scope, ambient)?);
+                let value = self.eval_with(&[], scope, ambient)?;
+                // Each copy is shared here, but not once the expression is hashed or sent.
+                meter::spend(value.weight() as u64)?;
+                *self = Expr::Const(value);
             }
             _ if constant => self.fold_node(),
             _ => {}

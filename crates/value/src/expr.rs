@@ -244,6 +244,13 @@ impl Expr {
         self.children().into_iter().try_fold(own, |sum, child| Some(sum + child.total_cost()?))
     }
 
+    /// About how many bytes it takes once it is encoded.
+    pub fn weight(&self) -> usize {
+        let mut weight = 0;
+        self.visit(&mut |node| weight += 8 + node.as_const().map_or(0, Value::weight));
+        weight
+    }
+
     /// Whether its row, outer rows and parameters alone decide its value.
     pub fn is_deterministic(&self) -> bool {
         !self.contains(&|node| matches!(node, Expr::Call(Function::Ambient(_), _)))

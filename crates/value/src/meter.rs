@@ -13,7 +13,10 @@
 //! Evaluation never suspends, so the count is kept by the thread, and costs an addition. It would
 //! otherwise have to be passed through every cast, parser and operator.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
 
 use crate::{SqlError, SqlResult, SqlState};
 
@@ -22,6 +25,8 @@ pub const EVALUATION_STEPS: u64 = 1 << 30;
 pub const STEPS_PER_BYTE: u64 = 4;
 /// The most that a value may [weigh](crate::Value::weight).
 pub const MAX_VALUE_BYTES: usize = 64 << 20;
+/// Work is watched, and lets other tasks run, about this often.
+const TURN_STEPS: u64 = 1 << 20;
 
 struct Count {
     /// Every step that this thread has taken.
@@ -34,6 +39,9 @@ struct Count {
     run: Cell<u64>,
     /// Whether the running evaluation is one that must not fail.
     is_total: Cell<bool>,
+    /// Null unless the running work has a [`Watch`], and where that is next asked.
+    watching: Cell<*const Watching<'static>>,
+    next_look: Cell<u64>,
 }
 
 thread_local! {
@@ -44,6 +52,8 @@ thread_local! {
             evaluation_ends: Cell::new(u64::MAX),
             run: Cell::new(0),
             is_total: Cell::new(false),
+            watching: Cell::new(std::ptr::null()),
+            next_look: Cell::new(u64::MAX),
         }
     };
 }
@@ -114,12 +124,10 @@ pub fn count(steps: u64) {
 #[inline]
 pub fn spend(steps: u64) -> SqlResult<()> {
     COUNT.with(|count| {
-        let ends = count.meter_ends.get().min(count.evaluation_ends.get());
+        let mark = count.meter_ends.get().min(count.evaluation_ends.get());
         let taken = count.taken.get().saturating_add(steps);
-        if taken >= ends && !count.is_total.get() {
-            // Work that is refused is not done, but all that follows must be refused too.
-            count.taken.set(count.taken.get().max(ends));
-            return Err(used_up(count));
+        if taken >= mark.min(count.next_look.get()) && !count.is_total.get() {
+            return look(count, taken);
         }
         count.taken.set(taken);
         Ok(())
@@ -198,4 +206,98 @@ impl Receipt {
         });
         spend(0)
     }
+}
+
+/// Is asked now and then whether work may go on, and told how many steps it has taken.
+pub trait Watch: Fn(u64) -> SqlResult<()> {}
+
+impl<F: Fn(u64) -> SqlResult<()>> Watch for F {}
+
+/// The watch of the work that the thread is doing.
+struct Watching<'a> {
+    watch: &'a dyn Watch,
+    /// The steps that the work took in its earlier turns, and where this turn began.
+    earlier: u64,
+    started: u64,
+    verdict: OnceCell<SqlError>,
+}
+
+impl Meter {
+    /// [`Meter::run`] for work that `watch` may also stop, for reasons that need not be the same
+    /// elsewhere, such as a timeout.
+    ///
+    /// Once the work is stopped or the meter used up, the result is that error whatever the work
+    /// made of it. So code that ignores a failed evaluation cannot turn it into a wrong answer.
+    pub fn watch<T>(&mut self, watch: &dyn Watch, work: impl FnOnce() -> T) -> SqlResult<T> {
+        let (earlier, started) = (self.used, taken());
+        let watching = Watching { watch, earlier, started, verdict: OnceCell::new() };
+        let outer = COUNT.with(|count| {
+            let first_look = started + (TURN_STEPS - earlier % TURN_STEPS);
+            let pointer = std::ptr::from_ref(&watching).cast();
+            (count.watching.replace(pointer), count.next_look.replace(first_look))
+        });
+        let _restore = Finally(|| {
+            COUNT.with(|count| {
+                count.watching.set(outer.0);
+                count.next_look.set(outer.1);
+            });
+        });
+        self.run(|| {
+            let output = work();
+            spend(0).map(|()| output)
+        })
+    }
+
+    /// [`Meter::watch`] for each of a future's turns. Once it is stopped it is not polled again.
+    pub async fn supervise<T>(
+        mut self,
+        watch: impl Watch,
+        work: impl Future<Output = SqlResult<T>>,
+    ) -> SqlResult<T> {
+        let mut work = pin!(work);
+        let turn = move |context: &mut Context| {
+            let poll = self.watch(&watch, || work.as_mut().poll(context));
+            poll.unwrap_or_else(|error| Poll::Ready(Err(error)))
+        };
+        poll_fn(turn).await
+    }
+}
+
+fn with_watching<T>(count: &Count, read: impl FnOnce(&Watching) -> T) -> Option<T> {
+    // SAFETY: only `Meter::watch` sets this thread's pointer, to a value that outlives the setting.
+    unsafe { count.watching.get().as_ref() }.map(read)
+}
+
+/// Whether work that is [supervised](Meter::supervise) should let other tasks run.
+#[inline]
+pub fn is_turn_over() -> bool {
+    let is_over = |count: &Count| with_watching(count, |it| taken() - it.started >= TURN_STEPS);
+    COUNT.with(is_over).unwrap_or(false)
+}
+
+/// The rest of [`spend`], when some mark has been reached.
+#[cold]
+fn look(count: &Count, taken: u64) -> SqlResult<()> {
+    let verdict = with_watching(count, |it| {
+        if it.verdict.get().is_none() && taken >= count.next_look.get() {
+            count.next_look.set(taken.saturating_add(TURN_STEPS));
+            let used = it.earlier + (count.taken.get() - it.started);
+            if let Err(error) = (it.watch)(used) {
+                _ = it.verdict.set(error);
+                count.next_look.set(0);
+            }
+        }
+        it.verdict.get().cloned()
+    });
+    if let Some(error) = verdict.flatten() {
+        return Err(error);
+    }
+    let ends = count.meter_ends.get().min(count.evaluation_ends.get());
+    if taken >= ends {
+        // Work that is refused is not done, but all that follows must be refused too.
+        count.taken.set(count.taken.get().max(ends));
+        return Err(used_up(count));
+    }
+    count.taken.set(taken);
+    Ok(())
 }

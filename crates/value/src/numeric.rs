@@ -62,7 +62,9 @@ impl Numeric {
     }
 
     pub(crate) fn heap_size(&self) -> usize {
-        size_of::<BigDecimal>() + self.0.as_bigint_and_scale().0.bits().div_ceil(64) as usize * 8
+        let digits = self.0.as_bigint_and_scale().0.bits().div_ceil(64) as usize * 8;
+        // Whoever holds it will print it, and `1e-16000` is short only until then.
+        (size_of::<BigDecimal>() + digits).max(self.weight())
     }
 
     /// Converting between bases takes time that is quadratic in the length.

@@ -68,6 +68,7 @@ struct Inner {
     policy: Policy,
     inbox: Inbox,
     fills: Fills,
+    fill_budget: serve::FillBudget,
     forwarding: Forwarding,
 }
 
@@ -175,6 +176,7 @@ impl Views {
             residents: Arc::new(Residents::new(budget, done)),
             policy: Policy::new(budget),
             fills: Fills::default(),
+            fill_budget: Default::default(),
             forwarding: Forwarding::new(metrics),
             host,
             cluster,

@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_schema::{Plan, Scan};
 use tributary_value::row::{self, Field};
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, wire};
+use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, wire};
 
 use crate::Request;
 use crate::dataflow::{Page, key_of};
@@ -12,6 +12,17 @@ use crate::dataflow::{Page, key_of};
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
 /// row. The key has to be checked, since a slot names only a hash.
 pub type Overrides<'a> = SmallVec<[(usize, &'a [u8], Option<Bytes>); 4]>;
+
+/// A few stored values can be shown many times over. A reply that would pass one of these is left
+/// to be evaluated without the cache, where it can be paused and cancelled.
+const MOST_BYTES: usize = 256 << 20;
+const MOST_STEPS: u64 = 1 << 27;
+
+/// What one reply may still take.
+struct Allowance {
+    last_byte: usize,
+    meter: Meter,
+}
 
 /// `None` is null.
 type Fields<'a> = SmallVec<[Option<Field<'a>>; 16]>;
@@ -26,6 +37,8 @@ pub fn render(
     let mut stored = row::fields(&page.fields);
     let mut overrides = overrides.iter().peekable();
     let mut fields = Fields::new();
+    let mut allowance =
+        Allowance { last_byte: out.len() + MOST_BYTES, meter: Meter::new(MOST_STEPS) };
     out.reserve(page.fields.len() * 3 / 2 + 16);
     for row in 0..page.rows {
         fields.clear();
@@ -38,7 +51,7 @@ pub fn render(
         {
             replace(plan, request.args, slot % slots, key, cell.as_deref(), &mut fields)?;
         }
-        write_row(request, &fields, out)?;
+        write_row(request, &fields, &mut allowance, out)?;
     }
     Ok(())
 }
@@ -67,7 +80,12 @@ fn decode(fields: &[Option<Field>]) -> SqlResult<Row> {
     fields.iter().map(|field| field.map_or(Ok(Value::Null), Field::to_value)).collect()
 }
 
-fn write_row(request: &Request, fields: &[Option<Field>], out: &mut BytesMut) -> SqlResult<()> {
+fn write_row(
+    request: &Request,
+    fields: &[Option<Field>],
+    allowance: &mut Allowance,
+    out: &mut BytesMut,
+) -> SqlResult<()> {
     let cache = &request.cache.definition;
     let start = out.len();
     let [high, low] = (cache.plan.outputs.len() as u16).to_be_bytes();
@@ -85,8 +103,12 @@ fn write_row(request: &Request, fields: &[Option<Field>], out: &mut BytesMut) ->
                     Some(row) => row,
                     None => decoded.insert(decode(fields)?),
                 };
-                wire::write_field(out, &output.eval(row, &Scope::new(request.args))?, ty, format);
+                let value = allowance.meter.run(|| output.eval(row, &Scope::new(request.args)))?;
+                wire::write_field(out, &value, ty, format);
             }
+        }
+        if out.len() > allowance.last_byte {
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the result is too large"));
         }
     }
     let length = (out.len() - start - 1) as u32;

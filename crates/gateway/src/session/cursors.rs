@@ -8,7 +8,7 @@ use tributary_schema::Query;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::{Call, Session};
-use crate::wire::{RowDescription, Tag};
+use crate::wire::{Room, RowDescription, Tag};
 
 const MAX_CURSORS: usize = 256;
 const MAX_BYTES: usize = 256 << 20;
@@ -20,6 +20,7 @@ struct Cursor {
     description: RowDescription,
     rows: std::vec::IntoIter<Row>,
     bytes: usize,
+    _room: Room,
     hold: bool,
     /// Whether the transaction that declared it has committed.
     committed: bool,
@@ -89,11 +90,13 @@ impl Session {
                 "too many cursors are open, or they hold too much",
             ));
         }
+        let mut room = Room::new(self.shared.connections.results.clone());
+        room.grow(bytes >> 20)?;
         let (description, committed) =
             (RowDescription::new(query.columns.clone()), !self.in_block());
         self.cursors.0.insert(
             name.to_owned(),
-            Cursor { description, rows: rows.into_iter(), bytes, hold, committed },
+            Cursor { description, rows: rows.into_iter(), bytes, _room: room, hold, committed },
         );
         Ok(Tag::plain("DECLARE CURSOR"))
     }
@@ -114,10 +117,12 @@ impl Session {
                 "a FETCH that was prepared for another cursor of this name",
             ));
         }
-        let rows: Vec<_> = cursor.rows.by_ref().take(count).collect();
-        let start = self.out.0.len();
-        self.out.rows(&rows, call.prepared.fields(), call.formats);
+        let (count, start) = (count.min(cursor.rows.len()), self.out.0.len());
+        self.out.rows(&cursor.rows.as_slice()[..count], call.prepared.fields(), call.formats);
         self.localize(start, call);
-        Ok(Tag::counted("FETCH", rows.len() as u64))
+        // Only then does the cursor move, so that a refusal may be retried.
+        self.find_room(start)?;
+        self.fetch(name, count, true, call)?;
+        Ok(Tag::counted("FETCH", count as u64))
     }
 }

@@ -4,25 +4,55 @@
 //! new one for each forwarded read would take the runtime's timer lock twice.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep};
+use tributary_host::workers::HangUp;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub struct Interrupts {
     timer: Pin<Box<Sleep>>,
+    canceller: Arc<Canceller>,
+}
+
+/// How a statement learns that its client no longer wants it.
+#[derive(Default)]
+pub struct Canceller {
     /// Wakes only a wait that is in progress, so a late cancellation cannot hit the next statement.
-    canceller: Arc<Notify>,
+    waits: Notify,
+    /// For an evaluation, which does not wait. Each message from the client clears it.
+    is_cancelled: AtomicBool,
+    pub hang_up: OnceLock<HangUp>,
+}
+
+impl Canceller {
+    pub fn cancel(&self) {
+        self.is_cancelled.store(true, Relaxed);
+        self.waits.notify_waiters();
+    }
+
+    pub fn clear(&self) {
+        self.is_cancelled.store(false, Relaxed);
+    }
+
+    pub fn check(&self) -> SqlResult<()> {
+        if self.hang_up.get().is_some_and(HangUp::has_happened) {
+            return Err(SqlError::new(SqlState::CONNECTION_FAILURE, "the client has disconnected"));
+        }
+        if self.is_cancelled.load(Relaxed) { Err(cancelled()) } else { Ok(()) }
+    }
 }
 
 impl Interrupts {
-    pub fn new(now: Instant) -> Interrupts {
-        Interrupts { timer: Box::pin(tokio::time::sleep_until(now)), canceller: Arc::default() }
+    pub fn new(now: Instant, canceller: Arc<Canceller>) -> Interrupts {
+        Interrupts { timer: Box::pin(tokio::time::sleep_until(now)), canceller }
     }
 
-    pub fn canceller(&self) -> Arc<Notify> {
-        self.canceller.clone()
+    pub fn canceller(&self) -> &Arc<Canceller> {
+        &self.canceller
     }
 
     /// For work that has no effect if it is dropped.
@@ -32,7 +62,7 @@ impl Interrupts {
             biased;
             output = work => Ok(output),
             () = &mut self.timer => Err(SqlError::refused("canceling statement due to statement timeout")),
-            () = self.canceller.notified() => Err(cancelled()),
+            () = self.canceller.waits.notified() => Err(cancelled()),
         }
     }
 
@@ -51,7 +81,7 @@ impl Interrupts {
         tokio::select! {
             biased;
             output = work => Ok(output),
-            () = self.canceller.notified() => Err(cancelled()),
+            () = self.canceller.waits.notified() => Err(cancelled()),
         }
     }
 }

@@ -22,7 +22,6 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Notify;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
 use tributary_query::{Context, SessionState};
@@ -34,10 +33,11 @@ use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
 use crate::Shared;
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
-use crate::wire::{Output, Tag};
+use crate::wire::{Output, Tag, Unsent};
 use block::Block;
 pub(crate) use copy::Copying;
 pub use direct::Answer;
+pub(crate) use interrupts::Canceller;
 use interrupts::Interrupts;
 use progress::Progress;
 pub(crate) use report::report_fields;
@@ -51,7 +51,7 @@ pub struct Session {
     shared: Arc<Shared>,
     pub(crate) out: Output,
     /// Room for the large results in the output and in portals.
-    pub(crate) unsent: Vec<tokio::sync::OwnedSemaphorePermit>,
+    pub(crate) unsent: Unsent,
     progress: Progress,
     locals: Locals,
     interrupts: Interrupts,
@@ -109,18 +109,15 @@ impl Done {
 impl Session {
     pub(crate) fn new(shared: Arc<Shared>) -> Session {
         let deadline = tokio::time::Instant::now();
+        let settings = Settings::default();
         Session {
+            interrupts: Interrupts::new(deadline, settings.canceller.clone()),
+            unsent: Unsent::new(shared.connections.results.clone()),
             next_sample: shared.sampler.countdown(),
             shared,
             out: Output::default(),
-            unsent: Vec::new(),
             progress: Progress::default(),
-            locals: Locals {
-                settings: Settings::default(),
-                state: SessionState::default(),
-                deadline,
-            },
-            interrupts: Interrupts::new(deadline),
+            locals: Locals { settings, state: SessionState::default(), deadline },
             named: statements::Named::default(),
             cursors: cursors::Cursors::default(),
             block: None,
@@ -129,7 +126,7 @@ impl Session {
         }
     }
 
-    pub(crate) fn canceller(&self) -> Arc<Notify> {
+    pub(crate) fn canceller(&self) -> &Arc<Canceller> {
         self.interrupts.canceller()
     }
 

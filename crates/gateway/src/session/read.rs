@@ -12,7 +12,7 @@ use tributary_host::Bug;
 use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{Work, Worth};
 use tributary_value::wire::Format;
-use tributary_value::{Row, Scope, SqlError, SqlResult, Value};
+use tributary_value::{Row, Scope, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
 use super::{Call, Session};
@@ -83,7 +83,9 @@ impl Session {
         if let Some(started) = sample {
             self.shared.sampler.record(started, served.is_some(), lookup.definition, &lookup.args);
         }
-        served.inspect(|_| self.localize(start, call))
+        let served = served?;
+        self.localize(start, call);
+        self.find_room(start).ok().map(|()| served)
     }
 
     /// Answers from this node's memory, if it can. The session must be at rest.
@@ -116,24 +118,23 @@ impl Session {
         let read = views.read(&request, &mut self.out.0);
         let served = self.interrupts.guard(self.locals.deadline, read).await.flatten();
         self.shared.metrics.slow_reads.observe(started.elapsed());
-        let served = served.inspect_err(|_| self.out.0.truncate(length))?;
+        let served = match served.inspect_err(|_| self.out.take_back(length)) {
+            // A fill holds all its rows at once, where an uncached read may stream them. Making a
+            // cache must not turn an answer into an error.
+            Err(error) if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+                return Box::pin(self.select_uncached(call, query, locks)).await;
+            }
+            served => served?,
+        };
         self.localize(length, call);
         self.find_room(length)?;
         Ok(self.served(served))
     }
 
     /// Takes back a result, which begins at `start`, if it is large and too many others are unsent.
-    fn find_room(&mut self, start: usize) -> SqlResult<()> {
-        let mebibytes = (self.out.0.len() - start) >> 20;
-        if mebibytes > 0 {
-            let room = self.shared.connections.unsent_mebibytes.clone();
-            let Ok(room) = room.try_acquire_many_owned(mebibytes as u32) else {
-                self.out.0.truncate(start);
-                return Err(SqlError::refused("too many large results are waiting to be sent"));
-            };
-            self.unsent.push(room);
-        }
-        Ok(())
+    #[inline]
+    pub(super) fn find_room(&mut self, start: usize) -> SqlResult<()> {
+        self.unsent.cover(self.out.0.len()).inspect_err(|_| self.out.take_back(start))
     }
 
     async fn select_uncached(

@@ -243,6 +243,7 @@ pub struct Settings {
     requested: Mutex<BTreeMap<String, (String, bool)>>,
     process_id: u32,
     pub login: Option<Login>,
+    pub canceller: Arc<super::Canceller>,
     // Worked out on each change, since every statement needs them.
     timeout: Duration,
     waits_until_visible: bool,
@@ -261,6 +262,7 @@ impl Default for Settings {
             requested: Mutex::default(),
             process_id: 0,
             login: None,
+            canceller: Arc::default(),
             timeout: NO_TIMEOUT,
             waits_until_visible: true,
             read_only: false,
@@ -392,6 +394,10 @@ impl Settings {
 }
 
 impl Environment for Settings {
+    fn check_is_wanted(&self) -> SqlResult<()> {
+        self.canceller.check()
+    }
+
     fn check_may_move_sequences(&self) -> SqlResult<()> {
         self.login.as_ref().map_or(Ok(()), |login| login.require(Access::ReadWrite))
     }

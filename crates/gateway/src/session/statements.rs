@@ -86,7 +86,18 @@ impl Session {
             return tributary_sql::parse(text);
         }
         let text = text.to_owned();
-        self.shared.host.blocking(move || tributary_sql::parse(&text)).await
+        self.off_the_worker(move || tributary_sql::parse(&text)).await
+    }
+
+    /// Parses or binds a large statement. If that is cancelled it keeps its turn until it ends.
+    async fn off_the_worker<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> SqlResult<T> + Send + 'static,
+    ) -> SqlResult<T> {
+        let shared = &self.shared;
+        let turn = shared.parsing_turns.clone().acquire_owned();
+        let turn = self.interrupts.guard(self.locals.deadline, turn).await?;
+        self.interrupts.cancellable(shared.host.blocking(move || (work(), drop(turn)).0)).await?
     }
 
     pub(crate) async fn prepare(
@@ -144,9 +155,7 @@ impl Session {
         let prepared =
             if parsed.as_ref().is_some_and(|parsed| parsed.text().len() > INLINE_PARSE_BYTES) {
                 let declared = declared.to_vec();
-                self.shared
-                    .host
-                    .blocking(move || Prepared::bind(parsed, &declared, catalog, None))
+                self.off_the_worker(move || Prepared::bind(parsed, &declared, catalog, None))
                     .await?
             } else {
                 Prepared::bind(parsed, declared, catalog, None)?

@@ -157,6 +157,7 @@ impl Session {
         let start = self.out.0.len();
         self.out.rows(&affected.rows, call.prepared.fields(), call.formats);
         self.localize(start, call);
+        self.find_room(start)?;
         Ok(tag(call.prepared, affected.count))
     }
 

@@ -88,6 +88,14 @@ impl Output {
         self.0[start..start + 4].copy_from_slice(&length.to_be_bytes());
     }
 
+    /// Forgets all from `start` on, and frees its memory if that was much.
+    pub fn take_back(&mut self, start: usize) {
+        self.0.truncate(start);
+        if self.0.capacity() > 2 * start + super::LARGE_MESSAGE_BYTES {
+            self.0 = BytesMut::from(&self.0[..]);
+        }
+    }
+
     pub fn signal(&mut self, signal: Signal) {
         self.0.extend_from_slice(&[signal as u8, 0, 0, 0, 4]);
     }

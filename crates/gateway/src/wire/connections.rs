@@ -10,9 +10,10 @@ use tokio::sync::{Notify, Semaphore};
 use tributary_host::{Gauge, Host};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use super::unsent::Pool;
+use crate::session::Canceller;
+
 const LARGE_MESSAGE_MEBIBYTES: usize = 512;
-/// For large results that their clients have not yet taken.
-const UNSENT_MEBIBYTES: usize = 1024;
 
 pub struct Connections {
     limit: usize,
@@ -22,11 +23,11 @@ pub struct Connections {
     closing: AtomicBool,
     one_left: Notify,
     pub large_message_mebibytes: Semaphore,
-    pub unsent_mebibytes: Arc<Semaphore>,
+    pub results: Arc<Pool>,
 }
 
 struct Connection {
-    canceller: Arc<Notify>,
+    canceller: Arc<Canceller>,
     task: Waker,
 }
 
@@ -45,11 +46,11 @@ impl Connections {
             closing: AtomicBool::new(false),
             one_left: Notify::new(),
             large_message_mebibytes: Semaphore::new(LARGE_MESSAGE_MEBIBYTES),
-            unsent_mebibytes: Arc::new(Semaphore::new(UNSENT_MEBIBYTES)),
+            results: Arc::default(),
         }
     }
 
-    pub async fn admit(&self, random: u64, canceller: Arc<Notify>) -> SqlResult<Seat<'_>> {
+    pub async fn admit(&self, random: u64, canceller: Arc<Canceller>) -> SqlResult<Seat<'_>> {
         let task = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let mut open = self.open.lock();
         if open.len() >= self.limit {
@@ -67,7 +68,7 @@ impl Connections {
     pub fn cancel(&self, key: &[u8]) {
         let Ok(key) = key.try_into().map(u64::from_be_bytes) else { return };
         if let Some(connection) = self.open.lock().get(&key) {
-            connection.canceller.notify_waiters();
+            connection.canceller.cancel();
         }
     }
 

@@ -13,12 +13,14 @@ mod portal;
 mod protocol;
 mod spare;
 mod startup;
+mod unsent;
 
 use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tributary_host::workers::{HangUp, Socket};
 use tributary_value::{SqlError, SqlState};
 
 use crate::{Gateway, Shared};
@@ -28,6 +30,7 @@ pub use frontend::Body;
 use frontend::HEADER_BYTES;
 use protocol::Protocol;
 pub use startup::refuse;
+pub use unsent::{Room, Unsent};
 
 const READ_BYTES: usize = 8 << 10;
 /// Replies are written once this much has collected.
@@ -37,6 +40,9 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// A larger message needs room in a budget that all connections share.
 const LARGE_MESSAGE_BYTES: usize = 1 << 20;
 const LARGE_RESULT_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a client has for a result that found no room, and how much longer for each mebibyte.
+const OVERDRAWN_PATIENCE: Duration = Duration::from_secs(1);
+const OVERDRAWN_MEBIBYTE: Duration = Duration::from_millis(25);
 
 /// Why a connection ends.
 enum Closed {
@@ -60,18 +66,39 @@ impl From<SqlError> for Closed {
 impl Gateway {
     /// Serves one client until it leaves. An open transaction is then rolled back.
     pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        let Some(secrets) = &self.0.secrets else { return self.serve_session(stream).await };
+        self.serve_stream(stream, None).await;
+    }
+
+    /// The same, and a long statement stops if its client disconnects.
+    pub async fn serve_socket(&self, socket: Socket) {
+        let hang_up = socket.hang_up();
+        self.serve_stream(socket, Some(hang_up)).await;
+    }
+
+    async fn serve_stream(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        hang_up: Option<HangUp>,
+    ) {
+        let Some(secrets) = &self.0.secrets else {
+            return self.serve_session(stream, hang_up).await;
+        };
         let encrypted = async {
             let cancel = |key: &[u8]| self.0.connections.cancel(key);
             if let Some(stream) = login::encrypt(stream, secrets, cancel).await {
-                self.serve_session(stream).await;
+                self.serve_session(stream, hang_up).await;
             }
         };
         Box::pin(encrypted).await;
     }
 
-    async fn serve_session(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn serve_session(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        hang_up: Option<HangUp>,
+    ) {
         let mut protocol = Protocol::new(self.session());
+        _ = hang_up.map(|hang_up| protocol.session.canceller().hang_up.set(hang_up));
         let mut seat = None;
         let served = async {
             seat = Some(startup::accept(&self.0, &mut stream, &mut protocol.session).await?);
@@ -180,10 +207,10 @@ async fn receive_large(
 async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -> io::Result<()> {
     let bytes = protocol.sendable();
     if !bytes.is_empty() {
-        if protocol.session.unsent.is_empty() {
+        if bytes.len() < LARGE_MESSAGE_BYTES {
             stream.write_all(bytes).await?;
         } else {
-            Box::pin(send_large(stream, bytes)).await?;
+            Box::pin(send_large(stream, protocol)).await?;
         }
         stream.flush().await?;
         protocol.mark_sent();
@@ -193,7 +220,16 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -
 }
 
 /// A client that sits on room which others need loses its connection.
-async fn send_large(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+async fn send_large(
+    stream: &mut (impl AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+) -> io::Result<()> {
+    let has_room = protocol.session.unsent.cover_or_overdraw(protocol.sendable().len());
+    let bytes = protocol.sendable();
+    if !has_room {
+        let patience = OVERDRAWN_PATIENCE + OVERDRAWN_MEBIBYTE * (bytes.len() >> 20) as u32;
+        return tokio::time::timeout(patience, stream.write_all(bytes)).await?;
+    }
     for piece in bytes.chunks(BUFFER_BYTES) {
         tokio::time::timeout(LARGE_RESULT_PATIENCE, stream.write_all(piece)).await??;
     }

@@ -121,8 +121,7 @@ impl Portals {
             let message = format!("portal \"{}\" already exists", name.escape_ascii());
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
         }
-        let held: usize = self.slots[..self.open].iter().map(Portal::bytes).sum();
-        if self.open == MAX_PORTALS || held + name.len() > MAX_HELD_BYTES {
+        if self.open == MAX_PORTALS || self.bytes() + name.len() > MAX_HELD_BYTES {
             let message = "too many portals are open, or they hold too much";
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
@@ -140,9 +139,8 @@ impl Portals {
         Ok(portal)
     }
 
-    pub fn hold_rows(&self) -> bool {
-        let open = &self.slots[..self.open];
-        open.iter().any(|portal| matches!(&portal.stage, Stage::Ran(rows, _) if !rows.is_empty()))
+    pub fn bytes(&self) -> usize {
+        self.slots[..self.open].iter().map(Portal::bytes).sum()
     }
 
     pub fn close(&mut self, name: &[u8]) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tributary_sql::Parsed;
-use tributary_value::{SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter};
 
 use super::Closed;
 use super::backend::{Signal, messages};
@@ -80,9 +80,7 @@ impl Protocol {
     pub fn mark_sent(&mut self) {
         self.finished_reply = false;
         self.session.out.0.clear();
-        if !self.session.unsent.is_empty() && !self.portals.hold_rows() {
-            self.session.unsent.clear();
-        }
+        self.session.unsent.sent(|| self.portals.bytes());
     }
 
     /// Returns false if the message is left for [`Protocol::handle`].
@@ -106,6 +104,7 @@ impl Protocol {
 
     pub(super) async fn handle(&mut self, tag: u8, body: &[u8]) -> Result<(), Closed> {
         self.session.renew_login()?;
+        self.session.canceller().clear();
         let spent = std::mem::take(&mut self.spent);
         let spent =
             if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };
@@ -265,7 +264,9 @@ impl Protocol {
 
     fn bind(&mut self, mut body: Body) -> SqlResult<()> {
         let (portal, statement) = (body.name()?, body.name()?);
-        self.portals.bind(portal, self.session.statement(statement)?, body)?;
+        let statement = self.session.statement(statement)?;
+        // A short parameter can be a large value, and there may be thousands.
+        Meter::new(meter::EVALUATION_STEPS).run(|| self.portals.bind(portal, statement, body))?;
         self.session.out.signal(Signal::BindComplete);
         Ok(())
     }
@@ -350,6 +351,7 @@ impl Protocol {
             kept.extend_from_slice(message);
         }
         portal.stage = Stage::Ran(rows.freeze(), tag);
+        self.session.unsent.moved_to_portal(self.session.out.0.len());
         portal.fetch(limit, &mut self.session.out);
         Ok(())
     }

@@ -91,7 +91,7 @@ pub(super) async fn accept<'a>(
             _ => session.set_at_startup(name, value)?,
         }
     }
-    let seat = shared.connections.admit(shared.host.random(), session.canceller()).await?;
+    let seat = shared.connections.admit(shared.host.random(), session.canceller().clone()).await?;
     session.out.message(b'R', |authenticated| authenticated.put_u32(0));
     session.out.message(b'K', |body| body.put_u64(seat.key));
     session.set_process_id((seat.key >> 32) as u32);

@@ -2,7 +2,8 @@
 //!
 //! Most of a request's cost is the kernel's, and that doubles if its socket was last touched on
 //! another core. So every task has a *home*, and its sockets are watched there. Another worker
-//! steps in only when the home is behind: overloaded, in a long task, or robbed of its core.
+//! steps in only when the home is behind: overloaded, in a long task, or robbed of its core. A thread
+//! that stays in one task for milliseconds is replaced (`relief`).
 //!
 //! Tasks may use `tokio::time` and `tokio::sync`. The runtime that is current at the start drives
 //! their timers, and any of tokio's own sockets.
@@ -11,6 +12,7 @@
 //! in the middle of a look at its socket.
 
 mod queue;
+mod relief;
 mod socket;
 mod worker;
 
@@ -22,10 +24,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use async_task::{Builder, ScheduleInfo, WithInfo};
-use tokio::runtime::Handle;
 
 use self::queue::Cause;
-pub use self::socket::Socket;
+pub use self::relief::is_one_too_many;
+pub use self::socket::{HangUp, Socket};
 use self::worker::Worker;
 
 type Task = async_task::Runnable<Placement>;
@@ -73,11 +75,7 @@ impl Workers {
             next_home: AtomicUsize::new(0),
             is_polling: AtomicBool::new(false),
         }));
-        for index in 0..count.get() {
-            let runtime = Handle::current();
-            let thread = std::thread::Builder::new().name("worker".into()).stack_size(stack_bytes);
-            thread.spawn(move || runtime.block_on(worker::work(workers, index)))?;
-        }
+        relief::start(workers, stack_bytes)?;
         Ok(workers)
     }
 

@@ -120,7 +120,20 @@ pub struct Socket {
     token: usize,
 }
 
+/// Tells a task that is not reading its socket whether the other end has closed.
+pub struct HangUp(Arc<Readiness>);
+
+impl HangUp {
+    pub fn has_happened(&self) -> bool {
+        self.0.read.lock().is_closed
+    }
+}
+
 impl Socket {
+    pub fn hang_up(&self) -> HangUp {
+        HangUp(self.readiness.clone())
+    }
+
     /// Whether this is a task of the [`Workers`](super::Workers).
     pub fn can_adopt() -> bool {
         matches!(DOING.get(), Doing::Running { .. })

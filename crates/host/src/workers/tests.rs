@@ -153,3 +153,24 @@ async fn a_client_waits_for_only_one_of_the_tasks_that_go_last() {
     });
     assert_eq!(in_time(most).await, Ok(1));
 }
+
+#[tokio::test]
+async fn clients_are_served_while_more_tasks_are_stuck_than_there_are_workers() {
+    let (workers, mut stuck) = (workers(1), Vec::new());
+    let mut client = echo(workers).await;
+    for _ in 0..6 {
+        let ((started, has_started), (release, released)) = (oneshot::channel(), mpsc::channel());
+        let (verdict, was_one_too_many) = oneshot::channel();
+        workers.spawn(async move {
+            started.send(()).unwrap();
+            released.recv().unwrap_or(());
+            _ = verdict.send(is_one_too_many());
+        });
+        in_time(has_started).await.unwrap();
+        ping(&mut client, 7).await;
+        stuck.push((release, was_one_too_many));
+    }
+    let (release, was_one_too_many) = stuck.pop().unwrap();
+    drop(release);
+    assert_eq!(in_time(was_one_too_many).await, Ok(true));
+}

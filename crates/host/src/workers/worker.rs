@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::queue::{Cause, Queue};
+use super::relief::Duty;
 use super::socket::Sockets;
 use super::{DOING, Doing, GOES_LAST, Task, Workers};
 
@@ -111,7 +112,8 @@ impl Worker {
 }
 
 /// A worker's thread.
-struct Thread {
+struct Thread<'a> {
+    duty: &'a Duty,
     workers: &'static Workers,
     own: &'static Worker,
     others: Vec<&'static Worker>,
@@ -119,12 +121,13 @@ struct Thread {
     turn: usize,
 }
 
-pub async fn work(workers: &'static Workers, index: usize) {
+/// Returns once the thread has been relieved.
+pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
     let others = workers.all[index + 1..].iter().chain(&workers.all[..index]).collect();
-    let mut thread = Thread { workers, own: &workers.all[index], others, turn: 0 };
+    let mut thread = Thread { duty, workers, own: &workers.all[index], others, turn: 0 };
     let is_sentry = index < SENTRIES && workers.count() > 1;
     let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
-    loop {
+    while !duty.is_relieved() {
         let started = workers.nanos();
         let has_slept = sleep != Some(Duration::ZERO);
         let mut has_run = thread.round(thread.own, sleep).await;
@@ -148,12 +151,12 @@ pub async fn work(workers: &'static Workers, index: usize) {
     }
 }
 
-fn nap(workers: &Workers, now: u64) -> Duration {
+pub fn nap(workers: &Workers, now: u64) -> Duration {
     let is_in_use = |worker: &Worker| now < worker.signs.requested.load(Relaxed) + QUIET;
     if workers.all.iter().any(is_in_use) { NAP } else { LONG_NAP }
 }
 
-impl Thread {
+impl Thread<'_> {
     /// Returns whether there was anything to run.
     async fn round(&self, worker: &Worker, sleep: Option<Duration>) -> bool {
         worker.look(self.workers, sleep);
@@ -221,7 +224,9 @@ impl Thread {
     async fn run(&self, task: Task) {
         DOING.set(Doing::Running { thread: self.own, home: task.metadata().home });
         GOES_LAST.set(false);
+        self.duty.beat();
         task.run();
+        self.duty.beat();
         // This returns at once, with a fresh budget. Tokio's channels and our sockets spend it,
         // which makes a task yield even if they always have more for it.
         tokio::task::yield_now().await;

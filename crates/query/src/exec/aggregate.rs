@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use rustc_hash::FxHashMap;
 use tributary_schema::{Aggregate, AggregateFunction, SortKey};
-use tributary_value::{Direction, Expr, Row, Scope, SqlResult, Sum, Value, key};
+use tributary_value::{Direction, Expr, Row, Scope, SqlResult, Sum, Value, meter};
 
-use super::Operator;
+use super::{Operator, write_key};
 use crate::scalar::row_size;
 use crate::tables::Batches;
 
@@ -19,7 +19,7 @@ pub fn aggregate<'a>(
 ) -> SqlResult<Value> {
     let mut accumulator = Accumulator::default();
     for row in rows {
-        accumulator.feed(aggregate, |expr| expr.eval(row, &Scope::default()))?;
+        meter::make(accumulator.feed(aggregate, |expr| expr.eval(row, &Scope::default()))?)?;
     }
     accumulator.finish(aggregate)
 }
@@ -55,15 +55,16 @@ impl Accumulator {
             return Ok(0);
         }
         let value = eval(&aggregate.argument)?;
+        meter::spend(20 + value.weight() as u64)?;
         if !aggregate.distinct && aggregate.order.is_empty() {
             return Ok(self.state.add(&aggregate.function, value));
         }
         let mut place = Vec::new();
         for SortKey { expr, direction } in &aggregate.order {
-            key::write(&mut place, &eval(expr)?, *direction);
+            write_key(&mut place, &eval(expr)?, *direction)?;
         }
         if aggregate.distinct {
-            key::write(&mut place, &value, Direction::ASCENDING);
+            write_key(&mut place, &value, Direction::ASCENDING)?;
         }
         let bytes = place.len() + 2 * row_size(std::slice::from_ref(&value));
         let values = self.sorted.entry(place).or_insert_with(|| Vec::with_capacity(1));
@@ -75,8 +76,11 @@ impl Accumulator {
     }
 
     fn finish(mut self, aggregate: &Aggregate) -> SqlResult<Value> {
+        let mut bytes = 0;
         for value in self.sorted.into_values().flatten() {
-            self.state.add(&aggregate.function, value);
+            bytes += self.state.add(&aggregate.function, value);
+            // This counts more than the value will weigh, which is checked below.
+            meter::check_size(bytes / 4)?;
         }
         match (self.state, &aggregate.function) {
             (State::Empty, AggregateFunction::Count) => Ok(Value::Int(0)),
@@ -85,8 +89,8 @@ impl Accumulator {
             (State::Sum(sum), AggregateFunction::Avg) => sum.avg(),
             (State::Sum(sum), _) => sum.sum(aggregate.argument_type),
             (State::Extreme(value), _) => Ok(value),
-            (State::Array(values), _) => Ok(Value::array(values)),
-            (State::Text(text), _) => Ok(Value::text(text)),
+            (State::Array(values), _) => Value::try_array(values.into_iter().map(Ok)),
+            (State::Text(text), _) => meter::check_size(text.len()).map(|()| Value::text(text)),
         }
     }
 }
@@ -149,12 +153,21 @@ impl<'a> Operator<'a, '_> {
                 for (accumulator, aggregate) in groups[at].1.iter_mut().zip(aggregates) {
                     charge.add(accumulator.feed(aggregate, |expr| self.eval(expr, row))?)?;
                 }
+                if meter::is_turn_over() {
+                    self.statement().pace(0).await?;
+                }
             }
         }
-        let mut rows = Vec::with_capacity(groups.len());
+        // A separator is counted only once it is used, which for sorted inputs is now.
+        charge.clear();
+        let (mut rows, mut finished) = (Vec::with_capacity(groups.len()), charge);
         for (mut row, accumulators) in groups {
             for (accumulator, aggregate) in accumulators.into_iter().zip(aggregates) {
-                row.push(accumulator.finish(aggregate)?);
+                let value = accumulator.finish(aggregate)?;
+                if matches!(aggregate.function, AggregateFunction::String { .. }) {
+                    finished.add(value.heap_size())?;
+                }
+                row.push(value);
             }
             rows.push(row);
             self.statement().pace(0).await?;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tributary_schema::SubqueryKind;
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, meter};
 
 use super::{BATCH_ROWS, Cursor, Operator, batches};
 use crate::budget::{Charge, STATEMENT_BYTES};
@@ -92,10 +92,14 @@ impl<'a> Operator<'a, '_> {
                 return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
             }
             (Combine::Lateral { on, padding }, _) => {
-                let before = out.len();
+                let (before, mut charge) = (out.len(), self.statement().budget.charge());
                 for right in answer {
                     let joined = [&row[..], right].concat();
-                    out.extend(self.holds(on, &joined)?.then_some(joined));
+                    meter::spend(8 * joined.len() as u64)?;
+                    if self.holds(on, &joined)? {
+                        charge.add(size_of_val(&joined[..]))?;
+                        out.push(joined);
+                    }
                 }
                 let Some(padding) = padding.filter(|_| out.len() == before) else { return Ok(()) };
                 row.resize(row.len() + padding, Value::Null);
@@ -146,6 +150,7 @@ impl<'a> Operator<'a, '_> {
             }
             for row in rows {
                 if self.encode(&shared.keys, &row, &mut key)? {
+                    charge.add(key.len())?;
                     hashed.entry(key.clone()).or_default().push(row);
                 }
             }

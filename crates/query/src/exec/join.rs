@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use futures::TryStreamExt;
 use rustc_hash::FxHashMap;
-use tributary_value::{Row, SqlResult, Value, key};
+use tributary_value::{Row, SqlResult, Value, key, meter};
 
 use super::{BATCH_ROWS, Cursor, Operator, batches};
 use crate::budget::{Charge, STATEMENT_BYTES};
@@ -81,7 +81,9 @@ impl<'a> Joining<'a, '_> {
     fn advance(&self, block: &mut Block, joined: &mut Vec<(usize, Row)>) -> SqlResult<usize> {
         let Self { operator, join, .. } = *self;
         let (mut tried, mut key) = (0, Vec::new());
+        let mut charge = operator.statement().budget.charge();
         while tried < BATCH_ROWS
+            && (tried == 0 || !meter::is_turn_over())
             && let Some(other) = block.arrived.pop_front()
         {
             operator.encode(&join.other_keys, &other, &mut key)?;
@@ -89,8 +91,10 @@ impl<'a> Joining<'a, '_> {
                 let driver = &block.rows[at];
                 let row =
                     if join.swapped { [&other[..], driver] } else { [driver, &other[..]] }.concat();
+                meter::spend(8 * row.len() as u64)?;
                 if join.condition.as_ref().map_or(Ok(true), |on| operator.holds(on, &row))? {
                     block.matched[at] = true;
+                    charge.add(size_of_val(&row[..]))?;
                     joined.push((at, row));
                 }
                 tried += 1;
@@ -100,15 +104,19 @@ impl<'a> Joining<'a, '_> {
     }
 
     /// The rows that a block still owes once the other side has ended.
-    fn finish(&self, Block { rows, matched, mut held, .. }: Block) -> Vec<Row> {
+    fn finish(
+        &self,
+        Block { rows, matched, mut held, mut charge, .. }: Block,
+    ) -> SqlResult<Vec<Row>> {
         if let Some(padding) = self.join.padding {
             for (at, mut row) in rows.into_iter().enumerate().filter(|(at, _)| !matched[*at]) {
+                charge.add(padding * size_of::<Value>())?;
                 row.resize(row.len() + padding, Value::Null);
                 held.push((at, row));
             }
         }
         held.sort_by_key(|(at, _)| *at);
-        held.into_iter().map(|(_, row)| row).collect()
+        Ok(held.into_iter().map(|(_, row)| row).collect())
     }
 }
 
@@ -122,7 +130,7 @@ impl Cursor for Joining<'_, '_> {
         if block.arrived.is_empty() {
             match block.other.try_next().await? {
                 Some(rows) => block.arrived = rows.into(),
-                None => return Ok(Some(self.finish(block))),
+                None => return self.finish(block).map(Some),
             }
         }
         let mut joined = Vec::new();

@@ -2,7 +2,8 @@
 //! `LIMIT` stops the reads below it and a scan is never held in memory.
 //!
 //! Invariants: whatever an operator keeps is charged to the statement's budget, and every loop
-//! that can run long reports its work to [`Statement::pace`].
+//! that can run long reports its work to [`Statement::pace`]. Expressions count their own work on
+//! the [`meter`], so a statement is stopped even in the middle of one.
 
 mod aggregate;
 mod apply;
@@ -13,13 +14,14 @@ mod sort;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use aggregate::aggregate;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use read::fetch;
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{
-    AmbientCall, Direction, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, key,
+    AmbientCall, Direction, Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key,
+    meter, row,
 };
 
 use crate::ambient::World;
@@ -32,6 +34,8 @@ use crate::tables::{Batches, Tables};
 const BATCH_ROWS: usize = 1024;
 /// How many rows a statement handles before it lets other tasks run.
 const TURN_ROWS: usize = 2048;
+/// What handling a row costs, besides its expressions.
+const ROW_STEPS: u64 = 100;
 
 /// What all the evaluations of one statement share.
 pub(crate) struct Statement<'a> {
@@ -65,9 +69,12 @@ impl<'a> Statement<'a> {
     ) -> SqlResult<Vec<Row>> {
         let mut rel = rel.clone();
         let mut resolved = Ok(());
-        rel.each_expression_mut(0, &mut |expr, _| match self.resolve(expr, params) {
-            Ok(constant) => *expr = constant,
-            Err(error) => resolved = Err(error),
+        // The constants are all kept, so together they may take no more than one evaluation.
+        Meter::new(meter::EVALUATION_STEPS).run(|| {
+            rel.each_expression_mut(0, &mut |expr, _| match self.resolve(expr, params) {
+                Ok(constant) => *expr = constant,
+                Err(error) => resolved = Err(error),
+            });
         });
         resolved?;
         let Planned { plan, slots } = Planned::new(&rel, self.catalog, &|id| tables.has_index(id))?;
@@ -83,10 +90,13 @@ impl<'a> Statement<'a> {
     pub fn resolve(&self, expr: &Expr, params: &[Value]) -> SqlResult<Expr> {
         match expr {
             Expr::Const(_) | Expr::Column(_) => Ok(expr.clone()),
-            _ if expr.is_volatile() => Ok(expr.clone().transform(&mut |node| match node {
-                Expr::Param(at) => params.get(at).cloned().map_or(node, Expr::Const),
-                _ => node,
-            })),
+            _ if expr.is_volatile() => {
+                let resolved = expr.clone().transform(&mut |node| match node {
+                    Expr::Param(at) => params.get(at).cloned().map_or(node, Expr::Const),
+                    _ => node,
+                });
+                meter::spend(resolved.weight() as u64).map(|()| resolved)
+            }
             _ => self.resolve_for_one_row(expr, params),
         }
     }
@@ -108,9 +118,12 @@ impl<'a> Statement<'a> {
         scope: &Scope,
     ) -> SqlResult<Row> {
         let exprs = exprs.into_iter();
-        let mut values = Vec::with_capacity(exprs.size_hint().0);
+        let (mut values, mut charge) =
+            (Vec::with_capacity(exprs.size_hint().0), self.budget.charge());
         for expr in exprs {
-            values.push(self.eval(expr, row, scope)?);
+            let value = self.eval(expr, row, scope)?;
+            charge.add(value.heap_size())?;
+            values.push(value);
         }
         Ok(values)
     }
@@ -118,7 +131,10 @@ impl<'a> Statement<'a> {
     /// Counts work on `rows`, and now and then lets other tasks run and looks at the time.
     pub async fn pace(&self, rows: usize) -> SqlResult<()> {
         let Some(deadline) = self.deadline else { return Ok(()) };
-        if self.work.fetch_add(rows + 1, Ordering::Relaxed) + rows >= TURN_ROWS {
+        meter::spend(ROW_STEPS * (rows as u64 + 1))?;
+        if self.work.fetch_add(rows + 1, Ordering::Relaxed) + rows >= TURN_ROWS
+            || meter::is_turn_over()
+        {
             self.work.store(0, Ordering::Relaxed);
             tokio::task::yield_now().await;
             if Instant::now() >= deadline {
@@ -163,6 +179,13 @@ fn deferred<'a>(compute: impl Future<Output = SqlResult<Vec<Row>>> + Send + 'a) 
     stream::once(compute).map_ok(chunks).try_flatten().boxed()
 }
 
+/// Appends a part of a key that rows are sorted, grouped or joined by.
+fn write_key(key: &mut Vec<u8>, value: &Value, direction: Direction) -> SqlResult<()> {
+    meter::spend(10 + 2 * value.weight() as u64)?;
+    key::write(key, value, direction);
+    row::check_length(key.len())
+}
+
 fn failure<'a>(error: SqlError) -> Batches<'a> {
     stream::iter([Err(error)]).boxed()
 }
@@ -176,10 +199,7 @@ impl<'a, 'e> Operator<'a, 'e> {
             Node::Values { rows } => {
                 deferred(async move { self.gather(rows.iter().map(|row| self.eval_all(row, &[]))) })
             }
-            Node::Unnest { array } => deferred(async move {
-                let array = self.eval(array, &[])?;
-                Ok(array.as_array().unwrap_or(&[]).iter().map(|item| vec![item.clone()]).collect())
-            }),
+            Node::Unnest { array } => self.unnest(array).unwrap_or_else(failure),
             Node::Filter { input, condition } => {
                 let passing = move |row: Row| Ok(self.holds(condition, &row)?.then_some(row));
                 self.each(self.run(input, probe), passing)
@@ -232,7 +252,7 @@ impl<'a, 'e> Operator<'a, 'e> {
         for expr in exprs {
             let value = self.eval(expr, row)?;
             known &= !value.is_null();
-            key::write(key, &value, Direction::ASCENDING);
+            write_key(key, &value, Direction::ASCENDING)?;
         }
         Ok(known)
     }
@@ -261,12 +281,25 @@ impl<'a, 'e> Operator<'a, 'e> {
     fn each(
         self,
         input: Batches<'a>,
-        mut step: impl FnMut(Row) -> SqlResult<Option<Row>> + Send + 'a,
+        step: impl FnMut(Row) -> SqlResult<Option<Row>> + Send + 'a,
     ) -> Batches<'a> {
-        let step = move |rows: Vec<Row>| {
-            future::ready(self.gather(rows.into_iter().filter_map(|row| step(row).transpose())))
+        batches(Each { operator: self, input, waiting: Vec::new().into_iter(), step })
+    }
+
+    fn unnest(self, array: &Expr) -> SqlResult<Batches<'a>> {
+        let Value::Array(elements) = self.eval(array, &[])? else {
+            return Ok(stream::empty().boxed());
         };
-        input.and_then(step).boxed()
+        let mut charge = self.statement().budget.charge();
+        charge.add(row_size(&elements))?;
+        let starts = stream::iter((0..elements.len()).step_by(BATCH_ROWS));
+        let batch = move |start: usize| {
+            let _held = &charge;
+            let rows: Vec<Row> =
+                elements[start..].iter().take(BATCH_ROWS).map(|it| vec![it.clone()]).collect();
+            async move { self.statement().pace(rows.len()).await.map(|()| rows) }
+        };
+        Ok(starts.then(batch).boxed())
     }
 
     fn distinct(self, input: Batches<'a>, on: &'a [Expr]) -> Batches<'a> {
@@ -297,6 +330,32 @@ impl<'a, 'e> Operator<'a, 'e> {
         let skip = count(offset, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let take = count(limit, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
         Ok(batches(Limit { input, skip: skip.unwrap_or(0), take: take.unwrap_or(usize::MAX) }))
+    }
+}
+
+struct Each<'a, 'e, F> {
+    operator: Operator<'a, 'e>,
+    input: Batches<'a>,
+    waiting: std::vec::IntoIter<Row>,
+    step: F,
+}
+
+impl<F: FnMut(Row) -> SqlResult<Option<Row>> + Send> Cursor for Each<'_, '_, F> {
+    /// A batch ends early if its rows are costly.
+    async fn next(&mut self) -> SqlResult<Option<Vec<Row>>> {
+        if self.waiting.len() == 0 {
+            let Some(rows) = self.input.try_next().await? else { return Ok(None) };
+            self.waiting = rows.into_iter();
+        }
+        if meter::is_turn_over() {
+            self.operator.statement().pace(0).await?;
+        }
+        let mut is_first = true;
+        let in_turn = std::iter::from_fn(|| {
+            (std::mem::take(&mut is_first) || !meter::is_turn_over())
+                .then(|| self.waiting.next())?
+        });
+        self.operator.gather(in_turn.filter_map(|row| (self.step)(row).transpose())).map(Some)
     }
 }
 

@@ -154,7 +154,9 @@ impl<'a> Operator<'a, '_> {
             });
             values.clone().all(|value| !value.is_null()).then(|| key::encode(values))
         };
-        Ok((0..count).filter_map(key).collect())
+        let mut charge = self.statement().budget.charge();
+        let charged = |key: Vec<u8>| charge.add(size_of::<KeyRange>() + key.len()).map(|()| key);
+        (0..count).filter_map(key).map(charged).collect()
     }
 
     /// Places `(after, through]` that take in every row within the bounds, and few others.

@@ -4,9 +4,9 @@
 
 use futures::TryStreamExt;
 use tributary_schema::SortKey;
-use tributary_value::{Row, SqlResult, key};
+use tributary_value::{Row, SqlResult, meter};
 
-use super::{BATCH_ROWS, Operator};
+use super::{BATCH_ROWS, Operator, write_key};
 use crate::scalar::row_size;
 use crate::tables::Batches;
 
@@ -32,7 +32,10 @@ impl<'a> Operator<'a, '_> {
             for row in batch {
                 key.clear();
                 for SortKey { expr, direction } in by {
-                    key::write(&mut key, &self.eval(expr, &row)?, *direction);
+                    write_key(&mut key, &self.eval(expr, &row)?, *direction)?;
+                }
+                if meter::is_turn_over() {
+                    self.statement().pace(0).await?;
                 }
                 if cutoff.as_ref().is_none_or(|cutoff| key < *cutoff) {
                     rows.push((key.clone(), row));

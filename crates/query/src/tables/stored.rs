@@ -1,6 +1,8 @@
 //! The tables as the shards hold them at one epoch.
 //!
-//! A selection becomes a definition placed in its table, so the shard filters and projects.
+//! A selection becomes a definition placed in its table, so the shard filters and projects. A
+//! filter that is large, or that a replica finds costly, is evaluated here instead: replicas serve
+//! everyone, and only this node knows when the statement times out or is cancelled.
 
 use std::sync::Arc;
 
@@ -8,9 +10,12 @@ use futures::{FutureExt, StreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Definition, Index, Input, Placement, SortKey, SourceId, Window};
 use tributary_shard::{KeyRange, Lane, ReadError, Shards};
-use tributary_value::{Direction, Expr, Row, SqlResult, Value, row};
+use tributary_value::{Direction, Expr, Row, Scope, SqlResult, SqlState, Value, meter, row};
 
 use super::{Batches, KeyOrder, Page, Pages, Selection, Tables};
+
+/// A larger filter is not sent to the shards.
+const MOST_FILTER_BYTES: usize = 256 << 10;
 
 pub(crate) struct Stored<'a> {
     pub cluster: &'a Cluster,
@@ -37,6 +42,21 @@ impl Selection {
         })
     }
 
+    fn is_fit_to_send(&self) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.weight() <= MOST_FILTER_BYTES)
+    }
+
+    fn was_too_costly<T>(&self, answer: &Result<T, ReadError>) -> bool {
+        let too_costly = SqlState::PROGRAM_LIMIT_EXCEEDED;
+        self.filter.is_some() && matches!(answer, Err(ReadError::Sql(it)) if it.state == too_costly)
+    }
+
+    /// Takes the filter out, and adds the columns that it needs.
+    fn take_filter(&mut self) -> Option<Expr> {
+        self.columns.extend(self.filter.iter().flat_map(Expr::columns));
+        self.filter.take()
+    }
+
     /// Puts the columns of an entry of [`Selection::definition`] back in their places.
     fn decode(&self, entry: &[u8]) -> SqlResult<Row> {
         let mut row = vec![Value::Null; self.width];
@@ -45,6 +65,18 @@ impl Selection {
         }
         Ok(row)
     }
+}
+
+async fn passing(rows: Vec<Row>, filter: Option<&Expr>) -> SqlResult<Vec<Row>> {
+    let Some(filter) = filter else { return Ok(rows) };
+    let mut passed = Vec::new();
+    for row in rows {
+        passed.extend(filter.holds(&row, &Scope::default())?.then_some(row));
+        if meter::is_turn_over() {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(passed)
 }
 
 fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlResult<Vec<Page>> {
@@ -56,18 +88,25 @@ fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlR
 }
 
 impl Tables for Stored<'_> {
-    fn scan(&self, selection: Selection) -> Batches<'_> {
-        let definition = selection.definition(KeyOrder { prefix: 0, descending: false });
-        let scan = self.shards.scan(definition, self.epoch);
+    fn scan(&self, mut selection: Selection) -> Batches<'_> {
+        const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
+        let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
+        let state = (self.shards.scan(selection.definition(ORDER), self.epoch), selection, kept);
         let batches =
-            stream::try_unfold((scan, selection), move |(mut scan, selection)| async move {
+            stream::try_unfold(state, move |(mut scan, mut selection, mut kept)| async move {
                 if self.drifting {
                     scan.continue_at(self.epoch.max(self.cluster.newest()));
                 }
-                let Some(page) = scan.next_page().await? else { return Ok(None) };
+                let mut page = scan.next_page().await;
+                if selection.was_too_costly(&page) {
+                    kept = selection.take_filter();
+                    scan.redefine(selection.definition(ORDER));
+                    page = scan.next_page().await;
+                }
+                let Some(page) = page? else { return Ok(None) };
                 let rows =
                     page.iter().map(|entry| selection.decode(entry)).collect::<SqlResult<_>>()?;
-                Ok(Some((rows, (scan, selection))))
+                Ok(Some((passing(rows, kept.as_ref()).await?, (scan, selection, kept))))
             });
         batches.boxed()
     }
@@ -79,9 +118,22 @@ impl Tables for Stored<'_> {
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
         async move {
-            let definition = selection.definition(order);
-            let windows = self.shards.lookup_table(&definition, self.epoch, ranges).await?;
-            pages(windows, |entry| selection.decode(entry))
+            let ask = async |selection: &Selection| {
+                self.shards.lookup_table(&selection.definition(order), self.epoch, ranges).await
+            };
+            if selection.is_fit_to_send() {
+                let windows = ask(selection).await;
+                if !selection.was_too_costly(&windows) {
+                    return pages(windows?, |entry| selection.decode(entry));
+                }
+            }
+            let mut selection = selection.clone();
+            let kept = selection.take_filter();
+            let mut pages = pages(Box::pin(ask(&selection)).await?, |it| selection.decode(it))?;
+            for page in &mut pages {
+                page.rows = passing(std::mem::take(&mut page.rows), kept.as_ref()).await?;
+            }
+            Ok(pages)
         }
         .boxed()
     }

@@ -16,7 +16,7 @@ use tributary_schema::{
     Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
 };
 use tributary_shard::{OnDuplicate, Op, Reply, Verb};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter};
 
 use crate::exec::Statement;
 use crate::plan::{self, fixed_value};
@@ -250,7 +250,7 @@ impl PreparedWrite {
             affected.count += reply.count;
             for row in &reply.rows {
                 let values = write.returning.iter().map(|expr| expr.eval(row, &Scope::new(params)));
-                affected.rows.push(values.collect::<SqlResult<_>>()?);
+                affected.rows.push(meter::total(|| values.collect::<SqlResult<_>>())?);
             }
         }
         Ok(affected)
@@ -258,8 +258,18 @@ impl PreparedWrite {
 }
 
 impl RowWrite {
+    /// Nothing can be refused once the write has committed, so the answer must also be little
+    /// larger than the rows: no column is shown more than twice, and all else is small.
     fn answers_late(&self) -> bool {
-        self.returning.iter().all(|expr| expr.is_total() && expr.is_deterministic())
+        let mut shown = Vec::new();
+        let mut is_small = |expr: &Expr| {
+            shown.extend(expr.columns());
+            expr.weight() <= 256 && !expr.contains(&|node| matches!(node, Expr::Param(_)))
+        };
+        let is_safe = |expr: &Expr| expr.is_total() && expr.is_deterministic() && is_small(expr);
+        let are_safe = self.returning.iter().all(is_safe);
+        shown.sort_unstable();
+        are_safe && shown.chunk_by(|a, b| a == b).all(|copies| copies.len() <= 2)
     }
 
     /// The key of the only row that it can affect, if there is one and it has no null.

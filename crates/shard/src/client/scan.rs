@@ -39,6 +39,11 @@ impl Scan {
         self.epoch = epoch;
     }
 
+    /// Reads the remaining pages, and one that has just failed, with another filter and columns.
+    pub fn redefine(&mut self, definition: Arc<Definition>) {
+        self.definition = definition;
+    }
+
     /// Some more rows, each the definition's `columns` encoded, or `None` at the end.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Bytes>>, ReadError> {
         while !self.remaining.is_empty() {

@@ -346,7 +346,7 @@ fn known(id: SourceId, status: &Status) -> Answer<&Source> {
 fn shape_at(id: SourceId, position: Position, status: &Status) -> Answer<Shape<'_>> {
     let source = known(id, status)?;
     match (source.definition.placement, &status.sources[&id].stage) {
-        (Placement::Table, _) => Shape::table(&source.definition, &status.catalog),
+        (Placement::Table, _) => Shape::source_in_table(source, &status.catalog),
         (Placement::Index, _) => Err(nonsense("an index cannot be read at a moment")),
         (_, Stage::Ready { at }) if *at <= position => Ok(Shape::Stored(source)),
         _ => Err(ReadFailure::TooOld),

@@ -4,10 +4,9 @@
 //! values.
 
 use bytes::BytesMut;
-use tributary_schema::{Blob, Catalog, Definition, Input, Placement, Source, Table};
-use tributary_value::{Expr, Row, Scope, SqlResult, row};
+use tributary_schema::{Blob, Catalog, Definition, Entry, Input, Placement, Source, Table};
+use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, row};
 
-use super::ops::passes;
 use super::reader::{Answer, nonsense};
 use crate::ReadFailure;
 
@@ -22,10 +21,33 @@ pub enum Shape<'a> {
 pub struct Projection<'a> {
     pub definition: &'a Definition,
     pub table: &'a Table,
+    /// Whether the definition is a statement's, whose filter may be anything. A source's is total.
+    is_ad_hoc: bool,
 }
 
+/// A statement's filter is evaluated here only while that costs about as much as reading the rows.
+/// Otherwise it fails with `54000`, and its own node filters, where it can be paced and cancelled.
+const FILTER_STEPS: u64 = 1 << 21;
+const FILTER_STEPS_PER_ROW: u64 = 1000;
+const FILTER_STEPS_PER_BYTE: u64 = 16;
+/// The most that one lookup may return.
+const MOST_BYTES: usize = 256 << 20;
+
 impl<'a> Shape<'a> {
+    /// Of a statement's own definition.
     pub fn table(definition: &'a Definition, catalog: &'a Catalog) -> Answer<Self> {
+        Self::placed_in_table(definition, catalog, true)
+    }
+
+    pub fn source_in_table(source: &'a Source, catalog: &'a Catalog) -> Answer<Self> {
+        Self::placed_in_table(&source.definition, catalog, false)
+    }
+
+    fn placed_in_table(
+        definition: &'a Definition,
+        catalog: &'a Catalog,
+        is_ad_hoc: bool,
+    ) -> Answer<Self> {
         let (Input::Table { table, width }, Placement::Table) =
             (definition.base, definition.placement)
         else {
@@ -33,7 +55,7 @@ impl<'a> Shape<'a> {
         };
         match catalog.tables.get(&table) {
             Some(table) if table.columns.len() < width => Err(ReadFailure::Behind),
-            Some(table) => Ok(Shape::Table(Projection { definition, table })),
+            Some(table) => Ok(Shape::Table(Projection { definition, table, is_ad_hoc })),
             None if table.0 > catalog.last_id => Ok(Shape::Empty),
             None => Err(ReadFailure::Gone),
         }
@@ -50,10 +72,16 @@ impl<'a> Shape<'a> {
 
     /// The entry's row for a stored value, unless it is filtered out.
     pub fn row(&self, stored: &[u8], scratch: &mut Scratch) -> Answer<Option<Blob>> {
-        match self {
-            Shape::Table(it) => it.project(stored, scratch).map_err(ReadFailure::Error),
-            _ => Ok(Some(scratch.arena.keep(stored))),
+        let row = match self {
+            Shape::Table(it) => it.project(stored, scratch).map_err(ReadFailure::Error)?,
+            _ => Some(scratch.arena.keep(stored)),
+        };
+        scratch.bytes += row.as_ref().map_or(0, |row| size_of::<Entry>() + row.len());
+        if scratch.bytes > MOST_BYTES {
+            let message = format!("one lookup would read more than {} MiB", MOST_BYTES >> 20);
+            return Err(ReadFailure::Error(SqlError::new(SqlState::OUT_OF_MEMORY, message)));
         }
+        Ok(row)
     }
 }
 
@@ -63,6 +91,11 @@ pub struct Scratch {
     values: Row,
     encoded: Vec<u8>,
     arena: Arena,
+    /// Of the entries so far.
+    bytes: usize,
+    /// The steps that a statement's filter has been granted for the rows so far, and has taken.
+    granted: u64,
+    taken: u64,
 }
 
 /// Lets the long rows of a lookup share a few allocations.
@@ -85,13 +118,13 @@ impl Arena {
 
 impl Projection<'_> {
     fn project(&self, stored: &[u8], scratch: &mut Scratch) -> SqlResult<Option<Blob>> {
-        let Scratch { values, encoded, arena } = scratch;
-        values.clear();
-        if self.definition.filter.is_some()
-            && !passes(self.definition.filter.as_ref(), self.decoded(stored, values)?)?
+        scratch.values.clear();
+        if let Some(filter) = &self.definition.filter
+            && !self.passes(filter, stored, scratch)?
         {
             return Ok(None);
         }
+        let Scratch { values, encoded, arena, .. } = scratch;
         encoded.clear();
         encoded.reserve(stored.len());
         for expr in &self.definition.columns {
@@ -101,10 +134,25 @@ impl Projection<'_> {
             {
                 encoded.extend_from_slice(field?.encoded());
             } else {
-                row::write(encoded, &expr.eval(self.decoded(stored, values)?, &Scope::default())?);
+                row::write(encoded, &expr.eval_total(self.decoded(stored, values)?));
+            }
+            if encoded.len() > MOST_BYTES {
+                break;
             }
         }
         Ok(Some(arena.keep(encoded)))
+    }
+
+    fn passes(&self, filter: &Expr, stored: &[u8], scratch: &mut Scratch) -> SqlResult<bool> {
+        let row = self.decoded(stored, &mut scratch.values)?;
+        if !self.is_ad_hoc {
+            return Ok(filter.eval_total(row) == Value::Bool(true));
+        }
+        scratch.granted += FILTER_STEPS_PER_ROW + FILTER_STEPS_PER_BYTE * stored.len() as u64;
+        let mut meter = Meter::new((FILTER_STEPS + scratch.granted).saturating_sub(scratch.taken));
+        let passes = meter.run(|| filter.holds(row, &Scope::default()));
+        scratch.taken += meter.used();
+        passes
     }
 
     fn decoded<'r>(&self, stored: &[u8], values: &'r mut Row) -> SqlResult<&'r Row> {

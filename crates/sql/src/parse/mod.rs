@@ -272,6 +272,8 @@ impl Tokens<'_> {
     fn place(&self, mut error: SqlError) -> SqlError {
         let range = self.range();
         let word = error.message.strip_prefix("syntax error at or near \"");
+        // Each try parses the text again.
+        let word = word.filter(|_| self.tokens.len() <= MAX_TOKENS / 50);
         let byte = if let Some(word) = word.and_then(|word| word.strip_suffix('"')) {
             let same: Vec<_> = self.tokens.iter().filter(|t| self.text_of(t) == word).collect();
             let first = same[..same.len().saturating_sub(1)].partition_point(|token| {

@@ -59,7 +59,7 @@ async fn serve_client(stream: TcpStream, process: Arc<Process>, _socket: OwnedSe
     }
     let Ok(stream) = Socket::adopt(stream) else { return };
     match process.node.get() {
-        Some(node) => node.gateway.serve(stream).await,
+        Some(node) => node.gateway.serve_socket(stream).await,
         None => {
             let error =
                 SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the database system is starting up")

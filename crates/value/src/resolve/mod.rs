@@ -236,6 +236,7 @@ fn name_conversion(from: Type, to: Type) -> Option<CatalogCall> {
 
 /// A numeric literal: `integer` or `bigint` if it fits, else `numeric`.
 pub fn number(literal: &str) -> SqlResult<(Value, Type)> {
+    crate::meter::spend(0)?;
     Ok(match literal.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => (Value::Int(value), Type::Int4),
         Ok(value) => (Value::Int(value), Type::Int8),

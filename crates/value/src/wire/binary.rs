@@ -130,6 +130,7 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
 }
 
 fn read_numeric(mut bytes: &[u8]) -> SqlResult<Numeric> {
+    crate::meter::spend(0)?;
     if bytes.len() < 8 {
         return Err(malformed(Type::Numeric));
     }

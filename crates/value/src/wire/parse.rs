@@ -25,7 +25,7 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Void => "".into(),
         Type::Bool => boolean(text).ok_or_else(invalid)?.into(),
         Type::Float4 | Type::Float8 => Value::float(float(text, ty)?),
-        Type::Numeric => Value::Numeric(text.parse()?),
+        Type::Numeric => Value::Numeric(meter::spend(0).and_then(|()| text.parse())?),
         Type::Bytea => Value::Bytes(bytea(text)?.into()),
         Type::Date => Value::Date(datetime::parse_date(text)?),
         Type::Time => Value::Time(datetime::parse_time(text)?),

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
-use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, row};
+use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, row};
 
-use super::rows::{Bag, Rows, Sorter, consolidate, prefix_length};
+use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
 use super::{Env, Horizon, Opened, State, Upstream};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +74,7 @@ impl Groups {
         let mut touched: BTreeMap<Vec<u8>, Vec<Input>> = BTreeMap::new();
         for (encoded, count) in delta {
             let row = row::decode(&encoded)?;
+            count_row(encoded.len() + size_of_val(&row[..]))?;
             let key = key::encode(&row[..shape(operator).0]);
             touched.entry(key).or_default().push((encoded, row, count));
         }
@@ -134,7 +135,9 @@ impl Group {
                 &mut out,
                 &self.accumulators.get(position).unwrap_or(&empty).finish(aggregate)?,
             );
+            row::check_length(out.len())?;
         }
+        count_row(out.len())?;
         Ok(Some(out.into()))
     }
 }
@@ -157,6 +160,10 @@ impl Accumulator {
         let mut delta = Rows::new();
         for (encoded, row, count) in inputs {
             let value = aggregate.argument.eval(row, scope)?;
+            match self {
+                Self::Total(_) => meter::spend(20 + value.weight() as u64)?,
+                _ => count_row(2 * value.weight())?,
+            }
             match self {
                 Self::Inputs(_) => delta.push((encoded.clone(), *count)),
                 _ if value.is_null() => {}
@@ -197,7 +204,9 @@ impl Accumulator {
             (Self::Inputs(inputs), _) => {
                 let mut rows = Vec::new();
                 for (encoded, count) in inputs.iter() {
-                    rows.extend(std::iter::repeat_n(row::decode(encoded)?, *count as usize));
+                    let row = row::decode(encoded)?;
+                    count_copies(encoded.len() + size_of_val(&row[..]), *count)?;
+                    rows.extend(std::iter::repeat_n(row, *count as usize));
                 }
                 tributary_query::aggregate(aggregate, &rows)
             }

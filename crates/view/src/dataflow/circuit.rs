@@ -4,12 +4,12 @@
 //! revisit them. One vote may show in 100,000 pages, so what has changed since is kept once for
 //! all of them, in the [cells](crate::cells).
 
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Plan, Scan, Window};
 use tributary_shard::KeyRange;
-use tributary_value::{SqlResult, Value};
+use tributary_value::{SqlResult, Value, meter};
 
 use super::rows::{Decoder, prefix_length, write_nulls};
 use super::top::Top;
@@ -42,7 +42,9 @@ impl Circuit {
         upstream: &impl Upstream,
     ) -> SqlResult<(Self, Page)> {
         let mut top = Top::open(&plan.body, &plan.ranking, args, upstream).await?;
-        let page = decorate(plan, args, &top.take_shown(), &FxHashMap::default(), upstream).await?;
+        let (shown, known) = (top.take_shown(), FxHashMap::default());
+        // As with the operators, the box keeps this future's type out of every caller's.
+        let page = decorate(plan, args, &shown, &known, upstream).boxed().await?;
         Ok((Self(top), page))
     }
 
@@ -128,7 +130,10 @@ async fn decorate(
             let (hash, window) = found.keys[next];
             slots.push(hash);
             match window.and_then(|window| found.windows[window].entries.first()) {
-                Some(entry) => fields.extend_from_slice(&entry.row),
+                Some(entry) => {
+                    meter::make(entry.row.len())?;
+                    fields.extend_from_slice(&entry.row);
+                }
                 None => write_nulls(&mut fields, scan.width()),
             }
         }

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, Join, KeyHash, Matching};
-use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, row};
+use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, meter, row};
 
 use super::rows::{Bag, Builder, Decoder, Rows, consolidate, size_of_rows, write_nulls};
 use super::{Env, Horizon, Opened, State, Upstream};
@@ -72,6 +72,13 @@ fn key_in(encoded: &Blob, columns: &[usize]) -> SqlResult<Blob> {
     Ok(fields.collect::<SqlResult<Vec<_>>>()?.concat().into())
 }
 
+/// Equal rows are held once with a count, so a few joins of few rows could make any number.
+fn product(left: i64, right: i64) -> SqlResult<i64> {
+    let product = left.checked_mul(right).filter(|product| i32::try_from(*product).is_ok());
+    product
+        .ok_or_else(|| SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a join has too many rows"))
+}
+
 /// Pairs rows of the two sides.
 struct Pairing<'a> {
     join: &'a Join,
@@ -98,15 +105,15 @@ impl<'a> Pairing<'a> {
                 out.bytes.extend_from_slice(right);
                 if self.holds(out.row(), env)? {
                     matches += count;
-                    out.keep(times * count);
+                    out.keep(product(*times, *count)?)?;
                 } else {
-                    out.discard();
+                    out.discard()?;
                 }
             }
             if matches == 0 && self.join.matching != Matching::Inner {
                 out.bytes.extend_from_slice(left);
                 write_nulls(&mut out.bytes, self.join.right.width());
-                out.keep(*times);
+                out.keep(*times)?;
             } else if matches > 1 && self.join.matching == Matching::Scalar {
                 let message = "more than one row returned by a subquery used as an expression";
                 return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
@@ -161,6 +168,7 @@ pub async fn open(
     let mut inner = Vec::new();
     for (left, env) in lefts.into_iter().zip(envs) {
         let groups = by_key(join, left.rows)?;
+        meter::make(groups.len() * (size_of::<Group>() + size_of_val(&env[..])))?;
         inner.extend(groups.iter().map(|(key, _)| right_env(env, key)));
         grouped.push((left.state, groups));
     }

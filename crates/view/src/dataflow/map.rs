@@ -4,9 +4,9 @@
 
 use smallvec::SmallVec;
 use tributary_value::row::{self, Field};
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, key};
+use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, meter};
 
-use super::rows::{Builder, Decoder, Rows, size_of_rows};
+use super::rows::{Builder, Decoder, Rows, count_row, size_of_rows};
 use super::{Env, Opened};
 
 pub struct Map<'a> {
@@ -51,9 +51,9 @@ impl<'a> Map<'a> {
                 Expr::Column(column) => out.bytes.extend_from_slice(fields[*column].encoded()),
                 computed => row::write(&mut out.bytes, &computed.eval(decoded, scope)?),
             }
+            row::check_length(out.row().len())?;
         }
-        out.keep(count);
-        Ok(())
+        out.keep(count)
     }
 }
 
@@ -61,7 +61,9 @@ pub fn values(rows: &[Vec<Expr>], envs: &[Env]) -> SqlResult<Vec<Opened>> {
     let instance = |env: &Env| {
         let evaluate = |exprs: &Vec<Expr>| {
             let values = exprs.iter().map(|expr| expr.eval(&[], &Scope::new(env)));
-            Ok((row::encode(&values.collect::<SqlResult<Row>>()?).into(), 1))
+            let values = values.collect::<SqlResult<Row>>()?;
+            count_row(row::check_size(&values)? + values.len())?;
+            Ok((row::encode(&values).into(), 1))
         };
         Ok(Opened {
             rows: rows.iter().map(evaluate).collect::<SqlResult<_>>()?,
@@ -74,6 +76,7 @@ pub fn values(rows: &[Vec<Expr>], envs: &[Env]) -> SqlResult<Vec<Opened>> {
 pub fn unnest(array: &Expr, distinct: bool, envs: &[Env]) -> SqlResult<Vec<Opened>> {
     let instance = |env: &Env| {
         let array = array.eval(&[], &Scope::new(env))?;
+        meter::make(3 * array.weight())?;
         let mut elements: Vec<&Value> = array.as_array().unwrap_or_default().iter().collect();
         if distinct {
             elements.retain(|element| !element.is_null());

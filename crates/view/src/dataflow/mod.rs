@@ -12,6 +12,9 @@
 //! Invariant: all that [`Upstream`] answers during one open or step is exact at one epoch, the one
 //! that the instance is being brought to. State of different epochs is therefore never combined,
 //! and there is no race between a fill and a write to reason about.
+//!
+//! Operators count what they read and make on the [`meter`], and fail once it is used up. Whoever
+//! opens or steps them [supervises](tributary_value::Meter::supervise) that.
 
 mod aggregate;
 mod circuit;
@@ -30,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
 use tributary_shard::KeyRange;
-use tributary_value::{SqlResult, Value};
+use tributary_value::{SqlResult, Value, meter};
 
 pub use self::circuit::{Circuit, Page};
 use self::rows::Rows;
@@ -53,6 +56,13 @@ pub trait Upstream: Sync {
 
     /// `false` promises that no key with this hash has changes.
     fn may_have_changed(&self, hash: KeyHash) -> bool;
+}
+
+/// Counts what a lookup has brought, and returns about how many bytes that is.
+pub fn count_read(windows: &[Window]) -> SqlResult<usize> {
+    let entries = windows.iter().flat_map(|window| &window.entries);
+    let bytes: usize = entries.map(|entry| entry.place.len() + entry.row.len() + 32).sum();
+    meter::make(bytes + size_of_val(windows)).map(|()| bytes)
 }
 
 /// What one instance of an operator remembers. A map has its input's.

@@ -8,13 +8,25 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tributary_schema::{Blob, SortKey};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, Value, key, row};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, Value, key, meter, row};
 
 /// Up to this many changed rows, moving the tail for each is cheaper than sorting everything.
 const FEW: usize = 8;
 
 /// In any order, and a row may appear more than once.
 pub type Rows = SmallVec<[(Blob, i64); 1]>;
+
+/// Counts a row that is made, with what it takes to hold it and sort it. Every operator does, so
+/// that the [`meter`] bounds the memory and time of an open or a step.
+#[inline]
+pub fn count_row(bytes: usize) -> SqlResult<()> {
+    meter::make(64 + bytes)
+}
+
+/// Counts a row that is written out as often as it counts.
+pub fn count_copies(bytes: usize, copies: i64) -> SqlResult<()> {
+    meter::make((32 + bytes).saturating_mul(copies.max(0) as usize).min(1 << 40))
+}
 
 /// Makes rows that share one allocation.
 #[derive(Default)]
@@ -39,12 +51,16 @@ impl Builder {
         &self.bytes[self.start()..]
     }
 
-    pub fn keep(&mut self, count: i64) {
+    pub fn keep(&mut self, count: i64) -> SqlResult<()> {
+        count_row(self.row().len())?;
         self.ends.push((self.bytes.len(), count));
+        Ok(())
     }
 
-    pub fn discard(&mut self) {
+    pub fn discard(&mut self) -> SqlResult<()> {
+        meter::spend(20 + self.row().len() as u64 / 2)?;
         self.bytes.truncate(self.start());
+        Ok(())
     }
 
     /// Appends the rows to `rows`.
@@ -196,6 +212,7 @@ impl<'a> Sorter<'a> {
         let row = self.decoder.decode(encoded)?;
         for SortKey { expr, direction } in self.order {
             key::write(&mut self.key, &*evaluate(expr, row, self.env)?, *direction);
+            row::check_length(self.key.len())?;
         }
         Ok(&self.key)
     }
@@ -204,8 +221,11 @@ impl<'a> Sorter<'a> {
     /// that they break the same way each time.
     pub fn sort(&mut self, mut rows: Rows) -> SqlResult<Vec<Blob>> {
         let mut ranked = Vec::with_capacity(rows.len());
-        for (position, (row, _)) in rows.iter().enumerate() {
-            ranked.push((Blob::copy(self.key(row)?), position));
+        for (position, (row, count)) in rows.iter().enumerate() {
+            let key = self.key(row)?;
+            count_row(key.len())?;
+            count_copies(row.len(), count - 1)?;
+            ranked.push((Blob::copy(key), position));
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| rows[a.1].0.cmp(&rows[b.1].0)));
         let mut sorted = Vec::with_capacity(rows.len());
@@ -227,6 +247,7 @@ impl<'a> Sorter<'a> {
         for (row, count) in delta {
             let (start, times) = (self.position(sorted, &row)?, count.unsigned_abs() as usize);
             if count > 0 {
+                count_copies(row.len(), count)?;
                 sorted.splice(start..start, std::iter::repeat_n(row, times));
             } else {
                 let last = sorted.get(start + times - 1);

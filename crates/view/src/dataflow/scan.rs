@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use tributary_schema::{Blob, Entries, Scan};
 use tributary_shard::KeyRange;
-use tributary_value::{Expr, Scope, SqlResult, Value, key};
+use tributary_value::{Expr, Scope, SqlResult, Value, key, meter};
 
 use super::rows::{Rows, consolidate, evaluate};
 use super::{Env, Horizon, Opened, State, Upstream};
@@ -29,6 +29,7 @@ pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blo
         if value.is_null() {
             return Ok(None);
         }
+        meter::make(value.weight())?;
         key::write_all(&mut key, [&*value]);
     }
     Ok(Some(key.into()))
@@ -43,6 +44,7 @@ fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
         // A bound that cannot be evaluated is left to the filter, which may never get to it.
         let value = bound.as_ref()?.eval(&[], &Scope::new(env)).ok().filter(|v| !v.is_null())?;
         let mut place = Vec::new();
+        meter::make(value.weight()).ok()?;
         key::write(&mut place, &value, first.direction);
         Some(place)
     };

@@ -15,7 +15,7 @@ use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyChanges, KeyRange, Lane, ReadError, Selection, Shards};
 use tributary_value::SqlResult;
 
-use crate::dataflow::Upstream;
+use crate::dataflow::{Upstream, count_read};
 
 pub type Dated = (Epoch, Arc<KeyChanges>);
 
@@ -168,7 +168,8 @@ impl<'a> Since<'a> {
 
 impl Upstream for Since<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        self.upqueries.lookup(source, ranges).await
+        let windows = self.upqueries.lookup(source, ranges).await?;
+        count_read(&windows).map(|_| windows)
     }
 
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change> {

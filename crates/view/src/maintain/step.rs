@@ -20,7 +20,7 @@ use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, KeyHash, SourceId};
 use tributary_shard::KeyRange;
-use tributary_value::{SqlResult, SqlState, row};
+use tributary_value::{Meter, SqlResult, SqlState, row};
 
 use super::changes::{Backlog, Changes, Interest, Since, Upqueries};
 use super::ledger::{Ledger, Slot};
@@ -35,6 +35,8 @@ const PATIENCE: Duration = Duration::from_millis(200);
 const MOST_AT_ONCE: usize = 256;
 /// A step lets other tasks run after this many results.
 const TURN: usize = 8;
+/// Every write waits for the step, so a result whose change costs more than this is evicted instead.
+const MOST_STEPS: u64 = 1 << 25;
 /// The longest backlog that a parked result may have.
 const MOST_PUT_OFF: usize = 64;
 /// With this much, it is caught up in the background, so that thousands do not reach the limit at once.
@@ -215,13 +217,15 @@ impl Maintainer {
                 self.ledger.take_state(slot).expect("routes lead to resting results");
             let step = Step { start: work.start, end };
             stepping.push(async move {
-                (slot, step, step_result(&resident, state, work, upqueries).await)
+                let stepping = step_result(&resident, state, work, upqueries);
+                (slot, step, Meter::new(MOST_STEPS).supervise(|_| Ok(()), stepping).await)
             });
         }
         let mut stepped = stream::iter(stepping).buffer_unordered(MOST_AT_ONCE).enumerate();
         while let Ok(Some((count, (slot, step, update)))) =
             timeout_at(deadline, stepped.next()).await
         {
+            let was_costly = update.is_err();
             match update {
                 Ok((state, keys, page)) => {
                     self.ledger.update(slot, step, state, keys, page);
@@ -234,7 +238,7 @@ impl Maintainer {
                 }
                 Err(_) => {}
             }
-            if count % TURN == TURN - 1 {
+            if count % TURN == TURN - 1 || was_costly {
                 tokio::task::yield_now().await;
                 if Instant::now() > deadline {
                     break;

@@ -14,18 +14,18 @@ use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lane, Shards, Work, Worth};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
-use crate::dataflow::{Circuit, Page, Upstream};
+use crate::dataflow::{Circuit, Page, Upstream, count_read};
 use crate::maintain::{Candidate, Resting, least_size};
 use crate::policy::{POPULAR, Saving};
 use crate::render::{Overrides, render};
 use crate::resident::Key;
 use crate::{CacheHandle, Request, Served, Views};
 
-/// The most that one fill may read from the shards.
-const MOST_BYTES: usize = 512 << 20;
+/// One lookup has at most this many ranges, so that it is counted before more are read.
+const MOST_RANGES: usize = 4096;
 /// A fill lets other tasks run each time that it has read this much.
 const TURN_BYTES: usize = 128 << 10;
 /// Or has made this many local lookups.
@@ -51,17 +51,22 @@ impl Upqueries<'_> {
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
         let is_local = || self.shards.calls_for(ranges.len()) == 0.0;
-        let turn = if is_wide && is_local() { TURN_LOOKUPS } else { usize::MAX };
+        let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
             let found = self.shards.lookup(source, self.epoch, part, Lane::Fill).await?;
+            let read = count_read(&found)?;
             if windows.is_empty() {
                 windows = found
             } else {
                 windows.extend(found)
             }
             let before = self.lookups.fetch_add(part.len(), Relaxed);
-            if before / turn != (before + part.len()) / turn {
+            let bytes = self.bytes.fetch_add(read, Relaxed);
+            if before / turn != (before + part.len()) / turn
+                || bytes / TURN_BYTES != (bytes + read) / TURN_BYTES
+                || meter::is_turn_over()
+            {
                 tokio::task::yield_now().await;
             }
         }
@@ -72,20 +77,10 @@ impl Upqueries<'_> {
 impl Upstream for Upqueries<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let windows = self.in_turns(source, ranges).await?;
-        let entries = windows.iter().flat_map(|window| &window.entries);
-        let read: usize = entries.map(|entry| entry.place.len() + entry.row.len() + 32).sum();
         if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
             self.cache.upqueries[at].add(ranges.len() as u64);
         }
         *self.calls.lock() += self.shards.calls_for(ranges.len());
-        let before = self.bytes.fetch_add(read, Relaxed);
-        if before + read > MOST_BYTES {
-            let message = "the query reads too much for one key of a cache";
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
-        if before / TURN_BYTES != (before + read) / TURN_BYTES {
-            tokio::task::yield_now().await;
-        }
         Ok(windows)
     }
 
@@ -229,7 +224,8 @@ impl Views {
     ) -> SqlResult<Evaluated> {
         let (lookups, bytes, calls) = Default::default();
         let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
-        let (circuit, page) = Circuit::open(&cache.definition.plan, args, &upqueries).await?;
+        let opening = Circuit::open(&cache.definition.plan, args, &upqueries);
+        let (circuit, page) = self.0.fill_budget.run(opening).await?;
         let work = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
         Ok(Evaluated { circuit, page: Arc::new(page), cost })

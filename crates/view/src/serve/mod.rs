@@ -3,6 +3,7 @@
 //! Ownership only saves memory. Any node can compute any key at any retained epoch, so two nodes
 //! that disagree about who owns one, or an owner that does not answer, cost time and nothing else.
 
+mod budget;
 mod fill;
 mod forward;
 mod handover;
@@ -12,6 +13,7 @@ use bytes::BytesMut;
 use tributary_epoch::Epoch;
 use tributary_value::SqlResult;
 
+pub use self::budget::FillBudget;
 pub use self::fill::{FillFlight, Fills};
 pub use self::forward::Forwarding;
 pub use self::list::parts;

@@ -1,0 +1,105 @@
+//! Bounds the memory of the large results that a node's clients have not yet taken.
+//!
+//! A read finds room for its result, or is refused. What cannot be taken back, such as the
+//! `RETURNING` of a write that has committed, may *overdraw*, and its client must then take it at
+//! once or lose the connection.
+//!
+//! Room is counted in whole mebibytes, rounded down, so an ordinary reply touches nothing shared.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tributary_value::{SqlError, SqlResult};
+
+const MOST_MEBIBYTES: usize = 1024;
+
+/// The mebibytes that are taken.
+#[derive(Default)]
+pub struct Pool(AtomicUsize);
+
+/// Some of the pool, until it is dropped.
+pub struct Room {
+    pool: Arc<Pool>,
+    mebibytes: usize,
+}
+
+impl Room {
+    pub fn new(pool: Arc<Pool>) -> Room {
+        Room { pool, mebibytes: 0 }
+    }
+
+    pub fn grow(&mut self, mebibytes: usize) -> SqlResult<()> {
+        let grown = |taken| Some(taken + mebibytes).filter(|taken| *taken <= MOST_MEBIBYTES);
+        if mebibytes > 0 && self.pool.0.try_update(Relaxed, Relaxed, grown).is_err() {
+            return Err(SqlError::refused("too many large results are waiting to be sent"));
+        }
+        self.mebibytes += mebibytes;
+        Ok(())
+    }
+
+    fn overdraw(&mut self, mebibytes: usize) {
+        self.pool.0.fetch_add(mebibytes, Relaxed);
+        self.mebibytes += mebibytes;
+    }
+
+    fn shrink_to(&mut self, mebibytes: usize) {
+        if self.mebibytes > mebibytes {
+            self.pool.0.fetch_sub(self.mebibytes - mebibytes, Relaxed);
+            self.mebibytes = mebibytes;
+        }
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}
+
+/// One connection's room, for its output and the rows that its portals hold.
+pub struct Unsent {
+    room: Room,
+    /// How much of that is for what is now in the output.
+    output: usize,
+}
+
+impl Unsent {
+    pub fn new(pool: Arc<Pool>) -> Unsent {
+        Unsent { room: Room::new(pool), output: 0 }
+    }
+
+    /// Finds room for an output of this length. All of it counts, since one query may have many
+    /// statements.
+    #[inline]
+    pub fn cover(&mut self, length: usize) -> SqlResult<()> {
+        if length >> 20 > self.output {
+            self.room.grow((length >> 20) - self.output)?;
+            self.output = length >> 20;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there was room.
+    pub fn cover_or_overdraw(&mut self, length: usize) -> bool {
+        let has_room = self.cover(length).is_ok();
+        if !has_room {
+            self.room.overdraw((length >> 20) - self.output);
+            self.output = length >> 20;
+        }
+        has_room
+    }
+
+    /// Rows have moved from the output, which is now this long, into a portal.
+    pub fn moved_to_portal(&mut self, length: usize) {
+        self.output = self.output.min(length >> 20);
+    }
+
+    #[inline]
+    pub fn sent(&mut self, bytes_in_portals: impl FnOnce() -> usize) {
+        self.output = 0;
+        if self.room.mebibytes > 0 {
+            self.room.shrink_to(bytes_in_portals() >> 20);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Gives a worker a new thread when its own is stuck in one task.
+//!
+//! Tasks should yield often, but one expression, sort or plan cannot always be cut short. Other
+//! workers help for a while, until each has such a task too. So an overseer looks at the threads,
+//! and one that it finds in the same task twice is *relieved*: it finishes its round while a spare
+//! thread takes over its worker, and then becomes a spare itself. The kernel shares the cores
+//! between them, so requests wait for some milliseconds and not for the task.
+//!
+//! Invariant: every worker has one thread that is not relieved.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use super::{Workers, worker};
+
+/// The overseer looks this often for a while after it has relieved a thread, and otherwise naps.
+const ALERT_PERIOD: Duration = Duration::from_millis(3);
+const ALERT_FOR: Duration = Duration::from_secs(10);
+/// No more are relieved, however many are stuck.
+const MOST_RELIEVED: usize = 64;
+
+thread_local! {
+    static DUTY: RefCell<Option<Arc<Duty>>> = const { RefCell::new(None) };
+}
+
+/// Whether the running task has kept its thread for long, when enough others already had.
+///
+/// Work that can be refused should then be, since each such task takes a share of the cores from
+/// requests, and may hold much memory.
+pub fn is_one_too_many() -> bool {
+    DUTY.with_borrow(|duty| {
+        duty.as_ref().is_some_and(|duty| duty.is_surplus.load(Relaxed) && duty.crew.is_crowded())
+    })
+}
+
+/// One thread's turn at one worker.
+#[repr(align(128))]
+pub struct Duty {
+    crew: &'static Crew,
+    worker: usize,
+    /// Odd while the thread is in a task.
+    beat: AtomicU64,
+    is_relieved: AtomicBool,
+    is_surplus: AtomicBool,
+}
+
+impl Duty {
+    /// Marks the start or the end of a task.
+    #[inline]
+    pub fn beat(&self) {
+        self.beat.store(self.beat.load(Relaxed) + 1, Relaxed);
+    }
+
+    pub fn is_relieved(&self) -> bool {
+        self.is_relieved.load(Relaxed)
+    }
+}
+
+/// All the threads of the workers.
+struct Crew {
+    workers: &'static Workers,
+    runtime: Handle,
+    stack_bytes: usize,
+    spares: Mutex<Vec<mpsc::Sender<Arc<Duty>>>>,
+    relieved: AtomicUsize,
+}
+
+pub fn start(workers: &'static Workers, stack_bytes: usize) -> io::Result<()> {
+    let (runtime, (spares, relieved)) = (Handle::current(), Default::default());
+    let crew = &*Box::leak(Box::new(Crew { workers, runtime, stack_bytes, spares, relieved }));
+    let duties =
+        (0..workers.count()).map(|worker| crew.staff(worker)).collect::<io::Result<_>>()?;
+    std::thread::Builder::new().name("overseer".into()).spawn(|| crew.oversee(duties)).map(drop)
+}
+
+impl Crew {
+    fn is_crowded(&self) -> bool {
+        self.relieved.load(Relaxed) > self.workers.count() + 2
+    }
+
+    /// Puts a spare thread, or a new one, to work.
+    fn staff(&'static self, worker: usize) -> io::Result<Arc<Duty>> {
+        let (beat, is_relieved, is_surplus) = Default::default();
+        let duty = Arc::new(Duty { crew: self, worker, beat, is_relieved, is_surplus });
+        let spare = self.spares.lock().pop();
+        let thread = spare.map_or_else(|| self.hire(), Ok)?;
+        thread.send(duty.clone()).map_err(io::Error::other)?;
+        Ok(duty)
+    }
+
+    fn hire(&'static self) -> io::Result<mpsc::Sender<Arc<Duty>>> {
+        let (sender, duties) = mpsc::channel::<Arc<Duty>>();
+        let own = sender.clone();
+        let serve = move || {
+            for duty in duties {
+                DUTY.set(Some(duty.clone()));
+                self.runtime.block_on(worker::work(self.workers, duty.worker, &duty));
+                self.spares.lock().push(own.clone());
+                self.relieved.fetch_sub(1, Relaxed);
+            }
+        };
+        let thread = std::thread::Builder::new().name("worker".into()).stack_size(self.stack_bytes);
+        thread.spawn(serve).map(|_| sender)
+    }
+
+    fn oversee(&'static self, mut duties: Vec<Arc<Duty>>) {
+        let (mut seen, mut alert_until) = (vec![0; duties.len()], Instant::now());
+        loop {
+            std::thread::sleep(match Instant::now() < alert_until {
+                true => ALERT_PERIOD,
+                false => worker::nap(self.workers, self.workers.nanos()),
+            });
+            for (duty, seen) in duties.iter_mut().zip(&mut seen) {
+                let beat = duty.beat.load(Relaxed);
+                if std::mem::replace(seen, beat) == beat && beat % 2 == 1 && self.relieve(duty) {
+                    (*seen, alert_until) = (0, Instant::now() + ALERT_FOR);
+                }
+            }
+        }
+    }
+
+    fn relieve(&'static self, duty: &mut Arc<Duty>) -> bool {
+        if self.relieved.load(Relaxed) >= MOST_RELIEVED {
+            return false;
+        }
+        self.relieved.fetch_add(1, Relaxed);
+        duty.is_surplus.store(self.is_crowded(), Relaxed);
+        let Ok(next) = self.staff(duty.worker) else {
+            self.relieved.fetch_sub(1, Relaxed);
+            return false;
+        };
+        let stuck = std::mem::replace(duty, next);
+        stuck.is_relieved.store(true, std::sync::atomic::Ordering::SeqCst);
+        // It may have just finished, and gone to sleep on the sockets that the other now needs.
+        self.workers.all[stuck.worker].sockets.interrupt();
+        true
+    }
+}
