@@ -13,7 +13,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 
 **Shards**
 
-- [Building a cache under load](backfill.md)
+- [Building a cache under load](backfill.md), and [why no entry can stop a log](bounded-entries.md)
 - [Applying writes](shard-apply.md), [reading a shard as it was](shard-reads.md), [reaching shards](shard-access.md)
 - [Transactions without locks](transactions.md), and [where a ranking is kept](rankings.md)
 

@@ -152,3 +152,10 @@ Each entry says what went wrong, what found it, and the fix.
   refusal. `init` now waits for both, and while all of a shard's replicas are up a write waits for most of its timeout.
 - **The dashboard's freshness read 3 µs while writes took 4 to 30 ms to show** (the same review). It timed how long the newest
   epoch still had to settle, and usually it had settled. No test compared it with a write. Shards' leaders now time real reports.
+- **One `UPDATE` killed every replica at every start; a `TRUNCATE`, or a change to one row, stalled all writes** (shard; an
+  independent review). Applying an entry had [no bound](bounded-entries.md). The simulator and the history check attack
+  *timing* with small, friendly statements: their tables have hundreds of rows, and simulated time stands still while
+  code runs, so even a slow entry would have cost nothing. The tests are in `shard/tests/machine/bounds.rs` and
+  `sim/tests/sim/sweeps.rs`.
+- **`DROP TABLE` gave no room back** (store; the same review). The simulator's store is in memory, where a deleted range
+  is gone at once, and the history check never looks at a disk. The test is `store/tests/room.rs`.

@@ -98,6 +98,9 @@ pub struct Options {
     /// An operator's override: a group goes on from the best log that is left, whatever the
     /// [`Evidence`] that it is not all there.
     pub accepts_loss: bool,
+    /// An operator's override: the entries at these indexes are applied as if they were empty.
+    /// Replicas diverge unless all are told the same, and none has applied the entry.
+    pub skipped: Vec<(GroupId, u64)>,
 }
 
 impl Default for Options {
@@ -111,6 +114,7 @@ impl Default for Options {
             snapshot_chunk_bytes: 512 << 10,
             snapshot_bytes_per_second: 128 << 20,
             accepts_loss: false,
+            skipped: Vec::new(),
         }
     }
 }

@@ -6,25 +6,47 @@
 
 use std::sync::Arc;
 
-use crate::{Cache, CacheId, Catalog, Operator, Scan, Source, SourceId};
+use crate::{Cache, CacheId, Catalog, Definition, Input, Operator, Scan, Source, SourceId};
 
 impl Catalog {
-    /// This catalog with a new id for the source `old`, if it has that source. No other source may
-    /// have it as an input, which is true of every index.
-    pub fn with_source_renewed(&self, old: SourceId) -> Option<Catalog> {
+    /// This catalog with new ids for these sources and those that read them, if it has any of them.
+    pub fn with_sources_renewed(&self, old: &[SourceId]) -> Option<Catalog> {
         let mut catalog = self.clone();
-        let definition = catalog.sources.remove(&old)?.definition.clone();
-        let new = Arc::new(Source { id: SourceId(catalog.next_id()), definition });
-        catalog.sources.insert(new.id, new.clone());
-        for table in catalog.tables.values_mut() {
+        old.iter().for_each(|old| catalog.renew(*old));
+        (catalog.last_id != self.last_id).then_some(catalog)
+    }
+
+    fn renew(&mut self, old: SourceId) {
+        let Some(source) = self.sources.remove(&old) else { return };
+        let definition = source.definition.clone();
+        let new = Arc::new(Source { id: SourceId(self.next_id()), definition });
+        self.sources.insert(new.id, new.clone());
+        self.redirect_indexes(old, new.id);
+        self.redirect_caches(old, &new);
+        let redirected = |it: &Arc<Source>| {
+            let definition = with_tally(&it.definition, old, new.id)?;
+            Some(Source { id: it.id, definition })
+        };
+        let readers: Vec<Source> = self.sources.values().filter_map(redirected).collect();
+        let ids: Vec<SourceId> = readers.iter().map(|reader| reader.id).collect();
+        self.sources.extend(readers.into_iter().map(|reader| (reader.id, Arc::new(reader))));
+        ids.into_iter().for_each(|reader| self.renew(reader));
+    }
+
+    fn redirect_indexes(&mut self, old: SourceId, new: SourceId) {
+        for table in self.tables.values_mut() {
             if table.indexes.iter().any(|index| index.source == old) {
                 let indexes = Arc::make_mut(table).indexes.iter_mut();
-                indexes.filter(|index| index.source == old).for_each(|index| index.source = new.id);
+                indexes.filter(|index| index.source == old).for_each(|index| index.source = new);
             }
         }
-        for cache in self.caches.values().filter(|cache| cache.sources.contains(&old)) {
-            catalog.caches.remove(&cache.id);
-            let mut cache = Cache { id: CacheId(catalog.next_id()), ..Cache::clone(cache) };
+    }
+
+    fn redirect_caches(&mut self, old: SourceId, new: &Arc<Source>) {
+        let readers = self.caches.values().filter(|cache| cache.sources.contains(&old));
+        for cache in readers.cloned().collect::<Vec<_>>() {
+            self.caches.remove(&cache.id);
+            let mut cache = Cache { id: CacheId(self.next_id()), ..Cache::clone(&cache) };
             cache.sources.retain(|source| *source != old);
             cache.sources.push(new.id);
             let mut replace = |scan: &mut Scan| {
@@ -34,10 +56,19 @@ impl Catalog {
             };
             cache.plan.decorations.iter_mut().for_each(&mut replace);
             visit_scans(&mut cache.plan.body, &mut replace);
-            catalog.caches.insert(cache.id, Arc::new(cache));
+            self.caches.insert(cache.id, Arc::new(cache));
         }
-        Some(catalog)
     }
+}
+
+/// `definition` with the tally `new` for an input in place of `old`, if it reads that.
+fn with_tally(definition: &Definition, old: SourceId, new: SourceId) -> Option<Definition> {
+    let mut redirected = definition.clone();
+    let attached = redirected.attachments.iter_mut().map(|attachment| &mut attachment.input);
+    for input in attached.chain([&mut redirected.base]).filter(|it| **it == Input::Tally(old)) {
+        *input = Input::Tally(new);
+    }
+    (redirected != *definition).then_some(redirected)
 }
 
 fn visit_scans(operator: &mut Operator, visit: &mut impl FnMut(&mut Scan)) {

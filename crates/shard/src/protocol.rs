@@ -82,6 +82,13 @@ impl Op {
         Self { table, revision, verb, returning: false, expect: None, loading: false }
     }
 
+    /// Whether it empties the table, and wants nothing back. Its count may then be too low.
+    pub fn is_truncation(&self) -> bool {
+        matches!(&self.verb, Verb::Delete { key, filter: None } if key.is_empty())
+            && !self.returning
+            && self.expect.is_none()
+    }
+
     /// The hash that places this op and that it locks, or `None` if it is for every shard.
     pub fn shard_hash(&self, table: &Table) -> Option<u32> {
         let value: Option<&Value> = match &self.verb {
@@ -251,6 +258,19 @@ pub enum Selection {
         sources: Vec<SourceId>,
         range: RangeInclusive<u32>,
     },
+}
+
+impl Selection {
+    /// Whether it may take in a key of `source`.
+    pub(crate) fn reads(&self, source: SourceId) -> bool {
+        match self {
+            Selection::Keys(keys) => keys.iter().any(|(it, _)| *it == source),
+            Selection::Named { hashes, sources } => {
+                sources.contains(&source) || hashes.iter().any(|(it, _)| *it == source)
+            }
+            Selection::Hashes { sources, .. } => sources.contains(&source),
+        }
+    }
 }
 
 /// What a lookup reads.

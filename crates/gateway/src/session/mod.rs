@@ -193,11 +193,23 @@ impl Session {
         self.undefer().await?;
         match &call.prepared.statement {
             Statement::Select { query, locks } => {
-                let rows = self.select(call, query, *locks, try_hit).await?;
-                Ok(Done::Complete(Tag::counted("SELECT", rows)))
+                match self.select(call, query, *locks, try_hit).await {
+                    Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
+                    Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
+                        Box::pin(self.run(call, true)).await
+                    }
+                    Err(error) => Err(error),
+                }
             }
             _ => Box::pin(self.run_other(call)).await,
         }
+    }
+
+    /// Whether a read may have failed only because its cache or index was replaced meanwhile.
+    fn is_outdated(&self, prepared: &Prepared, error: &SqlError) -> bool {
+        error.state == SqlState::REFUSED
+            && !self.is_current(prepared)
+            && tokio::time::Instant::now() < self.locals.deadline
     }
 
     /// Like [`Session::run`], for a statement whose rows are wanted before its transaction ends.

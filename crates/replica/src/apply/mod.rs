@@ -6,6 +6,7 @@
 //! backlog is large.
 
 pub mod ledger;
+mod replay;
 mod slot;
 
 use std::collections::BTreeMap;

@@ -12,6 +12,7 @@ use tributary_host::{Address, Responder};
 use tributary_store::{Batch, Result};
 
 use super::ledger::{Ledger, Manifest, Record};
+use super::replay::Replay;
 use super::{AnyMachine, Job, Role};
 
 use crate::driver::Event;
@@ -34,6 +35,7 @@ pub struct Slot {
     role: Role,
     jobs: VecDeque<Job>,
     incoming: Incoming,
+    replay: Replay,
 }
 
 enum Incoming {
@@ -67,6 +69,7 @@ impl Slot {
             role: Role::default(),
             jobs: VecDeque::new(),
             incoming: Incoming::Nothing,
+            replay: Replay::start(node.clone(), group.id)?,
             node,
             group,
             machine,
@@ -165,8 +168,8 @@ impl Slot {
                 "entries are applied in turn"
             );
             let wanted = !job.waiters.is_empty();
-            let (count, replies) =
-                self.machine.apply(job.entry, &job.commands, &mut batch, wanted)?;
+            let commands = self.replay.begin(job.entry.index, &job.commands)?;
+            let (count, replies) = self.machine.apply(job.entry, commands, &mut batch, wanted)?;
             self.node.metrics.commands.add(count as u64);
             answers.extend(job.waiters.into_iter().zip(replies));
             bytes += job.cost;
@@ -183,6 +186,7 @@ impl Slot {
             return Ok(());
         }
         self.write_with_record(batch)?;
+        self.replay.end()?;
         self.machine.written(self.applied.entry);
         self.group.backlog.fetch_sub(bytes, Relaxed);
         for (waiter, reply) in answers {

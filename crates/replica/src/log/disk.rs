@@ -2,7 +2,9 @@
 //!
 //! A torn last write is dropped on opening. Damage anywhere else is an error.
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -15,10 +17,13 @@ use super::{Log, LogWrite, Writing};
 use crate::GroupId;
 
 const STATE_KEY: &[u8] = b"state";
+/// For each group in turn, the index that it is applying or 0, in eight bytes.
+const APPLYING_FILE: &str = "applying";
 
 pub struct DiskLog {
     engine: Engine,
     dir: PathBuf,
+    applying: File,
 }
 
 struct Entries;
@@ -34,8 +39,11 @@ impl MessageExt for Entries {
 impl DiskLog {
     /// Opens or creates a log, in a directory of its own.
     pub fn open(dir: &Path) -> Result<Self> {
-        std::fs::create_dir_all(dir).map_err(|error| Error::Io(error.to_string()))?;
+        std::fs::create_dir_all(dir).map_err(io)?;
         corruption::check(dir)?;
+        let mut options = File::options();
+        let applying = options.read(true).write(true).create(true).open(dir.join(APPLYING_FILE));
+        let applying = applying.map_err(io)?;
         let dir = dir.to_str().ok_or_else(|| Error::Io(format!("{dir:?} is not UTF-8")))?;
         let config = Config {
             dir: dir.into(),
@@ -45,7 +53,8 @@ impl DiskLog {
             purge_threshold: ReadableSize::mb(256),
             ..Config::default()
         };
-        let log = Self { engine: Engine::open(config).map_err(convert)?, dir: dir.into() };
+        let log =
+            Self { engine: Engine::open(config).map_err(convert)?, dir: dir.into(), applying };
         log.verify()?;
         Ok(log)
     }
@@ -128,6 +137,21 @@ impl Log for DiskLog {
     fn reclaim(&self) -> Result<()> {
         self.checked(self.engine.purge_expired_files()).map(drop)
     }
+
+    fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {
+        let note = index.unwrap_or(0).to_le_bytes();
+        self.applying.write_all_at(&note, u64::from(group.0) * 8).map_err(io)
+    }
+
+    fn applying(&self, group: GroupId) -> Result<Option<u64>> {
+        let mut note = [0; 8];
+        let length = self.applying.read_at(&mut note, u64::from(group.0) * 8).map_err(io)?;
+        Ok(Some(u64::from_le_bytes(note)).filter(|index| length == note.len() && *index > 0))
+    }
+}
+
+fn io(error: std::io::Error) -> Error {
+    Error::Io(error.to_string())
 }
 
 fn convert(error: raft_engine::Error) -> Error {

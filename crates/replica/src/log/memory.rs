@@ -29,6 +29,7 @@ struct Disk {
 struct GroupLog {
     entries: VecDeque<Entry>,
     state: Option<Vec<u8>>,
+    applying: Option<u64>,
 }
 
 impl MemoryLog {
@@ -115,5 +116,14 @@ impl Log for MemoryLog {
 
     fn reclaim(&self) -> Result<()> {
         Ok(())
+    }
+
+    fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {
+        self.0.lock().groups.entry(group).or_default().applying = index;
+        Ok(())
+    }
+
+    fn applying(&self, group: GroupId) -> Result<Option<u64>> {
+        Ok(self.0.lock().groups.get(&group).and_then(|log| log.applying))
     }
 }

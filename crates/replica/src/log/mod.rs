@@ -34,6 +34,11 @@ pub trait Log: Send + Sync + 'static {
 
     /// Gives the space of discarded entries back to the disk. It may block, beside a write.
     fn reclaim(&self) -> Result<()>;
+
+    /// Notes which entry is being applied. The note outlives the process, but not a power loss.
+    fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()>;
+
+    fn applying(&self, group: GroupId) -> Result<Option<u64>>;
 }
 
 /// A change to one group's log, applied in the order of its fields.

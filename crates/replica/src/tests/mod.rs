@@ -5,6 +5,7 @@ mod disk;
 mod faults;
 mod history;
 mod recovery;
+mod replay;
 mod service;
 
 use std::cell::Cell;

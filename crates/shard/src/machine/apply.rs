@@ -7,20 +7,21 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Placement, SourceId};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 
+use super::allowance::{Allowance, Effort};
 use super::derive;
-use super::edits::{Edit, Edits};
+use super::edits::{Edit, Edited, Edits, HotRows};
+use super::lapse::Following;
 use super::layout::{Private, decode, encode};
 use super::log::Record;
 use super::reader::Shared;
 use super::status::Progress;
 use super::undo::Undo;
 use super::{State, ops};
-use crate::{Applied, Command, Ingest, Request};
+use crate::{Applied, Command, Ingest, Op, Request};
 
 /// An index that would owe more spans than this stops ingesting until it has repaid some.
 const MAX_DEBTS: usize = 4096;
@@ -32,6 +33,8 @@ pub(super) struct Applier<'a> {
     pub batch: &'a mut Batch,
     pub position: Position,
     pub record: Record,
+    pub allowance: Allowance,
+    pub effort: Effort,
     sources_changed: bool,
 }
 
@@ -43,7 +46,8 @@ impl<'a> Applier<'a> {
         position: Position,
     ) -> Self {
         let record = Record { position, offset: state.log_end, ..Record::default() };
-        Self { shared, state, batch, position, record, sources_changed: false }
+        let (allowance, effort) = Default::default();
+        Self { shared, state, batch, position, record, allowance, effort, sources_changed: false }
     }
 
     pub fn run(mut self, commands: Vec<Command>) -> Result<Vec<Applied>> {
@@ -114,36 +118,50 @@ impl<'a> Applier<'a> {
         let State { status, requests, derivers, halves, hot, .. } = &mut *self.state;
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let mut answer = |request| {
-            requests
-                .answer(request, self.position, |it| ops::run(it, &[], status, layout, &mut edits))
-        };
+        let mut run =
+            |it: &[Op]| ops::run(it, &[], status, layout, &mut edits, &mut self.allowance);
+        let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;
-        for deriver in derivers {
-            let stage = &status.sources[&deriver.source.id].stage;
-            let changes = deriver.follow(stage, layout, &mut edits)?;
-            // Nobody reads a source that is filling, except that an index is filled from the log.
-            if deriver.is_index() || !stage.is_filling() {
-                self.record.changes.extend(changes);
-            }
-        }
+        let mut following =
+            Following { status, edits: &mut edits, effort: &mut self.effort, lapsed: Vec::new() };
+        following.follow_all(
+            derivers,
+            layout,
+            |_| true,
+            |deriver, stage, changes| {
+                // Nobody reads a source that is filling, except that an index is filled from the log.
+                if deriver.is_index() || !stage.is_filling() {
+                    self.record.changes.extend(changes);
+                }
+            },
+        )?;
+        halves.follow(&mut following)?;
+        let lapsed = following.lapsed;
         let mut writes = commands.iter().flatten().flat_map(|request| &request.writes);
         self.record.loading |= writes.any(|ops| ops.first().is_some_and(|op| op.loading));
-        halves.follow(status, &mut edits)?;
         let edits = edits.finish();
         if self.keep(edits, Some(&self.shared.undo)) {
             self.state.status.visible = self.position;
+        }
+        if !lapsed.is_empty() {
+            self.lapse(&lapsed);
         }
         let position = self.state.status.visible;
         Ok(results.into_iter().map(|results| Applied::Written { position, results }).collect())
     }
 
     /// Moves edits into the batch, and says whether they changed anything.
-    pub fn keep(&mut self, edits: BTreeMap<Bytes, Edit>, undo: Option<&Undo>) -> bool {
+    pub fn keep(&mut self, edited: Edited, undo: Option<&Undo>) -> bool {
+        let Edited { wiped, rows: edits } = edited;
+        for wipe in &wiped {
+            self.shared.undo.wipe(wipe.table.0, self.position);
+            self.batch.delete_range(wipe.range.clone());
+            self.state.hot = HotRows::default();
+        }
         let changed = || edits.iter().filter(|(_, edit)| edit.is_change());
         if changed().next().is_none() {
-            return false;
+            return !wiped.is_empty();
         }
         if let Some(undo) = undo {
             undo.record(self.position, changed().map(|(key, edit)| (key, edit.old.as_ref())));

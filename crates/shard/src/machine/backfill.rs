@@ -44,6 +44,7 @@ impl Applier<'_> {
             let stage = Stage::Filling { through: None };
             sources.entry(*id).or_insert(Progress { stage, label: Epoch(0), debts: Vec::new() });
         }
+        self.lapse(&[]);
         self.renew_division();
         self.fill_instantly()
     }
@@ -103,7 +104,7 @@ impl Applier<'_> {
         self.state.status.sources[&source].stage.is_filling()
     }
 
-    fn set_stage(&mut self, source: SourceId, stage: Stage) {
+    pub(super) fn set_stage(&mut self, source: SourceId, stage: Stage) {
         self.sources_mut().get_mut(&source).expect("every source has its progress").stage = stage;
     }
 

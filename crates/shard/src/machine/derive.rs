@@ -12,8 +12,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tributary_schema::{Amount, Catalog, Change, Definition, Input, Placement, Source};
 use tributary_store::{KeyRange, PREFIX_LEN, Result};
-use tributary_value::{Direction, Expr, Row, Value, key, row};
+use tributary_value::{Direction, Expr, Row, Value, key, meter, row};
 
+use super::allowance::{Effort, ROW};
 use super::edits::{Edit, Edits};
 use super::layout::{Bucket, Layout, corrupt};
 use super::ops::passes;
@@ -22,6 +23,9 @@ use crate::KeyChanges;
 
 /// Room for an extended row, so that few have to grow.
 const USUAL_WIDTH: usize = 16;
+
+/// Most of an input's bytes are stepped over, which is this many times quicker than copying them.
+const READ_DISCOUNT: usize = 8;
 
 /// A source, with its inputs looked up in the catalog.
 pub(super) struct Deriver {
@@ -131,22 +135,27 @@ impl Deriver {
         self.source.definition.placement == Placement::Index
     }
 
-    /// Brings the source up to date with the edits, as far as `stage` covers them.
+    pub fn inputs(&self) -> impl Iterator<Item = &Relation> {
+        std::iter::once(&self.base).chain(&self.attachments)
+    }
+
+    /// Brings the source up to date with the edits, as far as `stage` covers them. If that takes
+    /// more than the `effort` left, it changes nothing and returns `None`.
     pub fn follow(
         &self,
         stage: &Stage,
         layout: &Layout,
         edits: &mut Edits,
-    ) -> Result<Vec<KeyChanges>> {
-        let mut affected = self.affected(edits)?;
-        affected.retain(|key| stage.covers(key));
+        effort: &mut Effort,
+    ) -> Result<Option<Vec<KeyChanges>>> {
+        let Some(affected) = self.affected(stage, edits, effort)? else { return Ok(None) };
         if affected.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
         }
         let mut deltas = Deltas::new(&self.source.definition);
         let (mut attached, mut row) = (Vec::new(), Row::with_capacity(USUAL_WIDTH));
         for key in affected {
-            let base = edits.versions(&key)?;
+            let (base, steps) = (edits.versions(&key)?, meter::taken());
             self.attach(&key, edits, &mut attached)?;
             row.clear();
             if self.join(&base, &attached, |edit| &edit.old, &mut row)? {
@@ -158,8 +167,13 @@ impl Deriver {
             if self.join(&base, &attached, |edit| &edit.new, &mut row)? {
                 deltas.add(&row, 1);
             }
+            let read = base.bytes() + attached.iter().map(Edit::bytes).sum::<usize>();
+            let bytes = ROW + read / READ_DISCOUNT + std::mem::take(&mut deltas.made);
+            if !effort.spend(bytes, meter::taken() - steps) {
+                return Ok(None);
+            }
         }
-        self.store(deltas, layout, edits)
+        self.store(deltas, layout, edits).map(Some)
     }
 
     /// Adds the entries of base rows that the source did not cover.
@@ -182,8 +196,13 @@ impl Deriver {
         self.store(deltas, layout, edits)
     }
 
-    /// The keys of the base rows whose entries may have changed.
-    fn affected(&self, edits: &Edits) -> Result<Vec<Bytes>> {
+    /// The keys of the covered base rows whose entries may have changed, unless they are too many.
+    fn affected(
+        &self,
+        stage: &Stage,
+        edits: &Edits,
+        effort: &mut Effort,
+    ) -> Result<Option<Vec<Bytes>>> {
         let edited = edits.changed_in(&self.base.range);
         let mut keys: Vec<Bytes> = edited.map(|(key, _)| key.clone()).collect();
         for relation in &self.attachments {
@@ -193,17 +212,29 @@ impl Deriver {
                     keys.push(prefix.into());
                     continue;
                 }
-                edits.scan_unedited(&KeyRange::prefix(&prefix), |key, _| {
+                effort.begin_fan_out();
+                let mut fits = true;
+                edits.scan_unedited(&KeyRange::prefix(&prefix), |key, row| {
+                    let is_covered = stage.covers(&key);
+                    fits = !is_covered || effort.fan_out(key.len() + row.len());
                     keys.push(key);
-                    ControlFlow::Continue(())
+                    if fits && is_covered {
+                        ControlFlow::Continue(())
+                    } else {
+                        ControlFlow::Break(())
+                    }
                 })?;
+                if !fits {
+                    return Ok(None);
+                }
             }
         }
+        keys.retain(|key| stage.covers(key));
         if !self.attachments.is_empty() {
             keys.sort_unstable();
             keys.dedup();
         }
-        Ok(keys)
+        Ok(Some(keys))
     }
 
     fn attach(&self, base_key: &[u8], edits: &mut Edits, attached: &mut Vec<Edit>) -> Result<()> {
@@ -277,6 +308,8 @@ struct Deltas<'a> {
     /// By key and then place, concatenated.
     places: BTreeMap<Bytes, Delta>,
     scratch: Vec<u8>,
+    /// The bytes of the entries that were computed.
+    made: usize,
 }
 
 #[derive(Default)]
@@ -289,7 +322,7 @@ struct Delta {
 
 impl<'a> Deltas<'a> {
     fn new(definition: &'a Definition) -> Self {
-        Self { definition, places: BTreeMap::new(), scratch: Vec::with_capacity(256) }
+        Self { definition, places: BTreeMap::new(), scratch: Vec::with_capacity(256), made: 0 }
     }
 
     /// A row leaves if `sign` is -1.
@@ -302,8 +335,10 @@ impl<'a> Deltas<'a> {
                 .or_insert(Delta { key_bytes, ..Delta::default() }),
         };
         let columns = &mut self.scratch;
+        self.made += columns.len();
         columns.clear();
         definition.columns.iter().for_each(|expr| row::write(columns, &eval(expr, row)));
+        self.made += columns.len();
         match &definition.tally {
             Some(sums) => {
                 let sums = sums.iter().map(|sum| eval(sum, row));

@@ -8,6 +8,7 @@ use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tributary_schema::TableId;
 use tributary_store::{KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, successor};
 
 /// The most that one generation of [`HotRows`] holds.
@@ -22,27 +23,48 @@ impl Edit {
     pub fn is_change(&self) -> bool {
         self.old != self.new
     }
+
+    pub fn bytes(&self) -> usize {
+        length(&self.old) + length(&self.new)
+    }
+}
+
+pub(super) struct Wipe {
+    pub table: TableId,
+    pub range: KeyRange,
+}
+
+/// What [`Edits`] come to: the wipes, and then the rows.
+pub(super) struct Edited {
+    pub wiped: Vec<Wipe>,
+    pub rows: BTreeMap<Bytes, Edit>,
 }
 
 pub(super) struct Edits<'a> {
     below: Overlay<'a>,
     hot: &'a mut HotRows,
     edits: BTreeMap<Bytes, Edit>,
-    /// What to put back if the current write fails.
-    trail: Vec<(Bytes, Option<Bytes>)>,
+    /// What to put back if the current write fails: a key's new row, or `None` if it had no edit.
+    trail: Vec<(Bytes, Option<Option<Bytes>>)>,
+    /// The tables whose stored rows are all deleted, under the edits. Those rows are never read.
+    wiped: Vec<Wipe>,
+    /// How many of those the current write cannot take back.
+    confirmed_wipes: usize,
     /// Keys that had no rows before the edits.
     vacant: Option<KeyRange>,
 }
 
 impl<'a> Edits<'a> {
     pub fn new(below: Overlay<'a>, hot: &'a mut HotRows) -> Self {
-        Self { below, hot, edits: BTreeMap::new(), trail: Vec::new(), vacant: None }
+        let (edits, trail, wiped) = Default::default();
+        Self { below, hot, edits, trail, wiped, confirmed_wipes: 0, vacant: None }
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match self.edits.get(key) {
             Some(edit) => Ok(edit.new.clone()),
             None if self.vacant.as_ref().is_some_and(|vacant| vacant.contains(key)) => Ok(None),
+            None if self.wiped.iter().any(|wipe| wipe.range.contains(key)) => Ok(None),
             None => self.below.get(key),
         }
     }
@@ -79,17 +101,52 @@ impl<'a> Edits<'a> {
 
     /// A [`Edits::set`] that [`Edits::roll_back`] undoes.
     pub fn set_tentatively(&mut self, key: Bytes, current: Option<Bytes>, new: Option<Bytes>) {
-        self.trail.push((key.clone(), current.clone()));
-        self.set(key, current, new);
+        let earlier = match self.edits.entry(key.clone()) {
+            btree_map::Entry::Occupied(edit) => {
+                Some(std::mem::replace(&mut edit.into_mut().new, new))
+            }
+            btree_map::Entry::Vacant(slot) => {
+                slot.insert(Edit { old: current, new });
+                None
+            }
+        };
+        self.trail.push((key, earlier));
+    }
+
+    /// Deletes every row of a table, in a time that does not depend on how many are stored.
+    pub fn wipe_tentatively(&mut self, wipe: Wipe) {
+        for (key, edit) in self.edits.range_mut::<[u8], _>(bounds(&wipe.range)) {
+            self.trail.extend(edit.new.take().map(|row| (key.clone(), Some(Some(row)))));
+        }
+        self.wiped.push(wipe);
+    }
+
+    /// Whether `range` lies in a table that was wiped.
+    pub fn has_wiped(&self, range: &KeyRange) -> bool {
+        self.wiped.iter().any(|wipe| wipe.range.contains(&range.start))
+    }
+
+    pub fn wiped_tables(&self) -> Vec<TableId> {
+        self.wiped.iter().map(|wipe| wipe.table).collect()
     }
 
     pub fn confirm(&mut self) {
         self.trail.clear();
+        // A row that was put back as it had been is a change all the same.
+        for wipe in &self.wiped[self.confirmed_wipes..] {
+            let edits = self.edits.range_mut::<[u8], _>(bounds(&wipe.range));
+            edits.for_each(|(_, edit)| edit.old = None);
+        }
+        self.confirmed_wipes = self.wiped.len();
     }
 
     pub fn roll_back(&mut self) {
-        while let Some((key, row)) = self.trail.pop() {
-            self.edits.get_mut(&key).expect("the trail names only edits").new = row;
+        self.wiped.truncate(self.confirmed_wipes);
+        while let Some((key, earlier)) = self.trail.pop() {
+            match earlier {
+                Some(row) => self.edits.get_mut(&key).expect("the trail names edits").new = row,
+                None => drop(self.edits.remove(&key)),
+            }
         }
     }
 
@@ -99,33 +156,40 @@ impl<'a> Edits<'a> {
         range: &KeyRange,
         mut visit: impl FnMut(Bytes, Bytes) -> ControlFlow<()>,
     ) -> Result<()> {
+        if self.has_wiped(range) {
+            return Ok(());
+        }
         self.below.scan(&range.start, &range.end, Order::Forward, &mut |key, row| {
             visit(Bytes::copy_from_slice(key), Bytes::copy_from_slice(row))
         })
     }
 
-    /// The rows in `range`, or `None` if there are more than about `most`.
-    pub fn scan(&self, range: &KeyRange, most: usize) -> Result<Option<BTreeMap<Bytes, Bytes>>> {
-        let mut rows = BTreeMap::new();
+    /// The rows in `range`, unless `admit` turns one down. It is told the size of each that is read.
+    pub fn scan(
+        &self,
+        range: &KeyRange,
+        mut admit: impl FnMut(usize) -> bool,
+    ) -> Result<Option<BTreeMap<Bytes, Bytes>>> {
+        let (mut rows, mut is_whole) = (BTreeMap::new(), true);
         self.scan_unedited(range, |key, row| {
+            is_whole = admit(key.len() + row.len());
             rows.insert(key, row);
-            if rows.len() > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if is_whole { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        if rows.len() > most {
-            return Ok(None);
-        }
-        for (key, edit) in self.changed_in(range) {
-            match &edit.new {
+        for (key, Edit { new, .. }) in self.edits.range::<[u8], _>(bounds(range)) {
+            if !(is_whole && admit(key.len() + length(new))) {
+                return Ok(None);
+            }
+            match new {
                 Some(row) => rows.insert(key.clone(), row.clone()),
                 None => rows.remove(key),
             };
         }
-        Ok(Some(rows))
+        Ok(is_whole.then_some(rows))
     }
 
     pub fn changed_in(&self, range: &KeyRange) -> impl Iterator<Item = (&Bytes, &Edit)> {
-        let bounds = (Bound::Included(&range.start[..]), Bound::Excluded(&range.end[..]));
-        self.edits.range::<[u8], _>(bounds).filter(|(_, edit)| edit.is_change())
+        self.edits.range::<[u8], _>(bounds(range)).filter(|(_, edit)| edit.is_change())
     }
 
     /// The new value of each changed key, in order.
@@ -134,9 +198,13 @@ impl<'a> Edits<'a> {
         changed.map(|(key, edit)| (key.clone(), edit.new.clone())).collect()
     }
 
-    pub fn finish(self) -> BTreeMap<Bytes, Edit> {
-        self.edits
+    pub fn finish(self) -> Edited {
+        Edited { wiped: self.wiped, rows: self.edits }
     }
+}
+
+fn bounds(range: &KeyRange) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    (Bound::Included(&range.start), Bound::Excluded(&range.end))
 }
 
 /// Rows that maintenance has read lately, such as a popular thread and its count.

@@ -22,6 +22,8 @@ use crate::{Page, ReadFailure};
 pub struct Frozen {
     hashes: RangeInclusive<u32>,
     snapshot: Arc<dyn store::Reader>,
+    /// The tables of which the snapshot has nothing that the moment has.
+    wiped: Vec<TableId>,
     corrections: Images,
 }
 
@@ -32,7 +34,10 @@ impl Reader {
             check_whole(moment, status)?;
             let snapshot = self.0.store.snapshot();
             let mut corrections = Images::new();
-            for table in tables {
+            let prepares = self.prepares(&moment.committed)?;
+            let prepares = || prepares.iter().flat_map(|record| &record.prepared);
+            let wiped: Vec<TableId> = prepares().flat_map(|it| it.wiped.clone()).collect();
+            for table in tables.iter().filter(|table| !wiped.contains(table)) {
                 if table.0 <= status.catalog.last_id && !status.catalog.tables.contains_key(table) {
                     return Err(ReadFailure::Gone);
                 }
@@ -41,10 +46,8 @@ impl Reader {
                     self.0.undo.images(&space, moment.position, |_| true)?.unwrap_or_default(),
                 );
             }
-            for record in self.prepares(&moment.committed)? {
-                corrections.extend(record.prepared.iter().flat_map(|it| it.rows.iter().cloned()));
-            }
-            Ok(Frozen { hashes: self.0.layout.hashes(), snapshot, corrections })
+            corrections.extend(prepares().flat_map(|it| it.rows.iter().cloned()));
+            Ok(Frozen { hashes: self.0.layout.hashes(), snapshot, wiped, corrections })
         })
     }
 }
@@ -63,7 +66,8 @@ impl Frozen {
             return Ok(Page { rows: Vec::new(), next: None });
         }
         let (mut rows, mut read, mut next) = (Images::new(), 0, None);
-        self.snapshot.scan(start, &end, Order::Forward, &mut |key, row| {
+        let stored_end = if self.wiped.contains(&table) { start } else { &end };
+        self.snapshot.scan(start, stored_end, Order::Forward, &mut |key, row| {
             rows.insert(Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(row)));
             read += key.len() + row.len();
             if read < bytes {

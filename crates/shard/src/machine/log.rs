@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{Birth, Position, Transaction, TransactionId};
-use tributary_schema::SourceId;
+use tributary_schema::{SourceId, TableId};
 
 use super::status::Locks;
 use crate::KeyChanges;
@@ -35,6 +35,8 @@ pub(super) struct Record {
     pub resolved: Vec<TransactionId>,
     pub backfilled: Vec<SourceId>,
     pub birth: Option<Birth>,
+    /// The sources whose changes are not known from here on.
+    pub lapsed: Vec<SourceId>,
 }
 
 /// What a transaction will do here if it commits.
@@ -46,6 +48,10 @@ pub(super) struct Prepared {
     pub rows: Vec<(Bytes, Option<Bytes>)>,
     /// For the sources that were filled at the time.
     pub changes: Vec<KeyChanges>,
+    /// The tables that lose all their rows before `rows` are stored.
+    pub wiped: Vec<TableId>,
+    /// The sources for which `changes` would have been too many.
+    pub lapsed: Vec<SourceId>,
 }
 
 impl Record {
@@ -56,6 +62,7 @@ impl Record {
             && self.resolved.is_empty()
             && self.backfilled.is_empty()
             && self.birth.is_none()
+            && self.lapsed.is_empty()
     }
 }
 

@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Blob, Entry, Window};
+use tributary_schema::{Blob, Entry, SourceId, Window};
 use tributary_store::{Order, PREFIX_LEN};
 use tributary_value::key;
 
 use super::layout::Bucket;
-use super::log::Record;
+use super::log::{Prepared, Record};
 use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
 use super::shape::{Scratch, Shape};
@@ -63,6 +63,15 @@ impl<'a> AsOf<'a> {
         committed: Vec<Arc<Record>>,
     ) -> Self {
         Self { shared, undo, position, committed }
+    }
+
+    fn prepared(&self) -> impl Iterator<Item = &Prepared> {
+        self.committed.iter().flat_map(|record| &record.prepared)
+    }
+
+    /// Whether a transaction that has committed is about to make the source lapse.
+    pub fn loses(&self, source: SourceId) -> bool {
+        self.prepared().any(|prepared| prepared.lapsed.contains(&source))
     }
 
     /// Fills in the windows at `slots`, which must be empty. After an error they are of no use.
@@ -186,6 +195,12 @@ impl<'a> AsOf<'a> {
         window: &mut Window,
         scratch: &mut Scratch,
     ) -> Answer<()> {
+        if let Shape::Table(it) = shape
+            && self.prepared().any(|prepared| prepared.wiped.contains(&it.table.id))
+        {
+            // The prepare locks the whole shard, so its rows are all that the table has.
+            return self.redo(window, shape, run, scratch);
+        }
         match run.single {
             true => self.get(shape, run, window, scratch)?,
             false => self.scan(shape, run, limit, window, scratch)?,
@@ -264,7 +279,7 @@ impl<'a> AsOf<'a> {
         run: &Run,
         scratch: &mut Scratch,
     ) -> Answer<()> {
-        for prepared in self.committed.iter().flat_map(|record| &record.prepared) {
+        for prepared in self.prepared() {
             if let Shape::Stored(source) = shape {
                 let key = &run.prefix[PREFIX_LEN..];
                 let keys = prepared.changes.iter();

@@ -6,15 +6,18 @@
 //! - An entry changes tables and the sources stored with them atomically.
 //! - While a prepare is pending, nothing else writes to the shard-key values that it locks. So its
 //!   changes commute with all that is logged meanwhile, and the cut may pass over it.
+//! - An entry takes bounded time and memory, whatever a client has put in it ([`allowance`]).
 //!
 //! The machine knows nothing of epochs. A caller brings the moment or span that it wants to a
 //! [`Reader`].
 
+mod allowance;
 mod apply;
 mod backfill;
 mod derive;
 mod edits;
 mod frozen;
+mod lapse;
 mod layout;
 mod log;
 mod lookup;
@@ -74,6 +77,8 @@ struct State {
     voters: Vec<Address>,
     /// The group that the last entry gave birth to.
     offspring: Option<GroupId>,
+    /// Whether a source has lapsed since the status was last published.
+    has_new_lapse: bool,
 }
 
 /// The state that is small and changes with most entries.
@@ -107,6 +112,9 @@ impl ShardMachine {
         self.shared.status.store(Arc::new(self.state.status.clone()));
         self.shared.open();
         self.shared.published.notify_waiters();
+        if std::mem::take(&mut self.state.has_new_lapse) {
+            self.shared.lapses.notify_waiters();
+        }
     }
 }
 

@@ -7,15 +7,17 @@ use bytes::Bytes;
 use tributary_epoch::ShardId;
 use tributary_schema::{Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, row, wire};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
-use super::edits::Edits;
+use super::allowance::{Allowance, ROW, read_row};
+use super::edits::{Edits, Wipe};
 use super::layout::{Bucket, Layout, corrupt};
 use super::status::{Extent, Locks, Status};
 use crate::{Expect, Failure, OnDuplicate, Op, Reply, Verb, WriteResult};
 
-/// The most rows that one op may go through. They are all held in memory, and apply waits.
-const MAX_ROWS: usize = 1 << 20;
+/// A table of fewer bytes than this on a shard, which is a few thousand narrow rows, is emptied row
+/// by row. That spares its caches and indexes from being built again.
+const SMALL_TABLE: usize = 512 << 10;
 
 /// For this many inserts under one shard key, one seek is cheaper than a lookup for each.
 const LONG_RUN: usize = 4;
@@ -48,10 +50,20 @@ pub(super) fn run(
     status: &Status,
     layout: &Layout,
     edits: &mut Edits,
+    allowance: &mut Allowance,
 ) -> store::Result<WriteResult> {
     if let Err(failure) = admit(ops, participants, status) {
         return Ok(Err(failure));
     }
+    allowance.run(ops, || run_admitted(ops, status, layout, edits))
+}
+
+fn run_admitted(
+    ops: &[Op],
+    status: &Status,
+    layout: &Layout,
+    edits: &mut Edits,
+) -> store::Result<WriteResult> {
     let mut replies = Vec::with_capacity(ops.len());
     for (at, op) in ops.iter().enumerate() {
         let table = &status.catalog.tables[&op.table];
@@ -153,6 +165,7 @@ impl Run<'_, '_> {
                     self.replace(found, &new)
                 })
             }
+            Verb::Delete { .. } if self.op.is_truncation() && !self.is_small()? => self.wipe(),
             Verb::Delete { key, filter } => {
                 self.find(key, filter.as_ref())?.into_iter().for_each(|found| self.delete(found));
                 Ok(())
@@ -164,15 +177,31 @@ impl Run<'_, '_> {
         }
     }
 
+    fn is_small(&self) -> Step<bool> {
+        let mut work = 0;
+        let rows = self.edits.scan(&self.layout.space(self.table.id.0), |bytes| {
+            work += ROW + bytes;
+            work <= SMALL_TABLE
+        })?;
+        meter::make(work)?;
+        Ok(rows.is_some())
+    }
+
+    fn wipe(&mut self) -> Step<()> {
+        let table = self.table.id;
+        self.edits.wipe_tentatively(Wipe { table, range: self.layout.space(table.0) });
+        Ok(())
+    }
+
     fn insert(&mut self, row: &Row, on_duplicate: &OnDuplicate) -> Step<()> {
         let key = self.check(row)?;
         if self.starts_run {
             self.edits.look_ahead(&key)?;
         }
         let Some(stored) = self.edits.get(&key)? else {
-            self.put(key, None, row);
-            return Ok(());
+            return self.put(key, None, row);
         };
+        read_row(stored.len())?;
         match on_duplicate {
             OnDuplicate::Fail => Err(duplicate(self.table, row).into()),
             OnDuplicate::Nothing => Ok(()),
@@ -203,7 +232,7 @@ impl Run<'_, '_> {
             (None, Some(new)) => {
                 let key = self.stored_key(key)?;
                 self.check_at(&key, new)?;
-                self.put(key, None, new);
+                self.put(key, None, new)?;
             }
             (None, None) => {}
         }
@@ -213,14 +242,18 @@ impl Run<'_, '_> {
     fn find(&self, prefix: &Row, filter: Option<&Expr>) -> Step<Vec<Found>> {
         let rows: Vec<(Bytes, Bytes)> = if prefix.len() >= self.table.key.len() {
             let key = self.stored_key(prefix)?;
-            self.edits.get(&key)?.map(|stored| (key, stored)).into_iter().collect()
+            let stored = self.edits.get(&key)?;
+            read_row(stored.as_ref().map_or(0, Bytes::len))?;
+            stored.map(|stored| (key, stored)).into_iter().collect()
         } else {
             let range = match prefix.is_empty() {
                 true => self.layout.space(self.table.id.0),
                 false => KeyRange::prefix(&self.stored_key(prefix)?),
             };
-            let rows = self.edits.scan(&range, MAX_ROWS)?.ok_or_else(too_many_rows)?;
-            rows.into_iter().collect()
+            let rows = self.edits.scan(&range, |bytes| read_row(bytes).is_ok())?;
+            // This fails if the scan was cut short.
+            meter::spend(0)?;
+            rows.into_iter().flatten().collect()
         };
         let mut matches = Vec::new();
         for (key, stored) in rows {
@@ -245,13 +278,16 @@ impl Run<'_, '_> {
 
     fn replace(&mut self, found: Found, new: &Row) -> Step<()> {
         self.check_at(&found.key, new)?;
-        self.put(found.key, Some(found.stored), new);
-        Ok(())
+        self.put(found.key, Some(found.stored), new)
     }
 
-    fn put(&mut self, key: Bytes, current: Option<Bytes>, row: &Row) {
-        self.edits.set_tentatively(key, current, Some(row::encode(row).into()));
+    fn put(&mut self, key: Bytes, current: Option<Bytes>, row: &Row) -> Step<()> {
+        // Before it is encoded, which copies a value as often as the row holds it.
+        meter::make(row::check_size(row)?)?;
+        let stored = row::encode(row);
+        self.edits.set_tentatively(key, current, Some(stored.into()));
         self.count(row);
+        Ok(())
     }
 
     fn delete(&mut self, found: Found) {
@@ -344,12 +380,6 @@ pub fn duplicate(table: &Table, row: &Row) -> SqlError {
     let message = format!("duplicate key value violates unique constraint \"{}\"", table.key_name);
     SqlError::new(SqlState::UNIQUE_VIOLATION, message)
         .with_detail(format!("Key ({})=({values}) already exists.", names.join(", ")))
-}
-
-fn too_many_rows() -> SqlError {
-    let message = format!("a write may go through at most {MAX_ROWS} rows on one shard");
-    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-        .with_hint("Split it into several statements, by primary key.")
 }
 
 /// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does.

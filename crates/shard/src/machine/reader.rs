@@ -46,6 +46,8 @@ pub(super) struct Shared {
     pub recovering: AtomicBool,
     /// Told of each new `status`.
     pub published: Notify,
+    /// Told when that has a source that has newly lapsed.
+    pub lapses: Notify,
     /// Odd while the store may disagree with `status` in ways that undo does not cover.
     generation: AtomicU64,
 }
@@ -62,6 +64,7 @@ impl Shared {
             log_floor: AtomicU64::new(0),
             recovering: AtomicBool::new(false),
             published: Notify::new(),
+            lapses: Notify::new(),
             generation: AtomicU64::new(1),
         }
     }
@@ -112,6 +115,20 @@ impl Reader {
         self.0.published.notified()
     }
 
+    /// Waits until some sources have lapsed, and names them.
+    pub async fn lapsed(&self) -> Vec<SourceId> {
+        loop {
+            let (news, status) = (self.0.lapses.notified(), self.status());
+            let lapsed = status.sources.iter().filter(|(_, it)| it.stage == Stage::Lapsed);
+            let lapsed: Vec<SourceId> = lapsed.map(|(id, _)| *id).collect();
+            if !lapsed.is_empty() {
+                return lapsed;
+            }
+            drop(status);
+            news.await;
+        }
+    }
+
     /// One window for each range, exact at `moment`. Not for an index.
     ///
     /// A window has the first `limit` entries of its range, or all if there are fewer. Its boundary
@@ -143,7 +160,11 @@ impl Reader {
             if shape.is_shard_wide() {
                 check_whole(moment, status)?;
             }
-            self.as_of(moment)?.fill_in(&shape, sheet, slots)
+            let replica = self.as_of(moment)?;
+            if matches!(target, Target::Source(id) if replica.loses(*id)) {
+                return Err(ReadFailure::Behind);
+            }
+            replica.fill_in(&shape, sheet, slots)
         })
     }
 
@@ -215,6 +236,11 @@ impl Reader {
                 plain.push(record);
                 ControlFlow::Continue(())
             })?;
+            let lapsed = prepares.iter().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
+            let mut lapsed = lapsed.chain(plain.iter().flat_map(|it| &it.lapsed));
+            if let Some(source) = lapsed.find(|source| selection.reads(**source)) {
+                return known(*source, status).and(Err(ReadFailure::Behind));
+            }
             // A span may join those of several epochs. A prepare follows the earlier writes to its
             // keys and later ones wait for its outcome, so the order of the log is right throughout.
             let prepared =
@@ -346,6 +372,7 @@ fn known(id: SourceId, status: &Status) -> Answer<&Source> {
 fn shape_at(id: SourceId, position: Position, status: &Status) -> Answer<Shape<'_>> {
     let source = known(id, status)?;
     match (source.definition.placement, &status.sources[&id].stage) {
+        (_, Stage::Lapsed) => Err(ReadFailure::Behind),
         (Placement::Table, _) => Shape::source_in_table(source, &status.catalog),
         (Placement::Index, _) => Err(nonsense("an index cannot be read at a moment")),
         (_, Stage::Ready { at }) if *at <= position => Ok(Shape::Stored(source)),

@@ -66,10 +66,11 @@ impl Reporter {
         let records = || self.records.iter();
         let bulk: Vec<SourceId> = records().flat_map(|it| it.bulk.iter().copied()).collect();
         let riding = Riding { bytes: inline, loading: records().any(|it| it.loading) };
+        let lapsed = records().flat_map(|it| &it.lapsed);
         Report {
             after: self.after,
             through: self.through,
-            notices: notices(records().flat_map(|it| &it.changes), &bulk, catalog, riding),
+            notices: notices(records().flat_map(|it| &it.changes), &bulk, lapsed, catalog, riding),
             votes: records().flat_map(|record| votes(record, catalog, riding)).collect(),
             resolved: records().flat_map(|it| it.resolved.iter().copied()).collect(),
             backfilled: records().flat_map(|it| it.backfilled.iter().copied()).collect(),
@@ -80,7 +81,8 @@ impl Reporter {
 
 fn votes(record: &Record, catalog: &Catalog, riding: Riding) -> impl Iterator<Item = Vote> {
     let prepare = record.prepared.as_ref().map(|prepared| {
-        let notices = notices(prepared.changes.iter(), &[], catalog, riding);
+        let notices =
+            notices(prepared.changes.iter(), &[], prepared.lapsed.iter(), catalog, riding);
         let prepare = Some(Prepare { position: record.position, notices });
         Vote { transaction: prepared.transaction.clone(), prepare }
     });
@@ -91,6 +93,7 @@ fn votes(record: &Record, catalog: &Catalog, riding: Riding) -> impl Iterator<It
 fn notices<'a>(
     changes: impl Iterator<Item = &'a KeyChanges>,
     bulk: &[SourceId],
+    lapsed: impl Iterator<Item = &'a SourceId>,
     catalog: &Catalog,
     riding: Riding,
 ) -> Notices {
@@ -122,6 +125,7 @@ fn notices<'a>(
             }
         }
     }
+    notices.extend(lapsed.map(|&source| Notice::All { source }));
     Notices::new(notices, &riders)
 }
 

@@ -4,7 +4,7 @@
 //! source is stored as one run for the whole shard, so each half first gets a copy of its own,
 //! filled like a new source while writes go on. One entry then writes the child's own state.
 //!
-//! Invariant: at that entry no prepare is pending and every source is ready. The child inherits the
+//! Invariant: at that entry no prepare is pending and no source is filling. The child inherits the
 //! catalog, and the labels and debts of indexes. The parent keeps the change log, the votes and the
 //! memory of requests, since whoever needs those knows only the parent.
 
@@ -19,6 +19,7 @@ use super::apply::Applier;
 use super::backfill::chunk;
 use super::derive::Deriver;
 use super::edits::{Edits, HotRows};
+use super::lapse::Following;
 use super::layout::{Bucket, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
 use super::{Header, State};
@@ -61,9 +62,11 @@ impl Halves {
     }
 
     /// Brings the copies up to date with edits that every source has followed.
-    pub fn follow(&self, status: &Status, edits: &mut Edits) -> Result<()> {
-        let mut halves = self.0.iter();
-        halves.try_for_each(|it| it.deriver.follow(it.stage(status), &it.layout, edits).map(drop))
+    pub fn follow(&self, following: &mut Following) -> Result<()> {
+        let (mut halves, status) = (self.0.iter(), following.status);
+        halves.try_for_each(|it| {
+            following.follow(&it.deriver, it.stage(status), &it.layout).map(drop)
+        })
     }
 }
 
@@ -91,8 +94,11 @@ impl Applier<'_> {
         let State { status, halves, .. } = &mut *self.state;
         let Some(division) = status.division.as_mut().map(Arc::make_mut) else { return };
         let sources = &status.catalog.sources;
-        division.halves.retain(|id, _| sources.contains_key(id));
-        for it in sources.values().filter(|it| it.definition.placement == Placement::Scattered) {
+        let is_live = |id: &_| status.sources.get(id).is_some_and(|it| it.stage != Stage::Lapsed);
+        division.halves.retain(|id, _| is_live(id));
+        let scattered =
+            sources.values().filter(|it| it.definition.placement == Placement::Scattered);
+        for it in scattered.filter(|it| is_live(&it.id)) {
             division.halves.entry(it.id).or_insert([const { Stage::Filling { through: None } }; 2]);
         }
         self.batch.put(self.shared.layout.private(Private::Division), encode(division));

@@ -86,6 +86,8 @@ pub enum Stage {
     Filled { at: Position },
     /// It can be read at any moment from `at` on.
     Ready { at: Position },
+    /// A write changed more of it than one entry may. It is of no use, and will be replaced.
+    Lapsed,
 }
 
 impl Status {
@@ -145,7 +147,7 @@ impl Stage {
     /// Whether the pending prepare at `position` computed changes for the source.
     pub(super) fn was_filled_by(&self, position: Position) -> bool {
         match self {
-            Stage::Filling { .. } => false,
+            Stage::Filling { .. } | Stage::Lapsed => false,
             Stage::Filled { at } => *at < position,
             Stage::Ready { .. } => true,
         }

@@ -12,11 +12,13 @@ use tributary_epoch::{Outcome, Position, Transaction, Unresolved};
 use tributary_schema::TableId;
 use tributary_store::Result;
 
+use super::allowance::Effort;
 use super::apply::Applier;
-use super::edits::Edits;
+use super::edits::{Edits, Wipe};
+use super::lapse::Following;
 use super::layout::{Private, corrupt, encode, space_of};
 use super::log::{Prepared, Record};
-use super::status::Pending;
+use super::status::{Pending, Stage};
 use super::{State, ops};
 use crate::{Applied, Failure, Prepare, WriteResult};
 
@@ -34,25 +36,31 @@ impl Applier<'_> {
         let State { status, derivers, hot, .. } = &mut *self.state;
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let result = ops::run(&ops, &transaction.participants, status, layout, &mut edits)?;
+        let (shards, allowance) = (&transaction.participants, &mut self.allowance);
+        let result = ops::run(&ops, shards, status, layout, &mut edits, allowance)?;
         if matches!(result, Err(Failure::Locked { .. })) && !last_try {
             return Ok(Applied::Voted { position: status.visible, result });
         } else if result.is_err() {
             return Ok(self.vote(transaction, result));
         }
 
-        let (rows, mut changes) = (edits.images(), Vec::new());
-        for deriver in derivers {
-            let stage = &status.sources[&deriver.source.id].stage;
-            if !stage.is_filling() {
-                changes.extend(deriver.follow(stage, layout, &mut edits)?);
-            }
-        }
+        let (rows, wiped, mut changes) = (edits.images(), edits.wiped_tables(), Vec::new());
+        let mut following =
+            Following { status, edits: &mut edits, effort: &mut self.effort, lapsed: Vec::new() };
+        let is_filled = |stage: &Stage| !stage.is_filling();
+        following.follow_all(derivers, layout, is_filled, |_, _, found| changes.extend(found))?;
+        let lapsed = following.lapsed;
         let locks = ops::locks(&ops, status);
         let pending = Pending { transaction: transaction.clone(), locks: locks.clone() };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
-        self.record.prepared =
-            Some(Prepared { transaction: transaction.clone(), locks, rows, changes });
+        self.record.prepared = Some(Prepared {
+            transaction: transaction.clone(),
+            locks,
+            rows,
+            changes,
+            wiped,
+            lapsed,
+        });
         Ok(self.vote(transaction, result))
     }
 
@@ -106,23 +114,38 @@ impl Applier<'_> {
 
         let State { status, derivers, halves, hot, .. } = &mut *self.state;
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
+        let layout = &self.shared.layout;
+        for &table in &prepared.wiped {
+            edits.wipe_tentatively(Wipe { table, range: layout.space(table.0) });
+        }
+        edits.confirm();
         for (key, row) in &prepared.rows {
             if status.catalog.tables.contains_key(&TableId(space_of(key))) {
                 edits.set(key.clone(), edits.get(key)?, row.clone());
             }
         }
-        for deriver in derivers {
-            let stage = &status.sources[&deriver.source.id].stage;
-            let changes = deriver.follow(stage, &self.shared.layout, &mut edits)?;
-            // The prepare has no changes for a source that was filled after it. That source is not
-            // ready before this entry, so only an index, which is filled from the log, needs them.
-            if deriver.is_index() && !stage.was_filled_by(prepare) {
-                self.record.changes.extend(changes);
-            }
-        }
-        halves.follow(status, &mut edits)?;
+        // It has an effort of its own, as the prepare had, however many outcomes share the entry.
+        let (effort, lapsed) = (&mut Effort::default(), prepared.lapsed.clone());
+        let mut following = Following { status, edits: &mut edits, effort, lapsed };
+        following.follow_all(
+            derivers,
+            layout,
+            |_| true,
+            |deriver, stage, changes| {
+                // The prepare has no changes for a source that was filled after it. That source is not
+                // ready before this entry, so only an index, which is filled from the log, needs them.
+                if deriver.is_index() && !stage.was_filled_by(prepare) {
+                    self.record.changes.extend(changes);
+                }
+            },
+        )?;
+        halves.follow(&mut following)?;
+        let lapsed = following.lapsed;
         let edits = edits.finish();
         self.keep(edits, Some(&self.shared.undo));
+        if !lapsed.is_empty() {
+            self.lapse(&lapsed);
+        }
         Ok(())
     }
 

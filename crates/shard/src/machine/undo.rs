@@ -47,6 +47,8 @@ struct Chains {
     /// For each space, the last overwrite that is gone. A long scan of one table outlives the undo
     /// of writes to others.
     lost: FxHashMap<u32, Position>,
+    /// For each space, the last entry that emptied it without keeping anything here.
+    wiped: FxHashMap<u32, Position>,
     block: BytesMut,
 }
 
@@ -85,6 +87,7 @@ impl Undo {
             bytes: 0,
             floor: Position(0),
             lost: FxHashMap::default(),
+            wiped: FxHashMap::default(),
             block: BytesMut::new(),
         };
         let touched = (0..1 << SLOT_BITS).map(|_| AtomicU64::new(0)).collect();
@@ -100,6 +103,7 @@ impl Undo {
         chains.bytes = 0;
         chains.floor = position;
         chains.lost.clear();
+        chains.wiped.clear();
         self.newest.store(position.0, Ordering::SeqCst);
         self.touched.iter().for_each(|slot| slot.store(position.0, Ordering::SeqCst));
     }
@@ -120,6 +124,13 @@ impl Undo {
             chains.push(slot, position, key, before);
             self.touched[slot].store(position.0, Ordering::Release);
         }
+    }
+
+    /// From now on, a space cannot be read as it was before `position`.
+    pub fn wipe(&self, space: u32, position: Position) {
+        self.chains.write().wiped.insert(space, position);
+        self.newest.store(position.0, Ordering::SeqCst);
+        self.touched.iter().for_each(|slot| slot.store(position.0, Ordering::SeqCst));
     }
 
     /// Forgets what is only needed to read before `position`.
@@ -158,9 +169,13 @@ impl Undo {
                 images.insert(data.slice(..split), existed.then(|| data.slice(split..)));
             }
         };
+        let (chains, space) = (self.chains.read(), space_of(prefix));
+        if chains.wiped.get(&space).is_some_and(|wiped| position < *wiped) {
+            return Err(ReadFailure::TooOld);
+        }
         match slot {
-            Some(slot) => self.chains.read().walk(slot, position, &mut visit)?,
-            None => self.chains.read().walk_all(space_of(prefix), position, &mut visit)?,
+            Some(slot) => chains.walk(slot, position, &mut visit)?,
+            None => chains.walk_all(space, position, &mut visit)?,
         }
         Ok(Some(images))
     }

@@ -283,7 +283,7 @@ impl Ingester {
             return;
         }
         let catalog = self.context.cluster.catalog();
-        let Some(renewed) = catalog.with_source_renewed(index.source) else { return };
+        let Some(renewed) = catalog.with_sources_renewed(&[index.source]) else { return };
         let (source, shard) = (index.source.0, self.context.shard.id.0);
         tracing::warn!(source, shard, "an index fell too far behind, and will be rebuilt");
         // If this fails, the next batch finds the index as it was.

@@ -22,6 +22,7 @@ use tributary_replica::{Proposal, ProposeError};
 
 use super::ingest::Ingester;
 use super::queue::{Candidate, Job, Queue, Write};
+use super::renew::renew_lapsed;
 use super::{Context, Task};
 use crate::messages::{Ballot, Declined, Results};
 use crate::{Applied, Command, ReadFailure};
@@ -113,6 +114,7 @@ impl<'a> Leader<'a> {
         let (labels, mut ingested) = watch::channel(Vec::new());
         let ingester = Ingester { context: self.context.clone(), term: self.term, labels };
         let _ingesting = Task(self.context.host.spawn(ingester.run()));
+        let _renewing = Task(self.context.host.spawn(renew_lapsed(self.context.clone())));
         let mut schema = self.context.cluster.watch_schema();
         let mut membership = self.context.cluster.watch_membership();
         self.context.lookups.store(0, Relaxed);

@@ -8,6 +8,7 @@ mod ingest;
 mod leader;
 mod queue;
 mod reads;
+mod renew;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! The shard's state machine, driven directly: no Raft, no sequencer and no network.
 
+mod bounds;
 mod fixture;
 mod generate;
 mod model;

@@ -8,3 +8,4 @@ mod majorities;
 mod outages;
 mod seeds;
 mod stage;
+mod sweeps;

@@ -13,9 +13,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
-    BlockBasedOptions, BlockBasedTablePinningTier, Cache, DB, DBCompressionType,
-    DataBlockIndexType, Env, ErrorKind, IngestExternalFileOptions, Options, ReadOptions,
-    SliceTransform, Snapshot, SstFileWriter, WriteBatch, WriteOptions, properties,
+    BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction, Cache,
+    CompactOptions, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
+    IngestExternalFileOptions, Options, ReadOptions, SliceTransform, Snapshot, SstFileWriter,
+    WriteBatch, WriteOptions, properties,
 };
 
 use super::buffer::Buffer;
@@ -161,6 +162,18 @@ impl Disk {
 
     pub fn flush(&self) -> Result<()> {
         noting(self.db.path(), self.db.flush())
+    }
+
+    /// Blocks until what has been deleted in `range` is gone from the files.
+    pub fn compact(&self, range: &KeyRange) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        self.db.compact_range_opt(Some(&range.start), Some(&range.end), &options);
+    }
+
+    pub fn path(&self) -> &Path {
+        self.db.path()
     }
 
     pub fn approximate_bytes(&self, ranges: &[KeyRange]) -> u64 {

@@ -13,6 +13,7 @@ mod buffer;
 mod cursors;
 mod disk;
 mod pace;
+mod reclaim;
 mod upkeep;
 
 use std::path::Path;
@@ -30,6 +31,7 @@ use self::buffer::{Buffer, Buffered};
 use self::cursors::{Iterators, seeks_within_prefix};
 use self::disk::{Disk, DiskSnapshot};
 use self::pace::Hurry;
+use self::reclaim::Deleted;
 use self::upkeep::Upkeep;
 use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, corruption};
 
@@ -41,6 +43,7 @@ const CHORES_INTERVAL: Duration = Duration::from_secs(1);
 pub struct RocksStore {
     shared: Arc<Shared>,
     saver: Option<JoinHandle<()>>,
+    reclaimer: Option<JoinHandle<()>>,
 }
 
 struct Shared {
@@ -50,6 +53,7 @@ struct Shared {
     saving: Mutex<()>,
     buffer_bytes: usize,
     hurry: Hurry,
+    deleted: Deleted,
     /// What the saver met, for the next writer to report.
     failure: OnceLock<Error>,
     closing: AtomicBool,
@@ -78,13 +82,17 @@ impl RocksStore {
             saving: Mutex::default(),
             buffer_bytes,
             hurry,
+            deleted: Deleted::default(),
             failure: OnceLock::new(),
             closing: AtomicBool::new(false),
         });
-        let saver = std::thread::Builder::new().name("saver".into());
-        let theirs = shared.clone();
-        let saver = saver.spawn(move || theirs.run_saver()).map_err(disk::io)?;
-        Ok(Self { shared, saver: Some(saver) })
+        let start = |name: &str, run: fn(&Shared)| {
+            let (thread, shared) = (std::thread::Builder::new().name(name.into()), shared.clone());
+            thread.spawn(move || run(&shared)).map(Some).map_err(disk::io)
+        };
+        let saver = start("saver", Shared::run_saver)?;
+        let reclaimer = start("reclaimer", Shared::run_reclaimer)?;
+        Ok(Self { shared, saver, reclaimer })
     }
 
     /// Reads from `start` on for about `time`, only to check checksums. Returns where to go on,
@@ -97,9 +105,9 @@ impl RocksStore {
 impl Drop for RocksStore {
     fn drop(&mut self) {
         self.shared.closing.store(true, SeqCst);
-        if let Some(saver) = self.saver.take() {
-            saver.thread().unpark();
-            _ = saver.join();
+        for thread in [self.saver.take(), self.reclaimer.take()].into_iter().flatten() {
+            thread.thread().unpark();
+            _ = thread.join();
         }
     }
 }
@@ -108,7 +116,7 @@ impl Shared {
     fn run_saver(&self) {
         pace::lower_priority();
         let (mut upkeep, mut last_chores) = (Upkeep::default(), Instant::now());
-        while !self.closing.load(SeqCst) {
+        while !self.is_closing() {
             let mut done = Ok(());
             if self.layers.read().active.bytes() >= self.buffer_bytes {
                 done = self.save();
@@ -134,6 +142,10 @@ impl Shared {
         // Idle iterators would pin files that have been compacted away.
         self.renew_iterators();
         Ok(())
+    }
+
+    fn is_closing(&self) -> bool {
+        self.closing.load(SeqCst)
     }
 
     fn check(&self) -> Result<()> {
@@ -188,6 +200,7 @@ impl Shared {
         let keys = batch.keys.iter().map(|(key, write)| (&key[..], write.value.as_deref()));
         self.disk.write(ranges, keys, bytes)?;
         self.renew_iterators();
+        self.deleted.add(&batch.ranges);
         Ok(())
     }
 }
@@ -249,6 +262,7 @@ impl Store for RocksStore {
         layers.active.absorb(batch);
         let buffered = layers.active.bytes();
         drop(layers);
+        shared.deleted.add(&batch.ranges);
         if buffered >= limit * 3 / 2 {
             shared.hurry.set(true);
             return shared.save();

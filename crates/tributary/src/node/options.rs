@@ -8,10 +8,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tributary_epoch::Splitting;
 use tributary_host::{Address, Bug};
 use tributary_node::Config;
+use tributary_replica::GroupId;
 use tributary_security::NodeSecrets;
 
 use crate::size::Size;
@@ -60,6 +61,9 @@ pub struct Options {
     /// Go on from what is left when a majority of a group's disks are lost. Read the runbook first
     #[arg(long, env = "TRIBUTARY_ACCEPT_DATA_LOSS")]
     accept_data_loss: bool,
+    /// Leave out a log entry that every replica dies of. Read the runbook first
+    #[arg(long, value_name = "GROUP:INDEX", value_delimiter = ',', value_parser = entry, env = "TRIBUTARY_SKIP_ENTRY")]
+    skip_entry: Vec<(GroupId, u64)>,
     /// The least time between epochs under load. More saves CPU, and makes writes wait longer
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
     epoch_spacing: u16,
@@ -106,6 +110,12 @@ pub fn host_and_port(text: &str) -> Result<Address, &'static str> {
     }
 }
 
+fn entry(text: &str) -> Result<(GroupId, u64)> {
+    let (group, index) =
+        text.split_once(':').context("write it as the log does, such as 7:1234")?;
+    Ok((GroupId(group.parse()?), index.parse()?))
+}
+
 impl Options {
     pub(super) fn check(&self) -> Result<()> {
         for (flag, address) in [("--peer", self.peer), ("--sql", self.sql), ("--http", self.http)] {
@@ -145,6 +155,7 @@ impl Options {
         config.cluster.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
         config.replicas.beat = Duration::from_millis(self.write_beat.into());
         config.replicas.accepts_loss = self.accept_data_loss;
+        config.replicas.skipped.clone_from(&self.skip_entry);
         config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);
         config.cluster.inline_bytes = self.inline_size.0;
         let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };

@@ -1,0 +1,70 @@
+//! An entry that stops the node whenever it is applied.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use tributary_host::memory::Network;
+use tributary_store::{Batch, Error, KeyRange, Result};
+
+use super::cluster::{Disk, SECOND, simulate};
+use crate::{EntryId, Goal, Group, GroupId, Log, Machine, Options, Replicas};
+
+const GROUP: GroupId = GroupId(3);
+
+/// A command says whether it is fatal.
+struct Fragile;
+
+impl Machine for Fragile {
+    type Command = bool;
+    type Reply = u64;
+
+    fn load(&mut self, _: EntryId) -> Result<()> {
+        Ok(())
+    }
+
+    fn apply(&mut self, entry: EntryId, commands: Vec<bool>, _: &mut Batch) -> Result<Vec<u64>> {
+        let reply = |fatal| if fatal { Err(Error::Io("fatal".into())) } else { Ok(entry.index) };
+        commands.into_iter().map(reply).collect()
+    }
+
+    fn written(&mut self, _: EntryId) {}
+
+    fn ranges(&self) -> Vec<KeyRange> {
+        Vec::new()
+    }
+
+    fn unload(&mut self) {}
+}
+
+async fn start(disk: &Disk, skipped: Vec<(GroupId, u64)>) -> (Network, Group<Fragile>) {
+    let (network, address) = (Network::new(1), "a:1".into());
+    let (store, log) = (Arc::new(disk.store.clone()), Arc::new(disk.log.clone()));
+    let options = Options { skipped, ..Options::default() };
+    let replicas = Replicas::start(network.start(&address), store, log, options);
+    let group = replicas.open(GROUP, &[address], Fragile);
+    group.steer(Goal::default());
+    sleep(5 * SECOND).await;
+    (network, group)
+}
+
+#[test]
+fn an_entry_that_is_fatal_twice_is_named_and_can_be_skipped() {
+    simulate(async {
+        let disk = Disk::empty();
+        let (_network, group) = start(&disk, Vec::new()).await;
+        let fatal = group.propose(&false).await.unwrap() + 1;
+        drop(group.propose(&true));
+        sleep(SECOND).await;
+        assert_eq!(disk.log.applying(GROUP), Ok(None));
+
+        let disk = disk.image();
+        let (network, _) = start(&disk, Vec::new()).await;
+        assert_eq!(network.failures().len(), 1);
+        assert_eq!(disk.log.applying(GROUP), Ok(Some(fatal)));
+
+        let disk = disk.image();
+        let (_network, group) = start(&disk, vec![(GROUP, fatal)]).await;
+        assert!(group.propose(&false).await.is_ok());
+        assert_eq!(disk.log.applying(GROUP), Ok(None));
+    });
+}

@@ -1,0 +1,132 @@
+//! How much work one log entry may cause.
+//!
+//! A shard applies one entry at a time, on every replica and again after a restart, so an entry
+//! that took minutes or gigabytes would stop its log for good. Work is counted in the [`meter`]'s
+//! steps. Each byte that is read or made costs some, so that bounds memory and time alike.
+//!
+//! Each write brings a share of its own, in proportion to the room that it takes in the log, which
+//! is enough for ordinary rows. What it needs beyond that comes from a reserve that the entry's
+//! writes have in common. So a costly write cannot make an ordinary one fail, and a thousand costly
+//! ones in one entry take no longer than one.
+//!
+//! Invariant: the count depends only on the entry and the stored rows, never on a clock or on what
+//! is cached, so every replica stops at the same point.
+
+use tributary_value::meter::{self, STEPS_PER_BYTE};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value};
+
+use crate::{Expect, Failure, Op, Verb, WriteResult};
+
+/// What finding and decoding a row costs apart from its bytes, as so many more bytes.
+pub(super) const ROW: usize = 128;
+/// About a second at most. That is enough to go through a million narrow rows.
+const RESERVE: u64 = 1 << 30;
+/// An op's own share: this much, and enough to copy the values that it carries a few times.
+const SHARE_OF_OP: u64 = 16 << 10;
+const SHARE_OF_BYTE: u64 = 4 * STEPS_PER_BYTE;
+
+/// The most that deriving sources may cost in one entry: a few of them after the largest write.
+const DERIVING: u64 = 2 << 30;
+/// How many rows an entry may derive again because a row that is attached to them has changed,
+/// which takes some tens of milliseconds. Each such changed row adds a few.
+const FAN_OUT: usize = 32 << 10;
+const FAN_OUT_OF_ROW: usize = 16;
+
+/// Counts a stored row that a write reads.
+pub(super) fn read_row(bytes: usize) -> SqlResult<()> {
+    meter::make(ROW + bytes)
+}
+
+/// What is left for the writes of an entry.
+pub(super) struct Allowance {
+    reserve: u64,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { reserve: RESERVE }
+    }
+}
+
+impl Allowance {
+    /// Runs one write under a meter. What it leaves of its share is not passed on.
+    pub fn run<E>(
+        &mut self,
+        ops: &[Op],
+        write: impl FnOnce() -> Result<WriteResult, E>,
+    ) -> Result<WriteResult, E> {
+        let share: u64 =
+            ops.iter().map(|op| SHARE_OF_OP + SHARE_OF_BYTE * carried(op) as u64).sum();
+        let mut meter = Meter::new(share + self.reserve);
+        let mut result = meter.run(write)?;
+        if meter.used() >= share + self.reserve
+            && let Err(Failure::Error { error, .. }) = &mut result
+        {
+            *error = self.exceeded();
+        }
+        self.reserve = self.reserve.saturating_sub(meter.used().saturating_sub(share));
+        Ok(result)
+    }
+
+    fn exceeded(&self) -> SqlError {
+        if self.reserve < RESERVE - RESERVE / 16 {
+            return SqlError::refused("the shard is busy with other costly writes");
+        }
+        SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the write is too much work for one shard")
+            .with_detail("It may take about a second there, and read and make about 256 MiB.")
+            .with_hint("Split it into several statements, by primary key.")
+    }
+}
+
+/// The bytes of the rows that an op holds.
+fn carried(op: &Op) -> usize {
+    let bytes = |row: &Vec<Value>| row.iter().map(|value| 8 + value.weight()).sum::<usize>();
+    let written = match &op.verb {
+        Verb::Insert { row, .. } => bytes(row),
+        Verb::Swap { old, new, .. } => old.iter().chain(new).map(bytes).sum(),
+        Verb::Update { set, .. } => {
+            set.iter().filter_map(|(_, expr)| expr.as_const()).map(Value::weight).sum()
+        }
+        Verb::Delete { .. } | Verb::Read { .. } => 0,
+    };
+    match &op.expect {
+        Some(Expect::Rows(rows)) => written + rows.iter().map(|it| ROW + bytes(it)).sum::<usize>(),
+        _ => written,
+    }
+}
+
+/// What is left for deriving the sources. A write never fails on account of a cache, so a source
+/// that would take more [lapses](super::lapse) instead.
+pub(super) struct Effort {
+    steps: u64,
+    fan_out: usize,
+}
+
+impl Default for Effort {
+    fn default() -> Self {
+        Self { steps: DERIVING, fan_out: FAN_OUT }
+    }
+}
+
+impl Effort {
+    /// For bytes that were handled, and steps of evaluation. Says whether there was that much.
+    #[must_use]
+    pub fn spend(&mut self, bytes: usize, steps: u64) -> bool {
+        let left = self.steps.checked_sub(bytes as u64 * STEPS_PER_BYTE + steps);
+        self.steps = left.unwrap_or(0);
+        left.is_some()
+    }
+
+    /// For each changed row that others are attached to.
+    pub fn begin_fan_out(&mut self) {
+        self.fan_out += FAN_OUT_OF_ROW;
+    }
+
+    /// For each of those others. Says whether there was room for it.
+    #[must_use]
+    pub fn fan_out(&mut self, bytes: usize) -> bool {
+        let fits = self.fan_out > 0;
+        self.fan_out = self.fan_out.saturating_sub(1);
+        fits && self.spend(bytes, 0)
+    }
+}

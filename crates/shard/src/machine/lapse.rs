@@ -1,0 +1,95 @@
+//! Keeping every source in step with a write, or giving one up when that is too much for one entry.
+//!
+//! A small write can change millions of a source's entries: it may empty their table, or change a
+//! row that they are all attached to. The source then *lapses*. The write goes ahead without it, and
+//! the shard's leader replaces it in the catalog with an equal one (`service/renew.rs`), which is
+//! filled in small steps like any new source.
+//!
+//! Invariant: nobody learns anything from a source that has lapsed. The entry's report has a notice
+//! for all of its keys, and both a pull of that span and a lookup wait until the source is dropped,
+//! and then fail. So it does not matter that later writes leave it alone and send no notices.
+
+use tributary_schema::SourceId;
+use tributary_store::Result;
+
+use super::State;
+use super::allowance::Effort;
+use super::apply::Applier;
+use super::derive::{Deriver, tallies};
+use super::edits::Edits;
+use super::layout::Layout;
+use super::status::{Stage, Status};
+use crate::KeyChanges;
+
+/// One pass of the sources over some edits.
+pub(super) struct Following<'f, 'a> {
+    pub status: &'f Status,
+    pub edits: &'f mut Edits<'a>,
+    pub effort: &'f mut Effort,
+    /// The sources that could not follow.
+    pub lapsed: Vec<SourceId>,
+}
+
+impl Following<'_, '_> {
+    /// Brings a source, or a copy of it, up to date as far as `stage` covers the edits.
+    pub fn follow(
+        &mut self,
+        deriver: &Deriver,
+        stage: &Stage,
+        layout: &Layout,
+    ) -> Result<Vec<KeyChanges>> {
+        let source = &deriver.source;
+        let is_idle = matches!(stage, Stage::Lapsed | Stage::Filling { through: None });
+        if is_idle || self.lapsed.contains(&source.id) {
+            return Ok(Vec::new());
+        }
+        let has_lost_input = deriver.inputs().any(|input| self.edits.has_wiped(&input.range))
+            || tallies(&source.definition).any(|tally| self.lapsed.contains(&tally));
+        let changes = match has_lost_input {
+            true => None,
+            false => deriver.follow(stage, layout, self.edits, self.effort)?,
+        };
+        self.lapsed.extend(changes.is_none().then_some(source.id));
+        Ok(changes.unwrap_or_default())
+    }
+
+    /// Takes each source in turn whose stage is `wanted`, and hands its changes to `found`.
+    pub fn follow_all(
+        &mut self,
+        derivers: &[Deriver],
+        layout: &Layout,
+        wanted: impl Fn(&Stage) -> bool,
+        mut found: impl FnMut(&Deriver, &Stage, Vec<KeyChanges>),
+    ) -> Result<()> {
+        for deriver in derivers {
+            let stage = &self.status.sources[&deriver.source.id].stage;
+            if wanted(stage) {
+                found(deriver, stage, self.follow(deriver, stage, layout)?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Applier<'_> {
+    /// Gives up these sources, and those that read one that has lapsed.
+    pub(super) fn lapse(&mut self, sources: &[SourceId]) {
+        let before = self.record.lapsed.len();
+        for at in 0..self.state.derivers.len() {
+            let State { status, derivers, .. } = &*self.state;
+            let source = &derivers[at].source;
+            let has_lapsed = |id| status.sources[&id].stage == Stage::Lapsed;
+            let is_lost =
+                sources.contains(&source.id) || tallies(&source.definition).any(has_lapsed);
+            if is_lost && !has_lapsed(source.id) {
+                self.record.lapsed.push(source.id);
+                self.set_stage(source.id, Stage::Lapsed);
+            }
+        }
+        if self.record.lapsed.len() > before {
+            self.state.has_new_lapse = true;
+            self.state.status.visible = self.position;
+            self.renew_division();
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Entries that would be too much work: they fail, or their sources lapse, and the log goes on.
+
+use std::sync::Arc;
+
+use tributary_epoch::{Epoch, Moment, Notice, Outcome, Position, ShardId, Span, Unresolved};
+use tributary_schema::*;
+use tributary_shard::*;
+use tributary_value::{Comparison, Expr, Row, SqlState, Value, row};
+
+use crate::fixture::*;
+
+/// More than are emptied one by one, or derived again for one changed row.
+const MANY: i64 = 40_000;
+const MIB: usize = 1 << 20;
+
+fn truncate(table: &Table) -> Op {
+    Op::new(table, Verb::Delete { key: Row::new(), filter: None })
+}
+
+fn update(table: &Table, id: i64, filter: Option<Expr>, set: Vec<(usize, Expr)>) -> Op {
+    Op::new(table, Verb::Update { key: ints(&[id]), filter, set })
+}
+
+fn rows(replica: &Replica, table: &Table, at: &Moment) -> Result<Vec<Row>, ReadFailure> {
+    let target = Target::Table(Arc::new(rows_of(table, 0)));
+    let window = replica.reader.lookup(&target, at, &[whole_key(&[])])?.remove(0);
+    Ok(window.entries.iter().map(|entry| row::decode(&entry.row).unwrap()).collect())
+}
+
+fn read(replica: &Replica, source: u32, at: &Moment) -> Result<Vec<Row>, ReadFailure> {
+    let target = Target::Source(SourceId(source));
+    let window = replica.reader.lookup(&target, at, &[whole_key(&[7])])?.remove(0);
+    Ok(window.entries.iter().map(|entry| row::decode(&entry.row).unwrap()).collect())
+}
+
+fn pull(replica: &Replica, source: u32, span: &Span) -> Result<Vec<KeyChanges>, ReadFailure> {
+    let selection = Selection::Named { hashes: Vec::new(), sources: vec![SourceId(source)] };
+    replica.reader.changes(span, &selection)
+}
+
+fn span(after: Position, through: Position, prepares: &[Position]) -> Span {
+    Span { shard: ShardId(1), after, through, prepares: prepares.to_vec() }
+}
+
+fn state(result: &WriteResult) -> Option<SqlState> {
+    match result {
+        Ok(_) => None,
+        Err(Failure::Error { error, .. }) => Some(error.state),
+        Err(other) => panic!("{other:?}"),
+    }
+}
+
+fn lapsed(replica: &Replica) -> Vec<SourceId> {
+    let status = replica.reader.status();
+    status.sources.iter().filter(|(_, it)| it.stage == Stage::Lapsed).map(|it| *it.0).collect()
+}
+
+/// Does what the leader would, and fills the new sources.
+fn renew(replica: &mut Replica) {
+    let catalog = replica.reader.status().catalog.clone();
+    let renewed = catalog.with_sources_renewed(&lapsed(replica)).unwrap();
+    replica.commit(Command::Catalog(Arc::new(Catalog { version: catalog.version + 1, ..renewed })));
+    while replica.reader.status().is_backfilling() {
+        replica.commit(Command::Backfill { rows: 8192 });
+    }
+}
+
+/// Many votes for thread 7. Source 3 counts them, 4 adds up the thread's weight for each, and 5
+/// reads 4.
+fn crowded() -> (Replica, Table, Table) {
+    let (votes, threads) = (table(1, 2, 3), table(2, 1, 2));
+    let attach = |input| vec![Attachment { input, key_length: 1, required: true }];
+    let thread = Input::Table { table: threads.id, width: 2 };
+    let weighed = Definition { attachments: attach(thread), ..tally_of(&votes, &[4]) };
+    let ranked = Definition {
+        attachments: attach(Input::Tally(SourceId(4))),
+        columns: columns([4]),
+        placement: Placement::Summary,
+        ..rows_of(&threads, 1)
+    };
+    let sources = [tally_of(&votes, &[]), weighed, ranked];
+    let mut replica = Replica::with(&catalog(&[votes.clone(), threads.clone()], &sources));
+    replica.write(vec![insert(&threads, &[7, 1])]).unwrap();
+    replica.write((0..MANY).map(|user| insert(&votes, &[7, user, 0])).collect()).unwrap();
+    (replica, votes, threads)
+}
+
+#[test]
+fn a_row_that_too_many_depend_on_changes_at_once_and_its_sources_are_built_again() {
+    let (mut replica, _, threads) = crowded();
+    let before = replica.last();
+    replica.write(vec![update(&threads, 7, None, vec![(1, Expr::Const(Value::Int(3)))])]).unwrap();
+    let (now, changed) = (moment(replica.last()), span(before, replica.last(), &[]));
+    let notices = replica.reader.report(before, 0).unwrap().unwrap().notices;
+    assert_eq!(*notices, [4, 5].map(|id| Notice::All { source: SourceId(id) }));
+    for _ in 0..2 {
+        assert_eq!(read(&replica, 3, &now), Ok(vec![ints(&[7, MANY])]));
+        for source in [4, 5] {
+            assert_eq!(read(&replica, source, &now), Err(ReadFailure::Behind));
+            assert_eq!(pull(&replica, source, &changed), Err(ReadFailure::Behind));
+        }
+        replica.restart();
+    }
+    renew(&mut replica);
+    assert_eq!(pull(&replica, 4, &changed), Err(ReadFailure::Gone));
+    assert_eq!(read(&replica, 7, &moment(replica.last())), Ok(vec![ints(&[3 * MANY])]));
+}
+
+#[test]
+fn a_new_source_over_one_that_has_lapsed_is_never_ready() {
+    let (mut replica, votes, threads) = crowded();
+    replica.write(vec![truncate(&votes)]).unwrap();
+    let mut catalog = Catalog { version: 2, ..Catalog::clone(&replica.reader.status().catalog) };
+    let attachments =
+        vec![Attachment { input: Input::Tally(SourceId(3)), key_length: 1, required: true }];
+    let late = Definition { attachments, placement: Placement::Summary, ..rows_of(&threads, 1) };
+    let late = add_source(&mut catalog, late);
+    replica.commit(Command::Catalog(Arc::new(catalog)));
+    assert!(lapsed(&replica).contains(&late));
+}
+
+#[test]
+fn truncating_a_large_table_is_part_of_its_write() {
+    let (mut replica, votes, _) = crowded();
+    let before = moment(replica.last());
+    let vote = |user| insert(&votes, &[7, user, 0]);
+    let undone = vec![truncate(&votes), vote(1), vote(1)];
+    let results = replica.request(request(1, 1, vec![vec![vote(-1)], undone, vec![vote(1)]]));
+    let duplicate = Some(SqlState::UNIQUE_VIOLATION);
+    assert_eq!(results.iter().map(state).collect::<Vec<_>>(), [None, duplicate, duplicate]);
+    assert_eq!(read(&replica, 3, &moment(replica.last())), Ok(vec![ints(&[7, MANY + 1])]));
+
+    // Row 2 is edited, wiped and then put back just as it is stored.
+    let remove = Op::new(&votes, Verb::Delete { key: ints(&[7, 2]), filter: None });
+    let writes = vec![vec![vote(-2), remove], vec![truncate(&votes), vote(2)], vec![vote(3)]];
+    assert!(replica.request(request(1, 2, writes)).iter().all(Result::is_ok));
+    assert_eq!(rows(&replica, &votes, &before), Err(ReadFailure::TooOld));
+    let left = vec![ints(&[7, 2, 0]), ints(&[7, 3, 0])];
+    assert_eq!(rows(&replica, &votes, &moment(replica.last())), Ok(left));
+    renew(&mut replica);
+    assert_eq!(read(&replica, 6, &moment(replica.last())), Ok(vec![ints(&[7, 2])]));
+}
+
+#[test]
+fn a_prepared_truncation_shows_only_where_it_has_committed() {
+    for outcome in [Outcome::Aborted, Outcome::Committed(Epoch(1))] {
+        let (mut replica, votes, _) = crowded();
+        let (transaction, ops) =
+            (transaction(1), vec![truncate(&votes), insert(&votes, &[7, 1, 9])]);
+        let id = transaction.id;
+        replica.commit(Command::Prepare(Prepare { transaction, last_try: true, ops }));
+        let prepare = replica.last();
+        let committed = Moment { committed: vec![prepare], ..moment(prepare) };
+        assert_eq!(rows(&replica, &votes, &moment(prepare)).unwrap().len(), MANY as usize);
+        assert_eq!(read(&replica, 3, &committed), Err(ReadFailure::Behind));
+        assert_eq!(
+            pull(&replica, 3, &span(prepare, prepare, &[prepare])),
+            Err(ReadFailure::Behind)
+        );
+        let frozen = replica.reader.freeze(&committed, &[votes.id]).unwrap();
+        assert_eq!(frozen.page(votes.id, None, MIB).unwrap().rows.len(), 1);
+
+        replica.commit(Command::Resolve(vec![Unresolved { transaction: id, prepare, outcome }]));
+        let now = moment(replica.last());
+        if outcome == Outcome::Aborted {
+            assert_eq!(read(&replica, 3, &now), Ok(vec![ints(&[7, MANY])]));
+            continue;
+        }
+        for moment in [committed, now] {
+            assert_eq!(rows(&replica, &votes, &moment), Ok(vec![ints(&[7, 1, 9])]));
+        }
+        assert_eq!(lapsed(&replica), [3, 4, 5].map(SourceId));
+    }
+}
+
+/// A table whose row 1 has a text of 8 MiB in its second column.
+fn with_long_text() -> (Replica, Table) {
+    let notes = table(1, 1, 12);
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&notes), &[]));
+    replica.write(vec![insert(&notes, &[1; 12])]).unwrap();
+    let text = Expr::Const("a".repeat(8 * MIB).as_str().into());
+    replica.write(vec![update(&notes, 1, None, vec![(1, text)])]).unwrap();
+    (replica, notes)
+}
+
+#[test]
+fn a_row_cannot_grow_past_its_limit() {
+    let (mut replica, notes) = with_long_text();
+    let copies = (2..12).map(|column| (column, Expr::Column(1))).collect();
+    let result = replica.write(vec![update(&notes, 1, None, copies)]);
+    assert_eq!(state(&result), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}
+
+#[test]
+fn costly_writes_share_one_reserve_and_leave_ordinary_ones_alone() {
+    let (mut replica, notes) = with_long_text();
+    let same = Expr::compare(Comparison::Eq, Expr::Column(1), Expr::Column(1));
+    let costly = vec![update(&notes, 1, Some(Expr::And(vec![same; 5000])), Vec::new())];
+    let modest = vec![update(&notes, 1, None, vec![(2, Expr::Const(Value::Null))])];
+    let writes = vec![costly.clone(), costly, modest.clone(), vec![insert(&notes, &[2; 12])]];
+    let states: Vec<_> = replica.request(request(1, 1, writes)).iter().map(state).collect();
+    let (limit, refused) = (Some(SqlState::PROGRAM_LIMIT_EXCEEDED), Some(SqlState::REFUSED));
+    assert_eq!(states, [limit, refused, refused, None]);
+    assert_eq!(state(&replica.write(modest)), None);
+}
