@@ -85,6 +85,9 @@ impl Service {
                 break (status, schema);
             }
         };
+        if schema.catalog.upstream.is_some() {
+            return Err("the cluster follows a PostgreSQL, which is what to back up".into());
+        }
         // Asked again, so that it counts every number that a row of that epoch holds.
         let mut drawn = cluster.census().await.map_err(explain)?.drawn;
         drawn.retain(|sequence, _| schema.catalog.sequences.contains_key(sequence));

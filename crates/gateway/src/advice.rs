@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tributary_follow::Candidate;
 use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
 use tributary_sql::Statement;
@@ -40,8 +41,11 @@ pub struct Adviser<'a> {
 }
 
 impl<'a> Adviser<'a> {
+    /// In front of a PostgreSQL, `catalog` should be a scratch one, with all the tables in question.
     pub fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, names: catalog.caches.values().map(|it| it.name.clone()).collect() }
+        let wanted = catalog.upstream.iter().flat_map(|upstream| upstream.caches.keys());
+        let names = catalog.caches.values().map(|cache| &cache.name).chain(wanted);
+        Self { catalog, names: names.cloned().collect() }
     }
 
     /// `None` if a cache now serves the shape, or it no longer means anything.
@@ -57,6 +61,16 @@ impl<'a> Adviser<'a> {
             bytes_per_key,
             warning: None,
         };
+        if self.catalog.upstream.is_some() {
+            if tables(&query.rel).is_empty() {
+                return None;
+            }
+            match Candidate::of(shape, self.catalog) {
+                Ok(candidate) if candidate.wanted_as(self.catalog).is_some() => return None,
+                Ok(Candidate { problem: Some(why), .. }) => return Some(decline(&why)),
+                _ => {}
+            }
+        }
         let (catalog, cache) = match self.plan(shape) {
             Ok(planned) => planned,
             Err(error) => return Some(decline(&error.message)),

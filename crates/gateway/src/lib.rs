@@ -1,12 +1,14 @@
 //! Sessions and the PostgreSQL protocol.
 //!
 //! A [`Gateway`] is what one node's connections share. A [`Session`] is one client's state and runs
-//! its statements; it knows nothing of sockets. `wire` speaks the protocol over any byte stream.
+//! its statements; it knows nothing of sockets. `wire` speaks the protocol over any byte stream. In
+//! a cluster that follows a PostgreSQL, clients are served by `relay` instead.
 //!
 //! Invariant: whatever a client sends, or fails to read, costs only that client its connection.
 
 mod advice;
 mod prepared;
+mod relay;
 mod sampler;
 mod session;
 mod uncached;
@@ -15,6 +17,7 @@ mod wire;
 use std::sync::Arc;
 
 use tributary_epoch::Cluster;
+use tributary_follow::Follow;
 use tributary_host::{Counter, Histogram, Host};
 use tributary_query::Engine;
 use tributary_security::NodeSecrets;
@@ -50,6 +53,7 @@ struct Shared {
     shards: Shards,
     engine: Engine,
     views: Views,
+    relaying: relay::Relaying,
     statements: prepared::Statements,
     uncached: uncached::Costs,
     sampler: sampler::Sampler,
@@ -102,8 +106,10 @@ impl Gateway {
             uncached_reads: latency("uncached_read"),
             writes: latency("write"),
         };
+        let follow = Follow::start(host.clone(), cluster.clone(), shards.clone());
         Gateway(Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
+            relaying: relay::Relaying::new(&host, follow),
             statements: prepared::Statements::default(),
             uncached: uncached::Costs::default(),
             sampler: sampler::Sampler::default(),
@@ -117,6 +123,10 @@ impl Gateway {
             shards,
             views,
         }))
+    }
+
+    pub fn follow(&self) -> &Follow {
+        &self.0.relaying.follow
     }
 
     /// A client without a connection.

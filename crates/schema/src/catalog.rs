@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tributary_value::{Expr, Type, Value};
 
-use crate::{Field, Input, Plan, Query, Role, Source, Texts};
+use crate::{Field, Input, Plan, Query, Role, Source, Texts, Upstream};
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
@@ -44,6 +44,8 @@ pub struct Catalog {
     /// write may give them a value.
     pub provisional: BTreeSet<(TableId, usize)>,
     pub texts: Texts,
+    /// The PostgreSQL that the tables are copies of, if they are not the cluster's own.
+    pub upstream: Option<Arc<Upstream>>,
 }
 
 impl Default for Catalog {
@@ -61,6 +63,7 @@ impl Default for Catalog {
             unvalidated: Default::default(),
             provisional: Default::default(),
             texts: Default::default(),
+            upstream: None,
         }
     }
 }

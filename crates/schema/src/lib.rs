@@ -16,6 +16,7 @@ mod role;
 mod source;
 mod system;
 mod texts;
+mod upstream;
 mod walk;
 
 pub use blob::Blob;
@@ -29,3 +30,4 @@ pub use role::*;
 pub use source::*;
 pub use system::*;
 pub use texts::*;
+pub use upstream::*;

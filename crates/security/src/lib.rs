@@ -8,6 +8,8 @@ pub mod certs;
 mod client;
 pub mod scram;
 mod tls;
+mod upstream;
 
 pub use client::{connect, https_get};
 pub use tls::{NodeSecrets, PeerClient, TlsServer};
+pub use upstream::encrypt_to;

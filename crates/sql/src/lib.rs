@@ -23,6 +23,6 @@ pub use bind::{Arguments, Bound, bind, bind_in};
 pub use ddl::{Applied, Ddl, FollowUp, Notice, Task, apply_ddl, restart_sequence};
 pub use parse::{Parsed, parse};
 pub use role::RoleChange;
-pub use shape::{Mismatch, match_shape, mismatch};
+pub use shape::{Mismatch, match_query, match_shape, mismatch};
 pub use statement::{Control, Modes, Statement};
 pub use template::Template;

@@ -22,7 +22,8 @@ pub fn match_shape(cache: &Cache, query: &Query) -> Option<Vec<Expr>> {
     match_query(&cache.query, query)
 }
 
-pub(crate) fn match_query(cached: &Query, query: &Query) -> Option<Vec<Expr>> {
+/// The same for the query of a cache.
+pub fn match_query(cached: &Query, query: &Query) -> Option<Vec<Expr>> {
     require(
         cached.columns.iter().map(|field| field.ty).eq(query.columns.iter().map(|field| field.ty)),
     )?;

@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_security::certs;
 
 use crate::admin::{Layout, Peer};
-use crate::data_dir;
 use crate::size::Size;
+use crate::{data_dir, follow};
 
 const MANIFEST: &str = "cluster.json";
 const CERTS: &str = "certs";
@@ -96,6 +96,9 @@ pub struct Up {
     /// Use TLS and passwords, from now on, with certificates that are made in DIR/certs
     #[arg(long)]
     secure: bool,
+    /// Put the cluster in front of this PostgreSQL database, as `tributary follow` does
+    #[arg(long, value_name = "POSTGRES_URL")]
+    follow: Option<String>,
 }
 
 #[derive(Clone)]
@@ -120,6 +123,7 @@ impl Cpus {
 
 impl Up {
     pub async fn run(self) -> Result<()> {
+        let upstream = self.follow.as_deref().map(follow::server).transpose()?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot make {}", self.dir.display()))?;
         let dir = &self.dir.canonicalize()?;
@@ -156,6 +160,14 @@ impl Up {
             }
         }
         manifest.write(dir)?;
+        let login = match &upstream {
+            Some(server) => {
+                let peer = manifest.nodes[0].peer.to_string().into();
+                follow::start(&Peer { peer, certs_dir: certs_dir.clone() }, server.clone()).await?;
+                format!("-U {} {}", server.user, server.database)
+            }
+            None => "-U tributary".into(),
+        };
         started.0.clear();
         let scheme = if certs_dir.is_some() { "https" } else { "http" };
         if let Some(certs_dir) = certs_dir {
@@ -168,7 +180,7 @@ impl Up {
         for node in &manifest.nodes {
             let LocalNode { id, sql, http, .. } = node;
             println!(
-                "node {id}: psql -h {} -p {} -U tributary    {scheme}://{http}/",
+                "node {id}: psql -h {} -p {} {login}    {scheme}://{http}/",
                 sql.ip(),
                 sql.port()
             );

@@ -3,6 +3,7 @@
 mod admin;
 mod config;
 mod data_dir;
+mod follow;
 mod gauges;
 mod http;
 mod https;
@@ -70,6 +71,13 @@ enum Command {
     ///
     /// It lists what it could not take as it was, and fails if that includes a table.
     Import(transfer::Import),
+    /// Put a new cluster in front of a PostgreSQL database
+    ///
+    /// Clients then connect to any node as they would to that database. What CREATE CACHE names is
+    /// answered here, and all else is passed on. Run it again to give a new address or password.
+    Follow(follow::Follow),
+    /// Stop following, drop the caches, and remove the slot and the publication from PostgreSQL
+    Unfollow(follow::Unfollow),
     /// Run a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(Local),
@@ -114,6 +122,8 @@ fn run() -> anyhow::Result<()> {
         Command::CheckBackup(check) => check.run(),
         Command::Restore(restore) => block_on(restore.run()),
         Command::Import(import) => block_on(import.run()),
+        Command::Follow(follow) => block_on(follow.run()),
+        Command::Unfollow(unfollow) => block_on(unfollow.run()),
         Command::Cluster(Local::Up(up)) => block_on(up.run()),
         Command::Cluster(Local::Down(down)) => block_on(down.run()),
         Command::Bench(bench) => bench.run(),

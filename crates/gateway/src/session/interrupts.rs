@@ -34,6 +34,15 @@ impl Canceller {
         self.waits.notify_waiters();
     }
 
+    /// Ends, with the error for it, at a cancellation that comes after this call.
+    pub fn next(&self) -> impl Future<Output = SqlError> {
+        let notified = self.waits.notified();
+        async {
+            notified.await;
+            cancelled()
+        }
+    }
+
     pub fn clear(&self) {
         self.is_cancelled.store(false, Relaxed);
     }

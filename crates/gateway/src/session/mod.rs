@@ -40,7 +40,7 @@ pub use direct::Answer;
 pub(crate) use interrupts::Canceller;
 use interrupts::Interrupts;
 use progress::Progress;
-pub(crate) use report::report_fields;
+pub(crate) use report::{reads_tables, report_fields, uncached_rows};
 pub use roles::verifier_of;
 use settings::Settings;
 

@@ -67,6 +67,25 @@ fn fill_in_caches(rel: &mut Rel, rows: &[Row]) {
     rel.inputs_mut().into_iter().for_each(|(input, _)| fill_in_caches(input, rows));
 }
 
+/// The rows of `SHOW UNCACHED QUERIES`.
+pub fn uncached_rows(shapes: Vec<(String, Cost)>, catalog: &Catalog) -> Vec<Row> {
+    let mut adviser = Adviser::new(catalog);
+    let row = |(shape, cost): (String, Cost)| {
+        let advice = adviser.advise(&shape, &cost)?;
+        Some(vec![
+            Value::Int(cost.calls as i64),
+            millis(cost.time),
+            millis(cost.time.div_f64(cost.calls as f64)),
+            advice.suggestion.into(),
+            millis(advice.saving),
+            Value::Int(cost.keys as i64),
+            Value::Int(advice.bytes_per_key as i64),
+            advice.warning.into(),
+        ])
+    };
+    shapes.into_iter().filter_map(row).take(UNCACHED_SHOWN).collect()
+}
+
 impl Session {
     pub(super) async fn report(&mut self, call: Call<'_>) -> SqlResult<Tag> {
         let catalog = &call.prepared.catalog;
@@ -77,7 +96,7 @@ impl Session {
             }
             Statement::Show { name } => (self.show(name).await?, "SHOW"),
             Statement::ShowCaches => (self.show_caches(catalog).await?, "SHOW"),
-            _ => (self.show_uncached(catalog), "SHOW"),
+            _ => (uncached_rows(self.shared.uncached.costliest_first(), catalog), "SHOW"),
         };
         self.out.rows(&rows, call.prepared.fields(), call.formats);
         Ok(Tag::plain(tag))
@@ -136,25 +155,6 @@ impl Session {
             fill_in_caches(&mut query.to_mut().rel, &rows);
         }
         Ok(query)
-    }
-
-    fn show_uncached(&self, catalog: &Catalog) -> Vec<Row> {
-        let mut adviser = Adviser::new(catalog);
-        let row = |(shape, cost): (String, Cost)| {
-            let advice = adviser.advise(&shape, &cost)?;
-            Some(vec![
-                Value::Int(cost.calls as i64),
-                millis(cost.time),
-                millis(cost.time.div_f64(cost.calls as f64)),
-                advice.suggestion.into(),
-                millis(advice.saving),
-                Value::Int(cost.keys as i64),
-                Value::Int(advice.bytes_per_key as i64),
-                advice.warning.into(),
-            ])
-        };
-        let shapes = self.shared.uncached.costliest_first().into_iter();
-        shapes.filter_map(row).take(UNCACHED_SHOWN).collect()
     }
 
     fn state_of(&self, cache: &Cache, catalog: &Catalog) -> &'static str {

@@ -90,6 +90,16 @@ impl Session {
         Ok(())
     }
 
+    /// A connection from before `tributary follow` has none of PostgreSQL's rights. It cannot reach a
+    /// cache without passing here, since it first has to prepare a statement for the new catalog.
+    pub(crate) fn check_not_following(&self) -> SqlResult<()> {
+        if self.shared.cluster.schema().catalog.upstream.is_none() {
+            return Ok(());
+        }
+        let message = "the cluster now follows a PostgreSQL; connect again as one of its users";
+        Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))
+    }
+
     pub(super) fn authorize(&mut self, statement: &Statement) -> SqlResult<()> {
         self.renew_login()?;
         match (&self.locals.settings.login, statement) {

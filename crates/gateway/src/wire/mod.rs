@@ -28,8 +28,9 @@ pub use backend::{Output, RowDescription, Signal, Tag, messages};
 pub use connections::Connections;
 pub use frontend::Body;
 use frontend::HEADER_BYTES;
+pub use login::encrypt;
 use protocol::Protocol;
-pub use startup::refuse;
+pub use startup::{CANCEL_REQUEST, refuse, say_farewell, startup_packet};
 pub use unsent::{Room, Unsent};
 
 const READ_BYTES: usize = 8 << 10;
@@ -80,6 +81,9 @@ impl Gateway {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         hang_up: Option<HangUp>,
     ) {
+        if let Some(upstream) = self.0.cluster.catalog().upstream.clone() {
+            return Box::pin(crate::relay::serve(self, upstream, stream)).await;
+        }
         let Some(secrets) = &self.0.secrets else {
             return self.serve_session(stream, hang_up).await;
         };

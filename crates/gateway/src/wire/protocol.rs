@@ -104,6 +104,7 @@ impl Protocol {
 
     pub(super) async fn handle(&mut self, tag: u8, body: &[u8]) -> Result<(), Closed> {
         self.session.renew_login()?;
+        self.session.check_not_following()?;
         self.session.canceller().clear();
         let spent = std::mem::take(&mut self.spent);
         let spent =

@@ -99,6 +99,13 @@ pub(super) async fn accept<'a>(
     Ok(seat)
 }
 
+/// The code and body of a client's first real packet, if it comes in time.
+pub async fn startup_packet(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> Option<(i32, Vec<u8>)> {
+    timeout(PATIENCE, first_packet(stream, false)).await.ok()?.ok()
+}
+
 /// The code and body of the first packet that is not a request for encryption that we decline.
 pub(super) async fn first_packet(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),

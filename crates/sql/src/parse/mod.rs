@@ -55,6 +55,14 @@ impl Parsed {
             if matches!(control.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo))
     }
 
+    /// For a `CREATE CACHE`: its name, whether it has `IF NOT EXISTS`, and the text of its query.
+    pub fn as_create_cache(&self) -> Option<(&str, bool, &str)> {
+        let Syntax::CreateCache { name, if_not_exists, select } = &*self.syntax else {
+            return None;
+        };
+        Some((name, *if_not_exists, select.text()))
+    }
+
     /// The text with the literals that it compares as parameters, and its spacing and case evened
     /// out: the same for statements of one shape, and fit to follow `CREATE CACHE name AS`.
     pub fn normalized(&self) -> String {

@@ -1,0 +1,137 @@
+//! `tributary follow` and `unfollow`.
+//!
+//! Invariant: the slot is made only after the catalog says so, and is dropped only after it no
+//! longer does. So a slot that is left behind has a name that the operator has been told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tributary_host::{Address, CallError, Host, Request};
+use tributary_schema::{Catalog, Server};
+use tributary_upstream::{Connection, literal};
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use crate::messages::{Start, Stop};
+use crate::{Follow, Node, follower, mirror, slot_name, upstream_of};
+
+/// Making a slot waits for the transactions that are running.
+const START_PATIENCE: Duration = Duration::from_secs(30);
+const CALL_PATIENCE: Duration = Duration::from_secs(90);
+/// Time for a follower to notice that it is no longer wanted.
+const STOP_PAUSE: Duration = Duration::from_millis(250);
+
+fn unready(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+/// Fails with all that keeps the server from being followed, each with its remedy. Otherwise it
+/// returns advice. What `slot` already has is not asked for again.
+async fn check(server: &Server, slot: &str) -> SqlResult<Vec<String>> {
+    let mut connection = Connection::open(server).await?;
+    let sql = include_str!("sql/requirements.sql").replace("$1", &literal(slot));
+    let (mut faults, mut advice) = (Vec::new(), Vec::new());
+    for row in connection.query(&sql).await? {
+        if let [Some(kind), Some(text)] = &row[..] {
+            (if kind == "fault" { &mut faults } else { &mut advice }).push(text.clone());
+        }
+    }
+    if faults.is_empty()
+        && let Err(error) = Connection::open_for_replication(server).await
+    {
+        faults.push(format!("{}\n    ALTER ROLE {} REPLICATION;", error.message, server.user));
+    }
+    if faults.is_empty() {
+        return Ok(advice);
+    }
+    Err(unready(format!("PostgreSQL is not ready to be followed:\n  {}", faults.join("\n  "))))
+}
+
+/// Puts the cluster of `peer` in front of `server`, or gives it that server's new address or
+/// password. It returns advice.
+pub async fn follow(host: &Host, peer: &Address, server: Server) -> SqlResult<Vec<String>> {
+    ask(host, peer, Start(server)).await?
+}
+
+pub async fn unfollow(host: &Host, peer: &Address) -> SqlResult<()> {
+    ask(host, peer, Stop).await?
+}
+
+async fn ask<R: Request>(host: &Host, peer: &Address, request: R) -> SqlResult<R::Response> {
+    host.call(peer, request, CALL_PATIENCE).await.map_err(|error| match error {
+        CallError::NotDelivered => unready(format!("{peer} is not a node of a running cluster")),
+        other => SqlError::new(SqlState::OUTCOME_UNKNOWN, other.to_string()),
+    })
+}
+
+pub(crate) fn answer_operators(node: &Arc<Node>) {
+    let starting = node.clone();
+    node.host.on_request(move |_, Start(server), responder| {
+        let node = starting.clone();
+        starting.host.spawn(async move { responder.reply(start(node, server).await) });
+    });
+    let stopping = node.clone();
+    node.host.on_request(move |_, Stop, responder| {
+        let node = stopping.clone();
+        stopping.host.spawn(async move { responder.reply(stop(&node).await) });
+    });
+}
+
+async fn start(node: Arc<Node>, server: Server) -> SqlResult<Vec<String>> {
+    let mut advice = check(&server, &slot_name(node.cluster.id())).await?;
+    let begin = |catalog: &Catalog| {
+        let mut next = catalog.clone();
+        match next.upstream.as_mut().map(Arc::make_mut) {
+            Some(upstream) if upstream.server == server => {}
+            Some(upstream) if upstream.server.database == server.database => {
+                // The follower starts again, and finds out whether its copies are still good.
+                (upstream.server, upstream.term) = (server.clone(), 0);
+            }
+            Some(_) => {
+                return Err(unready("the cluster follows another database; unfollow it first"));
+            }
+            None if is_empty(catalog) => {
+                next = mirror::begin(catalog, server.clone());
+            }
+            None => return Err(unready("the cluster has tables of its own; use a new one")),
+        }
+        Ok(next)
+    };
+    node.alter(begin).await?;
+    if !node.freshness.is_flowing(START_PATIENCE).await {
+        let trouble = Follow(node).status().await.and_then(|status| status.trouble);
+        advice.push(format!("Nothing is being streamed yet: {}.", trouble.unwrap_or_default()));
+    }
+    Ok(advice)
+}
+
+fn is_empty(catalog: &Catalog) -> bool {
+    let has_tables = catalog.tables.values().any(|table| !table.hidden);
+    !has_tables && catalog.views.is_empty() && catalog.caches.is_empty()
+}
+
+async fn stop(node: &Node) -> SqlResult<()> {
+    let server = upstream_of(&node.cluster.catalog())?.server.clone();
+    let end = |catalog: &Catalog| {
+        let mut next = Catalog { upstream: None, ..mirror::emptied(catalog)? };
+        next.tables.remove(&upstream_of(catalog)?.position);
+        Ok(next)
+    };
+    node.alter(end).await?;
+    sleep(STOP_PAUSE).await;
+    let name = slot_name(node.cluster.id());
+    let drop_publication = format!("DROP PUBLICATION IF EXISTS {name}");
+    let tidy = async {
+        let mut connection = Connection::open(&server).await?;
+        follower::drop_slot(&mut connection, &name).await?;
+        connection.query(&drop_publication).await
+    };
+    tidy.await.map(drop).map_err(|error| {
+        unready(format!(
+            "the cluster no longer follows, but could not tidy up ({}). Run this there, or \
+             PostgreSQL will keep its log for ever:\n  SELECT pg_drop_replication_slot('{name}');\n  \
+             {drop_publication};",
+            error.message
+        ))
+    })
+}

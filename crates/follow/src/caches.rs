@@ -1,0 +1,189 @@
+//! `CREATE CACHE` and `DROP CACHE`, and what a node can say of tables and queries.
+//!
+//! Any node records what is wanted in the catalog. The follower sees that, and does the rest.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tributary_schema::{Catalog, Query, Rel, Wanted};
+use tributary_upstream::{Connection, literal};
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use crate::messages::{AskReport, Progress, Report, Status, TableStatus};
+use crate::survey::Surveyor;
+use crate::{Follow, exact, follower_of, mirror, slot_name, upstream_mut, upstream_of};
+
+const REPORT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A query that could be a cache's, as PostgreSQL's tables are now.
+pub struct Candidate {
+    pub tables: BTreeSet<String>,
+    /// Why it would be sent upstream all the same.
+    pub problem: Option<String>,
+    columns: Vec<(String, u32)>,
+    query: Query,
+}
+
+impl Candidate {
+    /// `scratch` is from [`Follow::scratch`]. It fails as `CREATE CACHE` would on own tables.
+    pub fn of(sql: &str, scratch: &Catalog) -> SqlResult<Candidate> {
+        let query = mirror::bind_cache(sql, scratch)?;
+        let tables = tables_of(&query.rel, scratch);
+        let admitted = exact::check_tables(&tables, upstream_of(scratch)?)
+            .and_then(|()| exact::admit(&query, scratch));
+        let admitted = match admitted {
+            Ok(admitted) => admitted,
+            Err(why) => {
+                return Ok(Candidate { tables, problem: Some(why), columns: Vec::new(), query });
+            }
+        };
+        let columns = query.columns.iter().zip(admitted.origins).map(|(field, origin)| {
+            (field.name.clone(), origin.map_or(field.ty.oid(), |origin| origin.ty))
+        });
+        let columns = columns.collect();
+        tributary_plan::create_cache(scratch, "", sql, query.clone())?;
+        Ok(Candidate { tables, problem: None, columns, query })
+    }
+
+    /// The cache that has been asked for with this shape, be it in use or not.
+    pub fn wanted_as<'c>(&self, scratch: &'c Catalog) -> Option<(&'c String, &'c Wanted)> {
+        scratch.upstream.as_ref()?.caches.iter().find(|(_, wanted)| {
+            wanted.tables == self.tables
+                && mirror::bind_cache(&wanted.sql, scratch)
+                    .is_ok_and(|cached| tributary_sql::match_query(&cached, &self.query).is_some())
+        })
+    }
+}
+
+/// The names of the tables that `rel` reads.
+pub fn tables_of(rel: &Rel, catalog: &Catalog) -> BTreeSet<String> {
+    let reads = |id| rel.any(&|rel| matches!(rel, Rel::Table { table, .. } if *table == id));
+    let tables = catalog.tables.values().filter(|table| reads(table.id));
+    tables.map(|table| table.name.clone()).collect()
+}
+
+impl Follow {
+    async fn connect(&self) -> SqlResult<Surveyor> {
+        let catalog = self.0.cluster.catalog();
+        let connection = Connection::open(&upstream_of(&catalog)?.server).await?;
+        Surveyor::new(connection, &slot_name(self.0.cluster.id())).await
+    }
+
+    /// A catalog with every table upstream that `text` may name, whether it is followed or not.
+    pub async fn scratch(&self, text: &str) -> SqlResult<Catalog> {
+        self.scratch_on(&mut self.connect().await?, text).await
+    }
+
+    async fn scratch_on(&self, surveyor: &mut Surveyor, text: &str) -> SqlResult<Catalog> {
+        let named = format!(
+            "SELECT relname FROM pg_class WHERE relkind <> 'i' AND relnamespace = to_regnamespace('public')
+             AND strpos({}, translate(lower(relname), '\"', '')) > 0",
+            literal(&text.to_ascii_lowercase().replace('"', ""))
+        );
+        let names = surveyor.connection.query(&named).await?.into_iter().flatten().flatten();
+        let (_, survey) = surveyor.survey(&names.collect()).await?;
+        mirror::scratch(&self.0.cluster.catalog(), &survey)
+    }
+
+    /// Checks a cache's query against PostgreSQL's own reading of it, whose errors come first.
+    pub async fn examine(&self, sql: &str) -> SqlResult<Candidate> {
+        let mut surveyor = self.connect().await?;
+        let scratch = self.scratch_on(&mut surveyor, sql).await?;
+        surveyor.connection.query("SET search_path = public; SET lock_timeout = '2s'").await?;
+        let described = surveyor.connection.describe(sql).await;
+        // A migration's lock, or a schema that we may not use, is no fault of the query.
+        let is_faulty = |error: &SqlError| {
+            error.state.as_str().starts_with("42")
+                && error.state != SqlState::INSUFFICIENT_PRIVILEGE
+        };
+        if let Some(error) = described.as_ref().err().filter(|error| is_faulty(error)) {
+            return Err(error.clone());
+        }
+        let candidate = Candidate::of(sql, &scratch).map_err(|error| SqlError {
+            state: SqlState::NOT_SUPPORTED,
+            message: format!("this query cannot be cached: {}", error.message),
+            position: None,
+            ..error
+        })?;
+        if candidate.problem.is_none() && described.is_ok_and(|it| it != candidate.columns) {
+            return Err(SqlError::unsupported(
+                "a query whose columns PostgreSQL types differently",
+            ));
+        }
+        Ok(candidate)
+    }
+
+    pub async fn create_cache(
+        &self,
+        name: &str,
+        sql: &str,
+        candidate: &Candidate,
+    ) -> SqlResult<()> {
+        let Candidate { tables, problem, .. } = candidate;
+        let create = |catalog: &Catalog| {
+            let mut next = catalog.clone();
+            let wanted =
+                Wanted { sql: sql.into(), tables: tables.clone(), problem: problem.clone() };
+            if upstream_mut(&mut next)?.caches.insert(name.into(), wanted).is_some() {
+                let message = format!("cache \"{name}\" already exists");
+                return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+            }
+            Ok(next)
+        };
+        self.0.alter(create).await
+    }
+
+    /// The follower then lets go of the tables that no other cache needs.
+    pub async fn drop_cache(&self, name: &str) -> SqlResult<()> {
+        let remove = |catalog: &Catalog| {
+            let mut next = match catalog.cache_named(name) {
+                Some(cache) => tributary_plan::drop_cache(catalog, cache.id),
+                None => catalog.clone(),
+            };
+            upstream_mut(&mut next)?.caches.remove(name);
+            Ok(next)
+        };
+        self.0.alter(remove).await
+    }
+
+    /// `None` in a cluster with tables of its own.
+    pub async fn status(&self) -> Option<Status> {
+        let cluster = &self.0.cluster;
+        let upstream = cluster.catalog().upstream.clone()?;
+        let follower = follower_of(cluster);
+        let address = follower.and_then(|id| cluster.membership().address(id).cloned());
+        let report = match address {
+            Some(address) => self.0.host.call(&address, AskReport, REPORT_PATIENCE).await.ok(),
+            None => None,
+        };
+        let silent =
+            Report { trouble: Some("the follower does not answer".into()), ..Report::default() };
+        let Report { trouble, slot_bytes, copies } = report.unwrap_or(silent);
+        let tables = mirror::wanted_tables(&upstream).into_iter().map(|name| {
+            let (state, detail) = match (upstream.obstacles.get(&name), copies.get(&name)) {
+                (Some(why), _) => ("upstream", why.clone()),
+                _ if upstream.tables.get(&name).is_some_and(|it| it.is_copied) => {
+                    ("followed", "".into())
+                }
+                (_, Some(Progress::Copying { rows, estimate })) => {
+                    ("copying", format!("{rows} of about {} rows", estimate.max(rows)))
+                }
+                (_, Some(Progress::Waiting)) => {
+                    ("copying", "waiting for older transactions to end".into())
+                }
+                (_, None) => ("copying", trouble.clone().unwrap_or("about to begin".into())),
+            };
+            TableStatus { name, state: state.into(), detail }
+        });
+        let server = &upstream.server;
+        Some(Status {
+            server: format!("{}:{}/{}", server.host, server.port, server.database),
+            slot: slot_name(cluster.id()),
+            follower: follower.map(|id| id.0),
+            lag_seconds: self.0.freshness.lag().as_secs_f64(),
+            tables: tables.collect(),
+            trouble,
+            slot_bytes,
+        })
+    }
+}

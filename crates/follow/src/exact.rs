@@ -1,0 +1,311 @@
+//! Whether a query over the copies gives exactly what PostgreSQL would.
+//!
+//! The binder already refuses what Tributary lacks. What it cannot know is how the upstream columns
+//! differ from ours: in their collations, and in being of types that are only [held](Holding) here.
+//!
+//! Invariant: in doubt, a query is refused. Any function that is not listed may return text.
+
+use std::collections::BTreeSet;
+
+use tributary_schema::{
+    Aggregate, AggregateFunction, Attribute, Catalog, Collation, Query, Rel, Upstream,
+};
+use tributary_value::{Comparison, Expr, Function, PatternOp, TextOp, Type, Value};
+
+use crate::holding::{Holding, limitation, stored_type};
+
+/// What a session has to know to serve a query.
+#[derive(Debug, Default)]
+pub struct Admitted {
+    /// For each column of the result that is a table's.
+    pub origins: Vec<Option<Origin>>,
+    /// The parameters that stand for labels of an enum, with those that they may be.
+    pub labels: Vec<(usize, BTreeSet<String>)>,
+}
+
+/// A column as PostgreSQL describes it to a client.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Origin {
+    pub table: u32,
+    pub number: i16,
+    pub ty: u32,
+    pub size: i16,
+    pub modifier: i32,
+    /// Whether we lack its binary format.
+    pub is_text_only: bool,
+}
+
+/// Why a query has to be sent upstream.
+type Checked<T> = Result<T, String>;
+
+pub fn check_tables(tables: &BTreeSet<String>, upstream: &Upstream) -> Checked<()> {
+    let mut obstacles = tables.iter().filter_map(|name| upstream.obstacles.get_key_value(name));
+    obstacles
+        .next()
+        .map_or(Ok(()), |(name, why)| Err(format!("table {name} is not followed: {why}")))
+}
+
+pub fn admit(query: &Query, catalog: &Catalog) -> Checked<Admitted> {
+    let upstream = crate::upstream_of(catalog).map_err(|error| error.message)?;
+    let mut tracer =
+        Tracer { upstream, params: &query.params, rows: Vec::new(), labels: Vec::new() };
+    let row = tracer.rel(&query.rel)?;
+    let origins = row.iter().zip(&query.columns).map(|(trace, field)| {
+        let Some((table, attribute)) = trace.column else { return Ok(None) };
+        let (holding, is_itself) = (Holding::of(attribute), field.ty == stored_type(attribute));
+        if holding == Holding::Nothing || (holding == Holding::Printed && !is_itself) {
+            return Err(refusal(attribute));
+        }
+        let Attribute { number, base: ty, size, modifier, .. } = *attribute;
+        let is_text_only = holding == Holding::Printed;
+        let is_itself = is_itself && (holding != Holding::Value || field.modifier == modifier);
+        Ok(is_itself.then_some(Origin { table, number, ty, size, modifier, is_text_only }))
+    });
+    Ok(Admitted { origins: origins.collect::<Checked<_>>()?, labels: tracer.labels })
+}
+
+fn refusal(attribute: &Attribute) -> String {
+    format!("column {} {}", attribute.name, limitation(attribute))
+}
+
+/// What is known of a value.
+#[derive(Clone, Copy, Default)]
+struct Trace<'a> {
+    /// The column that it is, and its table's oid.
+    column: Option<(u32, &'a Attribute)>,
+    is_text: bool,
+    /// The least faithful collation among the columns that it is made from.
+    collation: Option<Collation>,
+}
+
+impl Trace<'_> {
+    fn of_type(ty: Type) -> Self {
+        Trace { is_text: ty.element().unwrap_or(ty).is_string(), ..Trace::default() }
+    }
+
+    /// Something computed from both.
+    fn with(self, other: Trace) -> Self {
+        let collation =
+            self.collation.into_iter().chain(other.collation).reduce(|a, b| Collation {
+                equality: a.equality && b.equality,
+                order: a.order && b.order,
+                case: a.case && b.case,
+            });
+        Trace { column: None, is_text: self.is_text || other.is_text, collation }
+    }
+
+    /// Fails unless it is a value that can be computed with.
+    fn operand(self) -> Checked<Self> {
+        match self.column {
+            Some((_, it)) if Holding::of(it) != Holding::Value => Err(refusal(it)),
+            _ => Ok(self),
+        }
+    }
+
+    /// Fails unless it can be told apart from others of its kind.
+    fn group(self) -> Checked<Self> {
+        let is_label = self.column.is_some_and(|(_, it)| Holding::of(it) == Holding::Label);
+        if is_label { Ok(self) } else { self.operand() }
+    }
+}
+
+struct Tracer<'a> {
+    upstream: &'a Upstream,
+    params: &'a [Type],
+    /// The rows that an expression can see. The last is its own.
+    rows: Vec<Vec<Trace<'a>>>,
+    labels: Vec<(usize, BTreeSet<String>)>,
+}
+
+impl<'a> Tracer<'a> {
+    fn rel(&mut self, rel: &Rel) -> Checked<Vec<Trace<'a>>> {
+        let mut inputs: Vec<Vec<Trace>> = Vec::new();
+        for (input, deeper) in rel.inputs() {
+            self.rows.extend((deeper > 0).then(|| inputs.concat()));
+            inputs.push(self.rel(input)?);
+            self.rows.truncate(self.rows.len() - deeper);
+        }
+        self.rows.push(inputs.concat());
+        let made = self.operator(rel, &inputs);
+        self.rows.pop();
+        made
+    }
+
+    fn operator(&mut self, rel: &Rel, inputs: &[Vec<Trace<'a>>]) -> Checked<Vec<Trace<'a>>> {
+        match rel {
+            Rel::Table { table, width } => {
+                let followed = self.upstream.tables.values().find(|it| it.id == *table);
+                let followed = followed.ok_or("it reads a table that is not followed")?;
+                let trace = |attribute: &'a Attribute| Trace {
+                    column: Some((followed.relation.oid, attribute)),
+                    collation: attribute.collation,
+                    ..Trace::of_type(stored_type(attribute))
+                };
+                Ok((0..*width)
+                    .map(|at| followed.attribute(at).map(trace).unwrap_or_default())
+                    .collect())
+            }
+            Rel::System { .. } => Err("it reads a system catalog".into()),
+            Rel::Project { columns, .. } => {
+                columns.iter().map(|column| self.expr(column)).collect()
+            }
+            Rel::Aggregate { groups, aggregates, .. } => {
+                let groups = groups.iter().map(|group| self.expr(group)?.group());
+                let mut row = groups.collect::<Checked<Vec<_>>>()?;
+                for aggregate in aggregates {
+                    row.push(self.aggregate(aggregate)?);
+                }
+                Ok(row)
+            }
+            Rel::Subquery { kind, .. } => {
+                let made = match kind {
+                    tributary_schema::SubqueryKind::Exists => Trace::default(),
+                    _ => combine(inputs[1].iter().copied().take(1))?,
+                };
+                Ok([&inputs[0][..], &[made]].concat())
+            }
+            Rel::Union { .. } => {
+                (0..rel.width()).map(|at| combine(inputs.iter().map(|row| row[at]))).collect()
+            }
+            Rel::Sort { by, .. } => {
+                by.iter().try_for_each(|key| self.ordered([&key.expr]).map(drop))?;
+                Ok(inputs.concat())
+            }
+            Rel::Values { rows, width } => {
+                (0..*width).map(|at| self.operands(rows.iter().map(|row| &row[at]))).collect()
+            }
+            Rel::Unnest { array } => Ok(vec![self.operands([array])?]),
+            Rel::Filter { .. } | Rel::Join { .. } | Rel::DistinctOn { .. } | Rel::Limit { .. } => {
+                self.operands(rel.expressions())?;
+                Ok(inputs.concat())
+            }
+        }
+    }
+
+    fn aggregate(&mut self, aggregate: &Aggregate) -> Checked<Trace<'a>> {
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
+        self.operands(&aggregate.filter)?;
+        aggregate.order.iter().try_for_each(|key| self.ordered([&key.expr]).map(drop))?;
+        let argument = [&aggregate.argument];
+        match aggregate.function {
+            Count | Sum | Avg | BoolAnd | BoolOr => {
+                self.operands(argument).map(|_| Trace::default())
+            }
+            Min | Max => self.ordered(argument),
+            // PostgreSQL sorts to find the distinct values, and a list shows it.
+            _ if aggregate.distinct => self.ordered(argument),
+            _ => self.operands(argument),
+        }
+    }
+
+    fn operands<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Checked<Trace<'a>> {
+        combine(exprs.into_iter().map(|expr| self.expr(expr)).collect::<Checked<Vec<_>>>()?)
+    }
+
+    fn collation(&self, trace: Trace) -> Collation {
+        trace.collation.unwrap_or(self.upstream.collation)
+    }
+
+    fn ordered<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Checked<Trace<'a>> {
+        let trace = self.operands(exprs)?;
+        if trace.is_text && !self.collation(trace).order {
+            return Err("it orders text whose collation is not C".into());
+        }
+        Ok(trace)
+    }
+
+    fn expr(&mut self, expr: &Expr) -> Checked<Trace<'a>> {
+        use Comparison::{Eq, Ne};
+        let plain = |_| Trace::default();
+        let column = |reach: usize, column: usize| {
+            let found = self.rows.iter().rev().nth(reach).and_then(|row| row.get(column));
+            found.copied().ok_or_else(|| "it could not be analysed".to_owned())
+        };
+        match expr {
+            Expr::Column(at) => column(0, *at),
+            Expr::Outer { depth, column: at } => column(depth + 1, *at),
+            Expr::Param(at) => Ok(Trace::of_type(self.params[*at])),
+            Expr::Const(value) => {
+                let mut values = value.as_array().unwrap_or(std::slice::from_ref(value)).iter();
+                Ok(Trace { is_text: values.any(|it| it.as_str().is_some()), ..Trace::default() })
+            }
+            Expr::IsNull(input) => match self.expr(input)?.column {
+                Some((_, it)) if Holding::of(it) == Holding::Nothing => Err(refusal(it)),
+                _ => Ok(Trace::default()),
+            },
+            Expr::Compare(Eq | Ne, left, right) | Expr::Any(Eq | Ne, left, right) => {
+                let traces = [self.expr(left)?, self.expr(right)?];
+                if self.is_label_test(traces[0], right) || self.is_label_test(traces[1], left) {
+                    return Ok(Trace::default());
+                }
+                combine(traces).map(plain)
+            }
+            Expr::Compare(..) | Expr::Any(..) => self.ordered(expr.children()).map(plain),
+            Expr::And(_) | Expr::Or(_) | Expr::Not(_) => self.operands(expr.children()).map(plain),
+            Expr::Cast { input, to, .. } => {
+                let (input, made) = (self.operands([&**input])?, Trace::of_type(*to));
+                Ok(Trace { collation: input.collation.filter(|_| made.is_text), ..made })
+            }
+            Expr::Coalesce(_) | Expr::Array(_) | Expr::Case { .. } => {
+                self.operands(expr.children())
+            }
+            Expr::Call(function, args) => self.call(*function, args),
+        }
+    }
+
+    fn call(&mut self, function: Function, args: &[Expr]) -> Checked<Trace<'a>> {
+        use PatternOp::{Like, LikeEscape};
+        use TextOp::{Capitalize, Length, Lower, OctetLength, Position, Upper};
+        if matches!(function, Function::Greatest | Function::Least) {
+            return self.ordered(args);
+        }
+        let trace = self.operands(args)?;
+        match function {
+            Function::Pattern(Like) => Ok(Trace::default()),
+            Function::Pattern(LikeEscape) | Function::NullIf | Function::Subscript => Ok(trace),
+            Function::Text(Lower | Upper | Capitalize) | Function::Pattern(_)
+                if !self.collation(trace).case =>
+            {
+                Err("it depends on the case or class of letters, in a locale that is not C".into())
+            }
+            Function::Math(..) | Function::Time(_) | Function::Zone(_) | Function::IsDistinct => {
+                Ok(Trace::default())
+            }
+            Function::Text(Length | OctetLength | Position) => Ok(Trace::default()),
+            _ => Ok(Trace { is_text: true, ..trace }),
+        }
+    }
+
+    /// Whether `subject` is an enum, and `other` is one or more of its labels. PostgreSQL refuses
+    /// anything else, where we would only find no row.
+    fn is_label_test(&mut self, subject: Trace, other: &Expr) -> bool {
+        let column = subject.column.filter(|(_, it)| Holding::of(it) == Holding::Label);
+        let Some(labels) = column.and_then(|(_, it)| it.labels.as_ref()) else { return false };
+        let labels: BTreeSet<String> = labels.values().cloned().collect();
+        match other {
+            Expr::Const(value) => Admitted::are_labels(value, &labels),
+            Expr::Array(items) => items.iter().all(|item| self.is_label_test(subject, item)),
+            Expr::Param(at) => {
+                self.labels.push((*at, labels));
+                self.params[*at].element().unwrap_or(self.params[*at]) == Type::Name
+            }
+            _ => false,
+        }
+    }
+}
+
+fn combine<'a>(traces: impl IntoIterator<Item = Trace<'a>>) -> Checked<Trace<'a>> {
+    traces.into_iter().try_fold(Trace::default(), |all, trace| Ok(all.with(trace.operand()?)))
+}
+
+impl Admitted {
+    /// Whether PostgreSQL would take these parameters too.
+    pub fn accepts(&self, params: &[Value]) -> bool {
+        self.labels.iter().all(|(at, labels)| Admitted::are_labels(&params[*at], labels))
+    }
+
+    fn are_labels(value: &Value, labels: &BTreeSet<String>) -> bool {
+        let mut values = value.as_array().unwrap_or(std::slice::from_ref(value)).iter();
+        values.all(|value| value.is_null() || value.as_str().is_some_and(|it| labels.contains(it)))
+    }
+}

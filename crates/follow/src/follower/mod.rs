@@ -1,0 +1,106 @@
+//! The one node that reads PostgreSQL's stream.
+//!
+//! The turn goes to whichever live node owns a fixed key, and two may think that it is theirs. That
+//! is safe, since each write also swaps the row that holds the position and the *term*, and each
+//! change of the catalog checks the term there.
+
+mod copy;
+mod rounds;
+mod rows;
+mod start;
+mod stream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tributary_host::{AbortHandle, Responder};
+use tributary_value::SqlError;
+
+pub(crate) use self::start::drop_slot;
+use crate::messages::{AskReport, Barrier, Report};
+use crate::{Node, follower_of, until_following};
+
+const TURN_CHECK: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_millis(250);
+
+/// Where other nodes find the follower, if it is this node.
+#[derive(Default)]
+pub struct Desk {
+    barriers: Mutex<Option<mpsc::Sender<Asked>>>,
+    report: Mutex<Report>,
+}
+
+type Asked = (Barrier, Responder<Barrier>);
+
+/// A task that ends with its owner.
+struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+fn superseded() -> SqlError {
+    SqlError::refused("another node has taken over")
+}
+
+pub fn answer_peers(node: &Arc<Node>) {
+    let follower = node.clone();
+    node.host.on_request(move |_, barrier: Barrier, responder| {
+        // One that is dropped is asked again.
+        if let Some(barriers) = &*follower.desk.barriers.lock() {
+            _ = barriers.try_send((barrier, responder));
+        }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, AskReport, responder| {
+        responder.reply(follower.desk.report.lock().clone());
+    });
+}
+
+/// Follows whenever it is this node's turn. It never ends.
+pub async fn take_turns(node: &Arc<Node>) {
+    let cluster = &node.cluster;
+    let reporter = node.clone();
+    node.host.metrics().gauge_fn(
+        "tributary_follow_slot_bytes",
+        "The log that PostgreSQL keeps for this cluster's slot. Only the follower reports it.",
+        move || reporter.desk.report.lock().slot_bytes.unwrap_or(0) as f64,
+    );
+    let until_turn_is = async |wanted: bool| {
+        let is_ours = || follower_of(cluster) == Some(cluster.node_id()) && !cluster.is_cut_off();
+        while (cluster.catalog().upstream.is_some() && is_ours()) != wanted {
+            sleep(TURN_CHECK).await;
+        }
+    };
+    loop {
+        until_following(cluster).await;
+        until_turn_is(true).await;
+        tokio::select! {
+            () = keep_following(node) => {}
+            () = until_turn_is(false) => {}
+        }
+        *node.desk.report.lock() = Report::default();
+    }
+}
+
+async fn keep_following(node: &Arc<Node>) {
+    let mut last = None;
+    loop {
+        let Err(error) = async { start::start(node).await?.run().await }.await;
+        let had_started = {
+            let mut report = node.desk.report.lock();
+            report.copies.clear();
+            report.trouble.replace(error.message.clone()).is_none()
+        };
+        if had_started || last.as_ref() != Some(&error) {
+            tracing::warn!(%error, "not following PostgreSQL; trying again");
+        }
+        last = Some(error);
+        sleep(RETRY).await;
+    }
+}

@@ -1,0 +1,124 @@
+//! Turns the stream's changes into ops for the shards.
+//!
+//! A change names its columns as they were when it was made, which may be before the DDL that the
+//! catalog already shows. So each is matched with a definition that its table has had.
+//!
+//! Invariant: every op expects the table to be as PostgreSQL's was, so a copy that has gone astray
+//! is found out, and made again.
+
+use std::sync::Arc;
+
+use tributary_schema::{Followed, Relation, Table};
+use tributary_shard::{Expect, OnDuplicate, Op, Verb};
+use tributary_upstream::{Cell, Change, Layout, Tuple};
+use tributary_value::{Expr, Row, Value};
+
+use crate::holding::Decoder;
+
+/// Why a table's copy cannot take a change.
+#[derive(Debug)]
+pub enum Misfit {
+    /// The column of this number has a value that cannot be held.
+    Irregular(i16),
+    Lost(String),
+}
+
+/// How changes of one layout apply to one table.
+pub struct Mapping {
+    table: Arc<Table>,
+    /// For each of our columns, the cell that it is read from.
+    sources: Vec<Option<Source>>,
+}
+
+struct Source {
+    cell: usize,
+    number: i16,
+    decoder: Decoder,
+}
+
+impl Mapping {
+    /// `earlier` are the definitions that this copy has had before its present one.
+    pub fn new(
+        layout: &Layout,
+        followed: &Followed,
+        table: Arc<Table>,
+        earlier: &[Relation],
+    ) -> Result<Mapping, Misfit> {
+        let mut readings = earlier.iter().chain([&followed.relation]).filter_map(|relation| {
+            let sent = relation.attributes.iter().filter(|attribute| !attribute.is_generated);
+            let columns = layout.columns.iter().map(|(name, ty)| (name, *ty));
+            let fits = sent.clone().map(|it| (&it.name, it.declared)).eq(columns);
+            fits.then(|| sent.map(|attribute| attribute.number).collect::<Vec<_>>())
+        });
+        let numbers = readings.next().filter(|first| readings.all(|other| other == *first));
+        let numbers = numbers.ok_or(Misfit::Lost("its columns changed too quickly".into()))?;
+        let source = |column| {
+            let attribute = followed.attribute(column)?;
+            let cell = numbers.iter().position(|number| *number == attribute.number)?;
+            Some(Source { cell, number: attribute.number, decoder: Decoder::new(attribute) })
+        };
+        Ok(Mapping { sources: (0..table.columns.len()).map(source).collect(), table })
+    }
+
+    pub fn ops(&self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
+        let on_one_row = |verb| Op { expect: Some(Expect::Count(1)), ..Op::new(&self.table, verb) };
+        match (&change.old, &change.new) {
+            (_, Some(new)) if change.is_insert => ops.push(self.insert(new, None)?),
+            (Some(old), None) => {
+                ops.push(on_one_row(Verb::Delete { key: self.key(old)?, filter: None }))
+            }
+            (Some(old), Some(new)) if self.moves(old, new) => {
+                ops.push(on_one_row(Verb::Delete { key: self.key(old)?, filter: None }));
+                ops.push(self.insert(new, Some(old))?);
+            }
+            (old, Some(new)) => {
+                let key = self.key(old.as_ref().unwrap_or(new))?;
+                let mut set = Vec::with_capacity(self.sources.len());
+                for column in (0..self.sources.len()).filter(|it| !self.table.key.contains(it)) {
+                    set.extend(self.value(column, new)?.map(|value| (column, Expr::Const(value))));
+                }
+                ops.push(on_one_row(Verb::Update { key, filter: None, set }));
+            }
+            (None, None) => return Err(Misfit::Lost("a change had no row".into())),
+        }
+        Ok(())
+    }
+
+    /// `None` if the tuple says nothing of the column.
+    fn value(&self, column: usize, tuple: &Tuple) -> Result<Option<Value>, Misfit> {
+        let Some(Source { cell, number, decoder }) = &self.sources[column] else { return Ok(None) };
+        match &tuple[*cell] {
+            Cell::Null => Ok(Some(Value::Null)),
+            Cell::Unchanged => Ok(None),
+            Cell::Text(text) => decoder.read(text).map(Some).ok_or(Misfit::Irregular(*number)),
+        }
+    }
+
+    fn key(&self, tuple: &Tuple) -> Result<Row, Misfit> {
+        let part = |column: &usize| {
+            let value = self.value(*column, tuple)?.filter(|value| !value.is_null());
+            value.ok_or_else(|| Misfit::Lost("a change did not name its row by the key".into()))
+        };
+        self.table.key.iter().map(part).collect()
+    }
+
+    fn moves(&self, old: &Tuple, new: &Tuple) -> bool {
+        let mut cells = self.table.key.iter().filter_map(|column| self.sources[*column].as_ref());
+        cells.any(|Source { cell, .. }| new[*cell] != Cell::Unchanged && new[*cell] != old[*cell])
+    }
+
+    fn insert(&self, new: &Tuple, old: Option<&Tuple>) -> Result<Op, Misfit> {
+        let value = |column: usize| match (self.value(column, new)?, old) {
+            (Some(value), _) => Ok(value),
+            _ if self.sources[column].is_none() => Ok(self.table.columns[column].missing.clone()),
+            // A value that is stored apart is never null, so a null only means that it was not sent.
+            (None, old) => {
+                let kept = old.map(|old| self.value(column, old)).transpose()?.flatten();
+                let lost = || Misfit::Lost("a row with a large value changed its key".into());
+                kept.filter(|value| !value.is_null()).ok_or_else(lost)
+            }
+        };
+        let row = (0..self.sources.len()).map(value).collect::<Result<_, _>>()?;
+        Ok(Op::new(&self.table, Verb::Insert { row, on_duplicate: OnDuplicate::Fail }))
+    }
+}

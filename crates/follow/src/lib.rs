@@ -1,0 +1,119 @@
+//! Keeps copies of a PostgreSQL's tables in the shards, and says how fresh they are.
+//!
+//! ```text
+//!  every node    freshness ──(barriers)──┐     caches ──(what is wanted)──> the catalog
+//!                                        v                                      │
+//!  one node      PostgreSQL ──> stream ──> follower ──> shards       mirror <───┘
+//!                    └──> survey, copy ───────^ └──(which tables and caches exist)──^
+//! ```
+//!
+//! A *barrier* asks the follower for an epoch that shows everything committed upstream so far,
+//! definitions and privileges included. That is all that a session needs to know of PostgreSQL's
+//! log. docs/follow.md is the guide.
+//!
+//! Invariant: at any epoch, the tables of the caches in the catalog hold one prefix of PostgreSQL's
+//! commits, which PostgreSQL's own snapshots showed before that epoch.
+
+mod admin;
+mod caches;
+mod exact;
+mod follower;
+mod freshness;
+mod holding;
+mod messages;
+mod mirror;
+mod survey;
+
+use std::sync::Arc;
+
+use tributary_epoch::{CatalogError, Cluster, NodeId};
+use tributary_host::Host;
+use tributary_schema::{Catalog, Upstream};
+use tributary_shard::Shards;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+pub use admin::{follow, unfollow};
+pub use caches::{Candidate, tables_of};
+pub use exact::{Admitted, Origin, admit};
+pub use freshness::{Freshness, Moment, Standing};
+pub use messages::{Progress, Status, TableStatus};
+
+/// The follower is the node that owns this key.
+const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;
+
+/// One node's part in following. It does nothing in a cluster with tables of its own. Cheap to clone.
+#[derive(Clone)]
+pub struct Follow(Arc<Node>);
+
+struct Node {
+    host: Host,
+    cluster: Cluster,
+    shards: Shards,
+    freshness: Freshness,
+    desk: follower::Desk,
+}
+
+impl Follow {
+    pub fn start(host: Host, cluster: Cluster, shards: Shards) -> Follow {
+        let freshness = Freshness::new(host.clone(), cluster.clone());
+        let node = Arc::new(Node { host, cluster, shards, freshness, desk: Default::default() });
+        follower::answer_peers(&node);
+        admin::answer_operators(&node);
+        let running = node.clone();
+        node.host.spawn(async move {
+            until_following(&running.cluster).await;
+            tokio::join!(running.freshness.keep(), follower::take_turns(&running));
+        });
+        Follow(node)
+    }
+
+    pub fn freshness(&self) -> &Freshness {
+        &self.0.freshness
+    }
+}
+
+impl Node {
+    /// Swaps in what `change` makes of the catalog, starting over if another got there first.
+    async fn alter(&self, change: impl Fn(&Catalog) -> SqlResult<Catalog>) -> SqlResult<()> {
+        loop {
+            let current = self.cluster.catalog();
+            let next = change(&current)?;
+            if next == *current {
+                return Ok(());
+            }
+            match self.cluster.swap_catalog(current.version, next).await {
+                Ok(_) => return Ok(()),
+                Err(CatalogError::Conflict) => {}
+                Err(unknown) => {
+                    return Err(SqlError::new(SqlState::OUTCOME_UNKNOWN, unknown.to_string()));
+                }
+            }
+        }
+    }
+}
+
+async fn until_following(cluster: &Cluster) {
+    _ = cluster.watch_schema().wait_for(|schema| schema.catalog.upstream.is_some()).await;
+}
+
+fn follower_of(cluster: &Cluster) -> Option<NodeId> {
+    cluster.membership().owner(FOLLOWER_KEY)
+}
+
+/// Of the slot, and of the publication.
+fn slot_name(cluster: u64) -> String {
+    format!("tributary_{cluster:016x}")
+}
+
+fn not_following() -> SqlError {
+    let message = "this cluster does not follow a PostgreSQL";
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+fn upstream_of(catalog: &Catalog) -> SqlResult<&Arc<Upstream>> {
+    catalog.upstream.as_ref().ok_or_else(not_following)
+}
+
+fn upstream_mut(catalog: &mut Catalog) -> SqlResult<&mut Upstream> {
+    catalog.upstream.as_mut().map(Arc::make_mut).ok_or_else(not_following)
+}

@@ -1,0 +1,86 @@
+//! What nodes ask of the follower, and operators of any node.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tributary_epoch::Epoch;
+use tributary_host::{Lane, Message, Request};
+use tributary_schema::Server;
+use tributary_value::SqlResult;
+
+macro_rules! request {
+    ($request:ty, $name:literal, $response:ty) => {
+        impl Message for $request {
+            const NAME: &str = $name;
+            const LANE: Lane = Lane::Data;
+        }
+
+        impl Request for $request {
+            type Response = $response;
+        }
+    };
+}
+
+/// Asks for an epoch that shows all that PostgreSQL had committed when this was sent. A node that
+/// is not following drops it.
+#[derive(Serialize, Deserialize)]
+pub struct Barrier {
+    /// Otherwise it waits for the follower's next round, so that any number cost PostgreSQL the same.
+    pub is_urgent: bool,
+}
+request!(Barrier, "follow.barrier", Epoch);
+
+#[derive(Serialize, Deserialize)]
+pub struct AskReport;
+request!(AskReport, "follow.report", Report);
+
+/// What only the follower knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Why it is not streaming.
+    pub trouble: Option<String>,
+    pub slot_bytes: Option<u64>,
+    pub copies: BTreeMap<String, Progress>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Progress {
+    /// For a lock, or for the transactions that began before the table was published.
+    #[default]
+    Waiting,
+    Copying {
+        rows: u64,
+        /// By PostgreSQL's statistics.
+        estimate: u64,
+    },
+}
+
+/// How the following goes, as one node sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its host, port and database.
+    pub server: String,
+    pub slot: String,
+    pub follower: Option<u32>,
+    pub trouble: Option<String>,
+    pub lag_seconds: f64,
+    pub slot_bytes: Option<u64>,
+    pub tables: Vec<TableStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub name: String,
+    /// `followed`, `copying` or `upstream`.
+    pub state: String,
+    pub detail: String,
+}
+
+/// Returns advice, once the stream is flowing or has long failed to.
+#[derive(Serialize, Deserialize)]
+pub struct Start(pub Server);
+request!(Start, "follow.start", SqlResult<Vec<String>>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Stop;
+request!(Stop, "follow.stop", SqlResult<()>);

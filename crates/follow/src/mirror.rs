@@ -1,0 +1,291 @@
+//! The catalog that goes with what is wanted and with PostgreSQL's definitions. It does no I/O.
+//!
+//! A table keeps its copy through a change of definition only if the rows that are stored, and those
+//! that are still in the stream, can be read without doubt. Otherwise it is copied again.
+//!
+//! Invariant: a cache is in the result only if its SQL means the same there as it does upstream.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tributary_schema::{
+    Attribute, Catalog, Column, Followed, Query, Relation, Server, Table, TableId, Upstream, Wanted,
+};
+use tributary_sql::Statement;
+use tributary_value::{SqlError, SqlResult, Type, Value};
+
+use crate::holding::{Decoder, Holding, limitation, stored_type};
+use crate::survey::Survey;
+use crate::{exact, upstream_mut, upstream_of};
+
+/// What the follower has learned that a survey does not say.
+#[derive(Default)]
+pub struct Findings {
+    /// Copies that can no longer be kept up.
+    pub spoiled: BTreeSet<TableId>,
+    /// Copies that have caught up, with the membership of the publication that they began under.
+    pub copied: BTreeMap<TableId, u32>,
+    /// Why each of these tables is not being copied for now.
+    pub setbacks: BTreeMap<String, String>,
+    /// Columns that cannot be held, by their table's storage and their number.
+    pub irregular: BTreeSet<(u32, i16)>,
+}
+
+/// The catalog of a cluster that begins to follow `server`.
+pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
+    let mut catalog = catalog.clone();
+    let id = TableId(catalog.next_id());
+    let columns = ["id", "term", "lsn"].map(|name| Column {
+        name: name.into(),
+        ty: Type::Int8,
+        modifier: -1,
+        not_null: true,
+        default: None,
+        missing: Value::Null,
+        hidden: false,
+    });
+    let table = Table { hidden: true, ..table(id, "position", columns.into(), vec![0]) };
+    catalog.tables.insert(id, Arc::new(table));
+    catalog.upstream = Some(Arc::new(Upstream {
+        server,
+        position: id,
+        term: 0,
+        lineage: String::new(),
+        fingerprint: String::new(),
+        collation: Default::default(),
+        tables: BTreeMap::new(),
+        obstacles: BTreeMap::new(),
+        caches: BTreeMap::new(),
+    }));
+    catalog
+}
+
+/// The same without any copy, and so without any cache in use.
+pub fn emptied(catalog: &Catalog) -> SqlResult<Catalog> {
+    let mut next = catalog.clone();
+    upstream_mut(&mut next)?.tables.clear();
+    next.tables.retain(|_, table| table.hidden);
+    next.caches.clear();
+    next.drop_unused_sources();
+    Ok(next)
+}
+
+/// The names of the tables that some cache needs.
+pub fn wanted_tables(upstream: &Upstream) -> BTreeSet<String> {
+    upstream.caches.values().flat_map(|wanted| wanted.tables.iter().cloned()).collect()
+}
+
+pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> SqlResult<Catalog> {
+    let old = upstream_of(catalog)?;
+    let mut next = catalog.clone();
+    next.tables.retain(|_, table| table.hidden);
+    let (mut tables, mut obstacles) = (BTreeMap::new(), BTreeMap::new());
+    for name in wanted_tables(old) {
+        let before = old.tables.get(&name);
+        let Some(relation) = survey.relations.get(&name) else {
+            obstacles.insert(name, "it does not exist in the schema public".into());
+            continue;
+        };
+        let relation = with_irregulars(relation, before, findings);
+        if let Some(why) = obstacle(&relation).or(findings.setbacks.get(&name).cloned()) {
+            obstacles.insert(name, why);
+            continue;
+        }
+        let kept =
+            before.filter(|before| !findings.spoiled.contains(&before.id)).and_then(|before| {
+                let copied = findings.copied.get(&before.id).copied();
+                carry_on(before, catalog.tables.get(&before.id)?, &relation, copied)
+            });
+        let (followed, table) = kept.unwrap_or_else(|| fresh(TableId(next.next_id()), relation));
+        next.tables.insert(table.id, Arc::new(table));
+        tables.insert(name, followed);
+    }
+    let upstream = upstream_mut(&mut next)?;
+    (upstream.tables, upstream.obstacles, upstream.collation) =
+        (tables, obstacles, survey.collation);
+    reconcile_caches(next)
+}
+
+/// A catalog with every relation of the survey, to try statements on. It is never installed.
+pub fn scratch(catalog: &Catalog, survey: &Survey) -> SqlResult<Catalog> {
+    let (old, mut next) = (upstream_of(catalog)?, emptied(catalog)?);
+    let (mut tables, mut obstacles) = (BTreeMap::new(), BTreeMap::new());
+    for (name, relation) in survey.relations.iter().filter(|(_, it)| !it.attributes.is_empty()) {
+        let relation = with_irregulars(relation, old.tables.get(name), &Findings::default());
+        obstacles.extend(obstacle(&relation).map(|why| (name.clone(), why)));
+        let (followed, table) = fresh(TableId(next.next_id()), relation);
+        next.tables.insert(table.id, Arc::new(table));
+        tables.insert(name.clone(), followed);
+    }
+    let upstream = upstream_mut(&mut next)?;
+    (upstream.tables, upstream.obstacles, upstream.collation) =
+        (tables, obstacles, survey.collation);
+    Ok(next)
+}
+
+fn with_irregulars(
+    relation: &Relation,
+    before: Option<&Followed>,
+    findings: &Findings,
+) -> Relation {
+    let before = before.map(|it| &it.relation).filter(|it| it.storage == relation.storage);
+    let mut relation = relation.clone();
+    for attribute in &mut relation.attributes {
+        let known = before.and_then(|before| numbered(before, attribute.number));
+        attribute.is_irregular = known.is_some_and(|known| known.is_irregular)
+            || findings.irregular.contains(&(relation.storage, attribute.number))
+            || missing(attribute).is_none();
+    }
+    relation
+}
+
+fn numbered(relation: &Relation, number: i16) -> Option<&Attribute> {
+    relation.attributes.iter().find(|attribute| attribute.number == number)
+}
+
+fn missing(attribute: &Attribute) -> Option<Value> {
+    let text = attribute.missing.as_ref();
+    text.map_or(Some(Value::Null), |text| Decoder::new(attribute).read(text.as_bytes()))
+}
+
+fn obstacle(relation: &Relation) -> Option<String> {
+    let mut key = relation.key.iter().filter_map(|number| numbered(relation, *number));
+    let unfit = key.find(|it| Holding::of(it) == Holding::Nothing || !stored_type(it).is_ordered());
+    let unfit = unfit.map(|it| format!("its key column {} {}", it.name, limitation(it)));
+    relation.obstacle.clone().or(unfit)
+}
+
+fn table(id: TableId, name: &str, columns: Vec<Column>, key: Vec<usize>) -> Table {
+    let (checks, uniques, indexes) = Default::default();
+    let (name, key_name) = (name.to_owned(), format!("{name}_pkey"));
+    Table { id, name, revision: 0, columns, key, key_name, checks, uniques, indexes, hidden: false }
+}
+
+/// PostgreSQL enforces the constraints, and may drop them before the stream says so.
+fn column(attribute: &Attribute, relation: &Relation) -> Column {
+    let is_known = Holding::of(attribute) == Holding::Value;
+    Column {
+        name: attribute.name.clone(),
+        ty: stored_type(attribute),
+        modifier: if is_known { attribute.modifier } else { -1 },
+        not_null: relation.key.contains(&attribute.number),
+        default: None,
+        missing: missing(attribute).unwrap_or_default(),
+        hidden: false,
+    }
+}
+
+/// A table that is yet to be copied. The copy learns its own membership of the publication.
+fn fresh(id: TableId, relation: Relation) -> (Followed, Table) {
+    let numbers: Vec<_> = relation.attributes.iter().map(|attribute| attribute.number).collect();
+    let columns = relation.attributes.iter().map(|attribute| column(attribute, &relation));
+    let mut key: Vec<_> =
+        relation.key.iter().filter_map(|key| numbers.iter().position(|it| it == key)).collect();
+    if key.is_empty() {
+        key.push(0);
+    }
+    let table = table(id, &relation.name, columns.collect(), key);
+    let relation = Relation { membership: None, ..relation };
+    (Followed { id, relation, numbers, is_copied: false }, table)
+}
+
+/// `None` if the table has to be copied again.
+fn carry_on(
+    before: &Followed,
+    table: &Table,
+    relation: &Relation,
+    copied: Option<u32>,
+) -> Option<(Followed, Table)> {
+    if !before.is_copied {
+        let is_same = before.relation == Relation { membership: None, ..relation.clone() };
+        let mut followed = Followed { is_copied: copied.is_some(), ..before.clone() };
+        followed.relation.membership = copied;
+        let is_sound = is_same && copied.is_none_or(|copied| relation.membership == Some(copied));
+        return is_sound.then(|| (followed, table.clone()));
+    }
+    let identity = |it: &Relation| (it.oid, it.storage, it.membership, it.key.clone());
+    let added: Vec<_> =
+        relation.attributes.iter().filter(|it| it.number > before.relation.last_number).collect();
+    // A column that came and went unseen, or a name that has moved, makes rows in the stream ambiguous.
+    let is_traceable = identity(&before.relation) == identity(relation)
+        && i32::from(relation.last_number - before.relation.last_number) == added.len() as i32
+        && relation.attributes.iter().all(|it| keeps_its_meaning(it, before, table));
+    if !is_traceable {
+        return None;
+    }
+    let mut followed = Followed { relation: relation.clone(), ..before.clone() };
+    followed.numbers.extend(added.iter().map(|attribute| attribute.number));
+    let columns = (0..followed.numbers.len()).map(|at| match followed.attribute(at) {
+        Some(attribute) => column(attribute, relation),
+        None => Column { hidden: true, ..table.columns[at].clone() },
+    });
+    let columns: Vec<_> = columns.collect();
+    let revision = table.revision + u32::from(columns != table.columns);
+    Some((followed, Table { columns, revision, ..table.clone() }))
+}
+
+fn keeps_its_meaning(attribute: &Attribute, before: &Followed, table: &Table) -> bool {
+    let old = numbered(&before.relation, attribute.number);
+    let is_name_clear = old.is_some_and(|old| old.name == attribute.name)
+        || table.columns.iter().all(|column| column.name != attribute.name);
+    is_name_clear
+        && old.is_none_or(|old| {
+            let mut labels = old.labels.iter().flatten();
+            let labels_stay = labels.all(|(oid, label)| {
+                attribute.labels.as_ref().is_some_and(|labels| labels.get(oid) == Some(label))
+            });
+            let kind = |it: &Attribute| (it.declared, it.is_generated, stored_type(it));
+            labels_stay && kind(old) == kind(attribute) && old.missing == attribute.missing
+        })
+}
+
+fn reconcile_caches(mut catalog: Catalog) -> SqlResult<Catalog> {
+    let mut wanted = upstream_of(&catalog)?.caches.clone();
+    let mut new = Vec::new();
+    let mut kept = BTreeSet::new();
+    for (name, wanted) in &mut wanted {
+        let query = query_for(wanted, &catalog);
+        wanted.problem = query.as_ref().err().cloned();
+        let Ok(Some(query)) = query else { continue };
+        match catalog.cache_named(name) {
+            Some(cache)
+                if cache.query.params == query.params
+                    && cache.sql == wanted.sql
+                    && tributary_sql::match_shape(cache, &query).is_some() =>
+            {
+                kept.insert(cache.id);
+            }
+            _ => new.push((name.clone(), query)),
+        }
+    }
+    catalog.caches.retain(|id, _| kept.contains(id));
+    for (name, query) in new {
+        let wanted = wanted.get_mut(&name).expect("it was just seen");
+        match tributary_plan::create_cache(&catalog, &name, &wanted.sql, query) {
+            Ok(next) => catalog = next,
+            Err(error) => wanted.problem = Some(error.message),
+        }
+    }
+    catalog.drop_unused_sources();
+    upstream_mut(&mut catalog)?.caches = wanted;
+    Ok(catalog)
+}
+
+/// `None` while its tables are being copied. An error is the cache's problem.
+fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String> {
+    let upstream = upstream_of(catalog).map_err(|error| error.message)?;
+    exact::check_tables(&wanted.tables, upstream)?;
+    let query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
+    exact::admit(&query, catalog)?;
+    let is_copied = |name| upstream.tables.get(name).is_some_and(|table| table.is_copied);
+    Ok(wanted.tables.iter().all(is_copied).then_some(query))
+}
+
+/// The query of a cache for the `SELECT` in `sql`.
+pub fn bind_cache(sql: &str, catalog: &Catalog) -> SqlResult<Query> {
+    let parsed = tributary_sql::parse(&format!("CREATE CACHE c AS {sql}"))?;
+    match parsed.first().map(|parsed| tributary_sql::bind(parsed, catalog, &[])).transpose()? {
+        Some(Statement::CreateCache { query, .. }) => Ok(query),
+        _ => Err(SqlError::internal("a cache has no query")),
+    }
+}

@@ -1,0 +1,65 @@
+-- A survey, as JSON. Columns that only later versions have are read through to_jsonb.
+WITH RECURSIVE
+members AS (
+    SELECT r.oid, prrelid, to_jsonb(r) ->> 'prqual' IS NOT NULL OR to_jsonb(r) ->> 'prattrs' IS NOT NULL AS is_partial
+    FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $2),
+tables AS (
+    SELECT c.*, m.oid AS membership, is_partial,
+        (SELECT (indkey::int2[])[0:indnkeyatts - 1] FROM pg_index
+         WHERE indrelid = c.oid AND indisvalid AND indimmediate
+            AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END) AS key
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN members m ON prrelid = c.oid
+    WHERE nspname = 'public' AND relname = ANY($1) AND relkind IN ('r', 'p', 'v', 'm', 'f')),
+-- Each column with its type, and then with the type beneath each domain.
+layers AS (
+    SELECT attrelid AS rel, attnum AS number, atttypid AS base, atttypmod AS modifier
+    FROM pg_attribute WHERE attrelid IN (SELECT oid FROM tables) AND attnum > 0 AND NOT attisdropped
+    UNION ALL
+    SELECT rel, number, typbasetype, typtypmod FROM layers JOIN pg_type t ON t.oid = base WHERE typtype = 'd'),
+locales AS (
+    SELECT oid, collisdeterministic AS equality, collprovider = 'c' AS is_libc, collcollate::text AS sort, collctype::text AS ctype
+    FROM pg_collation WHERE collprovider <> 'd'
+    UNION ALL
+    SELECT 100, true, coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c', datcollate::text, datctype::text
+    FROM pg_database d WHERE datname = current_database()),
+collations AS NOT MATERIALIZED (
+    SELECT oid, json_build_object(
+        'equality', equality,
+        'order', is_libc AND sort ~* '^(C|POSIX|C[.]UTF-?8)$',
+        'case', is_libc AND ctype IN ('C', 'POSIX')) AS traits
+    FROM locales)
+SELECT json_build_object(
+    'collation', (SELECT traits FROM collations WHERE oid = 100),
+    'published', (
+        SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
+        FROM members JOIN pg_class c ON c.oid = prrelid WHERE pg_has_role(relowner, 'USAGE')),
+    'relations', coalesce(json_object_agg(relname, json_build_object(
+        'oid', oid::int8, 'name', relname, 'storage', relfilenode::int8, 'membership', membership::int8,
+        'key', coalesce(key, '{}'), 'last_number', relnatts,
+        'obstacle', CASE
+            WHEN relkind = 'p' THEN 'it is partitioned'
+            WHEN relkind = 'f' THEN 'it is a foreign table'
+            WHEN relkind <> 'r' THEN 'it is a view'
+            WHEN relpersistence <> 'p' THEN 'it is unlogged'
+            WHEN relhassubclass THEN 'other tables inherit from it'
+            WHEN relrowsecurity THEN 'it has row security'
+            WHEN key IS NULL THEN 'it has no primary key, or no replica identity'
+            WHEN is_partial THEN 'only part of it is published'
+            WHEN NOT has_table_privilege(oid, 'SELECT') THEN
+                format('Tributary may not read it; run GRANT SELECT ON %s TO %I', oid::regclass, current_user)
+            WHEN membership IS NULL AND NOT pg_has_role(relowner, 'USAGE') THEN
+                format('Tributary may not publish it; run GRANT %s TO %I, or ALTER PUBLICATION %I ADD TABLE %s',
+                    relowner::regrole, current_user, $2, oid::regclass)
+        END,
+        'attributes', (
+            SELECT coalesce(json_agg(json_build_object(
+                'number', attnum, 'name', attname, 'declared', atttypid::int8, 'base', base::int8,
+                'type_name', typname, 'size', typlen, 'modifier', modifier,
+                'labels', CASE typtype WHEN 'e' THEN
+                    (SELECT coalesce(json_object_agg(e.oid, enumlabel), '{}') FROM pg_enum e WHERE enumtypid = base) END,
+                'collation', (SELECT traits FROM collations k WHERE k.oid = attcollation),
+                'is_generated', attgenerated <> '',
+                'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END) ORDER BY attnum), '[]')
+            FROM layers JOIN pg_attribute ON (attrelid, attnum) = (rel, number) JOIN pg_type t ON t.oid = base
+            WHERE rel = tables.oid AND typtype <> 'd'))), '{}'))
+FROM tables

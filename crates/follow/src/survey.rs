@@ -1,0 +1,81 @@
+//! What PostgreSQL's catalogs say.
+//!
+//! The stream carries no DDL and no grants, so the follower takes a [`Probe`] before each write. It is
+//! cheap, and changes whenever a [`Survey`] would, or a role's right to read a table might.
+//!
+//! Invariant: each is one statement, and so of one snapshot.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use tributary_schema::{Collation, Relation};
+use tributary_upstream::{Connection, Lsn, Snapshot, literal};
+use tributary_value::{SqlError, SqlResult};
+
+/// `$1` holds the names of the tables, and `$2` is the publication's.
+const PROBE: &str = include_str!("sql/probe.sql");
+const DEFINITIONS: &str = include_str!("sql/definitions.sql");
+
+pub struct Probe {
+    pub snapshot: Snapshot,
+    /// The snapshot shows no commit beyond this.
+    pub inserted: Lsn,
+    /// The stream can come no further than this.
+    pub flushed: Lsn,
+    /// Changes if the publication is dropped, or what it publishes is altered.
+    pub publication: String,
+    pub fingerprint: String,
+}
+
+#[derive(Deserialize)]
+pub struct Survey {
+    pub collation: Collation,
+    /// Those of the schema `public`, by name.
+    pub relations: BTreeMap<String, Relation>,
+    /// The tables in the publication that we may take out of it, by oid, with their quoted names.
+    pub published: BTreeMap<u32, String>,
+}
+
+/// A connection on which both are prepared.
+pub struct Surveyor {
+    pub connection: Connection,
+    publication: String,
+}
+
+impl Surveyor {
+    pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
+        let prepare = format!(
+            "PREPARE probe (name[], name) AS SELECT {PROBE}, '';
+             PREPARE survey (name[], name) AS SELECT {PROBE}, ({DEFINITIONS})"
+        );
+        connection.query(&prepare).await?;
+        Ok(Surveyor { connection, publication: literal(publication) })
+    }
+
+    pub async fn probe(&mut self, tables: &BTreeSet<String>) -> SqlResult<Probe> {
+        Ok(self.execute("probe", tables).await?.0)
+    }
+
+    pub async fn survey(&mut self, tables: &BTreeSet<String>) -> SqlResult<(Probe, Survey)> {
+        let (probe, json) = self.execute("survey", tables).await?;
+        let survey = serde_json::from_str(&json).map_err(|error| {
+            SqlError::internal(format!("cannot read PostgreSQL's catalogs: {error}"))
+        });
+        Ok((probe, survey?))
+    }
+
+    async fn execute(
+        &mut self,
+        what: &str,
+        tables: &BTreeSet<String>,
+    ) -> SqlResult<(Probe, String)> {
+        let names: Vec<_> = tables.iter().map(|name| literal(name)).collect();
+        let sql =
+            format!("EXECUTE {what}(ARRAY[{}]::name[], {})", names.join(","), self.publication);
+        let [snapshot, inserted, flushed, publication, fingerprint, rest] =
+            self.connection.query_one(&sql).await?;
+        let (snapshot, inserted, flushed) =
+            (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
+        Ok((Probe { snapshot, inserted, flushed, publication, fingerprint }, rest))
+    }
+}

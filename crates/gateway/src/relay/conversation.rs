@@ -1,0 +1,406 @@
+//! What has been sent upstream and not yet answered, and what that has made of the session. It does
+//! no I/O.
+//!
+//! A *batch* is all that one `ReadyForQuery` answers. Two things are kept from PostgreSQL until it
+//! needs them: an unnamed statement that a cache has served, and a `BEGIN`. They are then sent ahead
+//! of the message that needs them, and their replies are hidden.
+//!
+//! Invariant: a named statement is known here only once PostgreSQL has accepted it, and is forgotten
+//! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use tributary_upstream::put_message;
+
+use super::routes::Route;
+use super::scan::{Effects, Frees, Kind, Traits};
+use crate::session::Name;
+use crate::wire::Body;
+
+/// No more statements are remembered while those that are take this much.
+const MAX_STATEMENT_BYTES: usize = 64 << 20;
+/// The name of our own statement and portal upstream.
+const OURS: &[u8] = b"tributary\0";
+
+#[derive(Clone)]
+pub struct Statement {
+    /// The body of its `Parse`, from after the name. Empty if a cache could not serve it.
+    pub definition: Bytes,
+    pub traits: Traits,
+    /// The last way in which it was understood here.
+    pub route: Option<Arc<Route>>,
+    /// One whose columns are known to be those that the client expects.
+    pub agreed: Option<Arc<Route>>,
+}
+
+impl Statement {
+    pub fn new(definition: &[u8]) -> Statement {
+        let traits = Body(definition).name().map_or(Traits::UNKNOWN, Traits::of);
+        let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script);
+        let definition = if is_needed { Bytes::copy_from_slice(definition) } else { Bytes::new() };
+        Statement { definition, traits, route: None, agreed: None }
+    }
+
+    pub fn text(&self) -> Option<&str> {
+        Body(&self.definition).text().ok()
+    }
+
+    pub fn is_own(&self) -> bool {
+        matches!(self.traits.kind, Kind::Own | Kind::Explain { has_params: false })
+    }
+
+    fn bytes(&self) -> usize {
+        256 + self.definition.len()
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum End {
+    #[default]
+    Open,
+    Sync,
+    /// A simple query or a function call, which PostgreSQL skips after an error in the extended protocol.
+    Query,
+}
+
+#[derive(Default)]
+pub struct Batch {
+    effects: Effects,
+    end: End,
+    /// One for each `Parse` that has not been answered.
+    parses: VecDeque<Parse>,
+    /// How many of its messages of the extended protocol have not been answered.
+    unanswered: usize,
+    is_skipping: bool,
+    has_failed: bool,
+    /// If it succeeds, these statements have these columns.
+    pub agreements: Vec<(Name, Arc<Route>)>,
+    timed: Option<Timed>,
+}
+
+/// A query that no cache served, so that one can be suggested.
+pub struct Timed {
+    pub route: Arc<Route>,
+    pub sent: Instant,
+    /// A hash of its batch, which tells it from the same query with other arguments.
+    pub arguments: u64,
+    pub bytes: usize,
+}
+
+struct Parse {
+    name: Name,
+    statement: Option<Statement>,
+    is_hidden: bool,
+}
+
+/// What a batch came to.
+pub struct Finished {
+    pub effects: Effects,
+    /// What was done by any transaction that it ended.
+    pub committed: Effects,
+    pub has_failed: bool,
+    pub timed: Option<Timed>,
+}
+
+pub enum Reply {
+    Show,
+    Hide,
+    Ready(Finished),
+    /// PostgreSQL refused a `BEGIN` that the client was told had succeeded.
+    Broken,
+}
+
+#[derive(Default)]
+pub struct Conversation {
+    pub to_send: BytesMut,
+    statements: FxHashMap<Name, Statement>,
+    statement_bytes: usize,
+    /// Whether PostgreSQL lacks the unnamed statement.
+    is_unnamed_withheld: bool,
+    /// The text of a `BEGIN` that PostgreSQL has not been sent.
+    pub withheld_begin: Option<Bytes>,
+    /// Replies to that which are still to come.
+    hidden_replies: usize,
+    batches: VecDeque<Batch>,
+    is_copying_in: bool,
+    /// Whether PostgreSQL has a transaction open, and whether that has failed.
+    in_block: bool,
+    block_has_failed: bool,
+    /// What that transaction has done.
+    block: Effects,
+}
+
+impl Conversation {
+    /// Whether PostgreSQL has answered all that it was sent.
+    pub fn is_idle(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Whether the last batch has been begun upstream, and so has to end there.
+    pub fn is_mid_batch(&self) -> bool {
+        self.batches.back().is_some_and(|batch| batch.end == End::Open)
+    }
+
+    pub fn in_upstream_block(&self) -> bool {
+        self.in_block
+    }
+
+    /// Whether a read would see only what others have committed by then.
+    pub fn is_plain(&self) -> bool {
+        let Effects { writes, alters_session, isolates, .. } = self.block;
+        !(self.block_has_failed || writes || alters_session || isolates)
+    }
+
+    /// For `ReadyForQuery`.
+    pub fn status(&self) -> u8 {
+        match (self.block_has_failed, self.in_block || self.withheld_begin.is_some()) {
+            (true, _) => b'E',
+            (false, true) => b'T',
+            (false, false) => b'I',
+        }
+    }
+
+    pub fn set_status(&mut self, status: u8) {
+        (self.in_block, self.block_has_failed) = (status != b'I', status == b'E');
+    }
+
+    pub fn statement(&mut self, name: &[u8]) -> Option<&mut Statement> {
+        self.statements.get_mut(name)
+    }
+
+    /// For a statement that PostgreSQL is not told of: the unnamed one, or one of Tributary's.
+    pub fn withhold(&mut self, name: &[u8], statement: Statement) {
+        self.remember(name, statement);
+        self.is_unnamed_withheld |= name.is_empty();
+    }
+
+    fn remember(&mut self, name: &[u8], statement: Statement) {
+        self.remove(name);
+        if name.is_empty() || self.statement_bytes < MAX_STATEMENT_BYTES {
+            self.statement_bytes += name.len() + statement.bytes();
+            self.statements.insert(name.into(), statement);
+        }
+    }
+
+    fn remove(&mut self, name: &[u8]) {
+        let removed = self.statements.remove(name);
+        self.statement_bytes -= removed.map_or(0, |statement| name.len() + statement.bytes());
+        self.is_unnamed_withheld &= !name.is_empty();
+    }
+
+    fn pending_parses(&mut self) -> impl DoubleEndedIterator<Item = &mut Parse> {
+        self.batches.iter_mut().flat_map(|batch| &mut batch.parses)
+    }
+
+    pub fn forget(&mut self, name: &[u8]) {
+        self.remove(name);
+        if !name.is_empty() {
+            self.pending_parses().filter(|it| *it.name == *name).for_each(|it| it.statement = None);
+        }
+    }
+
+    fn free(&mut self, frees: &Frees) {
+        match frees {
+            Frees::None => {}
+            Frees::One(name) => self.forget(name),
+            Frees::All => {
+                self.statements.retain(|name, _| name.is_empty());
+                self.statement_bytes = self.statements.values().map(Statement::bytes).sum();
+                self.pending_parses()
+                    .filter(|it| !it.name.is_empty())
+                    .for_each(|it| it.statement = None);
+            }
+        }
+    }
+
+    /// The batch that the next message belongs to.
+    pub fn open_batch(&mut self) -> &mut Batch {
+        if !self.is_mid_batch() {
+            self.batches.push_back(Batch::default());
+            // No `Sync` follows, so if this fails, nothing runs outside the transaction.
+            if let Some(begin) = self.withheld_begin.take() {
+                put_own_statement(&mut self.to_send, &begin);
+                self.hidden_replies = OWN_STATEMENT_REPLIES;
+            }
+        }
+        self.batches.back_mut().expect("one was just opened")
+    }
+
+    pub fn time_last_batch(&mut self, timed: Timed) {
+        if let Some(batch) = self.batches.back_mut() {
+            batch.timed = Some(timed);
+        }
+    }
+
+    /// Sends a message, or the start of one that is too large to hold. Returns the kind of statement
+    /// that it runs. `agreed` is for a `Parse`.
+    pub fn send(&mut self, message: &[u8], is_whole: bool, agreed: Option<Arc<Route>>) -> Kind {
+        let (tag, mut body) = (message[0], Body(&message[5..]));
+        let mut traits = Traits::default();
+        match tag {
+            b'P' => {
+                let name = body.name().unwrap_or_default();
+                let statement = is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
+                if name.is_empty() {
+                    self.remove(name);
+                }
+                self.open_batch().parses.push_back(Parse {
+                    name: name.into(),
+                    statement,
+                    is_hidden: false,
+                });
+            }
+            b'B' => {
+                traits =
+                    body.name().and(body.name()).map_or(Traits::UNKNOWN, |name| self.uses(name))
+            }
+            b'D' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.uses(name)),
+            b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
+            b'Q' => {
+                self.remove(b"");
+                traits = body.name().map_or(Traits::UNKNOWN, Traits::of);
+            }
+            b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
+            b'c' | b'f' => self.is_copying_in = false,
+            _ => {}
+        }
+        self.free(&traits.frees);
+        self.count(tag, traits.effects);
+        self.to_send.extend_from_slice(message);
+        traits.kind
+    }
+
+    fn count(&mut self, tag: u8, effects: Effects) {
+        // PostgreSQL ignores a `Sync` in the middle of a `COPY`.
+        let is_answered =
+            matches!(tag, b'B'..=b'F' | b'P' | b'Q') || (tag == b'S' && !self.is_copying_in);
+        if !is_answered {
+            return;
+        }
+        let batch = self.open_batch();
+        batch.effects |= effects;
+        match tag {
+            b'S' => batch.end = End::Sync,
+            b'Q' | b'F' if batch.is_skipping => {}
+            b'Q' | b'F' => batch.end = End::Query,
+            // A portal from an earlier batch may show more rows.
+            b'E' if batch.unanswered == 0 => (batch.effects.reads, batch.unanswered) = (true, 1),
+            _ => batch.unanswered += 1,
+        }
+    }
+
+    /// Makes sure that PostgreSQL has a statement, and says what it does.
+    fn uses(&mut self, name: &[u8]) -> Traits {
+        let Some(statement) = self.statements.get(name) else {
+            let parse = self.pending_parses().rfind(|parse| *parse.name == *name);
+            let statement = parse.and_then(|parse| parse.statement.as_ref());
+            return statement.map_or(Traits::UNKNOWN, |statement| statement.traits.clone());
+        };
+        let (traits, definition) = (statement.traits.clone(), statement.definition.clone());
+        // Again and again, until one is known not to have been skipped.
+        if name.is_empty() && self.is_unnamed_withheld {
+            let batch = self.open_batch();
+            batch.parses.push_back(Parse { name: Name::new(), statement: None, is_hidden: true });
+            batch.unanswered += 1;
+            put_message(&mut self.to_send, b'P', &[b"\0", &definition]);
+        }
+        traits
+    }
+
+    /// Takes note of a message from PostgreSQL. It may be only the start of one.
+    pub fn receive(&mut self, message: &[u8]) -> Reply {
+        let tag = message[0];
+        let is_answer = matches!(tag, b'1'..=b'3' | b'C' | b'I' | b'T' | b'n' | b's');
+        if self.hidden_replies > 0 && (is_answer || tag == b'E') {
+            self.hidden_replies -= 1;
+            return if is_answer { Reply::Hide } else { Reply::Broken };
+        }
+        if tag == b'Z' {
+            return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
+        }
+        let Some(batch) = self.batches.front_mut() else { return Reply::Show };
+        match tag {
+            b'E' => {
+                (batch.has_failed, self.is_copying_in) = (true, false);
+                batch.is_skipping |= batch.unanswered > 0;
+                while self.batches[0].is_skipping && self.batches[0].end == End::Query {
+                    self.extend_first();
+                }
+            }
+            b'G' if batch.unanswered > 0 => {
+                self.is_copying_in = true;
+                if batch.end == End::Sync {
+                    self.extend_first();
+                }
+            }
+            b'D' => batch.timed.iter_mut().for_each(|timed| timed.bytes += message.len()),
+            _ if is_answer => batch.unanswered = batch.unanswered.saturating_sub(1),
+            _ => {}
+        }
+        match self.batches[0].parses.pop_front_if(|_| tag == b'1') {
+            Some(Parse { is_hidden: true, .. }) => {
+                self.is_unnamed_withheld = false;
+                return Reply::Hide;
+            }
+            // A later message may already have replaced the unnamed one.
+            Some(Parse { name, statement: Some(statement), .. })
+                if !name.is_empty() || !self.replaces_unnamed() =>
+            {
+                self.remember(&name, statement)
+            }
+            _ => {}
+        }
+        Reply::Show
+    }
+
+    fn replaces_unnamed(&mut self) -> bool {
+        self.batches.iter().any(|batch| batch.end == End::Query)
+            || self.pending_parses().any(|parse| parse.name.is_empty())
+    }
+
+    /// For when the message that ended the first batch will not be answered.
+    fn extend_first(&mut self) {
+        let next = self.batches.remove(1).unwrap_or_default();
+        let first = &mut self.batches[0];
+        first.effects |= next.effects;
+        first.parses.extend(next.parses);
+        (first.end, first.unanswered) = (next.end, first.unanswered + next.unanswered);
+    }
+
+    fn finish(&mut self, status: u8) -> Finished {
+        let unforeseen = || Batch { effects: Effects::ANY, ..Batch::default() };
+        let Batch { effects, has_failed, agreements, timed, .. } =
+            self.batches.pop_front().unwrap_or_else(unforeseen);
+        for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
+            if let Some(statement) =
+                self.statements.get_mut(&name).filter(|it| route.is_of(&it.definition))
+            {
+                statement.agreed = Some(route);
+            }
+        }
+        self.set_status(status);
+        self.block |= effects;
+        let committed = match self.in_block {
+            false => std::mem::take(&mut self.block),
+            true if effects.commits => self.block,
+            true => Effects::default(),
+        };
+        Finished { effects, committed, has_failed, timed }
+    }
+}
+
+const OWN_STATEMENT_REPLIES: usize = 6;
+
+/// Runs `sql` without disturbing the client's unnamed statement or portal.
+pub fn put_own_statement(out: &mut BytesMut, sql: &[u8]) {
+    put_message(out, b'C', &[b"S", OURS]);
+    put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
+    put_message(out, b'B', &[OURS, OURS, &[0; 6]]);
+    put_message(out, b'E', &[OURS, &[0; 4]]);
+    put_message(out, b'C', &[b"P", OURS]);
+    put_message(out, b'C', &[b"S", OURS]);
+}

@@ -1,0 +1,117 @@
+//! Logging a client in, which PostgreSQL does.
+//!
+//! Its challenges and the client's answers are passed on as they are, so the node learns no password.
+//! The exception is SCRAM with TLS on both sides, which is designed to fail through a relay. The
+//! client is then asked for its password, inside TLS, and the node does the SCRAM.
+//!
+//! Invariant: a secure node lets nobody in whom PostgreSQL did not ask for a password. PostgreSQL
+//! sees only the node's address, so a rule that trusts it would trust the world.
+
+use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tributary_schema::Server;
+use tributary_upstream::{Message, Wire, prove_by_scram, put_message};
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::Client;
+use crate::wire::Body;
+
+const MAX_RESPONSE_BYTES: usize = 64 << 10;
+
+pub struct Login {
+    pub wire: Wire,
+    /// What the client has yet to be sent, up to its first `ReadyForQuery`.
+    pub greeting: BytesMut,
+    /// PostgreSQL's process id, and the start of its secret for cancelling.
+    pub key: u64,
+    /// Whether it is an ordinary session of the database that is followed.
+    pub is_followed: bool,
+}
+
+pub fn packet(code: i32, body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32 + 8).to_be_bytes(), &code.to_be_bytes(), body].concat()
+}
+
+fn parameter<'a>(startup: &'a [u8], wanted: &str) -> Option<&'a [u8]> {
+    let mut body = Body(startup);
+    let pairs = std::iter::from_fn(|| Some((body.name().ok()?, body.name().ok()?)));
+    // As in PostgreSQL, the last one counts.
+    pairs.filter(|(name, _)| *name == wanted.as_bytes()).last().map(|(_, value)| value)
+}
+
+pub async fn log_in(
+    client: &mut impl Client,
+    server: &Server,
+    (code, startup): (i32, &[u8]),
+    is_secure: bool,
+) -> SqlResult<Login> {
+    let database =
+        parameter(startup, "database").filter(|it| !it.is_empty()).or(parameter(startup, "user"));
+    let is_followed =
+        database == Some(server.database.as_bytes()) && parameter(startup, "replication").is_none();
+    let mut login =
+        Login { wire: Wire::open(server).await?, greeting: BytesMut::new(), key: 0, is_followed };
+    login.wire.send(&packet(code, startup)).await?;
+    let mut was_asked = false;
+    loop {
+        let message = login.wire.receive().await?;
+        let (tag, body) = (message.tag, &message.body[..]);
+        match (tag, body) {
+            (b'E', _) => return Err(message.error()),
+            (b'R', [0, 0, 0, 0]) if is_secure && !was_asked => return Err(trusted()),
+            (b'R', [0, 0, 0, 0 | 12, ..]) => put_message(&mut login.greeting, tag, &[body]),
+            (b'R', _) => {
+                login.challenge(client, &message, is_secure).await?;
+                was_asked = true;
+            }
+            _ => put_message(&mut login.greeting, tag, &[body]),
+        }
+        match (tag, body.first_chunk()) {
+            (b'K', Some(key)) => login.key = u64::from_be_bytes(*key),
+            (b'Z', _) => return Ok(login),
+            _ => {}
+        }
+    }
+}
+
+fn trusted() -> SqlError {
+    let message = "PostgreSQL asked for no password, and a secure node lets nobody in without one";
+    SqlError::new(SqlState::INVALID_AUTHORIZATION, message)
+        .with_hint("Use scram-sha-256 for the nodes' addresses in pg_hba.conf.")
+}
+
+impl Login {
+    async fn challenge(
+        &mut self,
+        client: &mut impl Client,
+        message: &Message,
+        is_secure: bool,
+    ) -> SqlResult<()> {
+        let is_sasl = message.body.starts_with(&[0, 0, 0, 10]);
+        if is_sasl && is_secure && self.wire.is_encrypted {
+            let response = self.ask(client, &[0, 0, 0, 3]).await?;
+            return prove_by_scram(&mut self.wire, Body(&response).name()?).await;
+        }
+        // The client cannot bind to a channel that it does not see.
+        let challenge = if is_sasl { b"\0\0\0\x0aSCRAM-SHA-256\0\0" } else { &message.body[..] };
+        let (response, mut out) = (self.ask(client, challenge).await?, BytesMut::new());
+        put_message(&mut out, b'p', &[&response]);
+        self.wire.send(&out).await
+    }
+
+    async fn ask(&mut self, client: &mut impl Client, challenge: &[u8]) -> SqlResult<Vec<u8>> {
+        put_message(&mut self.greeting, b'R', &[challenge]);
+        let exchange = async {
+            client.write_all(&self.greeting.split()).await.ok()?;
+            client.flush().await.ok()?;
+            let (tag, length) =
+                (client.read_u8().await.ok()?, client.read_u32().await.ok()? as usize);
+            let length =
+                length.checked_sub(4).filter(|it| tag == b'p' && *it <= MAX_RESPONSE_BYTES)?;
+            let mut response = vec![0; length];
+            client.read_exact(&mut response).await.ok().map(|_| response)
+        };
+        let missing = || SqlError::new(SqlState::PROTOCOL_VIOLATION, "expected a password");
+        exchange.await.ok_or_else(missing)
+    }
+}

@@ -1,0 +1,554 @@
+//! Serves the clients of a cluster that follows a PostgreSQL.
+//!
+//! Each client has a connection of its own upstream, and whatever it sends is passed on byte for
+//! byte, unless all of a batch can be answered here: by caches (`local`), or because it is about
+//! Tributary (`own`). A cached read that fails for any reason is sent upstream after all.
+//!
+//! Invariants: replies reach the client in the order of its requests. A cached read shows everything
+//! that was committed before the session last heard from PostgreSQL, and the reply to a commit is
+//! held until every node's caches show it, or have stopped being read.
+
+mod conversation;
+mod local;
+mod login;
+mod own;
+mod routes;
+mod scan;
+mod vet;
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout};
+use tributary_epoch::Epoch;
+use tributary_follow::{Follow, Freshness, Moment};
+use tributary_host::{Counter, Host};
+use tributary_schema::{Server, TableId, Upstream};
+use tributary_upstream::{Rows, Wire, put_message};
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use self::conversation::{Conversation, Finished, Reply, Timed};
+use self::scan::{Kind, Traits};
+use crate::sampler::Countdown;
+use crate::session::Canceller;
+use crate::wire::{self, Body, CANCEL_REQUEST, Output, Unsent, messages};
+use crate::{Gateway, Shared};
+
+const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
+const READ_BYTES: usize = 8 << 10;
+/// Nothing is added to a buffer that has this much waiting to be sent.
+const BACKLOG_BYTES: usize = 128 << 10;
+/// A larger batch is relayed, and a larger message is passed on as it arrives.
+const HELD_BYTES: usize = 256 << 10;
+/// PostgreSQL ends all its connections within this long of being told to stop.
+const STOPPING: Duration = Duration::from_millis(50);
+const LOSS_CHECK: Duration = Duration::from_millis(250);
+
+trait Client: AsyncRead + AsyncWrite + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
+
+/// What a node's relays share.
+pub struct Relaying {
+    pub follow: Follow,
+    routes: routes::Routes,
+    pub cached_reads: Counter,
+    pub relayed_reads: Counter,
+}
+
+impl Relaying {
+    pub fn new(host: &Host, follow: Follow) -> Relaying {
+        let reads = |by: &str| {
+            let name = format!("tributary_follow_reads_total{{by=\"{by}\"}}");
+            host.metrics().counter(&name, "Queries in front of a PostgreSQL, by who answered them.")
+        };
+        let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
+        Relaying { follow, routes: Default::default(), cached_reads, relayed_reads }
+    }
+}
+
+pub async fn serve(
+    gateway: &Gateway,
+    upstream: Arc<Upstream>,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+) {
+    let Some(secrets) = &gateway.0.secrets else { return admit(gateway, &upstream, stream).await };
+    let cancel = |key: &[u8]| cancel(&gateway.0, &upstream.server, key);
+    if let Some(stream) = wire::encrypt(stream, secrets, cancel).await {
+        admit(gateway, &upstream, stream).await;
+    }
+}
+
+/// The client has PostgreSQL's own key, so any node can pass a cancellation on.
+fn cancel(shared: &Shared, server: &Server, key: &[u8]) {
+    shared.connections.cancel(key.get(..8).unwrap_or_default());
+    let (server, packet) = (server.clone(), login::packet(CANCEL_REQUEST, key));
+    shared.host.spawn(async move { _ = send_cancellation(&server, &packet).await });
+}
+
+async fn send_cancellation(server: &Server, packet: &[u8]) -> SqlResult<()> {
+    let mut wire = Wire::open(server).await?;
+    wire.send(packet).await?;
+    _ = timeout(LOGIN_PATIENCE, wire.receive()).await;
+    Ok(())
+}
+
+async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) {
+    let (shared, server) = (&*gateway.0, &upstream.server);
+    let Some((code, startup)) = wire::startup_packet(&mut client).await else { return };
+    if code == CANCEL_REQUEST {
+        // The client takes the closing of this connection to mean that it has been acted on.
+        shared.connections.cancel(startup.get(..8).unwrap_or_default());
+        _ = send_cancellation(server, &login::packet(code, &startup)).await;
+        return;
+    }
+    let canceller = Arc::<Canceller>::default();
+    let entry = async {
+        let login = login::log_in(&mut client, server, (code, &startup), shared.secrets.is_some());
+        let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
+        let login = timeout(LOGIN_PATIENCE, login).await.map_err(slow)??;
+        let seat = shared.connections.admit(login.key << 1, canceller.clone()).await?;
+        Ok((login, seat))
+    };
+    let (login, _seat) = match entry.await {
+        Ok(entry) => entry,
+        Err(error @ SqlError { state, .. }) => {
+            shared.metrics.failed_logins.add((state == SqlState::INVALID_PASSWORD).into());
+            return wire::say_farewell(&mut client, &[], &error).await;
+        }
+    };
+    let mut relay = Relay {
+        gateway,
+        following: login.is_followed.then_some(upstream.position),
+        requests: Inbound::default(),
+        out: Output(login.greeting),
+        unsent: Unsent::new(shared.connections.results.clone()),
+        replies: Inbound { buffer: login.wire.input, passing: 0 },
+        upstream: login.wire.stream,
+        talk: Conversation::default(),
+        reader: local::Reader::default(),
+        seen: Moment::default(),
+        epoch: Epoch::default(),
+        script: VecDeque::new(),
+        owed: None,
+        last_words: None,
+        lost: None,
+        is_unflushed: [false; 2],
+        next_sample: shared.sampler.countdown(),
+        canceller,
+        client,
+    };
+    let Err(Ended) = relay.run().await;
+    relay.close().await;
+}
+
+/// The connection is over. Whatever the client should be told is in its output.
+struct Ended;
+
+/// Bytes that have been read and not yet dealt with.
+#[derive(Default)]
+struct Inbound {
+    buffer: BytesMut,
+    /// How many more belong to a large message whose start has been passed on.
+    passing: usize,
+}
+
+impl Inbound {
+    /// Returns whether a message starts next.
+    fn pass_on(&mut self, out: &mut BytesMut) -> bool {
+        let length = self.passing.min(self.buffer.len());
+        out.extend_from_slice(&self.buffer[..length]);
+        self.buffer.advance(length);
+        self.passing -= length;
+        self.passing == 0
+    }
+
+    /// The next message, or as much of a large one as is ever held.
+    fn take(&mut self) -> Result<Option<Bytes>, Ended> {
+        let Some(size) = size_of_message(&self.buffer)? else { return Ok(None) };
+        let held = size.min(HELD_BYTES);
+        if self.buffer.len() < held {
+            return Ok(None);
+        }
+        self.passing = size - held;
+        Ok(Some(self.buffer.split_to(held).freeze()))
+    }
+
+    fn poll_fill(
+        &mut self,
+        stream: &mut impl Client,
+        context: &mut Context,
+    ) -> Poll<Result<(), Ended>> {
+        self.buffer.reserve(READ_BYTES);
+        let read = ready!(pin!(stream.read_buf(&mut self.buffer)).poll(context));
+        Poll::Ready(read.ok().filter(|length| *length > 0).map(drop).ok_or(Ended))
+    }
+}
+
+fn size_of_message(bytes: &[u8]) -> Result<Option<usize>, Ended> {
+    let Some([_, length @ ..]) = bytes.first_chunk::<5>() else { return Ok(None) };
+    let length = i32::from_be_bytes(*length);
+    if length < 4 { Err(Ended) } else { Ok(Some(1 + length as usize)) }
+}
+
+/// Sends as much as the stream will take.
+fn poll_drain(
+    stream: &mut impl Client,
+    (buffer, is_unflushed): (&mut BytesMut, &mut bool),
+    context: &mut Context,
+) -> Poll<io::Result<()>> {
+    while !buffer.is_empty() {
+        match ready!(Pin::new(&mut *stream).poll_write(context, buffer))? {
+            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+            length if length == buffer.len() => buffer.clear(),
+            length => buffer.advance(length),
+        }
+        *is_unflushed = true;
+    }
+    if *is_unflushed {
+        ready!(Pin::new(stream).poll_flush(context))?;
+        *is_unflushed = false;
+    }
+    Poll::Ready(Ok(()))
+}
+
+struct Relay<'a, C> {
+    gateway: &'a Gateway,
+    /// Which `follow` it logged in under, unless it is in another database.
+    following: Option<TableId>,
+    client: C,
+    requests: Inbound,
+    out: Output,
+    unsent: Unsent,
+    upstream: Box<dyn tributary_upstream::Stream>,
+    replies: Inbound,
+    /// Towards the client, and towards PostgreSQL.
+    is_unflushed: [bool; 2],
+    talk: Conversation,
+    reader: local::Reader,
+    /// The client may have seen anything that was committed by then, or is in that epoch.
+    seen: Moment,
+    epoch: Epoch,
+    /// The pieces of a simple query that have yet to run, each as a message.
+    script: VecDeque<Bytes>,
+    /// Whether the output acknowledges a commit, and whether that may have changed privileges.
+    owed: Option<bool>,
+    /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
+    last_words: Option<Bytes>,
+    /// When the connection upstream was lost. Caches go on serving until PostgreSQL is back.
+    lost: Option<Moment>,
+    next_sample: Countdown,
+    canceller: Arc<Canceller>,
+}
+
+impl<'a, C: Client> Relay<'a, C> {
+    fn shared(&self) -> &'a Shared {
+        &self.gateway.0
+    }
+
+    fn freshness(&self) -> &'a Freshness {
+        self.shared().relaying.follow.freshness()
+    }
+
+    async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
+        loop {
+            self.take_replies()?;
+            if let Some(be_certain) = self.owed.take() {
+                Box::pin(self.freshness().await_everywhere(be_certain)).await;
+            }
+            self.take_requests().await?;
+            let has_input = match self.lost {
+                None => self.exchange().await?,
+                Some(lost) => Box::pin(self.exchange_alone(lost)).await?,
+            };
+            if !has_input {
+                Box::pin(self.lose_upstream()).await?;
+            }
+        }
+    }
+
+    /// Sends what it can, until there is more to deal with. Returns false if PostgreSQL has gone.
+    async fn exchange(&mut self) -> Result<bool, Ended> {
+        let is_resting = self.talk.is_idle() && self.script.is_empty();
+        let mut closing = pin!(self.shared().connections.closing());
+        let backlogs = |relay: &Self| {
+            [relay.out.0.len(), relay.talk.to_send.len()].map(|it| it >= BACKLOG_BYTES)
+        };
+        let before = backlogs(self);
+        poll_fn(|context| {
+            let [to_client, to_upstream] = &mut self.is_unflushed;
+            let sent = poll_drain(&mut self.client, (&mut self.out.0, to_client), context)
+                .map_err(|_| Ended)?;
+            if sent.is_ready() {
+                self.unsent.sent(|| 0);
+                self.out.take_back(0);
+            }
+            // If this fails, what PostgreSQL last said is still to be read.
+            if let Poll::Ready(Err(_)) =
+                poll_drain(&mut self.upstream, (&mut self.talk.to_send, to_upstream), context)
+            {
+                self.talk.to_send.clear();
+            }
+            let [is_client_behind, _] = backlogs(self);
+            let mut has_news = backlogs(self) != before;
+            if !is_client_behind && self.lost.is_none() && self.replies.buffer.len() < HELD_BYTES {
+                match self.replies.poll_fill(&mut self.upstream, context) {
+                    Poll::Ready(Err(Ended)) => return Poll::Ready(Ok(false)),
+                    read => has_news |= read.is_ready(),
+                }
+            }
+            if is_resting && sent.is_ready() && closing.as_mut().poll(context).is_ready() {
+                return Poll::Ready(Err(Ended));
+            }
+            if self.requests.buffer.len() < HELD_BYTES {
+                has_news |= self.requests.poll_fill(&mut self.client, context)?.is_ready();
+            }
+            if has_news { Poll::Ready(Ok(true)) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    async fn exchange_alone(&mut self, lost: Moment) -> Result<bool, Ended> {
+        let exchanged = timeout(LOSS_CHECK, self.exchange()).await.unwrap_or(Ok(true));
+        if self.freshness().epoch_after(lost).is_some() { Err(Ended) } else { exchanged }
+    }
+
+    /// Ends the session as PostgreSQL did, unless that is because PostgreSQL has stopped.
+    async fn lose_upstream(&mut self) -> Result<(), Ended> {
+        if !self.talk.is_idle() || self.talk.in_upstream_block() || !self.reader.is_vetted() {
+            return Err(Ended);
+        }
+        sleep(STOPPING).await;
+        self.lost = Some(self.freshness().now());
+        if self.freshness().is_flowing(LOSS_CHECK).await { Err(Ended) } else { Ok(()) }
+    }
+
+    async fn close(mut self) {
+        self.out.0.extend(self.last_words.take());
+        let farewell = async {
+            // The client may have left without waiting for its last requests to be answered.
+            _ = self.upstream.write_all(&self.talk.to_send).await;
+            _ = self.upstream.shutdown().await;
+            _ = self.client.write_all(&self.out.0).await;
+            _ = self.client.shutdown().await;
+        };
+        _ = timeout(LOGIN_PATIENCE, farewell).await;
+    }
+
+    fn take_replies(&mut self) -> Result<(), Ended> {
+        while self.replies.pass_on(&mut self.out.0)
+            && let Some(message) = self.replies.take()?
+        {
+            let tag = message[0];
+            if tag == b'E' && self.talk.is_idle() && self.replies.passing == 0 {
+                self.last_words = Some(message);
+                continue;
+            }
+            if tag == b'A' {
+                self.seen = self.freshness().now();
+            }
+            match self.talk.receive(&message) {
+                Reply::Show => self.out.0.extend_from_slice(&message),
+                Reply::Hide => {}
+                Reply::Ready(finished) => self.finish(finished),
+                Reply::Broken => {
+                    self.last_words = Some(message);
+                    return Err(Ended);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, Finished { effects, committed, has_failed, timed }: Finished) {
+        let (shared, freshness) = (self.shared(), self.freshness());
+        freshness.note_reply();
+        if effects.writes || committed.writes || (effects.reads && self.reader.is_monotonic()) {
+            self.seen = freshness.now();
+        }
+        if effects.alters_session {
+            self.reader.distrust();
+        }
+        // Roles are shared by all databases.
+        let matters = committed.defines || (committed.writes && self.following.is_some());
+        if matters && !shared.cluster.schema().catalog.caches.is_empty() {
+            self.owed = Some(committed.defines || self.owed == Some(true));
+        }
+        if let Some(Timed { route, sent, arguments, bytes }) =
+            timed.filter(|_| effects.reads && !effects.writes && !has_failed)
+        {
+            shared.uncached.record(&route.shape, arguments, sent.elapsed(), bytes);
+        }
+        self.ready(has_failed);
+    }
+
+    /// Ends the reply to a batch, unless that was only a piece of a script.
+    fn ready(&mut self, has_failed: bool) {
+        if has_failed {
+            self.script.clear();
+        }
+        if self.script.is_empty() {
+            self.out.ready(self.talk.status());
+        }
+    }
+
+    async fn take_requests(&mut self) -> Result<(), Ended> {
+        while self.out.0.len() < BACKLOG_BYTES && self.talk.to_send.len() < BACKLOG_BYTES {
+            if !self.requests.pass_on(&mut self.talk.to_send) {
+                break;
+            }
+            let may_answer = self.talk.is_idle() && self.replies.passing == 0;
+            if let Some(piece) = self.script.pop_front_if(|_| may_answer) {
+                self.answer_or_forward(&piece).await?;
+                continue;
+            }
+            match self.next_batch()? {
+                Next::Incomplete => break,
+                Next::Whole(size) if may_answer => {
+                    let batch = self.requests.buffer.split_to(size);
+                    self.answer_or_forward(&batch).await?;
+                }
+                Next::Whole(size) => {
+                    let buffer = std::mem::take(&mut self.requests.buffer);
+                    let is_worth_waiting = self.may_be_answered(&buffer[..size]);
+                    self.requests.buffer = buffer;
+                    if is_worth_waiting {
+                        break;
+                    }
+                    let batch = self.requests.buffer.split_to(size);
+                    messages(&batch).try_for_each(|message| self.forward(message, true))?;
+                }
+                Next::Foreign => {
+                    let Some(message) = self.requests.take()? else { break };
+                    self.forward(&message, self.requests.passing == 0)?;
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    fn next_batch(&self) -> Result<Next, Ended> {
+        let (buffer, mut at) = (&self.requests.buffer, 0);
+        while let Some(size) = size_of_message(&buffer[at..])? {
+            let (tag, end) = (buffer[at], at + size);
+            let is_copy = matches!(tag, b'c' | b'd' | b'f');
+            if !self.script.is_empty() && !is_copy {
+                return Ok(Next::Incomplete);
+            }
+            if self.talk.is_mid_batch()
+                || end > HELD_BYTES
+                || !matches!(tag, b'B'..=b'E' | b'H' | b'P' | b'Q' | b'S')
+            {
+                return Ok(Next::Foreign);
+            }
+            if end > buffer.len() {
+                return Ok(Next::Incomplete);
+            }
+            if matches!(tag, b'Q' | b'S') || (tag == b'H' && buffer.get(end) != Some(&b'S')) {
+                return Ok(Next::Whole(end));
+            }
+            at = end;
+        }
+        Ok(if buffer.len() >= HELD_BYTES { Next::Foreign } else { Next::Incomplete })
+    }
+
+    async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<(), Ended> {
+        if self.answer(batch).await? {
+            return Ok(());
+        }
+        messages(batch).try_for_each(|message| self.forward(message, true))?;
+        if let Some(route) = self.reader.take_missed() {
+            let arguments = BuildHasherDefault::<DefaultHasher>::new().hash_one(batch);
+            self.talk.time_last_batch(Timed { route, sent: Instant::now(), arguments, bytes: 0 });
+        }
+        Ok(())
+    }
+
+    /// Makes the next batches of a simple query that has statements of ours among others.
+    fn begin_script(&mut self, text: &[u8]) {
+        self.script.extend(scan::pieces(text).into_iter().map(|piece| {
+            let mut message = BytesMut::new();
+            put_message(&mut message, b'Q', &[piece, b"\0"]);
+            message.freeze()
+        }));
+    }
+
+    fn forward(&mut self, message: &[u8], is_whole: bool) -> Result<(), Ended> {
+        if self.lost.is_some() {
+            return Err(Ended);
+        }
+        let (tag, mut body) = (message[0], Body(&message[5..]));
+        let mut agreed = None;
+        if tag == b'P' && is_whole {
+            let is_query = body.name().is_ok()
+                && Body(body.0).name().is_ok_and(|it| Traits::of(it).kind == Kind::Select);
+            if is_query {
+                // The client may be told of columns that the caches do not have yet.
+                (self.seen, agreed) = (self.freshness().now(), self.route(body.0));
+            }
+        } else if tag == b'B'
+            && let Ok(name) = body.name().and(body.name())
+        {
+            self.seek_agreement(name);
+        }
+        self.reader.close_portal();
+        if self.talk.send(message, is_whole, agreed) == Kind::Select {
+            self.shared().relaying.relayed_reads.increment();
+        }
+        if tag == b'X' && self.talk.is_idle() { Err(Ended) } else { Ok(()) }
+    }
+
+    /// Runs a query of ours in the client's session, which must be idle. The client's output may
+    /// gain notifications meanwhile, but is not sent.
+    async fn ask(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
+        if self.lost.is_some() {
+            return Err(Ended);
+        }
+        conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
+        put_message(&mut self.talk.to_send, b'S', &[]);
+        self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
+        self.upstream.flush().await.map_err(|_| Ended)?;
+        let mut rows = Ok(Vec::new());
+        loop {
+            let size = size_of_message(&self.replies.buffer)?;
+            let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
+                poll_fn(|context| self.replies.poll_fill(&mut self.upstream, context)).await?;
+                continue;
+            };
+            let whole = self.replies.buffer.split_to(size).freeze();
+            let message = tributary_upstream::Message { tag: whole[0], body: whole.slice(5..) };
+            match (message.tag, &mut rows) {
+                (b'D', Ok(rows)) => rows.extend(message.row()),
+                (b'E', _) => (rows, self.last_words) = (Err(message.error()), Some(whole)),
+                (b'A' | b'S', _) => {
+                    self.seen = self.freshness().now();
+                    aside.extend_from_slice(&whole);
+                }
+                (b'Z', _) => {
+                    self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
+                    self.last_words = None;
+                    return Ok(rows);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// What the client's input starts with.
+enum Next {
+    Incomplete,
+    /// A batch of this size, or the part of one that a `Flush` ends.
+    Whole(usize),
+    /// A message that can only be relayed.
+    Foreign,
+}

@@ -1,0 +1,419 @@
+//! Tributary's own statements, in front of a PostgreSQL.
+//!
+//! They take effect at once, whatever transaction is open, and an error in one does not fail it.
+//!
+//! Invariant: none shows a row of a table. Caches are managed by those who could drop their tables.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+use tributary_follow::{Candidate, Follow, Standing};
+use tributary_schema::{Catalog, Field, Upstream};
+use tributary_sql::Statement;
+use tributary_upstream::{Rows, literal};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value};
+
+use super::local::{Step, Stop};
+use super::scan::{Kind, after_first_word};
+use super::{Client, Relay};
+use crate::prepared::Prepared;
+use crate::session::{reads_tables, uncached_rows};
+use crate::wire::RowDescription;
+
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+/// Ends a token whose session had seen more upstream than its epoch is known to show.
+const BEYOND: char = '+';
+
+pub struct Own {
+    command: Command,
+    text: String,
+    pub params: Vec<Type>,
+    pub description: Option<RowDescription>,
+}
+
+enum Command {
+    CreateCache {
+        name: String,
+        sql: String,
+        if_not_exists: bool,
+    },
+    DropCache {
+        name: String,
+        if_exists: bool,
+    },
+    EvictCache {
+        name: String,
+    },
+    ShowCaches,
+    ShowUncached,
+    ShowTables,
+    ShowToken,
+    SetToken(Option<String>),
+    Explain {
+        has_params: bool,
+    },
+    /// Of the cluster's own state, such as `tributary.nodes`.
+    Select,
+}
+
+impl Own {
+    pub fn fields(&self) -> &[Field] {
+        self.description.as_ref().map_or(&[], RowDescription::fields)
+    }
+}
+
+fn texts(names: &[&str]) -> Option<RowDescription> {
+    let field = |name: &&str| Field { name: (*name).into(), ty: Type::Text, modifier: -1 };
+    Some(RowDescription::new(names.iter().map(field).collect()))
+}
+
+/// Which tables a session has the owner's rights to. `None` for all.
+struct Ownership(Option<BTreeSet<String>>);
+
+impl Ownership {
+    fn check(&self, tables: &BTreeSet<String>) -> SqlResult<()> {
+        let Some(owned) = &self.0 else { return Ok(()) };
+        let message = match tables.difference(owned).next() {
+            Some(table) => format!("must be owner of table {table}"),
+            None if tables.is_empty() => "must be owner of the database".into(),
+            None => return Ok(()),
+        };
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+}
+
+impl<'a, C: Client> Relay<'a, C> {
+    fn follow(&self) -> &'a Follow {
+        &self.shared().relaying.follow
+    }
+
+    /// After `unfollow`, a session that is still open only relays.
+    fn catalog(&self) -> Step<(std::sync::Arc<Catalog>, std::sync::Arc<Upstream>)> {
+        let catalog = self.shared().cluster.catalog();
+        let upstream = catalog.upstream.clone().filter(|it| Some(it.position) == self.following);
+        Ok((catalog, upstream.ok_or(Stop::Relay)?))
+    }
+
+    pub(super) fn understand(&self, kind: Kind, text: &str) -> Step<Own> {
+        let (catalog, _) = self.catalog()?;
+        let own = |command, description| Own {
+            command,
+            text: text.into(),
+            params: Vec::new(),
+            description,
+        };
+        if let Kind::Explain { has_params } = kind {
+            return Ok(own(Command::Explain { has_params }, texts(&["QUERY PLAN"])));
+        }
+        let parsed = tributary_sql::parse(text)?.pop();
+        if let Some((name, if_not_exists, sql)) =
+            parsed.as_ref().and_then(|it| it.as_create_cache())
+        {
+            return Ok(own(
+                Command::CreateCache { name: name.into(), sql: sql.into(), if_not_exists },
+                None,
+            ));
+        }
+        let Prepared { statement, params, description, .. } =
+            Prepared::bind(parsed, &[], catalog.clone(), None)?;
+        let command = match statement {
+            Statement::DropCache { name, if_exists } => Command::DropCache { name, if_exists },
+            Statement::EvictCache { cache, .. } => {
+                Command::EvictCache { name: catalog.caches[&cache].name.clone() }
+            }
+            Statement::ShowCaches => Command::ShowCaches,
+            Statement::ShowUncachedQueries => Command::ShowUncached,
+            Statement::Show { name } if name == "tributary.tables" => {
+                return Ok(own(Command::ShowTables, texts(&["name", "state", "detail"])));
+            }
+            Statement::Show { name } if name == "tributary.token" => Command::ShowToken,
+            Statement::Set { name, value, .. } if name == "tributary.token" => {
+                Command::SetToken(value)
+            }
+            Statement::Select { query, locks: false } if !reads_tables(&query.rel) => {
+                Command::Select
+            }
+            _ => return Err(Stop::Relay),
+        };
+        Ok(Own { params, ..own(command, description) })
+    }
+
+    /// Returns its rows and its command tag.
+    pub(super) async fn run_own(
+        &mut self,
+        own: &Own,
+        params: &[Value],
+    ) -> Step<(Vec<Row>, String)> {
+        let (_, upstream) = self.catalog()?;
+        let nothing = |()| Vec::new();
+        let (rows, tag) = match &own.command {
+            Command::CreateCache { name, sql, if_not_exists } => {
+                (self.create_cache(name, sql, *if_not_exists).await.map(nothing)?, "CREATE CACHE")
+            }
+            Command::DropCache { name, if_exists } => {
+                (self.drop_cache(name, *if_exists, &upstream).await.map(nothing)?, "DROP CACHE")
+            }
+            Command::EvictCache { name } => {
+                let tables =
+                    upstream.caches.get(name).map(|it| it.tables.clone()).unwrap_or_default();
+                self.ownership(&upstream).await?.check(&tables)?;
+                (self.run_here(own, params).await?, "EVICT CACHE")
+            }
+            Command::ShowCaches => (self.show_caches(own, &upstream).await?, "SHOW"),
+            Command::ShowUncached => (self.suggest(&upstream).await?, "SHOW"),
+            Command::ShowTables => {
+                let tables =
+                    self.follow().status().await.into_iter().flat_map(|status| status.tables);
+                (
+                    tables
+                        .map(|it| [it.name, it.state, it.detail].map(Value::text).into())
+                        .collect(),
+                    "SHOW",
+                )
+            }
+            Command::ShowToken => (vec![vec![Value::text(self.token().await)]], "SHOW"),
+            Command::SetToken(token) => (
+                token.as_deref().map_or(Ok(()), |token| self.merge_token(token)).map(nothing)?,
+                "SET",
+            ),
+            Command::Explain { has_params } => {
+                let lines = self.explain(&own.text, *has_params).await?;
+                (lines.into_iter().map(|line| vec![Value::text(line)]).collect(), "EXPLAIN")
+            }
+            Command::Select => {
+                let rows = self.run_here(own, params).await?;
+                let tag = format!("SELECT {}", rows.len());
+                return Ok((rows, tag));
+            }
+        };
+        Ok((rows, tag.into()))
+    }
+
+    async fn run_here(&self, own: &Own, params: &[Value]) -> SqlResult<Vec<Row>> {
+        Ok(self.gateway.session().execute(&own.text, params).await?.rows)
+    }
+
+    async fn ask_upstream(&mut self, sql: &str) -> Step<Rows> {
+        let mut aside = BytesMut::new();
+        let answer = self.ask(sql, &mut aside).await?;
+        self.out.0.extend_from_slice(&aside);
+        Ok(answer?)
+    }
+
+    async fn ownership(&mut self, upstream: &Upstream) -> Step<Ownership> {
+        // A null stands for every table. As in vetting, nothing here can be redefined by a user.
+        let (user, database) = (literal(&upstream.server.user), literal(&upstream.server.database));
+        let question = format!(
+            "SELECT relname FROM pg_catalog.pg_class WHERE pg_catalog.pg_has_role(relowner, 'USAGE')
+                AND pg_catalog.oideq(relnamespace, pg_catalog.to_regnamespace('public'))
+             UNION ALL SELECT NULL FROM pg_catalog.pg_database WHERE pg_catalog.nameeq(datname, {database})
+                AND (pg_catalog.pg_has_role(datdba, 'USAGE') OR pg_catalog.pg_has_role({user}, 'MEMBER'))"
+        );
+        Ok(Ownership(self.ask_upstream(&question).await?.into_iter().flatten().collect()))
+    }
+
+    async fn create_cache(&mut self, name: &str, sql: &str, if_not_exists: bool) -> Step<()> {
+        let (_, upstream) = self.catalog()?;
+        let ownership = self.ownership(&upstream).await?;
+        if let Some(wanted) = upstream.caches.get(name).filter(|_| if_not_exists) {
+            ownership.check(&wanted.tables)?;
+            self.out.notice(&format!("cache \"{name}\" already exists, skipping"));
+        } else {
+            let candidate =
+                self.follow().examine(sql).await.map_err(|error| match self.talk.is_plain() {
+                    true => error,
+                    false => error
+                        .with_hint("A cache cannot see what this transaction has not committed."),
+                })?;
+            ownership.check(&candidate.tables)?;
+            self.follow().create_cache(name, sql, &candidate).await?;
+        }
+        if self.talk.in_upstream_block() {
+            // A copy waits for the transactions that are running.
+            self.out
+                .notice(&format!("cache \"{name}\" will be built once this transaction has ended"));
+            return Ok(());
+        }
+        self.await_cache(name).await
+    }
+
+    /// Tells the client how the copying goes, until the cache is in use or is known not to be.
+    async fn await_cache(&mut self, name: &str) -> Step<()> {
+        let cluster = &self.shared().cluster;
+        let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
+        let mut cancelled = std::pin::pin!(canceller.next());
+        loop {
+            let dropped = || SqlError::refused("it was dropped while it was being built");
+            let (catalog, upstream) = self.catalog().map_err(|_| dropped())?;
+            let wanted = upstream.caches.get(name).ok_or_else(dropped)?;
+            if let Some(problem) = &wanted.problem {
+                let warning = format!(
+                    "the queries of cache \"{name}\" are sent to PostgreSQL for now: {problem}"
+                );
+                self.out.warning(SqlState::WARNING, &warning);
+                return Ok(());
+            }
+            let step = async {
+                match catalog.cache_named(name) {
+                    Some(cache) => Ok(cluster.wait_published(&cache.sources).await.ok()),
+                    None => timeout(PROGRESS_PERIOD, schema.changed()).await.map(|_| None),
+                }
+            };
+            let step = tokio::select! {
+                biased;
+                error = &mut cancelled => {
+                    return Err(error.with_detail("It goes on being built, until it is dropped.").into());
+                }
+                step = step => step,
+            };
+            if let Ok(Some(epoch)) = step {
+                self.epoch = self.epoch.max(epoch);
+                return Ok(());
+            } else if step.is_err() {
+                let tables =
+                    self.follow().status().await.into_iter().flat_map(|status| status.tables);
+                for table in
+                    tables.filter(|it| it.state == "copying" && wanted.tables.contains(&it.name))
+                {
+                    self.out.notice(&format!("copying table {}: {}", table.name, table.detail));
+                }
+                self.send_now().await?;
+            }
+        }
+    }
+
+    /// After this, the batch can no longer be relayed.
+    async fn send_now(&mut self) -> Step<()> {
+        self.client.write_all(&self.out.0.split()).await.map_err(|_| Stop::Ended)?;
+        self.client.flush().await.map_err(|_| Stop::Ended)
+    }
+
+    async fn drop_cache(&mut self, name: &str, if_exists: bool, upstream: &Upstream) -> Step<()> {
+        let missing = format!("cache \"{name}\" does not exist");
+        match upstream.caches.get(name) {
+            Some(wanted) => {
+                self.ownership(upstream).await?.check(&wanted.tables)?;
+                self.follow().drop_cache(name).await?;
+            }
+            None if if_exists => self.out.notice(&format!("{missing}, skipping")),
+            None => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, missing).into()),
+        }
+        Ok(())
+    }
+
+    /// With those that are out of use, and with the lag behind PostgreSQL.
+    async fn show_caches(&mut self, own: &Own, upstream: &Upstream) -> Step<Vec<Row>> {
+        let in_use = self.run_here(own, &[]).await?;
+        let lag = Value::float(self.freshness().lag().as_millis() as f64 / 1000.0);
+        let rows = upstream.caches.iter().map(|(name, wanted)| {
+            let known = in_use.iter().find(|row| row[0].as_str() == Some(name));
+            let field = |(at, field): (usize, &Field)| match (&*field.name, known) {
+                ("lag_seconds", _) => lag.clone(),
+                (_, Some(row)) => row[at].clone(),
+                ("name", None) => Value::text(name),
+                ("query", None) => Value::text(&wanted.sql),
+                ("state", None) => match &wanted.problem {
+                    Some(problem) => Value::text(format!("upstream: {problem}")),
+                    None => Value::text("building"),
+                },
+                _ => Value::Null,
+            };
+            own.fields().iter().enumerate().map(field).collect()
+        });
+        Ok(rows.collect())
+    }
+
+    async fn suggest(&mut self, upstream: &Upstream) -> Step<Vec<Row>> {
+        let ownership = self.ownership(upstream).await?;
+        let mut shapes = self.gateway.uncached_costs();
+        let scratch =
+            self.follow().scratch(&String::from_iter(shapes.iter().map(|it| &*it.0))).await?;
+        // A shape may hold literals from another user's queries.
+        shapes.retain(|(shape, _)| {
+            ownership.0.is_none()
+                || Candidate::of(shape, &scratch)
+                    .is_ok_and(|it| ownership.check(&it.tables).is_ok())
+        });
+        Ok(uncached_rows(shapes, &scratch))
+    }
+
+    async fn token(&mut self) -> String {
+        let shown = self.freshness().catch_up(self.seen).await;
+        let mut token = self.shared().cluster.token(self.epoch.max(shown.unwrap_or_default()));
+        token.extend(shown.is_none().then_some(BEYOND));
+        token
+    }
+
+    fn merge_token(&mut self, token: &str) -> SqlResult<()> {
+        let plain = token.strip_suffix(BEYOND);
+        let epoch = self.shared().cluster.parse_token(plain.unwrap_or(token)).map_err(|error| {
+            let message = format!("invalid value for parameter \"tributary.token\": {error}");
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+        })?;
+        self.epoch = self.epoch.max(epoch);
+        if plain.is_some() {
+            self.seen = self.freshness().now();
+        }
+        Ok(())
+    }
+
+    /// A cache's plan, or else PostgreSQL's and then the reason, so that tools find what they expect.
+    async fn explain(&mut self, text: &str, has_params: bool) -> Step<Vec<String>> {
+        let sql = after_first_word(text).trim().trim_end_matches(';');
+        let why = match self.served_by(sql).await? {
+            Ok(plan) => return Ok(plan),
+            Err(why) => why,
+        };
+        let plan = if has_params { Vec::new() } else { self.ask_upstream(text).await? };
+        Ok(plan
+            .into_iter()
+            .flatten()
+            .flatten()
+            .chain([format!("Sent to PostgreSQL: {why}")])
+            .collect())
+    }
+
+    async fn served_by(&mut self, sql: &str) -> Step<Result<Vec<String>, String>> {
+        let (shared, route) = (self.shared(), self.route_text(sql));
+        let Some((route, cached)) = route.as_ref().and_then(|it| Some((it, it.cached.as_ref()?)))
+        else {
+            return Ok(Err(self.why_uncached(sql).await));
+        };
+        if !self.talk.is_plain() {
+            return Ok(Err("this transaction has written, locked, or set something".into()));
+        }
+        if let Some(objection) = self.vetted(route)?.objection(cached) {
+            return Ok(Err(objection.into()));
+        }
+        let Some((matched, _)) = cached.prepared.cache(&shared.views) else {
+            return Ok(Err("its cache is being built".into()));
+        };
+        if self.freshness().standing() == Standing::Late {
+            return Ok(Err(format!("the caches are {:.1?} behind", self.freshness().lag())));
+        }
+        let shards = shared.cluster.membership().shards().len();
+        let plan = tributary_plan::explain(&cached.prepared.catalog, &matched.cache, shards);
+        Ok(Ok([format!("Served by cache {}", matched.cache.name)]
+            .into_iter()
+            .chain(plan)
+            .collect()))
+    }
+
+    async fn why_uncached(&self, sql: &str) -> String {
+        let scratch = self.follow().scratch(sql).await;
+        match scratch.and_then(|scratch| Ok((Candidate::of(sql, &scratch)?, scratch))) {
+            Err(error) => format!("it cannot be cached: {}", error.message),
+            Ok((Candidate { problem: Some(problem), .. }, _)) => problem,
+            Ok((candidate, scratch)) => match candidate.wanted_as(&scratch) {
+                Some((name, wanted)) => {
+                    let state = wanted.problem.as_deref().unwrap_or("its tables are being copied");
+                    format!("cache {name} is not in use: {state}")
+                }
+                None => "no cache has its shape".into(),
+            },
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Which queries a cache can serve, worked out once for all of a node's connections.
+//!
+//! Invariant: a [`Route`] is good for one version of the catalog, and says nothing of who may use it.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use bytes::BufMut;
+use parking_lot::RwLock;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tributary_follow::{Admitted, tables_of};
+use tributary_schema::{Catalog, Field, Query};
+use tributary_sql::{Parsed, Statement};
+use tributary_value::wire::Format;
+use tributary_value::{Expr, Type, Value, Zone};
+
+use crate::prepared::Prepared;
+use crate::wire::{Body, Output};
+
+/// Longer queries are relayed unread.
+pub const MAX_TEXT_BYTES: usize = 32 << 10;
+const GENERATION_ROUTES: usize = 2048;
+const GENERATION_BYTES: usize = 2 << 20;
+
+pub struct Route {
+    /// As in a `Parse`: the text, and the declared types.
+    definition: Box<[u8]>,
+    zone: Option<Zone>,
+    pub version: u64,
+    /// The same for all queries that one cache would serve.
+    pub shape: String,
+    /// Whether a cache reads the same tables, so that the query may fit it with other literals.
+    pub is_near: bool,
+    pub reads_zone: bool,
+    pub cached: Option<Cached>,
+}
+
+pub struct Cached {
+    pub prepared: Prepared,
+    pub admitted: Admitted,
+    pub tables: Vec<u32>,
+    /// Whether `IntervalStyle`, or the order of `DateStyle`, could change its answer.
+    pub prints_intervals: bool,
+    pub reads_dates: bool,
+}
+
+impl Route {
+    pub fn new(definition: &[u8], zone: Option<&Zone>, catalog: Arc<Catalog>) -> Route {
+        let mut body = Body(definition);
+        let parsed = body.text().and_then(tributary_sql::parse).ok();
+        let parsed = parsed.and_then(|all| <[Parsed; 1]>::try_from(all).ok()).map(|[only]| only);
+        let mut route = Route {
+            definition: definition.into(),
+            zone: zone.cloned(),
+            version: catalog.version,
+            shape: parsed.as_ref().map(Parsed::normalized).unwrap_or_default(),
+            is_near: false,
+            reads_zone: false,
+            cached: None,
+        };
+        if parsed.is_some()
+            && !catalog.caches.is_empty()
+            && let Ok(declared) = body.declared_types()
+            && body.0.is_empty()
+            && let Ok(prepared) = Prepared::bind(parsed, &declared, catalog.clone(), zone)
+            && let Statement::Select { query, .. } = &prepared.statement
+        {
+            let tables = tables_of(&query.rel, &catalog);
+            let mut wanted = catalog.upstream.iter().flat_map(|upstream| upstream.caches.values());
+            route.is_near = wanted.any(|wanted| wanted.tables == tables);
+            route.reads_zone = prepared.reads_zone;
+            route.cached = Cached::new(prepared, &tables);
+        }
+        route
+    }
+
+    pub fn is_of(&self, definition: &[u8]) -> bool {
+        *self.definition == *definition
+    }
+
+    pub fn suits(&self, version: u64, zone: Option<&Zone>) -> bool {
+        self.version == version && self.zone.as_ref() == zone
+    }
+
+    pub fn fields(&self) -> Option<&[Field]> {
+        self.cached.as_ref().map(|cached| cached.prepared.fields())
+    }
+}
+
+impl Cached {
+    fn new(prepared: Prepared, tables: &BTreeSet<String>) -> Option<Cached> {
+        let Statement::Select { query, .. } = &prepared.statement else { return None };
+        let upstream = prepared.catalog.upstream.as_ref().filter(|_| prepared.matches_a_cache())?;
+        // The cache was admitted, but the query may compute its arguments in ways that are not.
+        let admitted = tributary_follow::admit(query, &prepared.catalog).ok()?;
+        let followed: Vec<_> =
+            tables.iter().map(|name| upstream.tables.get(name)).collect::<Option<_>>()?;
+        let is_interval = |ty: Type| ty.element().unwrap_or(ty) == Type::Interval;
+        let mut stored = followed.iter().flat_map(|it| &prepared.catalog.tables[&it.id].columns);
+        let prints_intervals = stored.any(|column| is_interval(column.ty))
+            || query.columns.iter().any(|field| is_interval(field.ty))
+            || mentions(
+                query,
+                &|expr| matches!(expr, Expr::Cast { from, .. } if is_interval(*from)),
+            );
+        let (tables, reads_dates) =
+            (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
+        Some(Cached { prepared, admitted, tables, prints_intervals, reads_dates })
+    }
+
+    /// The `RowDescription` that PostgreSQL would send.
+    pub fn describe(&self, formats: &[Format], out: &mut Output) {
+        let fields = self.prepared.fields();
+        out.message(b'T', |body| {
+            body.put_u16(fields.len() as u16);
+            for (at, (field, origin)) in fields.iter().zip(&self.admitted.origins).enumerate() {
+                body.put_slice(field.name.as_bytes());
+                body.put_u8(0);
+                body.put_u32(origin.map_or(0, |origin| origin.table));
+                body.put_i16(origin.map_or(0, |origin| origin.number));
+                body.put_u32(origin.map_or(field.ty.oid(), |origin| origin.ty));
+                body.put_i16(origin.map_or(field.ty.size(), |origin| origin.size));
+                body.put_i32(origin.map_or(field.modifier, |origin| origin.modifier));
+                body.put_u16((formats.get(at) == Some(&Format::Binary)).into());
+            }
+        });
+    }
+}
+
+fn mentions(query: &Query, test: &impl Fn(&Expr) -> bool) -> bool {
+    query.rel.any(&|rel| rel.expressions().into_iter().any(|expr| expr.contains(test)))
+}
+
+fn reads_dates(query: &Query) -> bool {
+    let is_date = |ty: &Type| {
+        matches!(ty.element().unwrap_or(*ty), Type::Date | Type::Timestamp | Type::Timestamptz)
+    };
+    let is_written = |expr: &Expr| match expr {
+        Expr::Const(value) => {
+            let mut values = value.as_array().unwrap_or(std::slice::from_ref(value)).iter();
+            values.any(|value| matches!(value, Value::Date(_) | Value::Timestamp(_)))
+        }
+        Expr::Cast { from, to, .. } => is_date(to) && !is_date(from),
+        _ => false,
+    };
+    query.params.iter().any(is_date) || mentions(query, &is_written)
+}
+
+/// Recently used routes. When the young generation is full it replaces the old one, so a stream of
+/// one-off queries displaces only unused ones.
+#[derive(Default)]
+pub struct Routes(RwLock<Generations>);
+
+#[derive(Default)]
+struct Generations {
+    young: FxHashMap<u64, Arc<Route>>,
+    young_bytes: usize,
+    old: FxHashMap<u64, Arc<Route>>,
+}
+
+impl Routes {
+    pub fn get(
+        &self,
+        definition: &[u8],
+        zone: Option<&Zone>,
+        version: u64,
+        catalog: impl FnOnce() -> Arc<Catalog>,
+    ) -> Arc<Route> {
+        let hash = FxBuildHasher.hash_one((definition, zone.map(Zone::name)));
+        let find = |generation: &FxHashMap<u64, Arc<Route>>| {
+            generation
+                .get(&hash)
+                .filter(|it| it.suits(version, zone) && it.is_of(definition))
+                .cloned()
+        };
+        let generations = self.0.read();
+        if let Some(route) = find(&generations.young) {
+            return route;
+        }
+        let old = find(&generations.old);
+        drop(generations);
+        let route = old.unwrap_or_else(|| Arc::new(Route::new(definition, zone, catalog())));
+        let mut generations = self.0.write();
+        generations.young.insert(hash, route.clone());
+        generations.young_bytes += definition.len();
+        if generations.young.len() > GENERATION_ROUTES || generations.young_bytes > GENERATION_BYTES
+        {
+            let old = std::mem::take(&mut generations.young);
+            let retired =
+                std::mem::replace(&mut *generations, Generations { old, ..Default::default() });
+            // Freeing thousands of plans should not hold up other connections.
+            drop(generations);
+            drop(retired);
+        }
+        route
+    }
+}

@@ -1,0 +1,450 @@
+//! What a statement may do, judged by its words alone.
+//!
+//! Every statement that is relayed is scanned, and PostgreSQL's parser would take longer than the
+//! relaying. So this only tells words from strings and comments.
+//!
+//! Invariant: it errs towards more effects. A word or a function that it does not know may do anything.
+
+use std::ops::BitOrAssign;
+
+use tributary_schema::SystemRelation;
+
+/// Functions that neither write nor change the session, and words that a parenthesis may follow.
+const HARMLESS: &str = include_str!("harmless.txt");
+const LONGEST_WORD: usize = 32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Effects {
+    /// It may show the client something that was committed.
+    pub reads: bool,
+    pub writes: bool,
+    /// It may change definitions or privileges.
+    pub defines: bool,
+    /// It may change what names mean, who the session is, or how values are printed.
+    pub alters_session: bool,
+    /// It gives the transaction a snapshot or locks of its own.
+    pub isolates: bool,
+    pub commits: bool,
+}
+
+impl Effects {
+    pub const ANY: Effects = Effects {
+        reads: true,
+        writes: true,
+        defines: true,
+        alters_session: true,
+        isolates: true,
+        commits: true,
+    };
+}
+
+impl BitOrAssign for Effects {
+    fn bitor_assign(&mut self, other: Effects) {
+        self.reads |= other.reads;
+        self.writes |= other.writes;
+        self.defines |= other.defines;
+        self.alters_session |= other.alters_session;
+        self.isolates |= other.isolates;
+        self.commits |= other.commits;
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Kind {
+    /// One query, which a cache might serve.
+    Select,
+    /// The start of a transaction whose reads a cache might serve, with its command tag.
+    Begin(&'static str),
+    End(&'static str),
+    /// One of Tributary's.
+    Own,
+    /// An `EXPLAIN` of a query, without options. Tributary adds to it.
+    Explain {
+        has_params: bool,
+    },
+    /// Several statements, of which some are Tributary's.
+    Script,
+    #[default]
+    Other,
+}
+
+/// Which prepared statements it frees.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Frees {
+    #[default]
+    None,
+    One(Box<[u8]>),
+    All,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Traits {
+    pub kind: Kind,
+    pub effects: Effects,
+    pub frees: Frees,
+}
+
+impl Traits {
+    /// Of a statement whose text is not known.
+    pub const UNKNOWN: Traits =
+        Traits { kind: Kind::Other, effects: Effects::ANY, frees: Frees::None };
+
+    pub fn of(text: &[u8]) -> Traits {
+        let mut statements = statements(text).map(|(_, traits)| traits);
+        let first = statements.next().unwrap_or_default();
+        statements.fold(first, |mut all, next| {
+            let has_own =
+                [all.kind, next.kind].iter().any(|it| matches!(it, Kind::Own | Kind::Script));
+            all.kind = if has_own { Kind::Script } else { Kind::Other };
+            all.effects |= next.effects;
+            if next.frees != Frees::None {
+                all.frees = if all.frees == Frees::None { next.frees } else { Frees::All };
+            }
+            all
+        })
+    }
+}
+
+/// Splits a script into Tributary's statements, and the runs of others between them.
+pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
+    let mut pieces: Vec<(std::ops::Range<usize>, bool)> = Vec::new();
+    for (range, traits) in statements(text) {
+        match (pieces.last_mut(), traits.kind == Kind::Own) {
+            (Some((run, false)), false) => run.end = range.end,
+            (_, is_own) => pieces.push((range, is_own)),
+        }
+    }
+    pieces.into_iter().map(|(range, _)| &text[range]).collect()
+}
+
+/// What follows the first word.
+pub fn after_first_word(text: &str) -> &str {
+    let mut tokens = Tokens { text: text.as_bytes(), at: 0 };
+    tokens.next();
+    text.get(tokens.at..).unwrap_or_default()
+}
+
+fn statements(text: &[u8]) -> impl Iterator<Item = (std::ops::Range<usize>, Traits)> {
+    let mut tokens = Tokens { text, at: 0 };
+    std::iter::from_fn(move || {
+        while tokens.at < text.len() {
+            let start = tokens.at;
+            let words =
+                Words::read(tokens.by_ref().take_while(|token| *token != Token::Mark(b';')));
+            if words.count > 0 {
+                return Some((start..tokens.at, words.traits()));
+            }
+        }
+        None
+    })
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Token<'a> {
+    Word(&'a [u8]),
+    Quoted(&'a [u8]),
+    Mark(u8),
+    Param,
+    #[default]
+    Value,
+}
+
+impl Token<'_> {
+    fn is(self, word: &str) -> bool {
+        matches!(self, Token::Word(text) if text.eq_ignore_ascii_case(word.as_bytes()))
+    }
+
+    /// Empty unless it is a short word.
+    fn lower(self, buffer: &mut [u8; LONGEST_WORD]) -> &[u8] {
+        let Token::Word(text) = self else { return &[] };
+        let Some(lower) = buffer.get_mut(..text.len()) else { return &[] };
+        lower.copy_from_slice(text);
+        lower.make_ascii_lowercase();
+        lower
+    }
+}
+
+struct Tokens<'a> {
+    text: &'a [u8],
+    at: usize,
+}
+
+fn is_letter(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
+}
+
+fn run(text: &[u8], belongs: impl Fn(u8) -> bool) -> usize {
+    text.iter().position(|byte| !belongs(*byte)).unwrap_or(text.len())
+}
+
+/// The length of what the first byte of `text` quotes, both quotes included.
+fn quoted(text: &[u8], has_escapes: bool) -> usize {
+    let mut at = 1;
+    while let Some(&byte) = text.get(at) {
+        let is_pair =
+            (has_escapes && byte == b'\\') || (byte == text[0] && text.get(at + 1) == Some(&byte));
+        if byte == text[0] && !is_pair {
+            return at + 1;
+        }
+        at += 1 + usize::from(is_pair);
+    }
+    text.len()
+}
+
+fn comment(text: &[u8]) -> usize {
+    let (mut at, mut depth) = (2, 1);
+    while depth > 0 && at < text.len() {
+        let step =
+            i32::from(text[at..].starts_with(b"/*")) - i32::from(text[at..].starts_with(b"*/"));
+        (at, depth) = (at + 1 + usize::from(step != 0), depth + step);
+    }
+    at
+}
+
+fn dollar_quoted(text: &[u8]) -> Option<usize> {
+    let tag = text.get(..2 + run(&text[1..], is_letter)).filter(|tag| tag.ends_with(b"$"))?;
+    let end = text[tag.len()..].windows(tag.len()).position(|window| window == tag);
+    Some(end.map_or(text.len(), |end| end + 2 * tag.len()))
+}
+
+impl<'a> Iterator for Tokens<'a> {
+    type Item = Token<'a>;
+
+    fn next(&mut self) -> Option<Token<'a>> {
+        loop {
+            let rest = self.text.get(self.at..)?;
+            let (length, token) = match *rest {
+                [] => return None,
+                [b' ' | b'\t'..=b'\r', ..] => (1, None),
+                [b'-', b'-', ..] => (run(rest, |byte| !matches!(byte, b'\n' | b'\r')), None),
+                [b'/', b'*', ..] => (comment(rest), None),
+                [b'\'', ..] => (quoted(rest, false), Some(Token::Value)),
+                [b'e' | b'E', b'\'', ..] => (1 + quoted(&rest[1..], true), Some(Token::Value)),
+                [b'"', ..] => {
+                    let length = quoted(rest, false);
+                    (length, Some(Token::Quoted(rest.get(1..length - 1).unwrap_or_default())))
+                }
+                [b'$', b'0'..=b'9', ..] => (2, Some(Token::Param)),
+                [b'$', ..] => (dollar_quoted(rest).unwrap_or(1), Some(Token::Value)),
+                [b'0'..=b'9', ..] => (run(rest, |byte| byte.is_ascii_digit()), Some(Token::Value)),
+                [first, ..] if is_letter(first) => {
+                    let length = run(rest, |byte| is_letter(byte) || byte == b'$');
+                    (length, Some(Token::Word(&rest[..length])))
+                }
+                [mark, ..] => (1, Some(Token::Mark(mark))),
+            };
+            self.at += length;
+            if token.is_some() {
+                return token;
+            }
+        }
+    }
+}
+
+/// What was seen in one statement.
+#[derive(Default)]
+struct Words<'a> {
+    first: [Token<'a>; 8],
+    count: usize,
+    reads: bool,
+    writes: bool,
+    into: bool,
+    isolates: bool,
+    calls_unknown: bool,
+    sets_config: bool,
+    has_params: bool,
+    asks_tributary: bool,
+}
+
+fn is_harmless(word: &[u8]) -> bool {
+    static WORDS: std::sync::LazyLock<rustc_hash::FxHashSet<&[u8]>> =
+        std::sync::LazyLock::new(|| HARMLESS.split_ascii_whitespace().map(str::as_bytes).collect());
+    WORDS.contains(word)
+}
+
+impl<'a> Words<'a> {
+    fn read(tokens: impl Iterator<Item = Token<'a>>) -> Words<'a> {
+        let (mut words, mut buffer) = (Words::default(), [0; LONGEST_WORD]);
+        let mut before = [Token::Value; 2];
+        for token in tokens {
+            if let Some(slot) = words.first.get_mut(words.count) {
+                *slot = token;
+            }
+            words.count += 1;
+            match (before[1], token) {
+                (Token::Word(_) | Token::Quoted(_), Token::Mark(b'(')) => {
+                    words.calls_unknown |= !is_harmless(before[1].lower(&mut buffer));
+                }
+                (Token::Mark(b'.'), Token::Word(name)) if before[0].is("tributary") => {
+                    let name = String::from_utf8_lossy(name).to_ascii_lowercase();
+                    words.asks_tributary |= SystemRelation::named("tributary", &name).is_some();
+                }
+                (_, Token::Word(_)) => words.note(token.lower(&mut buffer)),
+                (_, Token::Param) => words.has_params = true,
+                _ => {}
+            }
+            before = [before[1], token];
+        }
+        words
+    }
+
+    fn note(&mut self, word: &[u8]) {
+        match word {
+            b"from" | b"table" => self.reads = true,
+            b"insert" | b"update" | b"delete" | b"merge" => self.writes = true,
+            b"into" => self.into = true,
+            b"share" | b"serializable" | b"repeatable" => self.isolates = true,
+            b"set_config" => self.sets_config = true,
+            b"tributary_shard_of" => self.asks_tributary = true,
+            _ => {}
+        }
+    }
+
+    fn traits(&self) -> Traits {
+        let (none, mut buffer) = (Effects::default(), [0; LONGEST_WORD]);
+        let [first, second, third, ..] = self.first;
+        let verb = if first == Token::Mark(b'(') { b"select" } else { first.lower(&mut buffer) };
+        let of = |kind, effects| Traits { kind, effects, frees: Frees::None };
+        let session = Effects { alters_session: true, ..none };
+        match verb {
+            b"create" | b"drop" | b"evict" if second.is("cache") => of(Kind::Own, none),
+            b"show" if second.is("caches") || second.is("uncached") || self.names_ours() => {
+                of(Kind::Own, none)
+            }
+            b"set" if self.names_ours() => of(Kind::Own, none),
+            b"select" | b"with" | b"table" if self.asks_tributary => of(Kind::Own, none),
+            b"select" | b"with" | b"table" | b"values" => of(Kind::Select, self.of_query()),
+            b"explain" if second.is("select") || second.is("with") => {
+                of(Kind::Explain { has_params: self.has_params }, none)
+            }
+            b"explain" | b"declare" => of(Kind::Other, self.of_query()),
+            b"insert" | b"update" | b"delete" | b"merge" | b"copy" => of(
+                Kind::Other,
+                Effects { reads: true, writes: true, alters_session: self.sets_config, ..none },
+            ),
+            b"begin" | b"start" => of(self.opening(), Effects { isolates: self.isolates, ..none }),
+            b"commit" if second.is("prepared") => Traits::UNKNOWN,
+            b"commit" | b"end" => of(self.ending("COMMIT"), Effects { commits: true, ..none }),
+            b"rollback" | b"abort" => of(self.ending("ROLLBACK"), none),
+            b"set" | b"reset" => of(Kind::Other, session),
+            b"discard" if second.is("all") => {
+                Traits { frees: Frees::All, ..of(Kind::Other, session) }
+            }
+            b"discard" => of(Kind::Other, session),
+            b"deallocate" => {
+                let frees =
+                    match if second.is("prepare") && self.count > 2 { third } else { second } {
+                        all if all.is("all") => Frees::All,
+                        Token::Word(name) => Frees::One(name.to_ascii_lowercase().into()),
+                        Token::Quoted(name) if !name.contains(&b'"') => Frees::One(name.into()),
+                        _ => Frees::All,
+                    };
+                Traits { frees, ..of(Kind::Other, none) }
+            }
+            b"fetch" | b"move" => of(Kind::Other, Effects { reads: true, ..none }),
+            b"lock" => of(Kind::Other, Effects { reads: true, isolates: true, ..none }),
+            b"execute" | b"call" => of(Kind::Other, Effects { defines: false, ..Effects::ANY }),
+            b"show" | b"listen" | b"unlisten" | b"notify" | b"close" | b"prepare"
+            | b"savepoint" | b"release" => of(Kind::Other, none),
+            _ => Traits::UNKNOWN,
+        }
+    }
+
+    fn of_query(&self) -> Effects {
+        let creates = self.into && !self.writes;
+        Effects {
+            reads: self.reads || self.calls_unknown,
+            writes: self.writes || self.calls_unknown || creates,
+            defines: creates,
+            alters_session: self.calls_unknown || self.into,
+            isolates: self.isolates,
+            commits: false,
+        }
+    }
+
+    /// Whether it shows or sets a name that PostgreSQL knows nothing of.
+    fn names_ours(&self) -> bool {
+        self.first.windows(3).take(3).any(|name| {
+            let is_ours = name[2].is("token") || name[2].is("tables");
+            name[0].is("tributary") && name[1] == Token::Mark(b'.') && is_ours
+        })
+    }
+
+    /// Takes `phrase` off the start of `tokens`, if it is there.
+    fn skip(tokens: &mut &[Token], phrase: &[&str]) -> bool {
+        let Some((next, rest)) = tokens.split_at_checked(phrase.len()) else { return false };
+        let is_there = next.iter().zip(phrase).all(|(token, word)| token.is(word));
+        *tokens = if is_there { rest } else { tokens };
+        is_there
+    }
+
+    fn opening(&self) -> Kind {
+        let Some(rest) = &mut self.first.get(..self.count) else { return Kind::Other };
+        let tag = if Words::skip(rest, &["start", "transaction"]) {
+            "START TRANSACTION"
+        } else if Words::skip(rest, &["begin"]) {
+            _ = Words::skip(rest, &["transaction"]) || Words::skip(rest, &["work"]);
+            "BEGIN"
+        } else {
+            return Kind::Other;
+        };
+        Words::skip(rest, &["isolation", "level", "read", "committed"]);
+        _ = Words::skip(rest, &["read", "only"]) || Words::skip(rest, &["read", "write"]);
+        if rest.is_empty() { Kind::Begin(tag) } else { Kind::Other }
+    }
+
+    fn ending(&self, tag: &'static str) -> Kind {
+        let is_noise = self.first[1].is("transaction") || self.first[1].is("work");
+        if self.count == 1 + usize::from(is_noise) { Kind::End(tag) } else { Kind::Other }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summary(text: &str) -> String {
+        let Traits { kind, effects, .. } = Traits::of(text.as_bytes());
+        let Effects { reads, writes, defines, alters_session, isolates, commits } = effects;
+        let flags = [reads, writes, defines, alters_session, isolates, commits]
+            .into_iter()
+            .zip("rwdsic".chars());
+        format!("{kind:?} {}", String::from_iter(flags.filter(|it| it.0).map(|it| it.1)))
+    }
+
+    #[test]
+    fn only_words_outside_strings_and_comments_count() {
+        for (text, expected) in [
+            ("SELECT 1", "Select "),
+            (
+                "/* a /* drop */ b; */ select count(*) from t where a in (1) -- ; delete\n;",
+                "Select r",
+            ),
+            (
+                "select 'it''s; drop', E'\\'; drop', $a$ $$; drop $a$, \"x;\"\"y\" from t",
+                "Select r",
+            ),
+            ("select * from t for update", "Select rw"),
+            ("select pg_advisory_lock(1)", "Select rws"),
+            ("select \"lower\"(a)", "Select rws"),
+            ("with gone as (delete from t returning 1) select * from gone", "Select rw"),
+            ("select * into temp t from u", "Select rwds"),
+            ("insert into t (a) values (1)", "Other rw"),
+            ("begin read only", "Begin(\"BEGIN\") "),
+            ("begin isolation level repeatable read", "Other i"),
+            ("commit and chain", "Other c"),
+            ("rollback to a", "Other "),
+            ("set role x; select 1", "Other s"),
+            ("revoke all on t from u", "Other rwdsic"),
+            ("create table t (); create cache c as select 1", "Script rwdsic"),
+            ("set local tributary.token = 'x'", "Own "),
+            ("set tributary.monotonic_reads = off", "Other s"),
+            ("select * from tributary.nodes", "Own "),
+            ("select * from tributary.mine", "Select r"),
+            ("select '", "Select "),
+            ("select $a$ \"", "Select "),
+        ] {
+            assert_eq!(summary(text), expected, "{text}");
+        }
+    }
+}

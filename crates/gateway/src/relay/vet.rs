@@ -1,0 +1,101 @@
+//! Asking PostgreSQL what a session may read, and how it would be answered.
+//!
+//! The question is put on the session's own connection, so its role, `search_path` and temporary
+//! tables all count, and none of PostgreSQL's rules is repeated here. It is put again after anything
+//! that may have changed the answer: a statement that alters the session, or a new catalog.
+//!
+//! Invariant: the query names no operator, and nothing outside `pg_catalog`, so that a user cannot
+//! forge its answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tributary_schema::Upstream;
+use tributary_upstream::{Rows, identifier, literal};
+use tributary_value::Zone;
+
+use super::routes::Cached;
+
+/// Settings that could change an answer, and the values with which they do not.
+const REQUIRED: &[(&str, &[&str])] = &[
+    ("client_encoding", &["UTF8", "UNICODE"]),
+    ("standard_conforming_strings", &["on"]),
+    ("default_transaction_isolation", &["read committed", "read uncommitted"]),
+    ("transaction_isolation", &["read committed", "read uncommitted"]),
+    ("DateStyle", &["ISO, MDY", "ISO, DMY", "ISO, YMD"]),
+    ("IntervalStyle", &["postgres", "iso_8601", "postgres_verbose"]),
+    ("extra_float_digits", &["1", "2", "3"]),
+    ("bytea_output", &["hex"]),
+    ("transform_null_equals", &["off"]),
+    ("array_nulls", &["on"]),
+];
+const ZONE: &str = "TimeZone";
+const MONOTONIC: &str = "tributary.monotonic_reads";
+const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
+
+pub struct Vetted {
+    /// Of the catalog whose tables were asked about.
+    pub version: u64,
+    /// `None` for UTC.
+    pub zone: Option<Zone>,
+    /// Whether a cached read has to show all that an earlier read upstream did.
+    pub is_monotonic: bool,
+    /// A setting with which no cache can answer.
+    unfit: Option<String>,
+    has_plain_intervals: bool,
+    has_plain_dates: bool,
+    /// The tables that the session may read, and that their bare names stand for.
+    readable: BTreeSet<u32>,
+}
+
+pub fn question(upstream: &Upstream) -> String {
+    let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, MONOTONIC]);
+    let settings =
+        names.map(|name| format!("('{name}', pg_catalog.current_setting('{name}', true))"));
+    let tables = upstream.tables.iter().map(|(name, followed)| {
+        let (name, oid) = (literal(&identifier(name)), followed.relation.oid);
+        format!(
+            "('{oid}', CASE WHEN pg_catalog.has_table_privilege({oid}::pg_catalog.oid, 'SELECT')
+             THEN pg_catalog.to_regclass({name})::pg_catalog.oid::pg_catalog.text END)"
+        )
+    });
+    format!("VALUES {}", settings.chain(tables).collect::<Vec<_>>().join(", "))
+}
+
+impl Vetted {
+    pub fn new(version: u64, answer: &Rows) -> Vetted {
+        let pairs = answer
+            .iter()
+            .filter_map(|row| Some((row.first()?.as_deref()?, row.get(1)?.as_deref()?)));
+        let pairs: BTreeMap<_, _> = pairs.collect();
+        let get = |name: &str| pairs.get(name).copied().unwrap_or_default();
+        let zone = (!UTC.contains(&get(ZONE))).then(|| Zone::named(get(ZONE))).transpose();
+        let unfit = REQUIRED.iter().find(|(name, values)| !values.contains(&get(name)));
+        let unfit = unfit.map(|(name, _)| *name).or(zone.is_err().then_some(ZONE));
+        Vetted {
+            version,
+            zone: zone.unwrap_or_default(),
+            is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
+            unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))),
+            has_plain_intervals: get("IntervalStyle") == "postgres",
+            has_plain_dates: get("DateStyle") == "ISO, MDY",
+            readable: pairs
+                .iter()
+                .filter(|(a, b)| a == b)
+                .filter_map(|(oid, _)| oid.parse().ok())
+                .collect(),
+        }
+    }
+
+    /// Why this session cannot be served a query.
+    pub fn objection(&self, cached: &Cached) -> Option<&str> {
+        if !cached.tables.iter().all(|table| self.readable.contains(table)) {
+            Some("this role may not read the whole of a table, or its name means another here")
+        } else if cached.prints_intervals && !self.has_plain_intervals {
+            Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
+        } else if cached.reads_dates && !self.has_plain_dates {
+            Some("it is given dates, and the session's DateStyle is not 'ISO, MDY'")
+        } else {
+            self.unfit.as_deref()
+        }
+    }
+}

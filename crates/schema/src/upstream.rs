@@ -1,0 +1,126 @@
+//! What a cluster that follows a PostgreSQL remembers of it.
+//!
+//! Invariant: a cache is in the catalog proper only while all its tables are copied and followed.
+//! What was asked for is kept here, and so outlives whatever takes a cache out of use.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Secret, TableId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upstream {
+    pub server: Server,
+    /// The hidden table whose one row says how far the stream has been applied. Each `follow` makes
+    /// a new one.
+    pub position: TableId,
+    /// Drawn at random by each node that takes over the following.
+    pub term: u64,
+    /// Names the server's history and our publication. Copies from another lineage are worthless.
+    pub lineage: String,
+    /// Changes with any definition or privilege that matters to a cache.
+    pub fingerprint: String,
+    /// The database's own.
+    pub collation: Collation,
+    pub tables: BTreeMap<String, Followed>,
+    /// Why each other table that a cache needs is not followed.
+    pub obstacles: BTreeMap<String, String>,
+    pub caches: BTreeMap<String, Wanted>,
+}
+
+/// Where PostgreSQL is, and whom the cluster logs in as for its own work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Server {
+    /// A name, an address, or the directory of a Unix socket.
+    pub host: String,
+    pub port: u16,
+    pub database: String,
+    pub user: String,
+    pub password: Option<Secret>,
+    pub tls: Tls,
+}
+
+/// As libpq's `sslmode`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Tls {
+    Disable,
+    Prefer,
+    Require,
+    /// The authorities, in PEM.
+    Verify(String),
+}
+
+/// What `CREATE CACHE` asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wanted {
+    pub sql: String,
+    pub tables: BTreeSet<String>,
+    /// Why it is out of use, unless it only waits for a copy.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Followed {
+    /// Each copy is a new table.
+    pub id: TableId,
+    pub relation: Relation,
+    /// PostgreSQL's number for each of our columns, the dropped ones too.
+    pub numbers: Vec<i16>,
+    pub is_copied: bool,
+}
+
+impl Followed {
+    /// `None` if the column was dropped.
+    pub fn attribute(&self, column: usize) -> Option<&Attribute> {
+        let number = *self.numbers.get(column)?;
+        self.relation.attributes.iter().find(|attribute| attribute.number == number)
+    }
+}
+
+/// A table as PostgreSQL defines it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Relation {
+    pub oid: u32,
+    pub name: String,
+    /// Changes when the rows are rewritten or truncated.
+    pub storage: u32,
+    /// Changes when the table leaves our publication and joins it again.
+    pub membership: Option<u32>,
+    /// The columns by which the stream names a row.
+    pub key: Vec<i16>,
+    pub attributes: Vec<Attribute>,
+    /// The highest number that a column has ever had.
+    pub last_number: i16,
+    pub obstacle: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Attribute {
+    pub number: i16,
+    pub name: String,
+    /// The oid of its type, which may be a domain.
+    pub declared: u32,
+    /// The type that a client is told of: its oid, name, size and modifier.
+    pub base: u32,
+    pub type_name: String,
+    pub size: i16,
+    pub modifier: i32,
+    /// Of an enum, by oid.
+    pub labels: Option<BTreeMap<u32, String>>,
+    pub collation: Option<Collation>,
+    pub is_generated: bool,
+    /// Whether it was found to have a value that Tributary cannot hold as it is.
+    #[serde(default)]
+    pub is_irregular: bool,
+    /// The value in rows that are older than the column.
+    pub missing: Option<String>,
+}
+
+/// In which ways a collation agrees with `C`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collation {
+    pub equality: bool,
+    pub order: bool,
+    pub case: bool,
+}

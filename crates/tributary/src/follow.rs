@@ -1,0 +1,51 @@
+//! `tributary follow` and `unfollow`. A node does the work, since it is the nodes that have to reach
+//! PostgreSQL.
+
+use anyhow::{Result, anyhow};
+use tributary_schema::Server;
+
+use crate::admin::Peer;
+
+#[derive(clap::Args)]
+pub struct Follow {
+    /// Such as postgres://user:password@host:5432/database?sslmode=verify-full&sslrootcert=ca.crt
+    #[arg(value_name = "POSTGRES_URL")]
+    url: String,
+    #[command(flatten)]
+    at: Peer,
+}
+
+impl Follow {
+    pub async fn run(self) -> Result<()> {
+        start(&self.at, server(&self.url)?).await
+    }
+}
+
+pub fn server(url: &str) -> Result<Server> {
+    tributary_upstream::parse_url(url).map_err(|message| anyhow!(message))
+}
+
+pub async fn start(at: &Peer, server: Server) -> Result<()> {
+    let name = format!("database {} at {}:{}", server.database, server.host, server.port);
+    let advice = tributary_follow::follow(&at.host().await?, &at.peer, server).await;
+    for advice in advice.map_err(|error| anyhow!(error.message))? {
+        eprintln!("note: {advice}");
+    }
+    println!("following {name}; a table is copied when a cache first needs it");
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct Unfollow {
+    #[command(flatten)]
+    at: Peer,
+}
+
+impl Unfollow {
+    pub async fn run(self) -> Result<()> {
+        let stopped = tributary_follow::unfollow(&self.at.host().await?, &self.at.peer).await;
+        stopped.map_err(|error| anyhow!(error.message))?;
+        println!("no longer following; the slot and the publication are gone");
+        Ok(())
+    }
+}

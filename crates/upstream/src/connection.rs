@@ -1,0 +1,189 @@
+//! A connection on which the cluster does its own work.
+//!
+//! Invariant: its settings are ours, whatever the role's or the database's are. So values are
+//! printed as Tributary reads them, and no name can resolve to something that a user has defined.
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use tokio::time::timeout;
+use tributary_schema::Server;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use crate::wire::{garbled, lost};
+use crate::{Message, Reader, Wire, put_message};
+
+const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+const SETTINGS: &[(&str, &str)] = &[
+    ("application_name", "tributary"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    ("search_path", "pg_catalog"),
+    ("standard_conforming_strings", "on"),
+    ("row_security", "off"),
+    ("jit", "off"),
+    ("plan_cache_mode", "force_generic_plan"),
+    ("synchronous_commit", "local"),
+    ("default_transaction_isolation", "read committed"),
+    ("default_transaction_read_only", "off"),
+    ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("wal_sender_timeout", "20s"),
+];
+
+pub type Rows = Vec<Vec<Option<String>>>;
+
+pub struct Connection(pub(crate) Wire);
+
+impl Connection {
+    pub async fn open(server: &Server) -> SqlResult<Connection> {
+        Connection::start(server, &[]).await
+    }
+
+    /// One that also takes the commands of the replication protocol.
+    pub async fn open_for_replication(server: &Server) -> SqlResult<Connection> {
+        Connection::start(server, &[("replication", "database")]).await
+    }
+
+    async fn start(server: &Server, more: &[(&str, &str)]) -> SqlResult<Connection> {
+        let mut body = vec![0, 3, 0, 0];
+        let identity = [("user", &*server.user), ("database", &*server.database)];
+        for (name, value) in identity.iter().chain(SETTINGS).chain(more) {
+            body.extend([name.as_bytes(), b"\0", value.as_bytes(), b"\0"].concat());
+        }
+        let packet = [&(body.len() as u32 + 5).to_be_bytes()[..], &body, b"\0"].concat();
+        let mut connection = Connection(Wire::open(server).await?);
+        connection.0.send(&packet).await?;
+        let login = timeout(LOGIN_PATIENCE, connection.log_in(server)).await;
+        login.map_err(|_| lost("it is silent"))??;
+        Ok(connection)
+    }
+
+    async fn log_in(&mut self, server: &Server) -> SqlResult<()> {
+        let password = || {
+            let missing = || SqlError::new(SqlState::INVALID_PASSWORD, "a password is needed");
+            server.password.as_ref().map(|secret| secret.0.as_bytes()).ok_or_else(missing)
+        };
+        loop {
+            let message = self.0.receive().await?;
+            match (message.tag, &message.body[..]) {
+                (b'E', _) => return Err(message.error()),
+                (b'Z', _) => return Ok(()),
+                (b'R', [0, 0, 0, 0 | 12, ..]) => {}
+                (b'R', [0, 0, 0, 3]) => self.send(b'p', &[password()?, b"\0"]).await?,
+                (b'R', &[0, 0, 0, 5, a, b, c, d]) => {
+                    let hash = md5_hash(server.user.as_bytes(), password()?, [a, b, c, d]);
+                    self.send(b'p', &[hash.as_bytes(), b"\0"]).await?;
+                }
+                (b'R', [0, 0, 0, 10, ..]) => prove_by_scram(&mut self.0, password()?).await?,
+                (b'R', _) => return Err(SqlError::unsupported("this way of logging in")),
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) async fn send(&mut self, tag: u8, parts: &[&[u8]]) -> SqlResult<()> {
+        let mut out = BytesMut::new();
+        put_message(&mut out, tag, parts);
+        self.0.send(&out).await
+    }
+
+    /// Runs one or more statements, and returns all their rows.
+    pub async fn query(&mut self, sql: &str) -> SqlResult<Rows> {
+        self.send(b'Q', &[sql.as_bytes(), b"\0"]).await?;
+        self.collect(b'D').await?.iter().map(Message::row).collect()
+    }
+
+    /// The fields of the first row, with nulls as empty strings. `None` if there is no row.
+    pub async fn query_row<const N: usize>(&mut self, sql: &str) -> SqlResult<Option<[String; N]>> {
+        let Some(row) = self.query(sql).await?.into_iter().next() else { return Ok(None) };
+        let fields: Vec<_> = row.into_iter().map(Option::unwrap_or_default).collect();
+        fields.try_into().map(Some).map_err(|_| garbled("number of columns"))
+    }
+
+    /// Like [`Connection::query_row`], for a query that always has a row.
+    pub async fn query_one<const N: usize>(&mut self, sql: &str) -> SqlResult<[String; N]> {
+        self.query_row(sql).await?.ok_or_else(|| garbled("lack of rows"))
+    }
+
+    /// The names of the columns of `sql`, and the oids of their types. Nothing is run.
+    pub async fn describe(&mut self, sql: &str) -> SqlResult<Vec<(String, u32)>> {
+        let mut out = BytesMut::new();
+        put_message(&mut out, b'P', &[b"\0", sql.as_bytes(), b"\0\0\0"]);
+        put_message(&mut out, b'D', &[b"S\0"]);
+        put_message(&mut out, b'S', &[]);
+        self.0.send(&out).await?;
+        let Some(description) = self.collect(b'T').await?.pop() else { return Ok(Vec::new()) };
+        let mut body = Reader(description.body);
+        let field = |body: &mut Reader| {
+            let (name, _origin, ty) = (body.string()?, body.take(6)?, body.u32()?);
+            body.take(8).map(|_| (name, ty))
+        };
+        (0..body.u16()?).map(|_| field(&mut body)).collect()
+    }
+
+    /// Starts a `COPY ... TO STDOUT`, whose lines [`Connection::next_line`] then gives.
+    pub async fn start_copy(&mut self, sql: &str) -> SqlResult<()> {
+        self.send(b'Q', &[sql.as_bytes(), b"\0"]).await
+    }
+
+    pub async fn next_line(&mut self) -> SqlResult<Option<Bytes>> {
+        loop {
+            let message = self.0.receive().await?;
+            match message.tag {
+                b'd' => return Ok(Some(message.body)),
+                b'E' => return Err(message.error()),
+                b'Z' => return Ok(None),
+                _ => {}
+            }
+        }
+    }
+
+    /// The messages with one tag, up to the end of the reply.
+    async fn collect(&mut self, tag: u8) -> SqlResult<Vec<Message>> {
+        let mut found = Ok(Vec::new());
+        loop {
+            let message = match self.0.receive().await {
+                Ok(message) => message,
+                // A fatal error says more than the closing that follows it.
+                Err(lost) => return found.and(Err(lost)),
+            };
+            match (message.tag, &mut found) {
+                (b'Z', _) => return found,
+                (b'E', _) => found = Err(message.error()),
+                (_, Ok(found)) if message.tag == tag => found.push(message),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Answers a server that has asked for SASL, and checks that it knows the password too.
+pub async fn prove_by_scram(wire: &mut Wire, password: &[u8]) -> SqlResult<()> {
+    let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+    let mut first = [SCRAM_SHA_256.as_bytes(), b"\0"].concat();
+    first.put_u32(scram.message().len() as u32);
+    first.put_slice(scram.message());
+    scram.update(&exchange(wire, &first, 11).await?).map_err(lost)?;
+    let proof = exchange(wire, scram.message(), 12).await?;
+    scram.finish(&proof).map_err(lost)
+}
+
+async fn exchange(wire: &mut Wire, response: &[u8], step: u8) -> SqlResult<Bytes> {
+    let mut out = BytesMut::new();
+    put_message(&mut out, b'p', &[response]);
+    wire.send(&out).await?;
+    let message = wire.receive().await?;
+    match message.tag {
+        b'R' if message.body.starts_with(&[0, 0, 0, step]) => Ok(message.body.slice(4..)),
+        b'E' => Err(message.error()),
+        _ => Err(garbled("step of SCRAM")),
+    }
+}

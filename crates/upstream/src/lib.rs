@@ -1,0 +1,21 @@
+//! A client of PostgreSQL: logging in, queries, `COPY` and logical replication.
+//!
+//! A [`Wire`] only moves messages, which is what a relay needs. A [`Connection`] is logged in as the
+//! cluster's own role. This is the one crate below the `tributary` command that opens real sockets,
+//! and it does so only in a cluster that follows a PostgreSQL.
+//!
+//! Invariant: whatever the server sends gives a value or an error, never a panic.
+
+mod connection;
+mod position;
+mod replication;
+mod text;
+mod url;
+mod wire;
+
+pub use connection::{Connection, Rows, prove_by_scram};
+pub use position::{Lsn, Snapshot};
+pub use replication::{Cell, Change, Event, Layout, Replication, Tuple};
+pub use text::{copied_fields, identifier, literal};
+pub use url::parse_url;
+pub use wire::{Message, Reader, Stream, Wire, put_message};

@@ -1,0 +1,58 @@
+//! Connection strings.
+
+use tokio_postgres::Config;
+use tokio_postgres::config::Host;
+use tributary_schema::{Secret, Server, Tls};
+
+/// Reads a `postgres://` URL, or libpq's `key=value` form. `PGPASSWORD`, `PGSSLMODE` and
+/// `PGSSLROOTCERT` supply what it lacks.
+pub fn parse_url(url: &str) -> Result<Server, String> {
+    let (mut mode, mut authority) =
+        (std::env::var("PGSSLMODE").ok(), std::env::var("PGSSLROOTCERT").ok());
+    let (base, parameters, separator) = match url.split_once('?').unwrap_or((url, "")) {
+        (base, query) if base.contains("://") => (format!("{base}?"), query, "&"),
+        _ => (String::new(), url, " "),
+    };
+    // The library knows fewer of these than libpq does.
+    let mut kept = Vec::new();
+    for parameter in parameters.split(separator) {
+        match parameter.split_once('=') {
+            Some(("sslmode", value)) => mode = Some(value.into()),
+            Some(("sslrootcert", path)) => authority = Some(path.into()),
+            _ => kept.push(parameter),
+        }
+    }
+    let config: Config = (base + &kept.join(separator)).parse().map_err(|_| {
+        "expected a URL such as postgres://user:password@host:5432/database".to_owned()
+    })?;
+    let host = match config.get_hosts() {
+        [] => "localhost".into(),
+        [Host::Tcp(name)] => name.clone(),
+        [Host::Unix(dir)] => dir.display().to_string(),
+        _ => return Err("the URL names several hosts; name the primary alone".into()),
+    };
+    let user = config.get_user().ok_or("the URL names no user")?;
+    let password = config.get_password().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
+    Ok(Server {
+        host,
+        port: config.get_ports().first().copied().unwrap_or(5432),
+        database: config.get_dbname().unwrap_or(user).into(),
+        user: user.into(),
+        password: password.or(std::env::var("PGPASSWORD").ok()).map(Secret),
+        tls: tls(mode.as_deref(), authority)?,
+    })
+}
+
+fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
+    match (mode.unwrap_or("prefer"), authority) {
+        ("disable", _) => Ok(Tls::Disable),
+        ("allow" | "prefer", None) => Ok(Tls::Prefer),
+        ("require", None) => Ok(Tls::Require),
+        ("allow" | "prefer" | "require" | "verify-ca" | "verify-full", Some(path)) => {
+            let pem = std::fs::read_to_string(&path);
+            pem.map(Tls::Verify).map_err(|error| format!("cannot read {path}: {error}"))
+        }
+        ("verify-ca" | "verify-full", None) => Err("this sslmode needs sslrootcert=FILE".into()),
+        (other, _) => Err(format!("there is no sslmode {other}")),
+    }
+}
