@@ -30,9 +30,34 @@ pub struct Manifest {
     pub id: u64,
     pub cluster: u64,
     pub epoch: Epoch,
+    #[serde(with = "definitions")]
     pub catalog: Arc<Catalog>,
     /// For each sequence, at least as many numbers as it had given out by `epoch`.
     pub drawn: BTreeMap<SequenceId, u64>,
+}
+
+/// A catalog without what only means something in the cluster that it came from.
+mod definitions {
+    use serde::{Deserializer, Serializer};
+
+    use super::{Arc, Catalog, Deserialize, Serialize};
+
+    pub fn serialize<S: Serializer>(it: &Arc<Catalog>, serializer: S) -> Result<S::Ok, S::Error> {
+        let objects = (&it.tables, &it.sources, &it.caches, &it.views, &it.sequences, &it.roles);
+        let notes = (&it.declarations, &it.unvalidated, &it.provisional, &it.texts);
+        (it.version, it.last_id, objects, notes).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Catalog>, D::Error> {
+        let mut it = Catalog::default();
+        (
+            it.version,
+            it.last_id,
+            (it.tables, it.sources, it.caches, it.views, it.sequences, it.roles),
+            (it.declarations, it.unvalidated, it.provisional, it.texts),
+        ) = Deserialize::deserialize(from)?;
+        Ok(Arc::new(it))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,18 +12,18 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::time::{sleep, timeout};
 use tributary_host::{Buckets, watch};
-use tributary_schema::{Catalog, KeyHash, SequenceId, SourceId};
+use tributary_schema::{Catalog, Delta, KeyHash, SequenceId, SourceId};
 
 use crate::fetch::{self, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
-use crate::sequencer::command::{Answer, Census, Request};
+use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::service::ask;
 use crate::steward::Steward;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
     Pending, Position, Reporter, Schema, ShardHost, ShardId, Status, TokenError, Touch,
-    Unreachable, token,
+    Transaction, Unreachable, token,
 };
 
 /// How long a request to the sequencer is retried. Several elections fit in it.
@@ -147,9 +147,16 @@ impl Cluster {
         expected: u64,
         catalog: Catalog,
     ) -> Result<Epoch, CatalogError> {
-        let (nonce, catalog) = (self.node().host.random(), Arc::new(catalog));
+        let nonce = self.node().host.random();
         let swap = async {
-            match self.ask(Request::SwapCatalog { nonce, expected, catalog }).await {
+            self.node().newest.until(|| (self.catalog_version() >= expected).then_some(())).await;
+            let current = self.catalog();
+            if current.version != expected {
+                return Err(CatalogError::Conflict);
+            }
+            let since = catalog.since.max(current.since);
+            let delta = Arc::new(Delta { since, ..Delta::between(&current, &catalog) });
+            match self.ask(Request::SwapCatalog { nonce, expected, delta }).await {
                 Ok(Answer::Done(epoch)) => Ok(self.wait_everywhere(epoch).await),
                 Ok(Answer::Rejected(epoch)) => {
                     self.wait_epoch(epoch).await;
@@ -159,6 +166,18 @@ impl Cluster {
             }
         };
         timeout(2 * ASK_PATIENCE, swap).await.unwrap_or(Err(CatalogError::OutcomeUnknown))
+    }
+
+    /// Has the epoch that commits `transaction` replace the catalog `current` with `next`, and the
+    /// transaction abort if another replaces it first. No prepare may be sent unless this succeeds.
+    pub async fn stake(
+        &self,
+        transaction: &Transaction,
+        (current, next): (&Catalog, &Catalog),
+    ) -> Result<(), Unreachable> {
+        let stake =
+            Stake { expected: current.version, delta: Arc::new(Delta::between(current, next)) };
+        self.ask(Request::Stake(transaction.clone(), stake)).await.map(drop)
     }
 
     /// Waits until these sources are published, that epoch is settled and every node that is not
@@ -229,8 +248,9 @@ impl Cluster {
         timeout(ASK_PATIENCE, retrying).await.map_err(|_| Unreachable)
     }
 
-    /// `epoch` must have changed the schema.
-    async fn wait_everywhere(&self, epoch: Epoch) -> Epoch {
+    /// Waits until `epoch`, which must have changed the schema, is settled and every node that is
+    /// not down has it.
+    pub async fn wait_everywhere(&self, epoch: Epoch) -> Epoch {
         self.wait_settled(epoch).await;
         self.node().everywhere.reach(epoch).await;
         epoch

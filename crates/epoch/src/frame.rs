@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_replica::GroupId;
-use tributary_schema::{Catalog, SourceId};
+use tributary_schema::{Delta, SourceId};
 
 use crate::{Amendment, Decision, NodeId, Notices};
 
@@ -78,7 +78,9 @@ impl Frame {
         const ITEM: usize = 128;
         let notices = self.advances.iter().map(|advance| advance.notices.weight());
         let events = self.events.iter().map(|event| match event {
-            Event::Catalog(catalog) => (catalog.tables.len() + catalog.caches.len()) * ITEM * 8,
+            Event::Catalog(delta) => {
+                (delta.definitions.tables.len() + delta.definitions.caches.len()) * ITEM * 8
+            }
             Event::Announcement(message) => message.len(),
             _ => 0,
         });
@@ -91,7 +93,7 @@ impl Frame {
 /// in the same order, and at the same place among the writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
-    Catalog(Arc<Catalog>),
+    Catalog(Arc<Delta>),
     /// The cut now covers the end of this source's backfill on every shard.
     Backfilled(SourceId),
     /// The source may be read at this epoch and later ones.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Catalog, Placement, SourceId};
+use tributary_schema::{Catalog, Delta, Placement, SourceId};
 
 use crate::{Amendment, Epoch, Event, Frame, Membership, Outcome, Position, ShardId, Unresolved};
 
@@ -48,13 +48,15 @@ impl Schema {
         self.sources.iter().map(|(id, state)| (*id, state)).filter(|(id, _)| self.is_index(*id))
     }
 
-    fn set_catalog(&mut self, catalog: &Arc<Catalog>) {
-        self.sources.retain(|id, _| catalog.sources.contains_key(id));
+    fn amend(&mut self, delta: &Delta) {
         let new = SourceState { added: self.epoch, backfilled: None, published: None };
-        for id in catalog.sources.keys() {
-            self.sources.entry(*id).or_insert(new);
+        for (id, source) in &delta.definitions.sources {
+            match source {
+                Some(_) => _ = self.sources.entry(*id).or_insert(new),
+                None => _ = self.sources.remove(id),
+            }
         }
-        self.catalog = catalog.clone();
+        delta.apply(Arc::make_mut(&mut self.catalog));
     }
 }
 
@@ -116,7 +118,7 @@ impl State {
     fn apply_event(&mut self, event: &Event) {
         let epoch = self.epoch;
         match event {
-            Event::Catalog(catalog) => self.change_schema().set_catalog(catalog),
+            Event::Catalog(delta) => self.change_schema().amend(delta),
             Event::Backfilled(source) => {
                 if let Some(state) = self.change_schema().sources.get_mut(source) {
                     state.backfilled.get_or_insert(epoch);

@@ -6,7 +6,10 @@
 //!
 //! Invariant: whatever a client sends, or fails to read, costs only that client its connection.
 
+#![recursion_limit = "256"]
+
 mod advice;
+mod leases;
 mod prepared;
 mod relay;
 mod sampler;
@@ -62,6 +65,7 @@ struct Shared {
     ddl_turn: tokio::sync::Mutex<()>,
     /// Large statements take turns to be parsed and bound, which takes a core and much memory.
     parsing_turns: Arc<tokio::sync::Semaphore>,
+    tenants: Arc<leases::Tenants>,
     secrets: Option<Arc<NodeSecrets>>,
     metrics: Metrics,
 }
@@ -116,6 +120,7 @@ impl Gateway {
             connections: wire::Connections::new(&host, config.max_connections),
             ddl_turn: tokio::sync::Mutex::new(()),
             parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
+            tenants: leases::Tenants::start(&host, &cluster),
             secrets: config.secrets,
             metrics,
             host,

@@ -13,7 +13,7 @@ use tributary_sql::{Bound, Parsed, Statement};
 use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter};
 use tributary_view::{CacheHandle, Views};
 
-use crate::session::report_fields;
+use crate::session::{is_private, report_fields};
 use crate::wire::RowDescription;
 
 const GENERATION_STATEMENTS: usize = 2048;
@@ -73,7 +73,10 @@ impl Prepared {
         let mut params = statement.params().to_vec();
         params.extend(declared.iter().skip(params.len()).map(|ty| ty.unwrap_or(Type::Text)));
         let caches = match &statement {
-            Statement::Select { query, locks: false } => matches(query, params.len(), &catalog),
+            // The id of a cache that has not been committed may yet be given to another.
+            Statement::Select { query, locks: false } if !is_private(&catalog) => {
+                matches(query, params.len(), &catalog)
+            }
             _ => Vec::new(),
         };
         Ok(Prepared {
@@ -89,6 +92,11 @@ impl Prepared {
             params,
             caches,
         })
+    }
+
+    pub fn changes_catalog(&self) -> bool {
+        use Statement::{CreateCache, Ddl, DropCache, Role};
+        matches!(self.statement, Ddl(_) | Role(_) | CreateCache { .. } | DropCache { .. })
     }
 
     pub fn fields(&self) -> &[Field] {

@@ -22,8 +22,8 @@ use crate::write::Target;
 use crate::{Context, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
-const BATCH_ROWS: usize = 512;
-const BATCH_TIME: Duration = Duration::from_secs(30);
+pub(crate) const BATCH_ROWS: usize = 512;
+pub(crate) const BATCH_TIME: Duration = Duration::from_secs(30);
 const NO_DEADLINE: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl Engine {
@@ -127,7 +127,7 @@ impl Builder<'_> {
             if !taken.insert(key)
                 || holder.as_ref().is_some_and(|it| claimant(it) != claimant(&claim))
             {
-                return Err(self.duplicated(&claim));
+                return Err(duplicated(claims, &claim));
             }
             if holder.is_none() {
                 let insert = Verb::Insert { row: claim, on_duplicate: OnDuplicate::Fail };
@@ -136,16 +136,13 @@ impl Builder<'_> {
         }
         Ok(ops)
     }
+}
 
-    fn duplicated(&self, claim: &Row) -> SqlError {
-        let error = duplicate(self.claims, claim);
-        SqlError {
-            message: format!("could not create unique index \"{}\"", self.unique.name),
-            detail: error
-                .detail
-                .as_ref()
-                .map(|it| it.replace(") already exists.", ") is duplicated.")),
-            ..error
-        }
+pub(crate) fn duplicated(claims: &Table, claim: &Row) -> SqlError {
+    let error = duplicate(claims, claim);
+    SqlError {
+        message: format!("could not create unique index \"{}\"", claims.key_name),
+        detail: error.detail.as_ref().map(|it| it.replace(") already exists.", ") is duplicated.")),
+        ..error
     }
 }

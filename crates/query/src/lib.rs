@@ -7,7 +7,7 @@
 //!     tables                             the shards at one epoch, under a transaction's writes
 //! ```
 //!
-//! Nothing here holds a lock. A write that depends on what it read carries *guards*, ops that make
+//! Only DDL locks a table (`transaction/hold.rs`). A write that depends on what it read carries *guards*, ops that make
 //! the shards refuse it if that has changed. `docs/transactions.md` says what this amounts to.
 
 mod ambient;
@@ -30,5 +30,5 @@ pub use copy::{CopyIn, copy_out};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;
 pub use tables::MemoryTables;
-pub use transaction::{Isolation, Savepoint, Transaction};
+pub use transaction::{Amended, Isolation, Savepoint, Transaction};
 pub use write::{Affected, PreparedWrite};

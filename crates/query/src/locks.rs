@@ -61,6 +61,11 @@ impl Locks {
         }
     }
 
+    /// For the tables that are locked as a whole.
+    pub fn forget(&mut self, is_held: impl Fn(TableId) -> bool) {
+        self.rows.retain(|(table, ..)| !is_held(*table));
+    }
+
     pub fn is_relied_on(&self) -> bool {
         self.is_relied_on
     }

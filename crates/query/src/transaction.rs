@@ -8,9 +8,12 @@
 //! Each level adds guards of its own. `READ COMMITTED` has those of [`Locks`]. `REPEATABLE READ`
 //! writes only rows that are as they were at its snapshot. `SERIALIZABLE` checks all that it read.
 
+mod hold;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+pub use hold::Amended;
 use tributary_epoch::Epoch;
 use tributary_schema::{Cache, Catalog, Query, Rel};
 use tributary_shard::{Op, WriteError, Written};
@@ -312,7 +315,10 @@ impl Transaction {
             return Ok(());
         }
         let stored = self.engine.stored(context.catalog, epoch);
-        let guarded = Locks::guard(locks.collect(), &stored, context.catalog);
+        // A guard has to describe its row as the shards have it.
+        let committed = self.overlay.holds_any().then(|| self.engine.cluster().catalog());
+        let catalog = committed.as_deref().unwrap_or(context.catalog);
+        let guarded = Locks::guard(locks.collect(), &stored, catalog);
         tokio::time::timeout_at(context.deadline, guarded).await.map_err(|_| timed_out())?
     }
 
@@ -365,8 +371,10 @@ impl Transaction {
             self.read.absorb(std::mem::take(&mut self.implied));
         }
         let tape = ambience.into_tape();
-        write.table().inspect(|table| self.revisions.note(table));
-        self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft?)
+        write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
+        let mut draft = draft?;
+        self.settle(&mut draft);
+        self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)
     }
 
     fn push(&mut self, statement: Option<Repeatable>, draft: Draft) -> SqlResult<&Affected> {
@@ -402,7 +410,7 @@ impl Transaction {
 
     /// Costs nothing if nothing was written or locked.
     pub async fn commit(mut self, context: &mut Context<'_>) -> Outcome<()> {
-        let Context { catalog, mut epoch, deadline, .. } = *context;
+        let Context { mut epoch, deadline, .. } = *context;
         let needs_no_check = match &self.steps[..] {
             [] => true,
             // It may as well have ended with its only statement.
@@ -412,7 +420,9 @@ impl Transaction {
         if needs_no_check {
             return Outcome::at(epoch, Ok(()));
         }
-        let guards = match self.guards(context).await {
+        // The context has the catalog of the snapshot, if there is one.
+        let catalog = &self.engine.cluster().catalog();
+        let guards = match self.guards(catalog, context).await {
             Ok(guards) => guards,
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
@@ -531,10 +541,10 @@ impl Transaction {
     }
 
     /// The guards on the stored tables, which go before any of the transaction's own writes.
-    async fn guards(&mut self, context: &mut Context<'_>) -> SqlResult<Vec<Op>> {
+    async fn guards(&mut self, catalog: &Catalog, context: &mut Context<'_>) -> SqlResult<Vec<Op>> {
         let mut guards = self.locked.guards().ok_or_else(read_too_much)?.to_vec();
         // If it wrote nothing, it is as if it ran alone at its snapshot.
-        if self.steps.iter().any(Step::is_write) {
+        if self.steps.iter().any(Step::is_write) || self.overlay.holds_any() {
             if !self.cached.is_empty() {
                 Box::pin(self.witness_cached(context)).await?;
             }
@@ -545,7 +555,7 @@ impl Transaction {
                 None => {}
             }
         }
-        self.revisions.revise(&mut guards, context.catalog)?;
+        self.revisions.revise(&mut guards, catalog)?;
         Ok(guards)
     }
 }

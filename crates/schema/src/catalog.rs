@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tributary_value::{Expr, Type, Value};
 
-use crate::{Field, Input, Plan, Query, Role, Source, Texts, Upstream};
+use crate::{Field, Input, Lease, LeaseId, Plan, Query, Role, Source, Texts, Upstream};
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
@@ -44,6 +44,13 @@ pub struct Catalog {
     /// write may give them a value.
     pub provisional: BTreeSet<(TableId, usize)>,
     pub texts: Texts,
+    /// The first epoch at which the rows are as this catalog says: its constraints hold, and what
+    /// its migrations wrote is there. Nothing that is bound to it may read at an earlier one.
+    pub since: u64,
+    pub leases: BTreeMap<LeaseId, Arc<Lease>>,
+    /// For a table whose rows a migration wrote or copied, the revision that this gave it. A write
+    /// that was drafted for an earlier one cannot be made to fit.
+    pub rewritten: BTreeMap<TableId, u32>,
     /// The PostgreSQL that the tables are copies of, if they are not the cluster's own.
     pub upstream: Option<Arc<Upstream>>,
 }
@@ -63,6 +70,9 @@ impl Default for Catalog {
             unvalidated: Default::default(),
             provisional: Default::default(),
             texts: Default::default(),
+            since: 0,
+            leases: Default::default(),
+            rewritten: Default::default(),
             upstream: None,
         }
     }

@@ -53,6 +53,12 @@ pub enum Verb {
         old: Option<Row>,
         new: Option<Row>,
     },
+    /// Makes the row with this whole key `row`, unchecked. It is for the holder of a lease, whose
+    /// rows may have columns and constraints that the shard has yet to hear of.
+    Put {
+        key: Row,
+        row: Option<Row>,
+    },
     /// Changes nothing, but locks like a write. With [`Op::expect`] it guards an earlier read.
     Read {
         key: Row,
@@ -96,6 +102,7 @@ impl Op {
             Verb::Update { key, .. }
             | Verb::Delete { key, .. }
             | Verb::Swap { key, .. }
+            | Verb::Put { key, .. }
             | Verb::Read { key, .. } => key.first(),
         };
         value.map(key::shard_hash)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
-use tributary_schema::{Catalog, SequenceId, SourceId};
+use tributary_schema::{Delta, SequenceId, SourceId};
 
 use crate::{Amendment, ClusterTime, Epoch, Frame, NodeId, Report, ShardId, Transaction};
 
@@ -60,14 +60,24 @@ pub(crate) enum Request {
     SwapCatalog {
         nonce: u64,
         expected: u64,
-        catalog: Arc<Catalog>,
+        delta: Arc<Delta>,
     },
+    /// Has a transaction, for which no prepare has been sent yet, change the catalog as it commits.
+    Stake(Transaction, Stake),
     Announce(Bytes),
     Allocate {
         sequence: SequenceId,
         count: u64,
     },
     Census,
+}
+
+/// A change of the catalog that rests on a transaction. That aborts unless the catalog's version is
+/// still `expected`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stake {
+    pub expected: u64,
+    pub delta: Arc<Delta>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
-use tributary_schema::{Catalog, SequenceId, SourceId};
+use tributary_schema::{Delta, SequenceId, SourceId};
 use tributary_store::{Batch, Reader, Result};
 
 use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardReport};
@@ -87,6 +87,12 @@ impl Draft<'_> {
     fn amend(&mut self, amendment: Amendment) {
         Arc::make_mut(&mut self.membership).amend(&amendment);
         self.frame.events.push(Event::Membership(amendment));
+    }
+
+    fn change_catalog(&mut self, mut delta: Arc<Delta>) {
+        self.catalog_version += 1;
+        Arc::make_mut(&mut delta).version = self.catalog_version;
+        self.frame.events.push(Event::Catalog(delta));
     }
 
     fn is_empty(&self) -> bool {
@@ -228,7 +234,12 @@ impl Ledger {
     /// A prepare's notices follow the plain ones. A plain write that shares a key with it either
     /// came before it, or waited for its locks and is in a later epoch.
     fn decide(&mut self, draft: &mut Draft) {
-        let mut verdicts = self.transactions.decide(self.counters.clock, draft.batch);
+        let mut verdicts =
+            self.transactions.decide(self.counters.clock, draft.catalog_version, draft.batch);
+        if let Some(mut stake) = verdicts.stake {
+            Arc::make_mut(&mut stake.delta).since = draft.frame.epoch.0;
+            draft.change_catalog(stake.delta);
+        }
         draft.frame.decisions = verdicts.decisions;
         verdicts.committed.sort_by_key(|(shard, prepare)| (*shard, prepare.position));
         for (shard, prepare) in verdicts.committed {
@@ -249,11 +260,15 @@ impl Ledger {
             Request::Join { address, zone } => join(address, zone, draft),
             Request::Drain(node) => drain(node, draft),
             Request::Split { shard, end } => split(shard, end, draft),
-            Request::SwapCatalog { nonce, expected, catalog } => {
+            Request::SwapCatalog { nonce, expected, delta } => {
                 if let Some((_, epoch)) = self.swaps.iter().find(|(other, _)| *other == nonce) {
                     return Answer::Done(*epoch);
                 }
-                self.swap_catalog(nonce, expected, catalog, draft)
+                self.swap_catalog(nonce, expected, delta, draft)
+            }
+            Request::Stake(transaction, stake) => {
+                self.transactions.stake(&transaction, stake, self.counters.clock, draft.batch);
+                true
             }
             Request::Announce(message) => {
                 draft.frame.events.push(Event::Announcement(message));
@@ -278,15 +293,13 @@ impl Ledger {
         &mut self,
         nonce: u64,
         expected: u64,
-        mut catalog: Arc<Catalog>,
+        delta: Arc<Delta>,
         draft: &mut Draft,
     ) -> bool {
         if expected != draft.catalog_version {
             return false;
         }
-        draft.catalog_version += 1;
-        Arc::make_mut(&mut catalog).version = draft.catalog_version;
-        draft.frame.events.push(Event::Catalog(catalog));
+        draft.change_catalog(delta);
         if self.swaps.len() == REMEMBERED_SWAPS {
             self.swaps.pop_front();
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tributary_store::{Batch, Reader, Result};
 
+use super::command::Stake;
 use super::records::Kind;
 use crate::{ClusterTime, Decision, Position, Prepare, ShardId, Transaction, TransactionId, Vote};
 
@@ -28,6 +29,7 @@ struct Open {
     doomed: bool,
     /// An epoch has aborted it.
     aborted: bool,
+    stake: Option<Stake>,
 }
 
 impl Open {
@@ -48,6 +50,8 @@ pub(super) struct Transactions {
 pub(super) struct Verdicts {
     pub decisions: Vec<Decision>,
     pub committed: Vec<(ShardId, Prepare)>,
+    /// Of a transaction that it commits. Only one can have expected the catalog as it is.
+    pub stake: Option<Stake>,
 }
 
 impl Transactions {
@@ -66,6 +70,7 @@ impl Transactions {
             prepares: Vec::new(),
             doomed: false,
             aborted: false,
+            stake: None,
         })
     }
 
@@ -80,10 +85,21 @@ impl Transactions {
         self.change(transaction, now).doomed = true;
     }
 
-    pub fn decide(&mut self, now: ClusterTime, batch: &mut Batch) -> Verdicts {
+    /// Comes after [`Transactions::decide`] in its command, and so is saved here.
+    pub fn stake(&mut self, it: &Transaction, stake: Stake, now: ClusterTime, batch: &mut Batch) {
+        let open = self.change(it, now);
+        open.stake = Some(stake);
+        Kind::Transaction.put(batch, it.id.0, open);
+        self.changed.remove(&it.id);
+    }
+
+    /// `catalog` is the version that the catalog has.
+    pub fn decide(&mut self, now: ClusterTime, catalog: u64, batch: &mut Batch) -> Verdicts {
         let mut verdicts = Verdicts::default();
         self.open.retain(|&transaction, open| {
             open.doomed |= now > open.expires;
+            let is_lost = |stake: &Stake| stake.expected != catalog || verdicts.stake.is_some();
+            open.doomed |= open.stake.as_ref().is_some_and(is_lost);
             let news = !open.aborted || !open.prepares.is_empty();
             if news && (open.doomed || open.all_voted()) {
                 let prepares = std::mem::take(&mut open.prepares);
@@ -94,6 +110,7 @@ impl Transactions {
                 });
                 if !open.doomed {
                     verdicts.committed.extend(prepares);
+                    verdicts.stake = verdicts.stake.take().or(open.stake.take());
                 }
                 open.aborted = open.doomed;
                 self.changed.entry(transaction).or_insert(true);

@@ -1,17 +1,20 @@
 //! Transaction blocks: `BEGIN` to `COMMIT`, savepoints, and the implicit block that ends at `Sync`.
 //!
-//! A block holds no lock anywhere, so a client that leaves one open delays nobody.
+//! Unless it has run DDL, a block holds no lock anywhere, so one that is left open delays nobody.
 //!
 //! Invariant: only an explicit block outlives an error or a `ReadyForQuery`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tokio::time::Instant;
 use tributary_query::{Isolation, Savepoint, Transaction};
+use tributary_schema::Catalog;
 use tributary_sql::{Control, Modes};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::migration::Migration;
 use super::settings::{self, Overrides};
 use crate::wire::Tag;
 
@@ -19,10 +22,14 @@ const MAX_SAVEPOINTS: usize = 10_000;
 
 pub struct Block {
     pub transaction: Transaction,
+    /// The cluster's catalog at its snapshot, once it has one.
+    pub pinned: Option<Arc<Catalog>>,
+    pub migration: Option<Box<Migration>>,
     explicit: bool,
     failed: bool,
     settings_before: Overrides,
-    savepoints: Vec<(String, Savepoint, Overrides)>,
+    /// Each with the number of DDL statements before it.
+    savepoints: Vec<(String, (Savepoint, usize), Overrides)>,
     /// The sequences to restart at commit, and how many of the savepoints came before that was asked.
     restarts: Option<(BTreeMap<String, i64>, usize)>,
 }
@@ -86,6 +93,8 @@ impl Session {
             }
             Box::new(Block {
                 transaction,
+                pinned: None,
+                migration: None,
                 explicit: false,
                 failed: false,
                 settings_before: settings.overrides(),
@@ -107,6 +116,13 @@ impl Session {
         }
     }
 
+    /// For DDL that other statements may follow in the same implicit transaction.
+    pub(crate) async fn expect_more(&mut self) -> SqlResult<()> {
+        self.undefer().await?;
+        self.open_block();
+        Ok(())
+    }
+
     pub(super) fn check_writable(&self, command: &str) -> SqlResult<()> {
         if self.locals.settings.is_read_only() {
             let message = format!("cannot execute {command} in a read-only transaction");
@@ -121,6 +137,8 @@ impl Session {
         match &mut self.block {
             Some(block) if block.explicit => {
                 block.failed = true;
+                // It can only roll back now, so nobody need wait for that.
+                block.migration.take_if(|_| block.savepoints.is_empty());
                 let settings =
                     block.savepoints.last().map_or(&block.settings_before, |last| &last.2);
                 self.locals.settings.restore(settings.clone());
@@ -138,7 +156,10 @@ impl Session {
 
     pub(super) async fn commit_block(&mut self) -> SqlResult<()> {
         let Some(block) = self.block.take() else { return Ok(()) };
-        let result = self.commit(block.transaction).await;
+        let result = match block.migration {
+            Some(migration) => Box::pin(self.commit_migration(*migration, block.transaction)).await,
+            None => self.commit(block.transaction, block.pinned).await,
+        };
         self.cursors.end_transaction(result.is_ok());
         match result {
             Ok(()) => self.locals.settings.end_transaction(),
@@ -152,9 +173,15 @@ impl Session {
         })
     }
 
-    async fn commit(&mut self, transaction: Transaction) -> SqlResult<()> {
+    async fn commit(
+        &mut self,
+        transaction: Transaction,
+        pinned: Option<Arc<Catalog>>,
+    ) -> SqlResult<()> {
         let started = Instant::now();
-        let catalog = self.shared.cluster.catalog();
+        let is_locked = |catalog: &Catalog| transaction.involves(|it| catalog.lessee(it).is_some());
+        self.await_unlocked(self.locals.deadline, is_locked).await?;
+        let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
         let epoch = self.progress.read_epoch(&self.shared.cluster);
         let outcome = transaction.commit(&mut self.locals.context(&catalog, epoch)).await;
         if outcome.commit.is_none() && outcome.result.is_ok() && outcome.epoch <= epoch {
@@ -236,7 +263,8 @@ impl Session {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many savepoints"));
         }
         let settings = self.locals.settings.overrides();
-        block.savepoints.push((name.into(), block.transaction.savepoint(), settings));
+        let steps = block.migration.as_ref().map_or(0, |migration| migration.savepoint());
+        block.savepoints.push((name.into(), (block.transaction.savepoint(), steps), settings));
         Ok(())
     }
 
@@ -245,8 +273,9 @@ impl Session {
         let position = block.find(name)?;
         block.savepoints.truncate(position + 1);
         block.restarts.take_if(|(_, earlier)| position < *earlier);
-        let (_, savepoint, settings) = &block.savepoints[position];
+        let (_, (savepoint, steps), settings) = &block.savepoints[position];
         block.transaction.rollback_to(*savepoint);
+        block.migration.iter_mut().try_for_each(|migration| migration.roll_back_to(*steps))?;
         block.failed = false;
         self.locals.settings.restore(settings.clone());
         Ok(())

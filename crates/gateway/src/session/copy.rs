@@ -24,7 +24,11 @@ impl Session {
     ) -> SqlResult<Done> {
         self.check_writable("COPY FROM")?;
         self.block.iter().try_for_each(|block| block.check_no_restart())?;
-        self.catch_up().await?;
+        if self.block.is_none() {
+            let is_locked = |catalog: &Catalog| catalog.lessee(copy.table).is_some();
+            self.await_unlocked(self.locals.deadline, is_locked).await?;
+        }
+        self.epoch_for(catalog).await?;
         let started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;
         self.out.start_copy(b'G', copy.fields.len(), copy.options.format == CopyFormat::Binary);
         Ok(Done::CopyIn(Box::new(Copying { copy: started, catalog: catalog.clone() })))
@@ -65,7 +69,7 @@ impl Session {
         &mut self,
         query: &Query,
         options: &CopyOptions,
-        catalog: &Catalog,
+        catalog: &Arc<Catalog>,
     ) -> SqlResult<Tag> {
         self.locals.deadline += super::settings::NO_TIMEOUT;
         let mut rows = self.evaluate(query, &[], false, catalog).await?;

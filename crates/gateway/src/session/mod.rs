@@ -6,11 +6,13 @@
 //! Everything between two calls of [`Session::commit_implicit`], outside `BEGIN`, is one write.
 
 mod block;
+mod catalog;
 mod copy;
 mod cursors;
 mod ddl;
 mod direct;
 mod interrupts;
+mod migration;
 mod progress;
 mod read;
 mod report;
@@ -39,6 +41,7 @@ pub(crate) use copy::Copying;
 pub use direct::Answer;
 pub(crate) use interrupts::Canceller;
 use interrupts::Interrupts;
+pub(crate) use migration::is_private;
 use progress::Progress;
 pub(crate) use report::{reads_tables, report_fields, uncached_rows};
 pub use roles::verifier_of;
@@ -165,6 +168,7 @@ impl Session {
 
     /// Waits until this node holds any catalog that the session may have seen.
     pub(crate) async fn catch_up_to_bind(&mut self) -> SqlResult<()> {
+        self.refresh_catalog();
         if self.progress.epoch() <= self.shared.cluster.newest() {
             return Ok(());
         }
@@ -185,6 +189,20 @@ impl Session {
     /// Runs a statement that was admitted. `try_hit` is false if [`Session::hit`] just failed.
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
         self.authorize(&call.prepared.statement)?;
+        loop {
+            match self.bind_and_run(call, try_hit).await {
+                Err(error) if catalog::is_outdated(&error) && !self.is_overdue() => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn is_overdue(&self) -> bool {
+        tokio::time::Instant::now() >= self.locals.deadline
+    }
+
+    async fn bind_and_run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
+        self.refresh_catalog();
         let rebound = self.rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
         if self.may_defer(call.prepared) {

@@ -47,26 +47,30 @@ impl Session {
             }
         };
         let formats = Formats::of(call.formats.iter().map(|format| *format == Format::Binary))?;
-        let at = self.time_of_read(&matched.cache, &args)?;
+        let at = self.time_of_read(&matched.cache, &args, &call.prepared.catalog)?;
         Some(Lookup { cache, definition: &matched.cache, args, formats, at })
     }
 
     /// `None` if the open transaction has to read for itself.
-    fn time_of_read(&mut self, cache: &Arc<Cache>, args: &[Value]) -> Option<At> {
+    fn time_of_read(
+        &mut self,
+        cache: &Arc<Cache>,
+        args: &[Value],
+        catalog: &Arc<Catalog>,
+    ) -> Option<At> {
         if self.has_failed() {
             return None;
         }
         self.start_query();
-        let cluster = &self.shared.cluster;
-        match self.block.as_mut().map(|block| &mut block.transaction) {
-            Some(transaction) if !transaction.may_read_caches() => {
-                let snapshot =
-                    transaction.snapshot_for(cache, args, self.progress.read_epoch(cluster))?;
-                let published = cluster.schema().published(&cache.sources)?;
+        match &self.block {
+            Some(block) if !block.transaction.may_read_caches() => {
+                let now = self.epoch_now(catalog).ok()?;
+                let snapshot = self.block.as_mut()?.transaction.snapshot_for(cache, args, now)?;
+                let published = self.shared.cluster.schema().published(&cache.sources)?;
                 (published <= snapshot).then_some(At::Exactly(snapshot))
             }
             _ if self.shared.host.has_bug(Bug::SessionIgnored) => Some(At::Latest(Epoch(0))),
-            _ => Some(At::Latest(self.progress.epoch())),
+            _ => Some(At::Latest(self.progress.epoch().max(Epoch(catalog.since)))),
         }
     }
 
@@ -106,6 +110,7 @@ impl Session {
         locks: bool,
         try_hit: bool,
     ) -> SqlResult<u64> {
+        self.progress.raise(Epoch(call.prepared.catalog.since));
         self.catch_up().await?;
         let Some(lookup) = self.lookup(call) else {
             return Box::pin(self.select_uncached(call, query, locks)).await;
@@ -174,17 +179,15 @@ impl Session {
         query: &Query,
         params: &[Value],
         locks: bool,
-        catalog: &Catalog,
+        catalog: &Arc<Catalog>,
     ) -> SqlResult<Vec<Row>> {
-        self.catch_up().await?;
         self.start_query();
         if locks {
             self.open_block();
         }
         let query = &*self.with_caches_listed(query, catalog).await?;
-        let deadline = self.locals.deadline;
-        let mut context =
-            self.locals.context(catalog, self.progress.read_epoch(&self.shared.cluster));
+        let (epoch, deadline) = (self.epoch_for(catalog).await?, self.locals.deadline);
+        let mut context = self.locals.context(catalog, epoch);
         let rows = async {
             match &mut self.block {
                 Some(block) => block.transaction.select(query, params, locks, &mut context).await,

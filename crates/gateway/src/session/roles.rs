@@ -71,7 +71,7 @@ impl Session {
 
     pub(super) fn is_login_current(&self) -> bool {
         let login = self.locals.settings.login.as_ref();
-        login.is_none_or(|login| login.catalog_version == self.catalog_version())
+        login.is_none_or(|login| login.catalog_version == self.shared.cluster.catalog_version())
     }
 
     /// Takes on any new rights. It fails for good if some were lost.
@@ -115,9 +115,10 @@ impl Session {
         if let Some(Some(password)) = &mut change.password {
             *password = self.hash(password.clone()).await?;
         }
-        self.alter(|catalog| Ok((change.apply(catalog)?, ()))).await?;
+        let tag = Tag::plain(change.tag);
+        self.alter(move |catalog| Ok((change.apply(catalog)?, ()))).await?;
         self.start_clock();
-        Ok(Tag::plain(change.tag))
+        Ok(tag)
     }
 
     /// A client may have done this itself, as `psql`'s `\password` does.

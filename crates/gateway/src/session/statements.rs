@@ -1,6 +1,6 @@
 //! Preparing statements, and a session's names for them.
 //!
-//! Invariant: a statement runs against the node's current catalog. It is bound again when that has
+//! Invariant: a statement runs against its session's catalog. It is bound again when that has
 //! changed, keeping the parameter and result types that the client was told.
 
 use std::sync::Arc;
@@ -57,10 +57,6 @@ fn no_such_statement(name: &[u8]) -> SqlError {
 }
 
 impl Session {
-    pub(super) fn catalog_version(&self) -> u64 {
-        self.shared.cluster.catalog_version()
-    }
-
     /// The statement, if some connection has prepared it since the catalog last changed.
     pub(crate) fn shared_statement(
         &self,
@@ -151,7 +147,8 @@ impl Session {
         declared: &[Option<Type>],
     ) -> SqlResult<Arc<Prepared>> {
         self.admit(parsed.as_ref())?;
-        let catalog = self.shared.cluster.catalog();
+        self.refresh_catalog();
+        let catalog = self.catalog();
         let prepared =
             if parsed.as_ref().is_some_and(|parsed| parsed.text().len() > INLINE_PARSE_BYTES) {
                 let declared = declared.to_vec();
@@ -186,7 +183,8 @@ impl Session {
         if !matches!(
             prepared.statement,
             Statement::Execute { .. } | Statement::Fetch { .. } | Statement::Role(_)
-        ) {
+        ) && prepared.catalog.version == self.shared.cluster.catalog_version()
+        {
             self.shared.statements.insert(text, declared, prepared);
         }
     }
@@ -211,12 +209,7 @@ impl Session {
         let new = match self.shared_statement(text, &declared) {
             Some(new) => new,
             None => {
-                let new = Prepared::bind(
-                    old.parsed.clone(),
-                    &declared,
-                    self.shared.cluster.catalog(),
-                    zone,
-                )?;
+                let new = Prepared::bind(old.parsed.clone(), &declared, self.catalog(), zone)?;
                 let new = self.finish_binding(new)?;
                 self.share(text, &declared, &new);
                 new

@@ -10,19 +10,27 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use std::time::Duration;
+
 use tokio::time::Instant;
+use tributary_epoch::Epoch;
 use tributary_query::{Affected, Isolation, PreparedWrite};
 use tributary_schema::Catalog;
+use tributary_shard::WriteError;
 use tributary_sql::Statement;
 use tributary_value::wire::Format;
-use tributary_value::{SqlResult, SqlState, Value, Zone};
+use tributary_value::{SqlError, SqlResult, SqlState, Value, Zone};
 
+use super::catalog::is_outdated;
 use super::{Call, Session};
 use crate::prepared::Prepared;
 use crate::wire::{Output, Tag};
 
 /// Past this much in parameters and held-back output, deferred writes become a transaction.
 const MAX_DEFERRED_BYTES: usize = 128 << 20;
+
+/// How long this node may take to hear of a catalog that a shard has already.
+const CATALOG_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Deferred {
@@ -50,6 +58,10 @@ fn restarts(prepared: &Prepared) -> Option<&BTreeMap<String, i64>> {
         Statement::Truncate(_, sequences) if !sequences.is_empty() => Some(sequences),
         _ => None,
     }
+}
+
+fn is_stale(error: &SqlError) -> bool {
+    *error == WriteError::Stale.into()
 }
 
 fn analysed(prepared: &Prepared) -> &Arc<PreparedWrite> {
@@ -139,10 +151,24 @@ impl Session {
     }
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
-        self.catch_up().await?;
         self.open_block().check_no_restart()?;
+        let mut rebound = None;
+        let epoch = loop {
+            let prepared = rebound.as_deref().unwrap_or(prepared);
+            if let (Statement::Mutation(mutation), Some(_)) =
+                (&prepared.statement, self.migration())
+            {
+                Box::pin(self.hold_inputs(mutation)).await?;
+            }
+            match self.epoch_for(&prepared.catalog).await {
+                Err(error) if is_outdated(&error) && !self.is_overdue() => {
+                    rebound = self.rebound(prepared)?.or(rebound.clone());
+                }
+                epoch => break epoch?,
+            }
+        };
+        let prepared = rebound.as_deref().unwrap_or(prepared);
         let block = self.block.as_mut().expect("a block was just opened");
-        let epoch = self.progress.read_epoch(&self.shared.cluster);
         let mut context = self.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
         self.apply_set_config(affected)
@@ -207,6 +233,9 @@ impl Session {
             // A shard refuses a write that was planned before its table was altered.
             let refused =
                 outcome.result.as_ref().is_err_and(|error| error.state == SqlState::REFUSED);
+            if refused && outcome.result.as_ref().is_err_and(is_stale) {
+                Box::pin(self.await_catalog_after(catalog.version)).await;
+            }
             if !refused
                 || catalog.version == self.catalog_version()
                 || Instant::now() >= self.locals.deadline
@@ -215,6 +244,13 @@ impl Session {
                 return (self.apply_set_config(result), culprit);
             }
         }
+    }
+
+    async fn await_catalog_after(&mut self, version: u64) {
+        let mut schema = self.shared.cluster.watch_schema();
+        let changed = async { drop(schema.wait_for(|it| it.catalog.version > version).await) };
+        let deadline = self.locals.deadline.min(Instant::now() + CATALOG_LAG);
+        self.interrupts.time_limit(deadline, changed).await;
     }
 
     /// Returns the catalog that all of the writes are now bound to.
@@ -232,6 +268,15 @@ impl Session {
                     *write = analysed(&rebound).clone();
                     place.prepared = rebound;
                 }
+            }
+            let is_locked = |catalog: &Catalog| {
+                let mut tables = deferred.writes.iter().flat_map(|(it, _)| it.tables(catalog));
+                tables.any(|table| catalog.lessee(table.id).is_some())
+            };
+            self.await_unlocked(self.locals.deadline, is_locked).await?;
+            if self.progress.epoch().0 < catalog.since {
+                self.progress.raise(Epoch(catalog.since));
+                self.catch_up_to_bind().await?;
             }
             if catalog.version == self.catalog_version() {
                 return Ok(catalog);

@@ -66,7 +66,7 @@ impl From<SqlError> for Closed {
 
 impl Gateway {
     /// Serves one client until it leaves. An open transaction is then rolled back.
-    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync) {
         self.serve_stream(stream, None).await;
     }
 
@@ -76,7 +76,16 @@ impl Gateway {
         self.serve_stream(socket, Some(hang_up)).await;
     }
 
-    async fn serve_stream(
+    /// The future is boxed because its type is too deep for other crates to prove that it is `Send`.
+    fn serve_stream<'a>(
+        &'a self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'a,
+        hang_up: Option<HangUp>,
+    ) -> std::pin::Pin<Box<dyn Future<Output = ()> + Send + 'a>> {
+        Box::pin(self.secure_and_serve(stream, hang_up))
+    }
+
+    async fn secure_and_serve(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         hang_up: Option<HangUp>,
@@ -154,7 +163,7 @@ async fn converse(
             if protocol.has_finished_reply() {
                 send(stream, protocol).await?;
             }
-            protocol.handle(tag, body).await?;
+            protocol.handle(tag, body, &input[size..]).await?;
         }
         input.advance(size);
         if protocol.sendable().len() >= SEND_BYTES {
@@ -205,7 +214,7 @@ async fn receive_large(
             return Err(Closed::ByClient);
         }
     }
-    Box::pin(protocol.handle(message[0], &message[HEADER_BYTES..])).await
+    Box::pin(protocol.handle(message[0], &message[HEADER_BYTES..], &[])).await
 }
 
 async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -> io::Result<()> {

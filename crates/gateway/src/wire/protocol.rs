@@ -16,7 +16,7 @@ use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter};
 
 use super::Closed;
 use super::backend::{Signal, messages};
-use super::frontend::{Body, violation};
+use super::frontend::{Body, message_size, violation};
 use super::portal::{Portals, Stage};
 use crate::Session;
 use crate::prepared::Prepared;
@@ -53,6 +53,18 @@ enum Mode {
     /// After an error in the extended protocol, until `Sync`.
     Skipping,
     CopyIn(Box<Copying>),
+}
+
+/// Whether `input` has a `Sync` before anything else that would run.
+fn syncs_next(mut input: &[u8]) -> bool {
+    while let Ok(Some(size)) = message_size(input) {
+        match (input[0], input.get(size..)) {
+            (SYNC, _) => return true,
+            (CLOSE | DESCRIBE | FLUSH, Some(rest)) => input = rest,
+            _ => break,
+        }
+    }
+    false
 }
 
 impl Protocol {
@@ -102,7 +114,13 @@ impl Protocol {
         }
     }
 
-    pub(super) async fn handle(&mut self, tag: u8, body: &[u8]) -> Result<(), Closed> {
+    /// `later` is what has arrived after this message.
+    pub(super) async fn handle(
+        &mut self,
+        tag: u8,
+        body: &[u8],
+        later: &[u8],
+    ) -> Result<(), Closed> {
         self.session.renew_login()?;
         self.session.check_not_following()?;
         self.session.canceller().clear();
@@ -118,7 +136,7 @@ impl Protocol {
                 Ok(())
             }
             (Mode::Skipping, _) => Ok(()),
-            (Mode::Normal, _) => self.dispatch(tag, Body(body)).await,
+            (Mode::Normal, _) => self.dispatch(tag, Body(body), later).await,
         };
         if let Err(error) = result {
             Box::pin(self.session.fail(error)).await;
@@ -139,7 +157,7 @@ impl Protocol {
         Ok(())
     }
 
-    async fn dispatch(&mut self, tag: u8, body: Body<'_>) -> SqlResult<()> {
+    async fn dispatch(&mut self, tag: u8, body: Body<'_>, later: &[u8]) -> SqlResult<()> {
         self.session.limit_deferred().await?;
         match tag {
             QUERY => Box::pin(self.query(body)).await,
@@ -149,7 +167,7 @@ impl Protocol {
                 self.bind(body)
             }
             DESCRIBE => self.describe(body),
-            EXECUTE => self.execute(body).await,
+            EXECUTE => self.execute(body, later).await,
             CLOSE => {
                 if body.0.first() == Some(&b'S') {
                     self.session.undefer().await?;
@@ -211,6 +229,9 @@ impl Protocol {
             self.session.start_clock();
             self.session.limit_deferred().await?;
             let prepared = self.session.bind(Some(parsed), &[]).await?;
+            if prepared.changes_catalog() && self.script.as_ref().is_some_and(|it| !it.is_empty()) {
+                self.session.expect_more().await?;
+            }
             self.run_simple(&prepared, &[]).await?;
             tokio::task::coop::consume_budget().await;
         }
@@ -320,7 +341,7 @@ impl Protocol {
         Some(())
     }
 
-    async fn execute(&mut self, mut body: Body<'_>) -> SqlResult<()> {
+    async fn execute(&mut self, mut body: Body<'_>, later: &[u8]) -> SqlResult<()> {
         let (name, limit) = (body.name()?, body.int()?);
         body.end()?;
         let portal = self.portals.get(name)?;
@@ -334,6 +355,9 @@ impl Protocol {
             }
             portal.fetch(limit.unwrap_or(usize::MAX), &mut self.session.out);
             return Ok(());
+        }
+        if portal.statement.0.changes_catalog() && !syncs_next(later) {
+            self.session.expect_more().await?;
         }
         let Some(limit) = limit else {
             let try_hit = matches!(portal.stage, Stage::Bound);

@@ -6,26 +6,45 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tributary_schema::{Index, SourceId, TableId};
-use tributary_shard::{KeyRange, Op};
+use tributary_schema::{Index, SourceId, Table, TableId};
+use tributary_shard::{Expect, KeyRange, Op, Verb};
 use tributary_value::{Row, Scope, SqlResult, Value, key};
 
+use super::narrowed::Narrowed;
 use super::{Batches, Guards, KeyOrder, Page, Pages, Selection, Tables, encoded_key, guard};
 use crate::scalar::pick;
 use crate::write::Size;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Edit {
-    Row { table: TableId, key: Vec<u8>, row: Option<Row>, provisional: bool },
+    Row {
+        table: TableId,
+        key: Vec<u8>,
+        row: Option<Row>,
+        provisional: bool,
+    },
     Clear(TableId),
+    /// Nobody else writes this table from now on. It is as the shards have it.
+    Hold(Arc<Table>),
+}
+
+impl Edit {
+    pub fn table(&self) -> TableId {
+        match self {
+            Edit::Row { table, .. } | Edit::Clear(table) => *table,
+            Edit::Hold(table) => table.id,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Overlay {
     tables: BTreeMap<TableId, Layer>,
+    held: BTreeMap<TableId, Arc<Table>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -53,7 +72,29 @@ impl Overlay {
                 Edit::Clear(table) => {
                     self.tables.insert(table, Layer { opaque: true, rows: BTreeMap::new() });
                 }
+                Edit::Hold(table) => _ = self.held.insert(table.id, table),
             }
+        }
+    }
+
+    pub fn held(&self, table: TableId) -> Option<&Arc<Table>> {
+        self.held.get(&table)
+    }
+
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Adds the edits that start to hold `table`, and the guards that make its provisional rows exact.
+    pub fn hold(&self, table: &Arc<Table>, guards: &mut Vec<Op>, edits: &mut Vec<Edit>) {
+        edits.push(Edit::Hold(table.clone()));
+        let rows = self.tables.get(&table.id).into_iter().flat_map(|layer| layer.under(&[]));
+        let whole = Selection::whole(table);
+        for row in rows.filter(|(_, provisional)| *provisional).map(|(row, _)| widen(&whole, row)) {
+            let read = Op::new(table, Verb::Read { key: pick(&row, &table.key), filter: None });
+            guards.push(Op { expect: Some(Expect::Rows(vec![row.clone()])), ..read });
+            let key = encoded_key(table, &row);
+            edits.push(Edit::Row { table: table.id, key, row: Some(row), provisional: false });
         }
     }
 }
@@ -82,7 +123,7 @@ pub(crate) enum Reach {
 }
 
 pub(crate) struct Overlaid<'a> {
-    base: &'a dyn Tables,
+    base: Narrowed<'a>,
     overlay: &'a Overlay,
     guards: Mutex<Guards>,
     reach: Mutex<Reach>,
@@ -90,6 +131,7 @@ pub(crate) struct Overlaid<'a> {
 
 impl<'a> Overlaid<'a> {
     pub fn new(base: &'a dyn Tables, overlay: &'a Overlay) -> Self {
+        let base = Narrowed { base, stored: &overlay.held };
         Self { base, overlay, guards: Mutex::default(), reach: Mutex::default() }
     }
 

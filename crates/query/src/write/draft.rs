@@ -56,6 +56,13 @@ impl Draft {
         Self { ops, ..Self::default() }
     }
 
+    /// Adds a row that is known to be new and valid, for a table that is held.
+    pub fn add_row(&mut self, table: TableId, key: Vec<u8>, row: Row) -> SqlResult<()> {
+        self.bytes += key.len() + row_size(&row);
+        self.edits.push(Edit::Row { table, key, row: Some(row), provisional: false });
+        Size { ops: self.edits.len(), bytes: self.bytes }.plus(Size::default()).map(drop)
+    }
+
     pub fn size(&self) -> Size {
         Size { ops: self.ops.len(), bytes: self.bytes }
     }

@@ -105,7 +105,9 @@ impl Size {
 
     pub fn of(ops: &[Op]) -> Size {
         let bytes = |op: &Op| match &op.verb {
-            Verb::Insert { row, .. } | Verb::Swap { old: Some(row), .. } => row_size(row),
+            Verb::Insert { row, .. }
+            | Verb::Swap { old: Some(row), .. }
+            | Verb::Put { row: Some(row), .. } => row_size(row),
             Verb::Update { set, .. } => {
                 set.iter().filter_map(|(_, expr)| expr.as_const()).map(Value::heap_size).sum()
             }
@@ -211,10 +213,12 @@ impl PreparedWrite {
         }
     }
 
-    /// The table whose rows it computes.
-    pub(crate) fn table(&self) -> Option<&Arc<Table>> {
-        let Kind::Rows(write) = &self.0 else { return None };
-        Some(&write.target.table)
+    /// The tables that it writes, apart from those of their claims.
+    pub fn tables<'a>(&'a self, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
+        match &self.0 {
+            Kind::Rows(write) => vec![&write.target.table],
+            Kind::Truncate(tables) => tables.iter().flat_map(|id| catalog.tables.get(id)).collect(),
+        }
     }
 
     /// Whether its ops, with their guards, say all that it depends on. If not, it takes a
@@ -298,6 +302,6 @@ fn with_claims(tables: &[TableId], catalog: &Catalog) -> SqlResult<Vec<Arc<Table
     Ok(targets.flat_map(|target| [target.table].into_iter().chain(target.claims)).collect())
 }
 
-fn delete_all(table: &Table) -> Op {
+pub(crate) fn delete_all(table: &Table) -> Op {
     Op::new(table, Verb::Delete { key: Row::new(), filter: None })
 }

@@ -1,7 +1,8 @@
-//! Carries a transaction's ops over an `ALTER` or `DROP TABLE` that came after they were drafted.
+//! Carries a transaction's ops over an `ALTER TABLE` that came after they were drafted.
 //!
 //! A column keeps its position, so an op can be made to do what it would have done just before the
-//! change. Only a new `UNIQUE` cannot be allowed for, since the ops lack its claims.
+//! change. That fails for a new `UNIQUE`, whose claims the ops lack, and wherever rows were moved
+//! to another column or table meanwhile, since these would be left behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,17 +24,19 @@ impl Revisions {
 
     /// Makes `ops` fit `catalog`. One that cannot is left as it is, for the shard to refuse.
     ///
-    /// A write to a table that is gone can be thought of as dropped with it. A guard cannot: what it
-    /// read may have changed first, and the claims of a dropped `UNIQUE` stood for rows that remain.
+    /// Only the upkeep of a dropped `UNIQUE` can be left out. A guard on its claims stood for rows
+    /// that remain, and a dropped table may have been copied first.
     pub fn revise(&self, ops: &mut Vec<Op>, catalog: &Catalog) -> SqlResult<()> {
-        let is_gone = |op: &Op| !catalog.tables.contains_key(&op.table);
-        if ops.iter().any(|op| matches!(op.verb, Verb::Read { .. }) && is_gone(op)) {
-            let detail = "A table or a unique index that the transaction read has been dropped.";
+        if ops.iter().any(|op| !catalog.tables.contains_key(&op.table) && !self.keeps_claim(op)) {
+            let detail = "A table or a unique index that the transaction used has been dropped.";
             return Err(serialization_failure().with_detail(detail));
         }
         ops.retain_mut(|op| {
             let Some(table) = catalog.tables.get(&op.table) else { return false };
-            let carries = || self.0.get(&op.table).is_none_or(|old| carries_over(old, table));
+            let is_rewritten = catalog.rewritten.get(&op.table).is_some_and(|at| op.revision < *at);
+            let carries = || {
+                !is_rewritten && self.0.get(&op.table).is_none_or(|old| carries_over(old, table))
+            };
             if op.revision < table.revision && carries() {
                 op.revision = table.revision;
                 widen(op, table);
@@ -42,11 +45,20 @@ impl Revisions {
         });
         Ok(())
     }
+
+    /// Whether `op` is needed only for as long as a `UNIQUE` is.
+    fn keeps_claim(&self, op: &Op) -> bool {
+        let mut uniques = self.0.values().flat_map(|table| &table.uniques);
+        !matches!(op.verb, Verb::Read { .. }) && uniques.any(|unique| unique.claims == op.table)
+    }
 }
 
 fn carries_over(old: &Table, new: &Table) -> bool {
-    let mut columns = old.columns.iter().zip(&new.columns);
-    columns.all(|(old, new)| (old.ty, old.modifier) == (new.ty, new.modifier))
+    let columns = || old.columns.iter().zip(&new.columns);
+    let may_have_moved = new.columns.len() > old.columns.len()
+        && columns().any(|(old, new)| new.hidden && !old.hidden);
+    !may_have_moved
+        && columns().all(|(old, new)| (old.ty, old.modifier) == (new.ty, new.modifier))
         && new.uniques.iter().all(|new| old.uniques.iter().any(|old| old.claims == new.claims))
 }
 
@@ -71,6 +83,6 @@ fn widen(op: &mut Op, table: &Table) {
             pad(row);
         }
         Verb::Swap { old, new, .. } => old.iter_mut().chain(new).for_each(pad),
-        Verb::Update { .. } | Verb::Delete { .. } | Verb::Read { .. } => {}
+        Verb::Update { .. } | Verb::Delete { .. } | Verb::Put { .. } | Verb::Read { .. } => {}
     }
 }

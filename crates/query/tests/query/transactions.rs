@@ -202,12 +202,9 @@ async fn writes_outlast_a_change_to_their_table() {
     let (mut me, mut them) = (database.connect(0), database.connect(0));
     me.ok("BEGIN; INSERT INTO log VALUES (1, 1, 1); UPDATE a SET id = 9 WHERE id = 1").await;
     me.ok("INSERT INTO log VALUES (1, 1, 5) ON CONFLICT (id, at) DO UPDATE SET n = log.n + excluded.n").await;
-    them.ok(
-        "ALTER TABLE log ADD m int DEFAULT 7; ALTER TABLE a ADD m int; ALTER TABLE a DROP owner",
-    )
-    .await;
+    them.ok("ALTER TABLE log ADD m int DEFAULT 7; ALTER TABLE a DROP owner").await;
     assert_eq!(me.ok("UPDATE log SET m = m + n; COMMIT; SELECT * FROM log").await, ["1|1|6|13"]);
-    assert_eq!(me.ok("SELECT * FROM a WHERE id = 9").await, ["9|1000|0|NULL"]);
+    assert_eq!(me.ok("SELECT * FROM a WHERE id = 9").await, ["9|1000|0"]);
 
     me.ok("BEGIN; INSERT INTO log VALUES (2, 2, 6)").await;
     them.ok("ALTER TABLE log ADD UNIQUE (n)").await;

@@ -32,7 +32,9 @@ impl Client {
                 Ok(self.write_in_turn(parts, catalog, ops, deadline).await)
             }
             Destination::Several(parts) => {
-                Spanning { client: self, catalog, parts, ops, deadline }.run().await
+                Spanning { client: self, catalog, replacement: None, parts, ops, deadline }
+                    .run()
+                    .await
             }
         }
     }

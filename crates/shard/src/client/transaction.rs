@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::{Epoch, Gone, Outcome, Pending, ShardId, Transaction};
 
 use super::route::{Route, TIME_PER_OP};
-use super::write::{Moved, Routed};
+use super::write::{Moved, Replacement, Routed};
 use super::{Client, Commit, WriteError, Written};
 use crate::messages::{Age, Ballot, Canvass};
 use crate::{Failure, Locks, Op, Prepare, Reply};
@@ -41,6 +41,7 @@ pub(super) struct Part {
 pub(super) struct Spanning<'a> {
     pub client: &'a Client,
     pub catalog: u64,
+    pub replacement: Option<Replacement<'a>>,
     /// In order of shard.
     pub parts: Vec<Part>,
     pub ops: usize,
@@ -78,6 +79,9 @@ impl Spanning<'_> {
                 return Ok(WriteError::Refused("it could not lock its rows in time").into());
             }
             let pending = cluster.begin(participants.collect(), timeout);
+            if let Err(error) = self.stake(pending.transaction()).await {
+                return Ok(error.into());
+            }
             let ballots = self.parts.iter().map(|_| None).collect();
             let mut poll = Poll { parts: &self.parts, age, contested, ballots };
             if let Some(written) = self.attempt(pending, &mut poll).await {
@@ -93,6 +97,18 @@ impl Spanning<'_> {
                 allowance *= 2;
             }
         }
+    }
+
+    /// Ties the change of the catalog, if there is one, to an attempt that has not been sent yet.
+    async fn stake(&self, transaction: &Transaction) -> Result<(), WriteError> {
+        let (Some(replacement), cluster) = (self.replacement, &self.client.cluster) else {
+            return Ok(());
+        };
+        if cluster.catalog_version() != replacement.0.version {
+            return Err(WriteError::Stale);
+        }
+        let staked = timeout_at(self.deadline, cluster.stake(transaction, replacement)).await;
+        staked.ok().and_then(Result::ok).ok_or(WriteError::Refused("the sequencer did not answer"))
     }
 
     /// `None` if it is certain that the attempt will never commit, and another might.

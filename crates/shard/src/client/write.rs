@@ -55,6 +55,9 @@ pub(super) struct Moved(pub Vec<Op>);
 /// The end of a write at the shards that it was sent to.
 pub(super) type Routed = Result<Written, Moved>;
 
+/// The cluster's catalog, and the one that is to follow it.
+pub type Replacement<'a> = (&'a Catalog, &'a Catalog);
+
 pub(super) enum Destination {
     One(ShardId, Vec<Op>),
     Several(Vec<Part>),
@@ -66,13 +69,35 @@ impl Shards {
     /// An op with an empty key runs on every shard: its reply is their sum, and its `expect` must
     /// hold on each. The call ends by `deadline`. Dropping it leaves the outcome unknown.
     pub async fn write(&self, catalog: &Catalog, ops: Vec<Op>, deadline: Instant) -> Written {
+        self.route(catalog, ops, None, deadline).await
+    }
+
+    /// Like [`Shards::write`] of at least one op, but the epoch that commits it also makes the
+    /// `replacement`. It is `Stale` if the catalog is changed first.
+    pub async fn write_with(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Replacement<'_>,
+        deadline: Instant,
+    ) -> Written {
+        self.route(catalog, ops, Some(replacement), deadline).await
+    }
+
+    async fn route(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Option<Replacement<'_>>,
+        deadline: Instant,
+    ) -> Written {
         if ops.is_empty() {
             return Written { result: Ok(Vec::new()), commit: None };
         }
         let (client, mut ops) = (&self.0, ops);
         let written = loop {
             let shards = client.cluster.membership().shards().len();
-            match client.send(catalog, ops, deadline).await {
+            match client.send(catalog, ops, replacement, deadline).await {
                 Ok(written) => break written,
                 Err(Moved(back)) => ops = back,
             }
@@ -99,23 +124,41 @@ impl Shards {
 }
 
 impl Client {
-    async fn send(self: &Arc<Self>, catalog: &Catalog, ops: Vec<Op>, deadline: Instant) -> Routed {
+    async fn send(
+        self: &Arc<Self>,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Option<Replacement<'_>>,
+        deadline: Instant,
+    ) -> Routed {
         let (count, version) = (ops.len(), catalog.version);
-        match self.place(catalog, ops) {
-            Ok(destination) if self.is_planted_to_miswrite() => {
+        match self.place(catalog, ops, replacement.is_some()) {
+            Ok(destination) if replacement.is_none() && self.is_planted_to_miswrite() => {
                 Box::pin(self.miswrite(destination, version, count, deadline)).await
             }
             Ok(Destination::One(shard, ops)) => self.submit(shard, version, ops, deadline).await,
             Ok(Destination::Several(parts)) => {
-                let spanning =
-                    Spanning { client: self, catalog: version, parts, ops: count, deadline };
+                let spanning = Spanning {
+                    client: self,
+                    catalog: version,
+                    replacement,
+                    parts,
+                    ops: count,
+                    deadline,
+                };
                 Box::pin(spanning.run()).await
             }
             Err(error) => Ok(error.into()),
         }
     }
 
-    fn place(&self, catalog: &Catalog, ops: Vec<Op>) -> Result<Destination, WriteError> {
+    /// A write that has to be `sequenced` goes as a transaction even if it is for one shard.
+    fn place(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        sequenced: bool,
+    ) -> Result<Destination, WriteError> {
         let membership = self.cluster.membership();
         let hash = |op: &Op| Some(op.shard_hash(catalog.tables.get(&op.table)?));
         let hashes: Option<smallvec::SmallVec<[_; 4]>> = ops.iter().map(hash).collect();
@@ -123,7 +166,7 @@ impl Client {
 
         let first = membership.shard_of(hashes[0].unwrap_or(0));
         let on_first = |hash: &Option<u32>| hash.is_some_and(|h| membership.shard_of(h) == first);
-        if membership.shards().len() == 1 || hashes.iter().all(on_first) {
+        if !sequenced && (membership.shards().len() == 1 || hashes.iter().all(on_first)) {
             return Ok(Destination::One(first, ops));
         }
 

@@ -159,6 +159,7 @@ impl Run<'_, '_> {
         match &self.op.verb {
             Verb::Insert { row, on_duplicate } => self.insert(row, on_duplicate),
             Verb::Swap { key, old, new } => self.swap(key, old.as_ref(), new.as_ref()),
+            Verb::Put { key, row } => self.overwrite(key, row.as_ref()),
             Verb::Update { key, filter, set } => {
                 self.find(key, filter.as_ref())?.into_iter().try_for_each(|found| {
                     let new = assign(&found.row, set, &found.row)?;
@@ -235,6 +236,17 @@ impl Run<'_, '_> {
                 self.put(key, None, new)?;
             }
             (None, None) => {}
+        }
+        Ok(())
+    }
+
+    fn overwrite(&mut self, key: &Row, row: Option<&Row>) -> Step<()> {
+        let key = self.stored_key(key)?;
+        let current = self.edits.get(&key)?;
+        read_row(current.as_ref().map_or(0, Bytes::len))?;
+        match row {
+            Some(row) => self.put(key, current, row)?,
+            None => self.edits.set_tentatively(key, current, None),
         }
         Ok(())
     }

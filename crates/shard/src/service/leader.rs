@@ -255,7 +255,7 @@ impl<'a> Leader<'a> {
         let catalog = self.context.cluster.catalog();
         if catalog.version > self.catalog {
             self.catalog = catalog.version;
-            self.propose(&Command::Catalog(catalog), Purpose::Catalog);
+            self.propose(&Command::Catalog(catalog.for_shards()), Purpose::Catalog);
         }
     }
 

@@ -105,6 +105,7 @@ fn effects(rows: &[Row], table: &Table, verb: &Verb, at: usize) -> Result<Vec<Ef
         Verb::Read { key, filter } => {
             find(key, filter).into_iter().map(|old| (None, Some(old))).collect()
         }
+        Verb::Put { .. } => unreachable!("the model takes no leases"),
         Verb::Swap { key, old, .. } if find(key, &None).pop() != *old => {
             return Err(Failed::Conflict(at));
         }

@@ -146,6 +146,7 @@ impl Editor {
     fn finish(mut self) -> Catalog {
         self.forget_dropped();
         self.catalog.drop_unused_sources();
+        self.catalog.rewritten.retain(|id, _| self.catalog.tables.contains_key(id));
         self.catalog
     }
 

@@ -279,7 +279,7 @@ proptest! {
 #[test]
 fn a_repeated_catalog_swap_is_not_a_conflict() {
     let mut model = Model::new();
-    let swap = |nonce| Request::SwapCatalog { nonce, expected: 0, catalog: Arc::default() };
+    let swap = |nonce| Request::SwapCatalog { nonce, expected: 0, delta: Arc::default() };
     assert_eq!(model.request(swap(1)), Answer::Done(Epoch(2)));
     assert_eq!(model.request(swap(2)), Answer::Rejected(Epoch(2)));
     assert_eq!(model.request(swap(1)), Answer::Done(Epoch(2)));
