@@ -35,7 +35,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 
 **Running it**
 
-- [Security](security.md), [operations](operations.md), [backup](backup.md), [the dashboard](dashboard.md)
+- [Security](security.md), [operations](operations.md), [backup](backup.md), [a way out and a way up](export.md), [the dashboard](dashboard.md)
 
 **Checking it**
 

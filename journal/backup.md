@@ -17,8 +17,8 @@ The epoch is asked of the sequencer's log, since the node that is asked may be b
 
 **Restoring** writes rows through the ordinary path, so any layout can take them. The catalog is
 stored as it is, not as SQL: there is no printer for expressions, and a table's dropped columns and
-hidden keys would not survive one. That has two costs. A backup needs the version that wrote it, and
-a cluster in which no id has been used.
+hidden keys would not survive one. That has two costs. A backup needed the version that wrote it
+([no longer](export.md)), and it needs a cluster in which no id has been used.
 
 Tables are staged hidden and without constraints, and one swap reveals them. Loads skip rows that are
 there, which makes an unknown outcome and an interrupted restore the same easy case. Two hazards were

@@ -1,62 +1,46 @@
 //! The format of a backup.
 //!
 //! ```text
-//! MAGIC  Head  Rows*  End          each record: [length u32][checksum u128][postcard]
+//! MAGIC  format  Manifest  Rows*  End      each record: [length u32][checksum u128][postcard]
 //! ```
 //!
 //! A checksum is seeded by the one before it, so a record that is lost, repeated or moved is found
 //! as surely as one that is changed. Invariant: no record is decoded before its checksum is right.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tributary_epoch::Epoch;
-use tributary_schema::{Catalog, SequenceId, TableId};
+use tributary_schema::TableId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::format::{Definitions, first};
+
 const MAGIC: &[u8; 17] = b"tributary backup\n";
-/// The catalog and the rows are in the encodings of the program that wrote them.
-const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// See [`crate::format`]. The first format went by the version of the program that wrote it.
+const FORMAT: &str = "2";
+const FIRST_FORMAT: &str = "0.1.0";
 
 /// All of a backup but its rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     /// Drawn at random.
     pub id: u64,
     pub cluster: u64,
-    pub epoch: Epoch,
-    #[serde(with = "definitions")]
-    pub catalog: Arc<Catalog>,
-    /// For each sequence, at least as many numbers as it had given out by `epoch`.
-    pub drawn: BTreeMap<SequenceId, u64>,
+    pub epoch: u64,
+    pub(crate) definitions: Definitions,
 }
 
-/// A catalog without what only means something in the cluster that it came from.
-mod definitions {
-    use serde::{Deserializer, Serializer};
-
-    use super::{Arc, Catalog, Deserialize, Serialize};
-
-    pub fn serialize<S: Serializer>(it: &Arc<Catalog>, serializer: S) -> Result<S::Ok, S::Error> {
-        let objects = (&it.tables, &it.sources, &it.caches, &it.views, &it.sequences, &it.roles);
-        let notes = (&it.declarations, &it.unvalidated, &it.provisional, &it.texts);
-        (it.version, it.last_id, objects, notes).serialize(serializer)
+impl Manifest {
+    pub fn tables(&self) -> usize {
+        self.definitions.visible_tables().len()
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Catalog>, D::Error> {
-        let mut it = Catalog::default();
-        (
-            it.version,
-            it.last_id,
-            (it.tables, it.sources, it.caches, it.views, it.sequences, it.roles),
-            (it.declarations, it.unvalidated, it.provisional, it.texts),
-        ) = Deserialize::deserialize(from)?;
-        Ok(Arc::new(it))
+    pub fn caches(&self) -> usize {
+        self.definitions.cache_count()
     }
 }
 
@@ -67,7 +51,7 @@ pub struct Totals {
     pub bytes: u64,
 }
 
-/// Some rows of one table, as a shard stores them.
+/// Some rows of one table, in the encoding of [`crate::format::rows`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rows {
     pub table: TableId,
@@ -75,8 +59,8 @@ pub struct Rows {
 }
 
 impl Totals {
-    pub(crate) fn add(&mut self, Rows { table, rows }: &Rows, catalog: &Catalog) {
-        if catalog.tables.get(table).is_some_and(|table| !table.hidden) {
+    pub(crate) fn add(&mut self, Rows { table, rows }: &Rows, counted: &BTreeSet<TableId>) {
+        if counted.contains(table) {
             self.rows += rows.len() as u64;
         }
         self.bytes += rows.iter().map(|row| row.len() as u64).sum::<u64>();
@@ -92,22 +76,22 @@ enum Record {
 pub struct Writer<W> {
     out: W,
     checksum: u128,
-    catalog: Arc<Catalog>,
+    counted: BTreeSet<TableId>,
     pub totals: Totals,
 }
 
 impl<W: Write> Writer<W> {
     pub fn start(mut out: W, manifest: &Manifest) -> Result<Self> {
         out.write_all(MAGIC)?;
-        let catalog = manifest.catalog.clone();
-        let mut writer = Writer { out, checksum: 0, catalog, totals: Totals::default() };
-        writer.write(&VERSION)?;
+        let counted = manifest.definitions.visible_tables();
+        let mut writer = Writer { out, checksum: 0, counted, totals: Totals::default() };
+        writer.write(&FORMAT)?;
         writer.write(manifest)?;
         Ok(writer)
     }
 
     pub fn add(&mut self, rows: Rows) -> Result<()> {
-        self.totals.add(&rows, &self.catalog);
+        self.totals.add(&rows, &self.counted);
         self.write(&Record::Rows(rows))
     }
 
@@ -159,13 +143,14 @@ impl<R: Read> Records<R> {
         self.checksum = checksum;
         self.offset += (size_of::<u32>() + size_of::<u128>()) as u64 + length;
         let record = postcard::take_from_bytes(&body).ok().filter(|(_, rest)| rest.is_empty());
-        Ok(record.context("the backup was written by another build of Tributary")?.0)
+        Ok(record.context("the backup has a record that this version of Tributary cannot read")?.0)
     }
 }
 
 pub struct Reader<R> {
     records: Records<R>,
     pub manifest: Manifest,
+    pub counted: BTreeSet<TableId>,
     totals: Totals,
 }
 
@@ -174,16 +159,23 @@ impl<R: Read> Reader<R> {
         let mut records = Records { input, offset: 0, checksum: 0 };
         ensure!(records.array()? == *MAGIC, "this is not a Tributary backup");
         records.offset = MAGIC.len() as u64;
-        let version: String = records.next()?;
-        ensure!(version == VERSION, "the backup needs Tributary {version}, and this is {VERSION}");
-        Ok(Reader { manifest: records.next()?, records, totals: Totals::default() })
+        let manifest = match &*records.next::<String>()? {
+            FORMAT => records.next()?,
+            FIRST_FORMAT => {
+                let (id, cluster, epoch, contents): (_, _, _, first::Contents) = records.next()?;
+                Manifest { id, cluster, epoch, definitions: contents.into() }
+            }
+            other => bail!("the backup is in format {other}, which needs a later Tributary"),
+        };
+        let counted = manifest.definitions.visible_tables();
+        Ok(Reader { manifest, records, counted, totals: Totals::default() })
     }
 
     /// `None` proves that the backup was whole. Do not call it again then.
     pub fn next(&mut self) -> Result<Option<Rows>> {
         match self.records.next()? {
             Record::Rows(rows) => {
-                self.totals.add(&rows, &self.manifest.catalog);
+                self.totals.add(&rows, &self.counted);
                 Ok(Some(rows))
             }
             Record::End(totals) => {
@@ -208,8 +200,8 @@ mod tests {
 
     /// A backup of two equally long records of rows, and where each of those starts.
     fn sample() -> (Vec<u8>, [usize; 3]) {
-        let (catalog, drawn) = Default::default();
-        let manifest = Manifest { id: 1, cluster: 2, epoch: Epoch(3), catalog, drawn };
+        let manifest =
+            Manifest { id: 1, cluster: 2, epoch: 3, definitions: Definitions::default() };
         let mut bytes = Vec::new();
         let mut writer = Writer::start(&mut bytes, &manifest).unwrap();
         let mut starts = [writer.out.len(); 3];

@@ -1,13 +1,13 @@
 //! Backups of a running cluster at one epoch, and restoring them. docs/backup.md is the guide.
 //!
 //! [`take`] and [`restore`] run in the operator's command, and make every decision. Each node
-//! [`serve`]s them: it holds frozen replicas under a lease, and loads rows.
+//! [`serve`]s them: it describes the cluster, and loads rows.
 //!
 //! Invariant: a backup that ends well is the catalog and every row at one epoch. One that does not
 //! has no last record, and nothing restores it.
 
 mod file;
-mod freezer;
+mod format;
 mod messages;
 mod restore;
 mod service;

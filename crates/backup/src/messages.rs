@@ -1,17 +1,14 @@
 //! What the operator's command asks of nodes. Every request is safe to repeat.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_epoch::{Epoch, Membership, ShardId};
+use tributary_epoch::{Epoch, Membership};
 use tributary_host::{Address, Host, Lane, Message, Request};
-use tributary_schema::{Catalog, SequenceId, TableId};
-use tributary_shard::Page;
+use tributary_schema::{Catalog, SequenceId};
 
 use crate::file::Rows;
 
@@ -33,10 +30,6 @@ macro_rules! requests {
 
 requests! {
     Survey("backup.survey", Data) -> Surveyed;
-    Freeze("backup.freeze", Data) -> Vec<(ShardId, RangeInclusive<u32>)>;
-    Renew("backup.renew", Data) -> ();
-    Release("backup.release", Data) -> ();
-    Read("backup.read", Bulk) -> Page;
     Install("backup.install", Data) -> ();
     Load("backup.load", Bulk) -> ();
 }
@@ -56,29 +49,6 @@ pub struct Surveyed {
     pub is_built: bool,
     /// As of the epoch or later.
     pub drawn: BTreeMap<SequenceId, u64>,
-}
-
-/// Freezes what it can of the node's replicas, and lists those.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Freeze {
-    pub backup: u64,
-    pub cluster: u64,
-    pub epoch: Epoch,
-    pub tables: Vec<TableId>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Renew(pub u64);
-
-#[derive(Serialize, Deserialize)]
-pub struct Release(pub u64);
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Read {
-    pub backup: u64,
-    pub shard: ShardId,
-    pub table: TableId,
-    pub from: Option<Bytes>,
 }
 
 /// Moves each sequence past `drawn`, and replaces the catalog if it is still at version `expected`.

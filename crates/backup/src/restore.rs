@@ -16,7 +16,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Host, Request};
-use tributary_schema::{Catalog, SequenceId, Source, SourceId, Table};
+use tributary_schema::{Catalog, SequenceId};
 
 use crate::file::{Manifest, Reader, Rows, Totals, check};
 use crate::messages::{Install, Load, Reply, Survey, Surveyed, ask};
@@ -45,7 +45,7 @@ pub async fn restore<R: Read>(
     mut progress: impl FnMut(Totals, Totals),
 ) -> Result<(Manifest, Totals)> {
     let (manifest, totals) = check(open()?)?;
-    let (staged, finished) = (staged(&manifest), finished(&manifest.catalog)?);
+    let (staged, finished) = (staged(&manifest), manifest.definitions.catalog()?);
     let found = ask(host, peer, Survey, PATIENCE).await?;
     // An id is never used twice in a cluster, and the backup's tables come with theirs.
     ensure!(
@@ -61,7 +61,7 @@ pub async fn restore<R: Read>(
     let loaded = target.load(&mut reader, version, |done| progress(done, totals));
     loaded.await.context(unfinished)?;
     let staged = Catalog { version, ..staged };
-    target.install(&staged, finished, manifest.drawn.clone()).await?;
+    target.install(&staged, finished, manifest.definitions.drawn()).await?;
     let building = "the rows are restored, but caches or indexes are still being built";
     while !target.survey().await.context(building)?.is_built {
         sleep(RETRY).await;
@@ -75,40 +75,17 @@ fn is_same(one: &Catalog, other: &Catalog) -> bool {
 
 /// The tables have no constraints, since old rows may break one that was never validated. Their
 /// names tie them to this backup, so that no other is loaded on top of a part of it.
-fn staged(Manifest { id, catalog, .. }: &Manifest) -> Catalog {
-    let bare = |table: &Table| {
-        let (checks, uniques, indexes) = Default::default();
-        let name = format!("{} (restoring {id:016x})", table.name);
-        let mut table = Table { name, hidden: true, checks, uniques, indexes, ..table.clone() };
+fn staged(Manifest { id, definitions, .. }: &Manifest) -> Catalog {
+    let mut catalog = definitions.tables();
+    for table in definitions.table_ids() {
+        let table = Arc::make_mut(catalog.tables.get_mut(&table).expect("it has every table"));
+        table.name = format!("{} (restoring {id:016x})", table.name);
+        (table.hidden, table.checks, table.uniques) = (true, Vec::new(), Vec::new());
         table.columns.iter_mut().for_each(|column| column.not_null = false);
-        (table.id, Arc::new(table))
-    };
-    let tables = catalog.tables.values().map(|table| bare(table)).collect();
-    Catalog { last_id: catalog.last_id, tables, ..Catalog::default() }
-}
-
-/// Sources are made afresh, because the shards have by then seen their old ids pass by.
-fn finished(original: &Catalog) -> Result<Catalog> {
-    let (sources, caches) = Default::default();
-    let mut catalog = Catalog { sources, caches, ..original.clone() };
-    let mut renewed = BTreeMap::new();
-    for table in original.tables.values() {
-        // The new revision turns away any load that was given up on and is still on its way.
-        let mut table = Table { revision: table.revision + 1, ..Table::clone(table) };
-        for index in &mut table.indexes {
-            let definition = original.sources[&index.source].definition.clone();
-            let id = *renewed.entry(index.source).or_insert_with(|| SourceId(catalog.next_id()));
-            catalog.sources.insert(id, Arc::new(Source { id, definition }));
-            index.source = id;
-        }
-        catalog.tables.insert(table.id, Arc::new(table));
+        // The next revision turns away any load that was given up on and is still on its way.
+        table.revision = 0;
     }
-    for cache in original.caches.values() {
-        catalog =
-            tributary_plan::create_cache(&catalog, &cache.name, &cache.sql, cache.query.clone())
-                .with_context(|| format!("cannot plan the cache {}", cache.name))?;
-    }
-    Ok(catalog)
+    catalog
 }
 
 impl<'a> Target<'a> {
@@ -190,7 +167,7 @@ impl<'a> Target<'a> {
                 }
             }
             let Some(rows) = loads.next().await else { return Ok(()) };
-            done.add(&rows?, &reader.manifest.catalog);
+            done.add(&rows?, &reader.counted);
             progress(done);
         }
     }

@@ -1,27 +1,22 @@
 //! A node's part in backups and restores. It does nothing until it is asked.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::{Cluster, ShardId};
 use tributary_host::{Host, Request};
-use tributary_shard::{OnDuplicate, Op, Page, Shards, Verb};
-use tributary_value::{key, row};
+use tributary_shard::{OnDuplicate, Op, Shards, Verb};
+use tributary_value::key;
 
-use crate::freezer::Freezer;
-use crate::messages::{Freeze, Install, Load, Read, Release, Renew, Reply, Survey, Surveyed};
+use crate::format::rows;
+use crate::messages::{Install, Load, Reply, Survey, Surveyed};
 
-/// How long a replica has to reach the epoch. Others can stand in for one that does not.
-pub const CATCH_UP: Duration = Duration::from_secs(2);
 /// How long any request may take.
 pub const PATIENCE: Duration = Duration::from_secs(20);
-/// A shard applies nothing else while it applies the rows of one page.
-const PAGE_BYTES: usize = 128 << 10;
 /// Requests beyond this many at once are refused.
 const MAX_REQUESTS: usize = 64;
 
@@ -30,21 +25,12 @@ struct Service {
     host: Host,
     cluster: Cluster,
     shards: Shards,
-    freezer: Freezer,
     seats: Arc<Semaphore>,
 }
 
 pub fn serve(host: Host, cluster: Cluster, shards: Shards) {
-    let (freezer, seats) = (Freezer::new(host.clone()), Semaphore::new(MAX_REQUESTS).into());
-    let service = Service { host, cluster, shards, freezer, seats };
+    let service = Service { host, cluster, shards, seats: Semaphore::new(MAX_REQUESTS).into() };
     service.answer(|this, Survey| this.survey());
-    service.answer(Service::freeze);
-    service.answer(async |this, Renew(backup)| this.freezer.renew(backup));
-    service.answer(async |this, Release(backup)| {
-        this.freezer.release(backup);
-        Ok(())
-    });
-    service.answer(Service::read);
     service.answer(Service::install);
     service.answer(Service::load);
 }
@@ -105,29 +91,6 @@ impl Service {
         (self.cluster.id() == cluster).then_some(()).ok_or("it is of another cluster".into())
     }
 
-    async fn freeze(self, request: Freeze) -> Reply<Vec<(ShardId, RangeInclusive<u32>)>> {
-        let Freeze { backup, cluster, epoch, tables } = &request;
-        self.belongs_to(*cluster)?;
-        let (node, membership) = (self.cluster.node_id(), Arc::clone(&self.cluster.membership()));
-        let here = membership.shards().filter(|shard| shard.replication.involves(node));
-        let shards = &self.shards;
-        let freeze = |shard| async move {
-            let frozen = timeout(CATCH_UP, shards.freeze(shard, *epoch, tables)).await.ok()??;
-            Some((shard, Arc::new(frozen)))
-        };
-        let frozen = join_all(here.map(|shard| freeze(shard.id)).collect::<Vec<_>>()).await;
-        let frozen: BTreeMap<_, _> = frozen.into_iter().flatten().collect();
-        let list = frozen.iter().map(|(shard, it)| (*shard, it.hashes().clone())).collect();
-        self.freezer.hold(*backup, frozen)?;
-        Ok(list)
-    }
-
-    async fn read(self, Read { backup, shard, table, from }: Read) -> Reply<Page> {
-        let replica = self.freezer.replica(backup, shard)?;
-        let page = move || replica.page(table, from.as_deref(), PAGE_BYTES);
-        self.host.blocking(page).await.map_err(explain)
-    }
-
     async fn install(self, Install { expected, catalog, drawn }: Install) -> Reply<()> {
         let census = self.cluster.census().await.map_err(explain)?;
         for (sequence, count) in drawn {
@@ -138,15 +101,15 @@ impl Service {
         self.cluster.swap_catalog(expected, catalog).await.map(drop).map_err(explain)
     }
 
-    async fn load(self, Load { cluster, catalog: version, rows }: Load) -> Reply<()> {
+    async fn load(self, Load { cluster, catalog: version, rows: page }: Load) -> Reply<()> {
         self.belongs_to(cluster)?;
         let (catalog, membership) =
             (self.cluster.catalog(), Arc::clone(&self.cluster.membership()));
-        let table = catalog.tables.get(&rows.table).filter(|_| catalog.version == version);
+        let table = catalog.tables.get(&page.table).filter(|_| catalog.version == version);
         let table = table.ok_or("the catalog is not the one that the restore made")?;
         let mut batches = BTreeMap::<ShardId, Vec<Op>>::new();
-        for stored in &rows.rows {
-            let mut row = row::decode(stored).map_err(explain)?;
+        for stored in &page.rows {
+            let mut row = rows::decode(stored).ok_or("a row of the backup is malformed")?;
             row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
             let shard = membership.shard_of(key::shard_hash(&row[table.key[0]]));
             let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Nothing };

@@ -1,4 +1,4 @@
-//! Backups and restores of whole nodes in memory, in simulated time, while nodes crash.
+//! Backups, restores and `COPY … TO` on whole nodes in memory, in simulated time, while nodes crash.
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_backup::{restore, take};
 use tributary_epoch::{Init, ShardId};
@@ -233,4 +234,152 @@ async fn an_interrupted_restore_shows_nothing_and_only_the_same_backup_completes
     other.restore(&first, || {}).await.unwrap();
     other.audit().await;
     assert!(other.restore(&first, || {}).await.unwrap_err().contains("new cluster"));
+}
+
+/// One backup of each format, written by the first version that had it: `first` by `93c4bed`.
+const OLD_BACKUPS: [&[u8]; 2] =
+    [include_bytes!("backups/first.backup"), include_bytes!("backups/second.backup")];
+const CACHED: [&str; 4] = [
+    "SELECT age FROM people WHERE mail = 'a@x'",
+    "SELECT p.id, (SELECT count(*) FROM posts WHERE author = p.id) FROM people p
+     WHERE p.town = 'ELY' ORDER BY 2 DESC, 1 LIMIT 2",
+    "SELECT DISTINCT ON (author) author, title FROM posts WHERE author IN (-1, -2) ORDER BY author, score DESC",
+    "SELECT title FROM (SELECT title FROM posts JOIN people ON people.id = author WHERE age = 30 ORDER BY title LIMIT 5) t
+     UNION SELECT name FROM (VALUES ('none')) v (name) WHERE NOT EXISTS (SELECT FROM keyless WHERE note = name)",
+];
+const UNCACHED: &str = "
+    TABLE kinds; TABLE people; TABLE posts; TABLE keyless;
+    TABLE adults; TABLE everyone; TABLE thirty; TABLE computed; TABLE summed;
+    EXPLAIN SELECT id FROM people WHERE age = 30; SELECT id FROM people WHERE age = 30;
+    SELECT indexdef FROM pg_indexes; SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint;
+    SELECT * FROM information_schema.columns WHERE table_schema = 'public';
+    SELECT rolname, rolcanlogin, roleid FROM pg_roles JOIN pg_auth_members ON member = oid;
+    INSERT INTO people (mail) VALUES ('d@x') RETURNING id > 1, town;
+    INSERT INTO posts (author) VALUES (-1) RETURNING id > 3, title NOT IN ('post 100', 'post 95', 'post 90');
+    INSERT INTO people (mail) VALUES ('a@x'); INSERT INTO people (age) VALUES (-1);
+    INSERT INTO people (town) VALUES (NULL); DROP VIEW adults";
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_every_earlier_format_restores() {
+    let answers = async |world: World| {
+        let mut answers = Vec::new();
+        for sql in CACHED {
+            let plan = world.query(&format!("EXPLAIN {sql}")).await;
+            assert!(plan[0][0].as_str().unwrap().starts_with("Served by cache"), "{sql}");
+        }
+        for sql in CACHED.into_iter().chain(UNCACHED.split(';')) {
+            let answer = world.nodes[0].gateway.session().execute(sql, &[]).await;
+            let mut rows = answer.map(|answer| answer.rows).map_err(|error| error.state);
+            rows.iter_mut().for_each(|rows| rows.sort());
+            assert!(
+                rows.is_ok() || sql.contains("INSERT") || sql.contains("DROP"),
+                "{sql}: {rows:?}"
+            );
+            answers.push((sql, rows));
+        }
+        world.network.shut_down();
+        answers
+    };
+    let fresh = World::start(0, 1, 1).await;
+    for statement in include_str!("backups/contents.sql").split(';') {
+        fresh.query(statement).await;
+    }
+    let expected = answers(fresh).await;
+    for file in OLD_BACKUPS {
+        let world = World::start(0, 3, 2).await;
+        world.restore(file, || {}).await.unwrap();
+        for (answer, expected) in answers(world).await.iter().zip(&expected) {
+            assert_eq!(answer, expected);
+        }
+    }
+}
+
+/// A connection that reads only when it is told to.
+struct Client(DuplexStream);
+
+impl Client {
+    async fn to(node: &Node) -> Client {
+        let (mut stream, server) = tokio::io::duplex(4096);
+        let gateway = node.gateway.clone();
+        node.host.spawn(async move { gateway.serve(server).await });
+        stream.write_all(b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0").await.unwrap();
+        let mut client = Client(stream);
+        client.read(Duration::ZERO).await;
+        client
+    }
+
+    async fn send(&mut self, sql: &str) {
+        let length = (sql.len() as u32 + 5).to_be_bytes();
+        self.0.write_all(&[b"Q", &length[..], sql.as_bytes(), b"\0"].concat()).await.unwrap();
+    }
+
+    /// The numbers that each line of `COPY` data starts with. It rests after every thousand lines.
+    async fn read(&mut self, rest: Duration) -> Vec<Vec<i64>> {
+        let mut lines = Vec::new();
+        loop {
+            let kind = self.0.read_u8().await.unwrap();
+            let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
+            self.0.read_exact(&mut body).await.unwrap();
+            let text = String::from_utf8_lossy(&body);
+            match kind {
+                b'd' => {
+                    lines.push(text.split_whitespace().map_while(|it| it.parse().ok()).collect())
+                }
+                b'E' => panic!("{text}"),
+                b'Z' => return lines,
+                _ => {}
+            }
+            if kind == b'd' && lines.len() % 1000 == 0 {
+                sleep(rest).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_copy_is_one_epoch_although_its_table_changes_and_a_node_crashes() {
+    let world = World::bank(4).await;
+    world.query("CREATE TABLE wide (id int PRIMARY KEY, version int, filler text)").await;
+    world
+        .query("INSERT INTO wide SELECT n, 0, repeat('x', 500) FROM generate_series(1, 10000) n")
+        .await;
+    let mut client = Client::to(&world.nodes[0]).await;
+    client.send("COPY wide TO STDOUT; COPY (SELECT 0, 0) TO STDOUT").await;
+    let changes = async {
+        sleep(Duration::from_secs(1)).await;
+        world.query("UPDATE wide SET version = 1 WHERE id % 2 = 0").await;
+        world.query("DELETE FROM wide WHERE id % 3 = 0").await;
+        world.crash_soon(&[1]).await;
+        assert_eq!(world.nodes[2].host.metrics().total("tributary_exports"), 1.0, "it read ahead");
+    };
+    let (mut lines, ()) = tokio::join!(client.read(Duration::from_secs(5)), changes);
+    lines.sort();
+    assert!(lines.into_iter().eq((0..=10000).map(|id| vec![id, 0])));
+    assert_eq!(world.nodes[2].host.metrics().total("tributary_exports"), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_that_a_snapshot_has_locked_are_copied_as_they_were_however_late() {
+    let world = World::bank(5).await;
+    let acknowledged = world.start_transfers();
+    sleep(Duration::from_secs(2)).await;
+    let mut client = Client::to(&world.nodes[0]).await;
+    let mut ask = async |sql| {
+        client.send(sql).await;
+        let lines = client.read(Duration::ZERO).await;
+        sleep(Duration::from_secs(12)).await;
+        lines
+    };
+    ask("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; LOCK accounts IN ACCESS SHARE MODE")
+        .await;
+    let (journal, accounts) =
+        (ask("COPY journal TO STDOUT").await, ask("COPY accounts TO STDOUT").await);
+    assert!(journal.len() > 10 && acknowledged.load(Relaxed) > 5 * journal.len() as u64);
+    for account in accounts {
+        let count = |side: usize| journal.iter().filter(|it| it[side] == account[0]).count() as i64;
+        assert_eq!(account[1], 100 + count(2) - count(1));
+    }
+    drop(client);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(world.nodes[1].host.metrics().total("tributary_exports"), 0.0);
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
-use tributary_schema::{Catalog, Sequence, SequenceId};
+use tributary_schema::{Catalog, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::{AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Value, key, meter};
 
 use crate::budget::{Budget, STATEMENT_BYTES};
@@ -113,7 +113,15 @@ pub(crate) struct Ambience<'a> {
 struct State<'a> {
     session: &'a mut SessionState,
     tape: Tape,
-    dry: Option<SequenceId>,
+    wanted: Option<Want>,
+    /// How many numbers each sequence has given out, once that has been asked.
+    census: Option<BTreeMap<SequenceId, u64>>,
+}
+
+/// What an evaluation had to stop for, since only the sequencer has it.
+enum Want {
+    Numbers(SequenceId),
+    Census,
 }
 
 pub(crate) fn clock(host: &Host) -> Value {
@@ -142,7 +150,8 @@ impl<'a> Ambience<'a> {
     /// `now` is the start of the transaction.
     pub fn new(engine: &'a Engine, context: &'a mut Context<'_>, now: Value, tape: Tape) -> Self {
         let Context { catalog, environment, deadline, .. } = *context;
-        let state = Mutex::new(State { session: context.session, tape, dry: None });
+        let state =
+            Mutex::new(State { session: context.session, tape, wanted: None, census: None });
         Self { engine, catalog, environment, deadline, now, state }
     }
 
@@ -162,8 +171,8 @@ impl<'a> Ambience<'a> {
         loop {
             let mut meter = Meter::new(meter::EVALUATION_STEPS);
             let result = meter.watch(&|_| self.watch(), || attempt(&self.statement())).flatten();
-            let Some(sequence) = self.take_dry() else { return result };
-            Box::pin(self.refill(sequence)).await?;
+            let Some(want) = self.take_want() else { return result };
+            Box::pin(self.supply(want)).await?;
         }
     }
 
@@ -177,8 +186,8 @@ impl<'a> Ambience<'a> {
                 Meter::new(u64::MAX).supervise(|_| self.watch(), attempt(self.statement()));
             let result = timeout_at(self.deadline, watched).await;
             let result = result.map_err(|_| timed_out())?;
-            let Some(sequence) = self.take_dry() else { return result };
-            self.refill(sequence).await?;
+            let Some(want) = self.take_want() else { return result };
+            self.supply(want).await?;
         }
     }
 
@@ -194,8 +203,36 @@ impl<'a> Ambience<'a> {
         Ok(())
     }
 
-    fn take_dry(&self) -> Option<SequenceId> {
-        self.state.lock().dry.take()
+    fn take_want(&self) -> Option<Want> {
+        self.state.lock().wanted.take()
+    }
+
+    async fn supply(&self, want: Want) -> SqlResult<()> {
+        if let Want::Numbers(sequence) = want {
+            return self.refill(sequence).await;
+        }
+        let census = timeout_at(self.deadline, self.engine.cluster().census());
+        let census = census.await.map_err(|_| timed_out())?;
+        let census = census.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
+        self.state.lock().census = Some(census.drawn);
+        Ok(())
+    }
+
+    /// `SELECT * FROM` a sequence. Its last value is the last that any node has taken, used or not.
+    fn sequence_row(&self, name: &str) -> SqlResult<Row> {
+        let dropped = || SqlError::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped");
+        let (sequence, mut state) =
+            (self.catalog.sequence_named(name).ok_or_else(dropped)?, self.state.lock());
+        let Some(census) = &state.census else {
+            state.wanted = Some(Want::Census);
+            return Err(SqlError::refused("the sequencer has not been asked"));
+        };
+        let drawn = census.get(&sequence.id).copied().unwrap_or(0);
+        Ok(vec![
+            nth_value(sequence, drawn.saturating_sub(1))?,
+            Value::Int(0),
+            Value::Bool(drawn > 0),
+        ])
     }
 
     /// Takes as many numbers as the statement has used, so that it starts again only a few times.
@@ -257,7 +294,7 @@ impl<'a> Ambience<'a> {
             }
             ranges.pop_front();
         }
-        state.dry = Some(sequence.id);
+        state.wanted = Some(Want::Numbers(sequence.id));
         Err(SqlError::refused("a sequence has no numbers at hand"))
     }
 }
@@ -287,6 +324,9 @@ impl World for Ambience<'_> {
     }
 
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {
+        if let Some(sequence) = name.strip_prefix(SEQUENCE_PREFIX) {
+            return Ok(vec![self.sequence_row(sequence)?]);
+        }
         let cluster = system::relation(name, &self.engine.cluster().membership());
         match cluster {
             Some(rows) => Ok(rows),

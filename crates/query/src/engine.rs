@@ -17,7 +17,9 @@ use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
 use crate::tables::{Overlaid, Overlay, Stored, Tables};
 use crate::write::{Assurance, Draft, Size};
-use crate::{Affected, Environment, PreparedWrite, SessionState, Transaction, plan};
+use crate::{
+    Affected, Environment, Isolation, Outlet, PreparedWrite, SessionState, Transaction, plan,
+};
 
 /// The longest pause before a write that keeps losing conflicts tries again.
 const MAX_BACKOFF: Duration = Duration::from_millis(16);
@@ -113,6 +115,17 @@ impl Engine {
     ) -> SqlResult<Vec<Row>> {
         let tables = self.stored(context.catalog, context.epoch);
         self.ambience(context).query(&query.rel, params, &tables).await
+    }
+
+    /// The same for `COPY … TO`, which hands over its rows as they come, however long that takes.
+    pub async fn export(
+        &self,
+        query: &Query,
+        outlet: Outlet,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let mut transaction = self.begin(Isolation::ReadCommitted, false);
+        transaction.export(query, outlet, context).await
     }
 
     /// Evaluates an expression without columns.
@@ -269,7 +282,14 @@ impl Engine {
     }
 
     pub(crate) fn stored<'a>(&'a self, catalog: &'a Catalog, epoch: Epoch) -> Stored<'a> {
-        Stored { cluster: self.cluster(), shards: self.shards(), catalog, epoch, drifting: false }
+        Stored {
+            cluster: self.cluster(),
+            shards: self.shards(),
+            catalog,
+            epoch,
+            drifting: false,
+            frozen: None,
+        }
     }
 
     pub(crate) fn host(&self) -> &Host {
@@ -309,6 +329,27 @@ impl Ambience<'_> {
         tables: &dyn Tables,
     ) -> SqlResult<Vec<Row>> {
         self.run(|statement| async move { statement.query(rel, params, tables).await }).await
+    }
+
+    /// Like [`Ambience::query`], but with an `outlet` the rows go there.
+    pub async fn query_into(
+        &self,
+        rel: &Rel,
+        params: &[Value],
+        tables: &dyn Tables,
+        outlet: Option<&Outlet>,
+    ) -> SqlResult<Vec<Row>> {
+        // What draws from a sequence, or reads one, may have to start again.
+        let may_restart = rel.any(&|rel| {
+            matches!(rel, Rel::System { .. })
+                || rel.expressions().into_iter().any(Expr::is_volatile)
+        });
+        let direct = outlet.filter(|_| !may_restart);
+        let run = self.run(|it| async move { it.query_into(rel, params, tables, direct).await });
+        match (run.await?, outlet) {
+            (rows, Some(outlet)) => outlet.send(rows).await.map(|()| Vec::new()),
+            (rows, None) => Ok(rows),
+        }
     }
 
     pub async fn draft(

@@ -26,7 +26,7 @@ mod transaction;
 mod write;
 
 pub use ambient::{Environment, SessionState};
-pub use copy::{CopyIn, copy_out};
+pub use copy::{CopyIn, CopyOut, Outlet};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;
 pub use tables::MemoryTables;

@@ -25,9 +25,11 @@ use crate::engine::{Attempts, failed_op, is_outdated, serialization_failure};
 use crate::exec::timed_out;
 use crate::locks::Locks;
 use crate::scalar::row_size;
-use crate::tables::{Evidence, Overlaid, Overlay, Reach, Scrutiny, Tables, Witness};
+use crate::tables::{
+    Evidence, Frozen, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
+};
 use crate::write::{Assurance, Draft, Revisions, Size};
-use crate::{Affected, Context, Engine, Outcome, PreparedWrite};
+use crate::{Affected, Context, Engine, Outcome, Outlet, PreparedWrite};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -65,6 +67,8 @@ pub struct Transaction {
     queried: bool,
     /// The epoch of its first statement since it has had to read at one.
     snapshot: Option<Epoch>,
+    /// Every table at the snapshot, once it has been asked to last.
+    frozen: Option<Arc<Frozen>>,
     steps: Vec<Step>,
     hold: Option<Hold>,
     /// The edits of all the steps.
@@ -130,6 +134,7 @@ impl Engine {
             started: clock(self.host()),
             queried: false,
             snapshot: None,
+            frozen: None,
             steps: Vec::new(),
             hold: None,
             overlay: Overlay::default(),
@@ -244,7 +249,44 @@ impl Transaction {
             self.check_writable("SELECT FOR UPDATE")?;
         }
         let epoch = self.epoch(context.epoch);
-        self.query((&query.rel, locks), params, Tape::default(), epoch, context).await
+        self.query((&query.rel, locks), params, Tape::default(), epoch, None, context).await
+    }
+
+    /// [`Transaction::select`] for `COPY … TO`, whose scans may take any time.
+    pub async fn export(
+        &mut self,
+        query: &Query,
+        outlet: Outlet,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let epoch = self.epoch(context.epoch);
+        // The epoch will be too old for this afterwards.
+        self.rely_on_locks(epoch, context).await?;
+        let frozen = match self.has_snapshot() {
+            true => self.frozen(context),
+            false => Arc::new(Frozen::new(&self.engine, epoch, query.rel.tables())),
+        };
+        let export = Some((&outlet, &*frozen));
+        self.query((&query.rel, false), &[], Tape::default(), epoch, export, context)
+            .await
+            .map(drop)
+    }
+
+    /// `LOCK TABLE … IN ACCESS SHARE MODE`: scans will find every table as it is now, however late.
+    pub async fn hold_tables(&mut self, context: &Context<'_>) -> SqlResult<()> {
+        if !self.has_snapshot() {
+            let error = SqlError::unsupported("LOCK TABLE in a transaction without a snapshot");
+            return Err(error.with_hint("Use READ ONLY or REPEATABLE READ."));
+        }
+        self.frozen(context).snapshot().await.map(drop)
+    }
+
+    fn frozen(&mut self, context: &Context<'_>) -> Arc<Frozen> {
+        let epoch = self.epoch(context.epoch);
+        let tables = context.catalog.tables.values().filter(|table| !table.hidden);
+        let all =
+            || Frozen::new(&self.engine, epoch, tables.map(|table| table.id).collect()).into();
+        self.frozen.get_or_insert_with(all).clone()
     }
 
     async fn query(
@@ -253,9 +295,12 @@ impl Transaction {
         params: &[Value],
         tape: Tape,
         epoch: Epoch,
+        export: Option<(&Outlet, &Frozen)>,
         context: &mut Context<'_>,
     ) -> SqlResult<Vec<Row>> {
-        let stored = self.engine.stored(context.catalog, epoch);
+        let (outlet, frozen) = export.unzip();
+        let frozen = frozen.or(self.frozen.as_deref());
+        let stored = Stored { frozen, ..self.engine.stored(context.catalog, epoch) };
         let may_write = !self.read_only || !self.steps.is_empty();
         let mut locked = Evidence::default();
         let evidence = match self.isolation {
@@ -269,7 +314,7 @@ impl Transaction {
         let base = witness.as_ref().map_or(&stored as &dyn Tables, |witness| witness);
         let tables = Overlaid::new(base, &self.overlay);
         let ambience = Ambience::new(&self.engine, context, self.started.clone(), tape);
-        let rows = ambience.query(rel, params, &tables).await;
+        let rows = ambience.query_into(rel, params, &tables, outlet).await;
         let (mut draft, reach) = (Draft::of_guards(tables.take_guards()), tables.reach());
         let tape = ambience.into_tape();
         draft.locks.take_pinned(locked.guards().unwrap_or_default());
@@ -280,6 +325,9 @@ impl Transaction {
         }
         if reach == Reach::Nothing || !locks && self.steps.is_empty() {
             return Ok(rows);
+        }
+        if outlet.is_some() {
+            self.room_for_queries = None;
         }
         let statement = self.keep(rel, params).map(|rel| {
             draft.affected.count = BuildHasherDefault::<DefaultHasher>::new().hash_one(&rows);
@@ -503,7 +551,7 @@ impl Transaction {
             match work {
                 Work::Write(write) => _ = self.draft(write, params, tape, epoch, context).await?,
                 Work::Select { rel, locks } => {
-                    self.query((&rel, locks), &params, tape, epoch, context).await?;
+                    self.query((&rel, locks), &params, tape, epoch, None, context).await?;
                 }
             }
         }

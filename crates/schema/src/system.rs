@@ -51,23 +51,24 @@ relations! {
         relkind: Char, relnatts: Int2, relchecks: Int2, relhasrules: Bool, relhastriggers: Bool,
         relhassubclass: Bool, relrowsecurity: Bool, relforcerowsecurity: Bool, relispopulated: Bool,
         relreplident: Char, relispartition: Bool, relacl: TEXTS, reloptions: TEXTS,
-        relpartbound: Text,
+        relpartbound: Text, relfrozenxid: Oid, relminmxid: Oid,
     }
     "pg_catalog.pg_attribute" = 1249 {
         attrelid: Oid, attname: Name, atttypid: Oid, attstattarget: Int4, attlen: Int2,
         attnum: Int2, attndims: Int4, atttypmod: Int4, attstorage: Char, attcompression: Char,
         attnotnull: Bool, atthasdef: Bool, attidentity: Char, attgenerated: Char,
         attisdropped: Bool, attislocal: Bool, attinhcount: Int4, attcollation: Oid, attacl: TEXTS,
-        attoptions: TEXTS, attfdwoptions: TEXTS,
+        attoptions: TEXTS, attfdwoptions: TEXTS, attalign: Char, atthasmissing: Bool,
+        attmissingval: Text,
     }
     "pg_catalog.pg_attrdef" = 2604 {
-        adrelid: Oid, adnum: Int2, adbin: Text,
+        adrelid: Oid, adnum: Int2, adbin: Text, oid: Oid,
     }
     "pg_catalog.pg_type" = 1247 {
         oid: Oid, typname: Name, typnamespace: Oid, typowner: Oid, typlen: Int2, typtype: Char,
         typcategory: Char, typisdefined: Bool, typdelim: Char, typrelid: Oid, typelem: Oid,
         typarray: Oid, typinput: Name, typnotnull: Bool, typbasetype: Oid, typtypmod: Int4,
-        typndims: Int4, typcollation: Oid, typdefault: Text,
+        typndims: Int4, typcollation: Oid, typdefault: Text, typstorage: Char, typacl: TEXTS,
     }
     "pg_catalog.pg_index" = 2610 {
         indexrelid: Oid, indrelid: Oid, indnatts: Int2, indnkeyatts: Int2, indisunique: Bool,
@@ -92,23 +93,34 @@ relations! {
         deptype: Char,
     }
     "pg_catalog.pg_am" = 2601 {
-        oid: Oid, amname: Name, amtype: Char,
+        oid: Oid, amname: Name, amtype: Char, amhandler: Oid,
     }
     "pg_catalog.pg_opclass" = 2616 {
-        oid: Oid, opcname: Name, opcnamespace: Oid, opcdefault: Bool,
+        oid: Oid, opcname: Name, opcnamespace: Oid, opcdefault: Bool, opcmethod: Oid, opcowner: Oid,
     }
     "pg_catalog.pg_collation" = 3456 {
-        oid: Oid, collname: Name, collnamespace: Oid,
+        oid: Oid, collname: Name, collnamespace: Oid, collowner: Oid, collencoding: Int4,
     }
     "pg_catalog.pg_database" = 1262 {
         oid: Oid, datname: Name, datdba: Oid, encoding: Int4, datlocprovider: Char,
         datistemplate: Bool, datallowconn: Bool, datconnlimit: Int4, dattablespace: Oid,
-        datcollate: Text, datctype: Text, daticulocale: Text, datacl: TEXTS,
+        datcollate: Text, datctype: Text, daticulocale: Text, datacl: TEXTS, datfrozenxid: Oid,
+        datminmxid: Oid, datcollversion: Text,
     }
     "pg_catalog.pg_roles" = 12000 {
         rolname: Name, rolsuper: Bool, rolinherit: Bool, rolcreaterole: Bool, rolcreatedb: Bool,
         rolcanlogin: Bool, rolreplication: Bool, rolconnlimit: Int4, rolvaliduntil: Timestamptz,
         rolbypassrls: Bool, oid: Oid,
+    }
+    "pg_catalog.pg_extension" = 3079 {
+        oid: Oid, extname: Name, extnamespace: Oid, extversion: Text, extrelocatable: Bool,
+        extconfig: OIDS, extcondition: TEXTS,
+    }
+    "pg_catalog.pg_rewrite" = 2618 {
+        oid: Oid, rulename: Name, ev_class: Oid, ev_enabled: Char, ev_type: Char, is_instead: Bool,
+    }
+    "pg_catalog.pg_description" = 2609 {
+        objoid: Oid, classoid: Oid, objsubid: Int4, description: Text,
     }
     "pg_catalog.pg_settings" = 12001 {
         name: Text, setting: Text,
@@ -160,14 +172,14 @@ relations! {
     "pg_catalog.pg_auth_members" = 1261 {
         roleid: Oid, member: Oid, grantor: Oid, admin_option: Bool,
     }
-    "pg_catalog.pg_description" = 2609 {
-        objoid: Oid, classoid: Oid, objsubid: Int4, description: Text,
+    "pg_catalog.pg_db_role_setting" = 2964 {
+        setdatabase: Oid, setrole: Oid, setconfig: TEXTS,
+    }
+    "pg_catalog.pg_shseclabel" = 3592 {
+        objoid: Oid, classoid: Oid, provider: Text, label: Text,
     }
     "pg_catalog.pg_enum" = 3501 {
         oid: Oid, enumtypid: Oid, enumsortorder: Float4, enumlabel: Name,
-    }
-    "pg_catalog.pg_extension" = 3079 {
-        oid: Oid, extname: Name, extnamespace: Oid, extversion: Text,
     }
     "pg_catalog.pg_inherits" = 2611 {
         inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
@@ -180,7 +192,8 @@ relations! {
         polqual: Text, polwithcheck: Text,
     }
     "pg_catalog.pg_publication" = 6104 {
-        oid: Oid, pubname: Name, puballtables: Bool,
+        oid: Oid, pubname: Name, puballtables: Bool, pubowner: Oid, pubinsert: Bool,
+        pubupdate: Bool, pubdelete: Bool, pubtruncate: Bool, pubviaroot: Bool,
     }
     "pg_catalog.pg_publication_namespace" = 6237 {
         oid: Oid, pnpubid: Oid, pnnspid: Oid,
@@ -191,18 +204,103 @@ relations! {
     "pg_catalog.pg_range" = 3541 {
         rngtypid: Oid, rngsubtype: Oid, rngmultitypid: Oid,
     }
-    "pg_catalog.pg_rewrite" = 2618 {
-        oid: Oid, rulename: Name, ev_class: Oid, ev_enabled: Char,
-    }
     "pg_catalog.pg_statistic_ext" = 3381 {
         oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxstattarget: Int4,
-        stxkind: CHARS,
+        stxkind: CHARS, stxowner: Oid,
     }
     "pg_catalog.pg_trigger" = 2620 {
         oid: Oid, tgrelid: Oid, tgparentid: Oid, tgname: Name, tgenabled: Char, tgisinternal: Bool,
-        tgconstraint: Oid,
+        tgconstraint: Oid, tgfoid: Oid,
+    }
+
+    // These are empty too, although PostgreSQL lists its built-in objects there. `pg_dump` reads them.
+    "pg_catalog.pg_amop" = 2602 {
+        oid: Oid, amopfamily: Oid,
+    }
+    "pg_catalog.pg_amproc" = 2603 {
+        oid: Oid, amprocfamily: Oid,
+    }
+    "pg_catalog.pg_cast" = 2605 {
+        oid: Oid, castsource: Oid, casttarget: Oid, castfunc: Oid, castcontext: Char,
+        castmethod: Char,
+    }
+    "pg_catalog.pg_conversion" = 2607 {
+        oid: Oid, conname: Name, connamespace: Oid, conowner: Oid,
+    }
+    "pg_catalog.pg_default_acl" = 826 {
+        oid: Oid, defaclrole: Oid, defaclnamespace: Oid, defaclobjtype: Char, defaclacl: TEXTS,
+    }
+    "pg_catalog.pg_event_trigger" = 3466 {
+        oid: Oid, evtname: Name, evtevent: Name, evtowner: Oid, evtfoid: Oid, evtenabled: Char,
+        evttags: TEXTS,
+    }
+    "pg_catalog.pg_foreign_data_wrapper" = 2328 {
+        oid: Oid, fdwname: Name, fdwowner: Oid, fdwhandler: Oid, fdwvalidator: Oid, fdwacl: TEXTS,
+        fdwoptions: TEXTS,
+    }
+    "pg_catalog.pg_foreign_server" = 1417 {
+        oid: Oid, srvname: Name, srvowner: Oid, srvfdw: Oid, srvtype: Text, srvversion: Text,
+        srvacl: TEXTS, srvoptions: TEXTS,
+    }
+    "pg_catalog.pg_foreign_table" = 3118 {
+        ftrelid: Oid, ftserver: Oid, ftoptions: TEXTS,
+    }
+    "pg_catalog.pg_init_privs" = 3394 {
+        objoid: Oid, classoid: Oid, objsubid: Int4, privtype: Char, initprivs: TEXTS,
+    }
+    "pg_catalog.pg_language" = 2612 {
+        oid: Oid, lanname: Name, lanowner: Oid, lanispl: Bool, lanpltrusted: Bool,
+        lanplcallfoid: Oid, laninline: Oid, lanvalidator: Oid, lanacl: TEXTS,
+    }
+    "pg_catalog.pg_largeobject_metadata" = 2995 {
+        oid: Oid, lomowner: Oid, lomacl: TEXTS,
+    }
+    "pg_catalog.pg_operator" = 2617 {
+        oid: Oid, oprname: Name, oprnamespace: Oid, oprowner: Oid, oprkind: Char, oprleft: Oid,
+        oprright: Oid, oprcode: Oid,
+    }
+    "pg_catalog.pg_opfamily" = 2753 {
+        oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
+    }
+    "pg_catalog.pg_partitioned_table" = 3350 {
+        partrelid: Oid, partclass: OIDS,
+    }
+    "pg_catalog.pg_proc" = 1255 {
+        oid: Oid, proname: Name, pronamespace: Oid, proowner: Oid, prolang: Oid, prokind: Char,
+        pronargs: Int2, prorettype: Oid, proargtypes: OIDS, proacl: TEXTS,
+    }
+    "pg_catalog.pg_seclabels" = 12006 {
+        objoid: Oid, classoid: Oid, objsubid: Int4, provider: Text, label: Text,
+    }
+    "pg_catalog.pg_subscription" = 6100 {
+        oid: Oid, subdbid: Oid, subname: Name, subowner: Oid, subbinary: Bool, substream: Bool,
+        subtwophasestate: Char, subdisableonerr: Bool, subconninfo: Text, subslotname: Name,
+        subsynccommit: Text, subpublications: TEXTS,
+    }
+    "pg_catalog.pg_tablespace" = 1213 {
+        oid: Oid, spcname: Name,
+    }
+    "pg_catalog.pg_transform" = 3576 {
+        oid: Oid, trftype: Oid, trflang: Oid, trffromsql: Oid, trftosql: Oid,
+    }
+    "pg_catalog.pg_ts_config" = 3602 {
+        oid: Oid, cfgname: Name, cfgnamespace: Oid, cfgowner: Oid, cfgparser: Oid,
+    }
+    "pg_catalog.pg_ts_dict" = 3600 {
+        oid: Oid, dictname: Name, dictnamespace: Oid, dictowner: Oid, dicttemplate: Oid,
+        dictinitoption: Text,
+    }
+    "pg_catalog.pg_ts_parser" = 3601 {
+        oid: Oid, prsname: Name, prsnamespace: Oid, prsstart: Oid, prstoken: Oid, prsend: Oid,
+        prsheadline: Oid, prslextype: Oid,
+    }
+    "pg_catalog.pg_ts_template" = 3764 {
+        oid: Oid, tmplname: Name, tmplnamespace: Oid, tmplinit: Oid, tmpllexize: Oid,
     }
 }
+
+/// What the name of a sequence follows when it is read as a [`Rel::System`](crate::Rel::System).
+pub const SEQUENCE_PREFIX: &str = "public.";
 
 impl SystemRelation {
     pub fn named(schema: &str, name: &str) -> Option<&'static SystemRelation> {

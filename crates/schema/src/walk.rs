@@ -79,4 +79,11 @@ impl Rel {
     pub fn any(&self, test: &impl Fn(&Rel) -> bool) -> bool {
         test(self) || self.inputs().into_iter().any(|(input, _)| input.any(test))
     }
+
+    /// Each table that it reads, once.
+    pub fn tables(&self) -> Vec<crate::TableId> {
+        let own = if let Rel::Table { table, .. } = self { Some(*table) } else { None };
+        let below = self.inputs().into_iter().flat_map(|(input, _)| input.tables());
+        below.chain(own).collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
 }

@@ -1,7 +1,8 @@
 //! Replicated tables, summaries and indexes, and their client.
 //!
 //! `machine` is one replica's state, `service` is what a node does for the replicas that it holds, and
-//! `client` is how everything above reaches whichever replica can answer.
+//! `client` is how everything above reaches whichever replica can answer. `snapshot` holds whole
+//! tables still, for reads that take long.
 //!
 //! Invariant: a lookup is exact at the epoch asked for, whichever replica answers it.
 
@@ -10,6 +11,7 @@ mod machine;
 mod messages;
 mod protocol;
 mod service;
+mod snapshot;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -20,3 +22,4 @@ pub use machine::{
 };
 pub use protocol::*;
 pub use service::{Admission, Work, Worth};
+pub use snapshot::{Purpose, Snapshot};

@@ -28,7 +28,7 @@ pub(crate) fn read_expression(sql: &str) -> SqlResult<Node> {
     required(&first).map(|node| (*node).clone())
 }
 
-fn write_column(name: &str) -> SqlResult<String> {
+pub(crate) fn write_column(name: &str) -> SqlResult<String> {
     let fields = vec![Node { node: Some(N::String(pg::String { sval: name.to_owned() })) }];
     write_expression(&Node { node: Some(N::ColumnRef(pg::ColumnRef { fields, location: -1 })) })
 }

@@ -24,6 +24,8 @@ pub enum Statement {
         query: Query,
         options: CopyOptions,
     },
+    /// `LOCK TABLE … IN ACCESS SHARE MODE`: the transaction's snapshot is to stay readable.
+    HoldTables,
     /// For [`apply_ddl`](crate::apply_ddl).
     Ddl(Ddl),
     Role(RoleChange),

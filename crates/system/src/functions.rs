@@ -49,6 +49,11 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
             Value::array(flag(0).then(|| "pg_catalog".into()).into_iter().chain([PUBLIC.into()]))
         }
         QuoteIdentifier => quoted(text(0)).into(),
+        QuoteLiteral => {
+            let escaped = text(0).replace('\'', "''").replace('\\', r"\\");
+            format!("{}'{escaped}'", if escaped.contains('\\') { "E" } else { "" }).into()
+        }
+        Refuse => return Err(SqlError::unsupported(text(0))),
     })
 }
 

@@ -4,6 +4,7 @@
 //! Invariant: nothing is stored. All is computed from one [`Catalog`], so every node gives the same
 //! rows and oids for it, and queries over them run like any other.
 
+mod dependencies;
 mod functions;
 mod information_schema;
 mod names;

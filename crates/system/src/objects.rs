@@ -70,6 +70,11 @@ pub fn oid_of(id: u32) -> i64 {
     FIRST_BLOCK + BLOCK * i64::from(id)
 }
 
+/// In `pg_attrdef`, where it need only differ from the others: a table has at most 1,600 columns.
+pub fn default_oid(table: i64, column: i64) -> i64 {
+    2 * table + column
+}
+
 pub fn schema_oid(name: &str) -> Option<i64> {
     SCHEMAS.iter().find(|(schema, _)| *schema == name).map(|(_, oid)| *oid)
 }

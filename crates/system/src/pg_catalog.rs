@@ -7,13 +7,13 @@ use tributary_value::{Type, Value};
 
 use crate::functions::{all_types, view_definition};
 use crate::objects::{
-    Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, column_number, oid_of, schema_oid,
+    Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, column_number, default_oid,
+    oid_of, schema_oid,
 };
 use crate::record::{Record, record};
-use crate::{DATABASE, USER};
+use crate::{DATABASE, USER, dependencies};
 
 const PG_CATALOG: i64 = SCHEMAS[0].1;
-const PG_CLASS: i64 = 1259;
 const DEFAULT_COLLATION: i64 = 100;
 const C_COLLATION: i64 = 950;
 pub const UTF8: i64 = 6;
@@ -31,29 +31,42 @@ const DEFAULT_CLASS: i64 = 10_000;
 
 pub fn records(name: &str, relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
     match name {
-"pg_namespace" => SCHEMAS.map(|(name, oid)| record! { oid: oid, nspname: name, nspowner: OWNER }).into(),
+"pg_namespace" => SCHEMAS.map(namespace).into(),
+"pg_description" => vec![record! {
+    objoid: SCHEMAS[1].1, classoid: dependencies::PG_NAMESPACE, objsubid: 0_i64,
+    description: "standard public schema",
+}],
 "pg_type" => all_types().map(type_record).collect(),
 "pg_am" => METHODS.map(|(name, oid)| record! { oid: oid, amname: name, amtype: if name == "heap" { "t" } else { "i" } }).into(),
 "pg_opclass" => {
 let named = classes(catalog).into_iter().zip(DEFAULT_CLASS + 1..);
-let class = |(name, oid): (&str, i64)| record! { oid: oid, opcname: name, opcnamespace: PG_CATALOG, opcdefault: oid == DEFAULT_CLASS };
+let class = |(name, oid): (&str, i64)| record! { oid: oid, opcname: name, opcnamespace: PG_CATALOG, opcowner: OWNER, opcdefault: oid == DEFAULT_CLASS };
 named.chain([("default_ops", DEFAULT_CLASS)]).map(class).collect()
 }
 "pg_collation" => {
 let collations = [("default", DEFAULT_COLLATION), ("C", C_COLLATION), ("POSIX", 951)];
-collations.map(|(name, oid)| record! { oid: oid, collname: name, collnamespace: PG_CATALOG }).into()
+collations.map(|(name, oid)| record! { oid: oid, collname: name, collnamespace: PG_CATALOG, collowner: OWNER, collencoding: -1_i64 }).into()
 }
 "pg_database" => vec![record! {
     oid: 5_i64, datname: DATABASE, datdba: OWNER, encoding: UTF8, datlocprovider: "c",
     datallowconn: true, datconnlimit: -1_i64, datcollate: "C", datctype: "C",
 }],
 "pg_roles" => roles(catalog),
+"pg_depend" => dependencies::all(relations, catalog),
+"pg_extension" => vec![dependencies::extension()],
 "pg_auth_members" => {
 let member = |role: &Role| record! { roleid: level_oid(role.access), member: role_oid(role), grantor: OWNER };
 catalog.roles.values().map(member).collect()
 }
 _ => relations.iter().flat_map(|relation| about(relation, name, catalog)).collect(),
 }
+}
+
+/// `public` has the privileges and the comment that PostgreSQL gives it, or `pg_dump` would change those.
+fn namespace((name, oid): (&str, i64)) -> Record {
+    let grants = [format!("{USER}=UC/{USER}"), format!("=U/{USER}")];
+    let acl = (name == crate::objects::PUBLIC).then(|| Value::array(grants.map(Value::from)));
+    record! { oid: oid, nspname: name, nspowner: OWNER, nspacl: acl }
 }
 
 fn level_oid(level: Access) -> i64 {
@@ -86,10 +99,17 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
     let &Relation { oid, schema, .. } = relation;
     let attributes = || relation.attributes(catalog).into_iter();
     let record = match (name, &relation.kind) {
-        ("pg_attribute", _) => return attributes().map(|known| attribute(oid, known)).collect(),
+        ("pg_attribute", kind) => {
+            return attributes()
+                .map(|known| attribute(oid, known))
+                .chain(dropped(oid, kind))
+                .collect();
+        }
         ("pg_attrdef", _) => {
             let default = |known: Attribute| {
-                Some(record! { adrelid: oid, adnum: known.number, adbin: known.default? })
+                Some(
+                    record! { oid: default_oid(oid, known.number), adrelid: oid, adnum: known.number, adbin: known.default? },
+                )
             };
             return attributes().filter_map(default).collect();
         }
@@ -99,13 +119,7 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
         ("pg_class", _) => class(relation, catalog),
         ("pg_index", Kind::Index(table, known)) => index(oid, table, known, catalog),
         ("pg_sequence", Kind::Sequence(known)) => sequence(known, catalog),
-        ("pg_depend", Kind::Sequence(Sequence { owner: Some((table, column)), identity, .. })) => {
-            record! {
-                classid: PG_CLASS, objid: oid, objsubid: 0_i64, refclassid: PG_CLASS,
-                refobjid: oid_of(table.0), refobjsubid: column_number(&catalog.tables[table], *column),
-                deptype: if identity.is_some() { "i" } else { "a" },
-            }
-        }
+        ("pg_rewrite", Kind::View(_)) => dependencies::rule(oid),
         ("pg_tables", Kind::Table(table, constraints)) => record! {
             schemaname: schema, tablename: relation.name, tableowner: USER,
             hasindexes: has_index(table, constraints, catalog),
@@ -179,10 +193,29 @@ fn attribute(
         attrelid: relation, attname: field.name, attnum: number, atttypid: i64::from(ty.oid()),
         atttypmod: i64::from(field.modifier), attlen: i64::from(ty.size()),
         attndims: i64::from(ty.element().is_some()), attstattarget: -1_i64,
-        attstorage: if ty.size() < 0 { "x" } else { "p" }, attnotnull: not_null,
+        attstorage: storage(ty), attnotnull: not_null,
         atthasdef: default.is_some(), attidentity: identity, attislocal: true, attinhcount: 0_i64,
         attcollation: collation(ty),
     }
+}
+
+/// `pg_dump` insists that a table's columns be numbered without gaps.
+fn dropped(relation: i64, kind: &Kind) -> Vec<Record> {
+    let Kind::Table(table, _) = kind else { return Vec::new() };
+    let columns = table.columns.iter().enumerate();
+    let dropped = columns.filter(|(at, column)| column.hidden && *at != table.key[0]);
+    let record = |number: i64| {
+        record! {
+            attrelid: relation, attname: format!("........pg.dropped.{number}........"),
+            attnum: number, atttypmod: -1_i64, attlen: -1_i64, attndims: 0_i64, attstattarget: 0_i64,
+            attisdropped: true, attislocal: true, attinhcount: 0_i64,
+        }
+    };
+    dropped.map(|(at, _)| record(column_number(table, at))).collect()
+}
+
+fn storage(ty: Type) -> &'static str {
+    if ty.size() < 0 { "x" } else { "p" }
 }
 
 fn type_record(ty: Type) -> Record {
@@ -210,7 +243,7 @@ fn type_record(ty: Type) -> Record {
         typlen: i64::from(ty.size()), typtype: if matches!(ty, Void | Unknown) { "p" } else { "b" },
         typcategory: category, typisdefined: true, typdelim: ",", typelem: oid(ty.element()),
         typarray: oid(ty.array()), typinput: input, typtypmod: -1_i64, typndims: 0_i64,
-        typcollation: collation(ty),
+        typcollation: collation(ty), typstorage: storage(ty),
     }
 }
 
@@ -286,7 +319,10 @@ fn sequence(sequence: &Sequence, catalog: &Catalog) -> Record {
         .owner
         .map_or(Type::Int8, |(table, column)| catalog.tables[&table].columns[column].ty);
     let largest = i64::MAX >> (64 - 8 * ty.size());
-    let (least, most) = if sequence.increment > 0 { (1, largest) } else { (-largest - 1, -1) };
+    let (least, most) = match sequence.increment > 0 {
+        true => (sequence.first.min(sequence.start).min(1), largest),
+        false => (-largest - 1, sequence.first.max(sequence.start).max(-1)),
+    };
     record! {
         seqrelid: oid_of(sequence.id.0), seqtypid: i64::from(ty.oid()), seqstart: sequence.first,
         seqincrement: sequence.increment, seqmin: least, seqmax: most, seqcache: 1_i64,

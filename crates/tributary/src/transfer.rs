@@ -99,9 +99,9 @@ fn open(path: &Path) -> std::io::Result<BufReader<File>> {
     })
 }
 
-fn describe(Manifest { cluster, epoch, catalog, .. }: &Manifest, totals: Totals) -> String {
-    let tables = catalog.tables.values().filter(|table| !table.hidden).count();
-    let (rows, caches, epoch) = (totals.rows, catalog.caches.len(), epoch.0);
+fn describe(manifest: &Manifest, Totals { rows, .. }: Totals) -> String {
+    let Manifest { cluster, epoch, .. } = manifest;
+    let (tables, caches) = (manifest.tables(), manifest.caches());
     format!(
         "{rows} row(s), {tables} table(s), {caches} cache(s); cluster {cluster:016x} at epoch {epoch}"
     )

@@ -65,6 +65,9 @@ pub enum CatalogCall {
     EncodingName,
     CurrentSchemas,
     QuoteIdentifier,
+    QuoteLiteral,
+    /// `(construct: text, any value)`. Fails with `0A000`.
+    Refuse,
 }
 
 impl AmbientCall {

@@ -1,19 +1,36 @@
 //! `COPY`, in both directions. Neither has a `statement_timeout` as a whole.
 
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tributary_query::CopyIn;
-use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Query};
-use tributary_value::SqlResult;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tributary_epoch::Epoch;
+use tributary_query::{CopyIn, CopyOut, Outlet};
+use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field};
+use tributary_sql::Statement;
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Zone};
 
 use super::{Done, Session};
-use crate::prepared::is_instant;
-use crate::wire::{Signal, Tag};
+use crate::prepared::{Prepared, is_instant};
+use crate::wire::{Output, Signal, Tag};
+
+/// `COPY … TO` writes to the client in pieces of about this size.
+const PIECE_BYTES: usize = 64 << 10;
+/// How long it waits for the client to take one. Meanwhile every replica keeps what is overwritten.
+const PIECE_PATIENCE: Duration = Duration::from_secs(600);
 
 /// A `COPY … FROM STDIN` that is waiting for data.
 pub struct Copying {
     copy: CopyIn,
     catalog: Arc<Catalog>,
+}
+
+/// A `COPY … TO STDOUT` that is ready for [`Session::copy_to`], which needs the connection.
+pub struct Export {
+    prepared: Arc<Prepared>,
+    epoch: Epoch,
 }
 
 impl Session {
@@ -65,27 +82,86 @@ impl Session {
         Ok(Tag::counted("COPY", rows))
     }
 
-    pub(super) async fn copy_to(
+    pub(super) async fn start_export(&mut self, prepared: &Arc<Prepared>) -> SqlResult<Done> {
+        self.start_query();
+        let epoch = self.epoch_for(&prepared.catalog).await?;
+        Ok(Done::CopyOut(Export { prepared: prepared.clone(), epoch }))
+    }
+
+    /// Runs a `COPY … TO STDOUT`, writing to `client` as it goes. Only a few batches of rows are ever
+    /// held, since the query waits for the client.
+    pub(crate) async fn copy_to(
         &mut self,
-        query: &Query,
-        options: &CopyOptions,
-        catalog: &Arc<Catalog>,
-    ) -> SqlResult<Tag> {
+        Export { prepared, epoch }: Export,
+        client: &mut (impl AsyncWrite + Unpin),
+    ) -> io::Result<SqlResult<Tag>> {
+        let Statement::CopyTo { query, options } = &prepared.statement else {
+            unreachable!("only this statement leads here")
+        };
         self.locals.deadline += super::settings::NO_TIMEOUT;
-        let mut rows = self.evaluate(query, &[], false, catalog).await?;
-        if let Some(zone) = self.locals.settings.zone()
-            && options.format != CopyFormat::Binary
-        {
-            let values = rows.iter_mut().flat_map(|row| row.iter_mut().zip(&query.columns));
-            for (value, _) in values.filter(|(_, field)| is_instant(field.ty)) {
-                *value = zone.print(value);
+        let (zone, deadline) = (self.locals.settings.zone().cloned(), self.locals.deadline);
+        let (mut context, (outlet, rows)) =
+            (self.locals.context(&prepared.catalog, epoch), Outlet::new());
+        let export = async {
+            match &mut self.block {
+                Some(block) => block.transaction.export(query, outlet, &mut context).await,
+                None => self.shared.engine.export(query, outlet, &mut context).await,
+            }
+        };
+        // Cancelling stops the rows, and not a message that is half written.
+        let export = async { Ok(self.interrupts.guard(deadline, export).await.flatten()) };
+        self.out.start_copy(b'H', query.columns.len(), options.format == CopyFormat::Binary);
+        let send = send_rows(rows, (&query.columns, options), zone, &mut self.out, client);
+        let (exported, (copy, count)) = tokio::try_join!(biased; export, send)?;
+        Ok(self.conclude_query(exported).await.map(|()| {
+            copy.finish(|data| copy_data(&mut self.out, data));
+            self.out.signal(Signal::CopyDone);
+            Tag::counted("COPY", count)
+        }))
+    }
+
+    /// `LOCK TABLE … IN ACCESS SHARE MODE`, with which `pg_dump` asks that its tables stay readable.
+    pub(super) async fn hold_tables(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Tag> {
+        let epoch = self.epoch_for(catalog).await?;
+        let (deadline, context) = (self.locals.deadline, self.locals.context(catalog, epoch));
+        let Some(block) = &mut self.block else {
+            let message = "LOCK TABLE can only be used in transaction blocks";
+            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        };
+        self.interrupts.guard(deadline, block.transaction.hold_tables(&context)).await??;
+        Ok(Tag::plain("LOCK TABLE"))
+    }
+}
+
+fn copy_data(out: &mut Output, data: &[u8]) {
+    out.message(b'd', |body| body.extend_from_slice(data));
+}
+
+/// Sends what `out` holds, and then the rows. The last few are left in `out`.
+async fn send_rows<'a>(
+    mut rows: mpsc::Receiver<Vec<Row>>,
+    (fields, options): (&'a [Field], &'a CopyOptions),
+    zone: Option<Zone>,
+    out: &mut Output,
+    client: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<(CopyOut<'a>, u64)> {
+    let zone = zone.filter(|_| options.format != CopyFormat::Binary);
+    let (mut copy, mut count) = (CopyOut::start(fields, options, |data| copy_data(out, data)), 0);
+    while let Some(batch) = rows.recv().await {
+        for mut row in batch {
+            if let Some(zone) = &zone {
+                let instants = row.iter_mut().zip(fields).filter(|(_, it)| is_instant(it.ty));
+                instants.for_each(|(value, _)| *value = zone.print(value));
+            }
+            copy.row(&row, |data| copy_data(out, data));
+            count += 1;
+            if out.0.len() >= PIECE_BYTES {
+                for piece in out.0.chunks(2 * PIECE_BYTES) {
+                    tokio::time::timeout(PIECE_PATIENCE, client.write_all(piece)).await??;
+                }
+                out.0.clear();
             }
         }
-        self.out.start_copy(b'H', query.columns.len(), options.format == CopyFormat::Binary);
-        tributary_query::copy_out(&rows, &query.columns, options, |data| {
-            self.out.message(b'd', |body| body.extend_from_slice(data));
-        });
-        self.out.signal(Signal::CopyDone);
-        Ok(Tag::counted("COPY", rows.len() as u64))
     }
+    Ok((copy, count))
 }

@@ -63,7 +63,9 @@ impl Session {
         match self.run(Call { prepared, params, formats }, true).await? {
             Done::Complete(tag) => self.out.complete(tag),
             Done::Deferred => {}
-            Done::CopyIn(_) => return Err(SqlError::unsupported("COPY without a connection")),
+            Done::CopyIn(_) | Done::CopyOut(_) => {
+                return Err(SqlError::unsupported("COPY without a connection"));
+            }
         }
         self.commit_implicit().await?;
         Ok(prepared.fields().to_vec())

@@ -37,7 +37,7 @@ use crate::prepared::Prepared;
 use crate::sampler::Countdown;
 use crate::wire::{Output, Tag, Unsent};
 use block::Block;
-pub(crate) use copy::Copying;
+pub(crate) use copy::{Copying, Export};
 pub use direct::Answer;
 pub(crate) use interrupts::Canceller;
 use interrupts::Interrupts;
@@ -97,6 +97,7 @@ pub(crate) enum Done {
     /// put into the output at this point.
     Deferred,
     CopyIn(Box<Copying>),
+    CopyOut(Export),
 }
 
 impl Done {
@@ -104,7 +105,7 @@ impl Done {
     pub fn tag(&self, prepared: &Prepared) -> Tag {
         match self {
             Done::Complete(tag) => *tag,
-            Done::Deferred | Done::CopyIn(_) => write::tag(prepared, 0),
+            Done::Deferred | Done::CopyIn(_) | Done::CopyOut(_) => write::tag(prepared, 0),
         }
     }
 }
@@ -244,7 +245,8 @@ impl Session {
             Statement::Select { .. } => unreachable!("the caller runs these"),
             Statement::Mutation(_) | Statement::Truncate(..) => self.write_in_block(call).await?,
             Statement::CopyFrom(copy) => return self.start_copy(copy, catalog).await,
-            Statement::CopyTo { query, options } => self.copy_to(query, options, catalog).await?,
+            Statement::CopyTo { .. } => return self.start_export(call.prepared).await,
+            Statement::HoldTables => self.hold_tables(catalog).await?,
             Statement::Ddl(ddl) => self.run_ddl(ddl).await?,
             Statement::Role(change) => self.change_roles(change).await?,
             Statement::CreateCache { .. } => self.create_cache(call.prepared).await?,

@@ -195,6 +195,11 @@ impl Session {
             }
         };
         let rows = self.interrupts.guard(deadline, rows).await.flatten();
+        self.conclude_query(rows).await
+    }
+
+    /// Carries out the calls of `set_config` and `setval` that a query has made.
+    pub(super) async fn conclude_query<T>(&mut self, rows: SqlResult<T>) -> SqlResult<T> {
         let restarts = self.locals.state.take_restarts();
         let rows = self.apply_set_config(rows)?;
         if !restarts.is_empty() {

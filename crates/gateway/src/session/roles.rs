@@ -38,7 +38,7 @@ fn needed(statement: &Statement) -> Access {
             Access::Admin
         }
         Mutation(_) | Truncate(..) | CopyFrom(_) | Select { locks: true, .. } => Access::ReadWrite,
-        Select { locks: false, .. } | CopyTo { .. } | Explain(_) => Access::ReadOnly,
+        Select { locks: false, .. } | CopyTo { .. } | HoldTables | Explain(_) => Access::ReadOnly,
         ShowCaches | ShowUncachedQueries | Show { .. } | Set { .. } | ResetAll => Access::ReadOnly,
         Transaction(_) | DiscardAll | Deallocate(_) | Nothing { .. } => Access::ReadOnly,
         Declare { .. } | Fetch { .. } | Close(_) => Access::ReadOnly,

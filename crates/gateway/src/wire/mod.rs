@@ -137,6 +137,9 @@ async fn converse(
 ) -> Result<(), Closed> {
     let mut input = BytesMut::with_capacity(READ_BYTES);
     loop {
+        while protocol.is_copying_out() {
+            Box::pin(protocol.copy_out(stream)).await?;
+        }
         let size = frontend::message_size(&input)?;
         let Some(size) = size.filter(|size| *size <= input.len()) else {
             send(stream, protocol).await?;

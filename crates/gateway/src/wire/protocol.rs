@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use tokio::io::AsyncWrite;
 use tributary_sql::Parsed;
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter};
 
@@ -20,7 +21,7 @@ use super::frontend::{Body, message_size, violation};
 use super::portal::{Portals, Stage};
 use crate::Session;
 use crate::prepared::Prepared;
-use crate::session::{Call, Copying, Done};
+use crate::session::{Call, Copying, Done, Export};
 
 const BIND: u8 = b'B';
 const CLOSE: u8 = b'C';
@@ -53,6 +54,8 @@ enum Mode {
     /// After an error in the extended protocol, until `Sync`.
     Skipping,
     CopyIn(Box<Copying>),
+    /// No message is read until [`Protocol::copy_out`] has run.
+    CopyOut(Export),
 }
 
 /// Whether `input` has a `Sync` before anything else that would run.
@@ -136,6 +139,7 @@ impl Protocol {
                 Ok(())
             }
             (Mode::Skipping, _) => Ok(()),
+            (Mode::CopyOut(_), _) => unreachable!("the copy comes before the next message"),
             (Mode::Normal, _) => self.dispatch(tag, Body(body), later).await,
         };
         if let Err(error) = result {
@@ -146,15 +150,47 @@ impl Protocol {
         {
             self.spent = self.session.time_spent();
         }
+        self.end_script().await;
+        Ok(())
+    }
+
+    pub fn is_copying_out(&self) -> bool {
+        matches!(self.mode, Mode::CopyOut(_))
+    }
+
+    /// Sends the rows of a `COPY … TO`, and goes on with the simple query that it may be part of.
+    pub(super) async fn copy_out(
+        &mut self,
+        client: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<(), Closed> {
+        let Mode::CopyOut(export) = std::mem::replace(&mut self.mode, Mode::Normal) else {
+            unreachable!("only called during COPY")
+        };
+        let result = match self.session.copy_to(export, client).await? {
+            Ok(tag) => {
+                self.session.out.complete(tag);
+                self.run_script().await
+            }
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            self.session.fail(error).await;
+            self.mode = Mode::Skipping;
+        }
+        self.end_script().await;
+        Ok(())
+    }
+
+    /// Ends a simple query, if one has nothing left to do.
+    async fn end_script(&mut self) {
         let finished = |script: &VecDeque<Parsed>| match self.mode {
             Mode::Normal => script.is_empty(),
             Mode::Skipping => true,
-            Mode::CopyIn(_) => false,
+            Mode::CopyIn(_) | Mode::CopyOut(_) => false,
         };
         if self.script.as_ref().is_some_and(finished) {
             Box::pin(self.sync()).await;
         }
-        Ok(())
     }
 
     async fn dispatch(&mut self, tag: u8, body: Body<'_>, later: &[u8]) -> SqlResult<()> {
@@ -256,6 +292,7 @@ impl Protocol {
             Done::Complete(tag) => self.session.out.complete(tag),
             Done::Deferred => {}
             Done::CopyIn(copying) => self.mode = Mode::CopyIn(copying),
+            Done::CopyOut(export) => self.mode = Mode::CopyOut(export),
         }
     }
 

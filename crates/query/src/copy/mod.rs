@@ -9,7 +9,7 @@ mod split;
 use std::sync::Arc;
 
 use load::Loader;
-pub use out::copy_out;
+pub use out::{CopyOut, Outlet};
 use split::{Record, Splitter, malformed};
 use tokio::time::{Duration, Instant};
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};

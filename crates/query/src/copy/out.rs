@@ -1,39 +1,65 @@
 //! `COPY … TO STDOUT`: rows in the text, CSV or binary format.
 
+use tokio::sync::mpsc;
 use tributary_schema::{CopyFormat, CopyOptions, Field};
 use tributary_value::wire::{self, Format};
-use tributary_value::{Row, Value};
+use tributary_value::{Row, SqlError, SqlResult, Value};
 
 use super::split::SIGNATURE;
 
-/// Calls `send` with the body of each `CopyData` message of a `COPY … TO STDOUT`.
-pub fn copy_out(
-    rows: &[Row],
-    fields: &[Field],
-    options: &CopyOptions,
-    mut send: impl FnMut(&[u8]),
-) {
-    let mut out = Vec::new();
-    if options.format == CopyFormat::Binary {
-        // Drivers expect the header to share a message with what follows it.
-        out.extend_from_slice(SIGNATURE);
-        out.extend_from_slice(&[0; 8]);
-        for row in rows {
-            write_tuple(&mut out, row, fields);
-            send(&out);
-            out.clear();
+/// Where a query's rows go as they are made. It waits there for a slow client.
+pub struct Outlet(mpsc::Sender<Vec<Row>>);
+
+impl Outlet {
+    /// Also the other end, which holds one batch at most.
+    pub fn new() -> (Self, mpsc::Receiver<Vec<Row>>) {
+        let (sender, receiver) = mpsc::channel(1);
+        (Self(sender), receiver)
+    }
+
+    pub(crate) async fn send(&self, rows: Vec<Row>) -> SqlResult<()> {
+        self.0.send(rows).await.map_err(|_| SqlError::refused("nobody is reading the rows"))
+    }
+}
+
+/// Makes the bodies of the `CopyData` messages of one `COPY … TO STDOUT`.
+pub struct CopyOut<'a> {
+    fields: &'a [Field],
+    options: &'a CopyOptions,
+    /// The start of the next message.
+    out: Vec<u8>,
+}
+
+impl<'a> CopyOut<'a> {
+    pub fn start(fields: &'a [Field], options: &'a CopyOptions, send: impl FnOnce(&[u8])) -> Self {
+        let mut out = Vec::new();
+        if options.format == CopyFormat::Binary {
+            // Drivers expect the header to share a message with what follows it.
+            out.extend_from_slice(SIGNATURE);
+            out.extend_from_slice(&[0; 8]);
+        } else if options.header {
+            write_line(&mut out, fields.iter().map(|field| Some(field.name.clone())), options);
+            send(&std::mem::take(&mut out));
         }
-        out.extend_from_slice(&[0xff, 0xff]);
-        return send(&out);
+        Self { fields, options, out }
     }
-    if options.header {
-        write_line(&mut out, fields.iter().map(|field| Some(field.name.clone())), options);
-        send(&out);
+
+    pub fn row(&mut self, row: &[Value], send: impl FnOnce(&[u8])) {
+        if self.options.format == CopyFormat::Binary {
+            write_tuple(&mut self.out, row, self.fields);
+        } else {
+            let texts = row.iter().zip(self.fields).map(|(value, it)| wire::to_text(value, it.ty));
+            write_line(&mut self.out, texts, self.options);
+        }
+        send(&self.out);
+        self.out.clear();
     }
-    for row in rows {
-        let texts = row.iter().zip(fields).map(|(value, field)| wire::to_text(value, field.ty));
-        write_line(&mut out, texts, options);
-        send(&out);
+
+    pub fn finish(mut self, send: impl FnOnce(&[u8])) {
+        if self.options.format == CopyFormat::Binary {
+            self.out.extend_from_slice(&[0xff, 0xff]);
+            send(&self.out);
+        }
     }
 }
 
@@ -49,7 +75,6 @@ fn write_line(
     texts: impl Iterator<Item = Option<String>>,
     options: &CopyOptions,
 ) {
-    out.clear();
     for (at, text) in texts.enumerate() {
         out.extend((at > 0).then_some(options.delimiter));
         match text {

@@ -26,6 +26,7 @@ use tributary_value::{
 
 use crate::ambient::World;
 use crate::budget::Budget;
+use crate::copy::Outlet;
 use crate::plan::{Node, Plan, Planned};
 use crate::scalar::row_size;
 use crate::tables::{Batches, Tables};
@@ -67,6 +68,17 @@ impl<'a> Statement<'a> {
         params: &[Value],
         tables: &dyn Tables,
     ) -> SqlResult<Vec<Row>> {
+        self.query_into(rel, params, tables, None).await
+    }
+
+    /// With an `outlet`, the rows go there as they are made, and none is returned.
+    pub async fn query_into(
+        &self,
+        rel: &Rel,
+        params: &[Value],
+        tables: &dyn Tables,
+        outlet: Option<&Outlet>,
+    ) -> SqlResult<Vec<Row>> {
         let mut rel = rel.clone();
         let mut resolved = Ok(());
         // The constants are all kept, so together they may take no more than one evaluation.
@@ -83,7 +95,13 @@ impl<'a> Statement<'a> {
             Execution { statement: self, tables, slots, kept: self.budget.charge().into() };
         let scope = Scope::default();
         let operator = Operator { execution: &execution, scope: &scope };
-        operator.collect(operator.run(&plan, &[]), usize::MAX).await
+        let mut rows = operator.run(&plan, &[]);
+        let Some(outlet) = outlet else { return operator.collect(rows, usize::MAX).await };
+        while let Some(batch) = rows.try_next().await? {
+            self.pace(batch.len()).await?;
+            outlet.send(batch).await?;
+        }
+        Ok(Vec::new())
     }
 
     /// Replaces parameters, and the ambient calls that need not be made again for each row.

@@ -3,6 +3,7 @@
 //! The implementations stack. [`Stored`] is the shards at an epoch, [`Witness`] notes what was read
 //! from that so that a commit can check it, and [`Overlaid`] lays a transaction's writes on top.
 
+mod frozen;
 mod memory;
 mod narrowed;
 mod overlay;
@@ -12,6 +13,7 @@ mod witness;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub(crate) use frozen::Frozen;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 pub use memory::MemoryTables;

@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Definition, Index, Input, Placement, SortKey, SourceId, Window};
 use tributary_shard::{KeyRange, Lane, ReadError, Shards};
 use tributary_value::{Direction, Expr, Row, Scope, SqlResult, SqlState, Value, meter, row};
 
-use super::{Batches, KeyOrder, Page, Pages, Selection, Tables};
+use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
 
 /// A larger filter is not sent to the shards.
 const MOST_FILTER_BYTES: usize = 256 << 10;
@@ -24,6 +24,8 @@ pub(crate) struct Stored<'a> {
     pub epoch: Epoch,
     /// Whether a scan reads each page at the newest epoch instead, so that it never grows too old.
     pub drifting: bool,
+    /// At the same epoch. Scans of its tables read these instead, and so never grow too old either.
+    pub frozen: Option<&'a Frozen>,
 }
 
 impl Selection {
@@ -90,6 +92,14 @@ fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlR
 impl Tables for Stored<'_> {
     fn scan(&self, mut selection: Selection) -> Batches<'_> {
         const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
+        if let Some(frozen) = self.frozen.filter(|frozen| frozen.has(selection.table.id)) {
+            let filter = Arc::new(selection.take_filter());
+            let pass = move |rows| {
+                let filter = filter.clone();
+                async move { passing(rows, Option::as_ref(&filter)).await }
+            };
+            return frozen.scan(selection.table, selection.width).and_then(pass).boxed();
+        }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
         let state = (self.shards.scan(selection.definition(ORDER), self.epoch), selection, kept);
         let batches =

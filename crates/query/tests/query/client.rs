@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{
-    Context, Engine, Environment, Isolation, Outcome, PreparedWrite, Savepoint, SessionState,
-    Transaction, copy_out,
+    Context, CopyOut, Engine, Environment, Isolation, Outcome, PreparedWrite, Savepoint,
+    SessionState, Transaction,
 };
 use tributary_schema::{Catalog, Field};
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
@@ -271,7 +271,10 @@ impl Client {
         let mut context = context(&catalog, self.epoch, &mut self.session);
         let rows = self.engine.select(&query, &[], &mut context).await.unwrap();
         let mut data = Vec::new();
-        copy_out(&rows, &query.columns, &options, |message| data.extend_from_slice(message));
+        let mut send = |message: &[u8]| data.extend_from_slice(message);
+        let mut copy = CopyOut::start(&query.columns, &options, &mut send);
+        rows.iter().for_each(|row| copy.row(row, &mut send));
+        copy.finish(send);
         data
     }
 }

@@ -94,6 +94,7 @@ impl Shards {
             host,
         }));
         shards.gather_for_peers();
+        crate::snapshot::serve(shards.0.host.clone(), cluster.clone(), shards.clone());
         cluster.host_shards(service::Hosting { service, shards: shards.clone(), store, replicas });
         shards
     }
@@ -108,7 +109,12 @@ impl Shards {
 
     /// This node's replica of a shard as it was at a recent epoch, if it has one that still knows.
     /// The caller bounds the wait for a replica that is behind.
-    pub async fn freeze(&self, shard: ShardId, epoch: Epoch, tables: &[TableId]) -> Option<Frozen> {
+    pub(crate) async fn freeze(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        tables: &[TableId],
+    ) -> Option<Frozen> {
         self.0.cluster.wait_epoch(epoch).await;
         let (reader, moment) = (self.0.service.reader(shard)?, self.0.moment(shard, epoch).ok()?);
         loop {

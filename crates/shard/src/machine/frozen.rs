@@ -1,4 +1,4 @@
-//! A replica's tables at one moment, for as long as a backup needs them.
+//! A replica's tables at one moment, for as long as a [`Snapshot`](crate::Snapshot) needs them.
 //!
 //! Undo lasts only seconds. So this takes a snapshot of the store, which may be further on than the
 //! moment, and then copies out the few corrections that any read at that moment would make.

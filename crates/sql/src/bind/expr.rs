@@ -187,6 +187,9 @@ impl Binder<'_> {
             [Node { node: Some(N::AIndices(index)) }] if !index.is_slice => required(&index.uidx)?,
             _ => return unsupported("a slice, a field selection or a second subscript"),
         };
+        if array.ty == Type::Name {
+            return self.letter(array, index);
+        }
         let is_vector = array.ty == Type::Int2Vector;
         let ty = match array.ty.element() {
             Some(element) => element,
@@ -201,6 +204,16 @@ impl Binder<'_> {
                 .build(vec![index, Expr::Const(Value::Int(1))]);
         }
         Ok(Typed { expr: Expr::Call(Function::Subscript, vec![array.expr, index]), ty, ..array })
+    }
+
+    /// A `name` can be subscripted, from 0.
+    fn letter(&mut self, name: Typed, index: &Node) -> SqlResult<Typed> {
+        let (index, one) = (self.expr(index)?, Expr::Const(Value::Int(1)));
+        let index = self.expect(index, Type::Int4, "a subscript")?;
+        let start =
+            resolve::operator("+", Some(Type::Int4), Type::Int4)?.build(vec![index, one.clone()]);
+        let args = vec![name, Typed::new(start, Type::Int4), Typed::new(one, Type::Int4)];
+        Ok(Typed::new(self.function("substr", args)?.0.expr, Type::Char))
     }
 
     fn keyword_function(&mut self, function: &pg::SqlValueFunction) -> SqlResult<Typed> {

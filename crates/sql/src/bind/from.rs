@@ -1,12 +1,12 @@
 //! The items of `FROM`: tables, views, common table expressions, subqueries and functions.
 
-use tributary_schema::{Field, Rel, SystemRelation};
+use tributary_schema::{Field, Rel, SEQUENCE_PREFIX, SystemRelation};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{Expr, Function, SqlResult, Type, Value};
 
 use super::scope::{Clause, Output, Scope};
 use super::types::Typed;
-use super::{Binder, check_depth, rel_size};
+use super::{Binder, Mention, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
 use crate::build;
 use crate::error::{At, bail, refuse, unsupported};
@@ -16,6 +16,10 @@ use crate::reference::shift;
 pub(super) struct Named {
     pub rel: Rel,
     pub scope: Scope,
+}
+
+fn field(name: &str, ty: Type) -> Field {
+    Field { name: name.to_owned(), ty, modifier: -1 }
 }
 
 impl Binder<'_> {
@@ -63,13 +67,8 @@ impl Binder<'_> {
         let system =
             SystemRelation::named(if schema.is_empty() { "pg_catalog" } else { schema }, name);
         if let Some(system) = system {
-            let fields = system.columns.iter().map(|&(name, ty)| Field {
-                name: name.into(),
-                ty,
-                modifier: -1,
-            });
             let rel = Rel::System { name: system.name.into(), width: system.columns.len() };
-            return Ok(Named { rel, scope: Scope::of_fields(name, fields) });
+            return Ok(Named { rel, scope: Scope::of_system(system, name) });
         }
         if matches!(schema, "pg_catalog" | "information_schema") {
             return unsupported(format_args!("the relation {schema}.{name}"));
@@ -78,7 +77,19 @@ impl Binder<'_> {
             bail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist");
         }
         if let Some(table) = self.catalog.table_named(name) {
+            let (location, has_alias) = (relation.location, relation.alias.is_some());
+            self.mentions.push(Mention { table: table.id, location, has_alias });
             return Ok(Named { rel: build::scan(table), scope: Scope::of_table(table, name) });
+        }
+        if self.catalog.sequence_named(name).is_some() {
+            let columns =
+                [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+            let rel =
+                Rel::System { name: format!("{SEQUENCE_PREFIX}{name}"), width: columns.len() };
+            return Ok(Named {
+                rel,
+                scope: Scope::of_fields(name, columns.map(|(name, ty)| field(name, ty))),
+            });
         }
         let Some(view) = self.catalog.views.get(name) else {
             refuse(&[
@@ -131,6 +142,9 @@ impl Binder<'_> {
         let first = range.functions.first().and_then(|function| ast::items(function).first());
         let node = *required(&first)?;
         let name = super::expr::column_name(node);
+        if let (N::FuncCall(call), "pg_options_to_table") = (ast::kind(node)?, name) {
+            return self.options_table(call, range);
+        }
         let bind = |binder: &mut Self| binder.arrays(node).at(ast::location(node));
         let (arrays, _) =
             self.within(Scope::default(), Clause::scalar("functions in FROM"), bind)?;
@@ -138,7 +152,6 @@ impl Binder<'_> {
         // The one column of a function is named after its alias.
         let column =
             range.alias.as_ref().filter(|_| arrays.len() == 1).map_or(name, |a| &a.aliasname);
-        let field = |name: &str, ty| Field { name: name.to_owned(), ty, modifier: -1 };
         let mut fields: Vec<_> = arrays.iter().map(|array| field(column, array.ty)).collect();
         fields.extend(range.ordinality.then(|| field("ordinality", Type::Int8)));
         let rel = match &arrays[..] {
@@ -146,6 +159,30 @@ impl Binder<'_> {
             _ => self.zip(&arrays, range.ordinality)?,
         };
         Ok(Named { rel, scope: Scope::of_fields(name, fields).aliased(range.alias.as_ref())? })
+    }
+
+    /// `pg_options_to_table`, which splits each `name=value` of an array.
+    fn options_table(
+        &mut self,
+        call: &pg::FuncCall,
+        range: &pg::RangeFunction,
+    ) -> SqlResult<Named> {
+        refuse(&[(range.ordinality, "pg_options_to_table WITH ORDINALITY")])?;
+        let bind = |binder: &mut Self| {
+            let args = binder.exprs(&call.args)?;
+            let options = binder.function("unnest", args)?.0;
+            let mut part = |pattern: &str| {
+                let option = Typed::new(Expr::Column(0), options.ty);
+                let pattern = Typed::new(Expr::Const(Value::text(pattern)), Type::Text);
+                binder.function("substring", vec![option, pattern]).map(|(part, _)| part.expr)
+            };
+            let columns = vec![part("^[^=]*")?, part("=(.*)")?];
+            Ok(build::project(Rel::Unnest { array: options.expr }, columns))
+        };
+        let (rel, _) = self.within(Scope::default(), Clause::scalar("functions in FROM"), bind)?;
+        let fields = ["option_name", "option_value"].map(|name| field(name, Type::Text));
+        let scope = Scope::of_fields("pg_options_to_table", fields);
+        Ok(Named { rel, scope: scope.aliased(range.alias.as_ref())? })
     }
 
     /// For each column of a function's result, the array of its values and their type.

@@ -107,8 +107,10 @@ impl Binder<'_> {
         let mut names: Vec<String> =
             ast::names(&join.using_clause).into_iter().map(Into::into).collect();
         if join.is_natural {
-            let shared =
-                left.columns.iter().filter(|l| right.columns.iter().any(|r| r.name == l.name));
+            let shared = left
+                .columns
+                .iter()
+                .filter(|l| !l.is_implicit() && right.columns.iter().any(|r| r.name == l.name));
             names.extend(shared.map(|column| column.name.clone()));
         }
         let (mut merged, mut equalities) = (Vec::<Output>::new(), Vec::new());

@@ -72,6 +72,14 @@ pub fn bind(parsed: &Parsed, catalog: &Catalog, declared: &[Option<Type>]) -> Sq
     Binder::new(catalog).parsed(parsed, declared)
 }
 
+/// A place where a query names a table.
+#[derive(PartialEq)]
+pub(crate) struct Mention {
+    pub table: tributary_schema::TableId,
+    pub location: i32,
+    pub has_alias: bool,
+}
+
 pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
     /// `Unknown` until a use decides. `None` where a statement cannot have parameters.
@@ -80,6 +88,7 @@ pub(crate) struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     views: BTreeSet<String>,
+    mentions: Vec<Mention>,
     locks: bool,
     copied: usize,
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
@@ -98,6 +107,7 @@ impl<'a> Binder<'a> {
             levels,
             ctes,
             views,
+            mentions: Vec::new(),
             locks: false,
             copied: 0,
             zone: None,
@@ -194,6 +204,10 @@ impl<'a> Binder<'a> {
         }
         let (views, reads_zone) = (std::mem::take(&mut self.views), self.zone_use.computed);
         Ok(View { name: name.to_owned(), sql: sql.to_owned(), query, views, reads_zone })
+    }
+
+    pub(crate) fn into_mentions(self) -> Vec<Mention> {
+        self.mentions
     }
 
     pub(crate) fn zone_use(&self) -> ZoneUse {

@@ -1,7 +1,7 @@
 //! What names mean: the columns of `FROM`, at each level of subquery.
 
-use tributary_schema::{Aggregate, Field, Table};
-use tributary_value::{Expr, SqlError, SqlResult};
+use tributary_schema::{Aggregate, Field, SystemRelation, Table};
+use tributary_value::{Expr, SqlError, SqlResult, Type, Value};
 
 use super::Binder;
 use super::subquery::Appended;
@@ -19,6 +19,18 @@ pub(super) struct Output {
 impl Output {
     pub fn field(&self) -> Field {
         Field { name: self.name.clone(), ty: self.value.ty, modifier: self.value.modifier }
+    }
+
+    /// `tableoid`, of a relation whose first column is null only where a join has padded it.
+    fn table_oid(oid: u32) -> Output {
+        let arms = vec![(Expr::IsNull(Box::new(Expr::Column(0))), Expr::NULL)];
+        let expr = Expr::Case { arms, otherwise: Box::new(Expr::Const(Value::Int(oid.into()))) };
+        Output { name: "tableoid".into(), value: Typed::new(expr, Type::Oid) }
+    }
+
+    /// Whether it is there only for those who name it.
+    pub fn is_implicit(&self) -> bool {
+        self.name == "tableoid" && matches!(self.value.expr, Expr::Case { .. })
     }
 
     /// The column at `index` of some row.
@@ -54,6 +66,14 @@ impl Scope {
     pub fn of_fields(name: &str, fields: impl IntoIterator<Item = Field>) -> Scope {
         let columns = fields.into_iter().enumerate().map(|(i, field)| Output::column(i, field));
         Scope::of_columns(name, columns.collect())
+    }
+
+    pub fn of_system(relation: &SystemRelation, name: &str) -> Scope {
+        let column = |(index, &(name, ty)): (usize, &(&str, Type))| {
+            Output::column(index, Field { name: name.into(), ty, modifier: -1 })
+        };
+        let columns = relation.columns.iter().enumerate().map(column);
+        Scope::of_columns(name, columns.chain([Output::table_oid(relation.oid)]).collect())
     }
 
     pub fn of_table(table: &Table, name: &str) -> Scope {
@@ -243,13 +263,14 @@ impl Binder<'_> {
             if scope.items.is_empty() {
                 bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
             }
-            return Ok(scope.columns.clone());
+            return Ok(scope.columns.iter().filter(|it| !it.is_implicit()).cloned().collect());
         }
         let (reach, item) = self.item(qualifier)?;
-        let lifted = item.columns.iter().cloned().map(|mut column| {
-            column.value.expr = lift(column.value.expr, reach);
-            column
-        });
+        let lifted =
+            item.columns.iter().filter(|it| !it.is_implicit()).cloned().map(|mut column| {
+                column.value.expr = lift(column.value.expr, reach);
+                column
+            });
         Ok(lifted.collect())
     }
 }

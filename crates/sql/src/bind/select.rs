@@ -9,7 +9,9 @@
 use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls};
 use tributary_schema::{Rel, SortKey};
-use tributary_value::{Direction, Expr, Function, SqlResult, Type};
+use tributary_value::{
+    AmbientCall, CatalogCall, Direction, Expr, Function, SqlResult, Type, Value,
+};
 
 use super::expr::{column_name, is_star};
 use super::from::Named;
@@ -129,7 +131,6 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
         let Some(with) = with else { return bind(self) };
-        refuse(&[(with.recursive, "WITH RECURSIVE")])?;
         check_list(with.ctes.len())?;
         let outer = self.ctes.len();
         for cte in each!(CommonTableExpr, with.ctes) {
@@ -137,8 +138,12 @@ impl Binder<'_> {
             if self.ctes[outer..].iter().any(|known| known.name == name) {
                 bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
             }
-            let Named { rel, scope } =
-                self.subquery_rows(ast::select(required(&cte.ctequery)?)?)?;
+            let query = ast::select(required(&cte.ctequery)?)?;
+            let Named { rel, scope } = if with.recursive {
+                self.empty_recursion(&name, query)?
+            } else {
+                self.subquery_rows(query)?
+            };
             let alias = pg::Alias { aliasname: name.clone(), colnames: cte.aliascolnames.clone() };
             let (levels, is_volatile) = (self.levels.len(), is_volatile(&rel));
             let named = Named { rel, scope: scope.aliased(Some(&alias)).at(cte.location)? };
@@ -147,6 +152,30 @@ impl Binder<'_> {
         let bound = bind(self);
         self.ctes.truncate(outer);
         bound
+    }
+
+    /// Recursion is not supported, but tools use it to search the catalogs for what cannot exist here.
+    /// If its first term has no row, neither has the whole. So that term runs, and fails at any row.
+    fn empty_recursion(&mut self, name: &str, query: &pg::SelectStmt) -> SqlResult<Named> {
+        const CONSTRUCT: &str = "WITH RECURSIVE";
+        let first = query.larg.as_deref().filter(|_| query.op() == SetOperation::SetopUnion);
+        let (Some(first), Some(step)) = (first, query.rarg.as_deref()) else {
+            return unsupported(CONSTRUCT);
+        };
+        let Named { rel, scope } = self.subquery_rows(first)?;
+        let is_about_catalog =
+            rel.tables().is_empty() && rel.any(&|rel| matches!(rel, Rel::System { .. }));
+        refuse(&[(!is_about_catalog || rel.width() == 0 || !starts_from(step, name), CONSTRUCT)])?;
+        // The limit keeps the filter from being pushed down, and the column from being hoisted.
+        let any = Rel::Limit {
+            input: Box::new(rel),
+            limit: Some(Expr::Const(Value::Int(1))),
+            offset: None,
+        };
+        let args = vec![Expr::Const(Value::text(CONSTRUCT)), build::is_null(Expr::Column(0))];
+        let condition =
+            Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::Refuse)), args);
+        Ok(Named { rel: Rel::Filter { input: Box::new(any), condition }, scope })
     }
 
     /// The `ORDER BY` and `LIMIT` of a `VALUES` or a set operation.
@@ -414,6 +443,17 @@ impl Binder<'_> {
         }
         Ok(Some(count).filter(|count| *count != Expr::NULL))
     }
+}
+
+/// Whether `select` reads `name` first, and so has rows only if that has.
+fn starts_from(select: &pg::SelectStmt, name: &str) -> bool {
+    let mut item = select.from_clause.first().and_then(|node| node.node.as_ref());
+    while let Some(N::JoinExpr(join)) = item
+        && matches!(join.jointype(), pg::JoinType::JoinInner | pg::JoinType::JoinLeft)
+    {
+        item = join.larg.as_ref().and_then(|node| node.node.as_ref());
+    }
+    matches!(item, Some(N::RangeVar(it)) if it.relname == name && it.schemaname.is_empty())
 }
 
 fn output_named(outputs: &[Output], name: &str, clause: &str) -> SqlResult<Option<usize>> {

@@ -34,6 +34,8 @@ pub(crate) fn type_named(name: &pg::TypeName) -> SqlResult<(Type, i32)> {
     let text = ast::builtin_name(&name.names)?;
     let ty = match Type::from_name(text) {
         Some(ty) => ty,
+        // The catalogs give functions by name, and know none by oid.
+        None if text == "regproc" => Type::Name,
         None if postgres::has(Kind::Type, text) => {
             return unsupported(format_args!("the type {text}")).at(name.location);
         }

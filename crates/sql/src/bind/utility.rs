@@ -131,6 +131,14 @@ impl Binder<'_> {
                 }
                 Statement::Nothing { tag: if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" } }
             }
+            N::LockStmt(lock) => {
+                const ACCESS_SHARE: i32 = 1;
+                refuse(&[(lock.mode != ACCESS_SHARE, "LOCK in any mode but ACCESS SHARE")])?;
+                for relation in each!(RangeVar, lock.relations) {
+                    self.table(relation)?;
+                }
+                Statement::HoldTables
+            }
             // Pools send this to reset a connection. There is never anything for it to undo.
             N::UnlistenStmt(_) => Statement::Nothing { tag: "UNLISTEN" },
 

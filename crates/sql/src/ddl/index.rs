@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use pg_query::protobuf::SortBy;
 use tributary_schema::{
-    Definition, Index, IndexKey, IndexPart, IndexText, Input, Placement, SortKey, Source, SourceId,
-    Table, TableId,
+    Catalog, Definition, Index, IndexKey, IndexPart, IndexText, Input, Placement, SortKey, Source,
+    SourceId, Table, TableId,
 };
 use tributary_value::{Direction, Expr, SqlResult};
 
@@ -20,17 +20,29 @@ use crate::bind::{Binder, check_collation, column_of, direction};
 use crate::error::{bail, refuse};
 use crate::spelling::write_expression;
 
+/// Builds the indexes of a catalog that only describes them, as one from a backup does.
+pub fn build_indexes(catalog: &Catalog) -> Catalog {
+    let mut editor = Editor::new(catalog);
+    for (name, text) in catalog.texts.indexes.iter().filter(|(_, text)| !text.unique) {
+        if let Some(elements) = built_elements(text) {
+            editor.build_index(text.table, name.clone(), &elements);
+        }
+    }
+    editor.catalog
+}
+
 impl Editor {
+    fn build_index(&mut self, id: TableId, name: String, elements: &[(usize, Direction)]) {
+        let source = self.source(definition(self.table(id), elements));
+        let columns = elements.iter().map(|(column, _)| *column).collect();
+        self.annotate(id).indexes.push(Index { name, columns, source });
+    }
+
     pub(super) fn create_index(&mut self, index: &pg::IndexStmt) -> SqlResult<()> {
         let id = self.existing_table(required(&index.relation)?)?;
         let text = self.index_text(id, index)?;
-        let elements: Vec<_> = text
-            .parts
-            .iter()
-            .map_while(|part| Some((plain_column(part)?, part.direction)))
-            .collect();
+        let (elements, built) = (plain_elements(&text), built_elements(&text));
         let columns: Vec<_> = elements.iter().map(|(column, _)| *column).collect();
-        let is_built = matches!(&*text.method, "btree" | "hash") && !elements.is_empty();
         if index.unique {
             refuse(&[
                 (text.method != "btree", &format!("a unique index USING {}", text.method)),
@@ -43,7 +55,7 @@ impl Editor {
             ])?;
             check_unique(self.table(id), &columns)?;
         }
-        if is_built {
+        if built.is_some() {
             check_indexable(self.table(id), &columns)?;
         }
         if !index.idxname.is_empty() && !self.is_new(&index.idxname, index.if_not_exists)? {
@@ -53,9 +65,8 @@ impl Editor {
         self.catalog.texts.indexes.insert(name.clone(), text);
         if index.unique {
             self.add_unique(id, name, columns);
-        } else if is_built {
-            let source = self.source(definition(self.table(id), &elements));
-            self.annotate(id).indexes.push(Index { name, columns, source });
+        } else if let Some(elements) = built {
+            self.build_index(id, name, &elements);
         } else {
             self.notice(format!("index \"{name}\" is recorded but not built: only a B-tree or hash index that starts with a column is"));
         }
@@ -137,6 +148,16 @@ fn part(key: IndexKey, element: &pg::IndexElem) -> SqlResult<IndexPart> {
     };
     let class = ast::names(&element.opclass).pop().map(str::to_owned);
     Ok(IndexPart { key, class, direction: direction(&by)? })
+}
+
+fn plain_elements(text: &IndexText) -> Vec<(usize, Direction)> {
+    text.parts.iter().map_while(|part| Some((plain_column(part)?, part.direction))).collect()
+}
+
+/// `None` if the index is only recorded.
+fn built_elements(text: &IndexText) -> Option<Vec<(usize, Direction)>> {
+    let is_ordinary = matches!(&*text.method, "btree" | "hash");
+    Some(plain_elements(text)).filter(|elements| is_ordinary && !elements.is_empty())
 }
 
 fn plain_column(part: &IndexPart) -> Option<usize> {

@@ -15,6 +15,7 @@ mod sequence;
 mod table;
 mod texts;
 mod view;
+mod view_text;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use tributary_schema::{Catalog, Constraint, Table, TableId};
 use tributary_value::{SqlResult, Value, Zone};
 
 pub use self::follow_up::{FollowUp, Task};
+pub use self::index::build_indexes;
 pub use self::sequence::restart_sequence;
 use crate::Parsed;
 use crate::ast::{self, N, pg};
@@ -116,6 +118,9 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
         _ => unreachable!("`Ddl::new` admits only these"),
     };
     outcome.map_err(|error| ddl.parsed.locate(error))?;
+    if ddl.tag == "ALTER TABLE" {
+        editor.keep_view_texts(catalog);
+    }
     let follow_up = editor.follow_up(catalog);
     let notices = std::mem::take(&mut editor.notices);
     Ok(Applied { catalog: editor.finish(), notices, follow_up })

@@ -28,6 +28,12 @@ impl Editor {
             "a view with a timestamptz that has no offset",
         )?;
         name_columns(&mut new.query, &ast::names(&view.aliases))?;
+        if !view.aliases.is_empty() {
+            // The text is all that tools see of it.
+            let quoted = |name: &&str| format!("\"{}\"", name.replace('"', "\"\""));
+            let names: Vec<_> = ast::names(&view.aliases).iter().map(quoted).collect();
+            new.sql = format!("SELECT * FROM ({}\n) AS named ({})", new.sql, names.join(", "));
+        }
         let View { query, views, .. } = &new;
         match self.catalog.views.get(name).filter(|_| view.replace) {
             Some(old) if !query.columns.starts_with(&old.query.columns) => {

@@ -1,4 +1,4 @@
-//! Getting data in and out: `backup`, `restore` and `import`.
+//! Getting data in and out: `backup`, `restore`, `import` and `pg_dump`.
 
 use std::process::{Command, Output};
 use std::sync::Arc;
@@ -203,4 +203,57 @@ async fn an_import_equals_one_snapshot_of_its_source_and_lists_the_rest() {
     assert!(String::from_utf8_lossy(&partly.stdout).contains("table matrices: left out"));
     assert_eq!(refusal(&target, "TABLE matrices").await, SqlState::UNDEFINED_TABLE);
     assert_eq!(rows(&target, "TABLE plain").await, ["1"]);
+}
+
+const DUMPED: [&str; 12] = [
+    "SELECT count(*), sum(balance) FROM accounts",
+    "TABLE kinds",
+    "TABLE \"Odd Name\"",
+    "TABLE people",
+    "TABLE posts",
+    "TABLE keyless",
+    "TABLE a_later_view",
+    "TABLE totals",
+    "TABLE as_it_was",
+    "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'",
+    "SELECT conname, contype, convalidated FROM pg_constraint WHERE connamespace = 'public'::regnamespace",
+    "SELECT table_name, column_name, data_type, is_nullable, is_identity FROM information_schema.columns
+     WHERE table_schema = 'public'",
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_pg_dump_writes_under_transfers_restores_into_postgresql() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(3));
+    let (source, target) = (cluster.connect(0).await, connect(&url_of(&postgres)).await.unwrap());
+    run_each(&source, include_str!("dump.sql")).await;
+    let transfers = Transfers::default();
+    transfers.add(cluster.connect(1).await, 5000);
+
+    let run = async |program: &str, arguments: Vec<String>| {
+        let mut command = Command::new(Postgres::binary(program));
+        command.args(arguments);
+        let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    };
+    for (format, restorer) in [("plain", "psql"), ("custom", "pg_restore")] {
+        let file = cluster.dir().join(format).display().to_string();
+        run("pg_dump", vec![format!("-OF{format}"), format!("-f{file}"), cluster.url(0)]).await;
+        target.batch_execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public").await.unwrap();
+        let flags = match restorer {
+            "psql" => ["-XvON_ERROR_STOP=1".into(), format!("-f{file}")],
+            _ => ["-O".into(), file],
+        };
+        run(restorer, [format!("-d{}", url_of(&postgres))].into_iter().chain(flags).collect())
+            .await;
+        for sql in DUMPED {
+            assert_eq!(rows(&target, sql).await, rows(&source, sql).await, "{sql}");
+        }
+        // Each takes a number that no restored row has.
+        rows(&target, "INSERT INTO people DEFAULT VALUES; INSERT INTO posts (author) VALUES (1)")
+            .await;
+        assert_eq!(rows(&target, "SELECT nextval('unused')").await, ["7"]);
+        assert!(
+            rows(&target, "SELECT FROM pg_namespace WHERE nspname = 'tributary'").await.is_empty()
+        );
+    }
 }

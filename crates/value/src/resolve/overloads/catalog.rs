@@ -53,6 +53,7 @@ impl Table<'_> {
         self.add("pg_encoding_to_char", &[Int4], Name, EncodingName);
         self.add("current_schemas", &[Bool], Array(Element::Name), CurrentSchemas);
         self.add("quote_ident", &[Text], Text, QuoteIdentifier);
+        self.add("quote_literal", &[Text], Text, QuoteLiteral);
         self.absent_objects();
         self.vector_functions();
     }
@@ -65,6 +66,7 @@ impl Table<'_> {
         self.add("obj_description shobj_description", &[Oid, Name], Text, constant(Value::Null));
         self.add("col_description", &[Oid, Int4], Text, constant(Value::Null));
         self.add("pg_get_triggerdef pg_get_ruledef", &[Oid, Bool], Text, constant(Value::Null));
+        self.add("acldefault", &[Char, Oid], Array(Element::Text), constant(Value::array([])));
         self.add("pg_partition_ancestors", &[Oid], Oid, constant(Value::array([])));
         self.add("pg_relation_is_publishable", &[Oid], Bool, constant(false.into()));
         self.add("pg_is_in_recovery", &[], Bool, constant(false.into()));

@@ -1,0 +1,246 @@
+//! Between a backup's definitions and this version's catalog.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tributary_schema::{self as schema, Catalog, SequenceId, TableId};
+use tributary_value::Direction;
+
+use super::*;
+
+impl Definitions {
+    pub fn of(catalog: &Catalog, drawn: &BTreeMap<SequenceId, u64>) -> Self {
+        // Any other hidden table means something only in the cluster that has it.
+        let visible = catalog.tables.values().filter(|table| !table.hidden);
+        let claims = visible.clone().flat_map(|table| &table.uniques).map(|unique| unique.claims);
+        let tables: BTreeSet<TableId> = visible.map(|table| table.id).chain(claims).collect();
+        let cache = |it: &Arc<schema::Cache>| Cache {
+            name: it.name.clone(),
+            sql: it.sql.clone(),
+            query: it.query.clone(),
+        };
+        Self {
+            last_id: catalog.last_id,
+            tables: tables.iter().map(|id| Table::of(&catalog.tables[id])).collect(),
+            caches: catalog.caches.values().map(cache).collect(),
+            views: catalog.views.values().map(|view| View::of(view)).collect(),
+            sequences: catalog.sequences.values().map(|sequence| Sequence::of(sequence)).collect(),
+            drawn: drawn.iter().map(|(id, count)| (id.0, *count)).collect(),
+            notes: Notes::of(catalog),
+        }
+    }
+
+    /// A catalog of only the tables, without their indexes.
+    pub fn tables(&self) -> Catalog {
+        let mut catalog = Catalog { last_id: self.last_id, ..Catalog::default() };
+        for table in self.tables.iter().cloned().map(Table::restored) {
+            catalog.tables.insert(table.id, Arc::new(table));
+        }
+        catalog
+    }
+
+    /// The whole catalog, with indexes and caches as this version makes them.
+    pub fn catalog(&self) -> Result<Catalog> {
+        let mut catalog = self.tables();
+        for view in self.views.iter().cloned().map(View::restored) {
+            catalog.views.insert(view.name.clone(), Arc::new(view));
+        }
+        for sequence in self.sequences.iter().cloned().map(Sequence::restored) {
+            catalog.sequences.insert(sequence.id, Arc::new(sequence));
+        }
+        self.notes.clone().restore(&mut catalog);
+        let mut catalog = tributary_sql::build_indexes(&catalog);
+        for Cache { name, sql, query } in &self.caches {
+            catalog = tributary_plan::create_cache(&catalog, name, sql, query.clone())
+                .with_context(|| format!("cannot plan the cache {name}"))?;
+        }
+        Ok(catalog)
+    }
+
+    pub fn drawn(&self) -> BTreeMap<SequenceId, u64> {
+        self.drawn.iter().map(|(id, count)| (SequenceId(*id), *count)).collect()
+    }
+}
+
+impl Table {
+    fn of(table: &schema::Table) -> Self {
+        let schema::Table { id, name, columns, key, key_name, checks, uniques, hidden, .. } =
+            table.clone();
+        let column = |schema::Column { name, ty, modifier, not_null, default, missing, hidden }| {
+            Column { name, ty, modifier, not_null, default, missing, hidden }
+        };
+        let unique =
+            |schema::Unique { name, columns, claims }| Unique { name, columns, claims: claims.0 };
+        let columns = columns.into_iter().map(column).collect();
+        let checks = checks.into_iter().map(|check| (check.name, check.condition)).collect();
+        let uniques = uniques.into_iter().map(unique).collect();
+        Self { id: id.0, name, columns, key, key_name, checks, uniques, hidden }
+    }
+
+    fn restored(self) -> schema::Table {
+        let Self { id, name, columns, key, key_name, checks, uniques, hidden } = self;
+        let column = |Column { name, ty, modifier, not_null, default, missing, hidden }| {
+            schema::Column { name, ty, modifier, not_null, default, missing, hidden }
+        };
+        let check = |(name, condition)| schema::Check { name, condition };
+        let unique = |Unique { name, columns, claims }| schema::Unique {
+            name,
+            columns,
+            claims: TableId(claims),
+        };
+        schema::Table {
+            id: TableId(id),
+            name,
+            // The restore stages its tables at revision 0.
+            revision: 1,
+            columns: columns.into_iter().map(column).collect(),
+            key,
+            key_name,
+            checks: checks.into_iter().map(check).collect(),
+            uniques: uniques.into_iter().map(unique).collect(),
+            indexes: Vec::new(),
+            hidden,
+        }
+    }
+}
+
+impl View {
+    fn of(view: &schema::View) -> Self {
+        let schema::View { name, sql, query, views, reads_zone } = view.clone();
+        Self { name, sql, query, views, reads_zone }
+    }
+
+    fn restored(self) -> schema::View {
+        let Self { name, sql, query, views, reads_zone } = self;
+        schema::View { name, sql, query, views, reads_zone }
+    }
+}
+
+impl Sequence {
+    fn of(sequence: &schema::Sequence) -> Self {
+        let schema::Sequence { id, name, start, first, increment, owner, identity } =
+            sequence.clone();
+        let owner = owner.map(|(table, column)| (table.0, column));
+        let identity = identity.map(|identity| match identity {
+            schema::Identity::Always => Identity::Always,
+            schema::Identity::ByDefault => Identity::ByDefault,
+        });
+        Self { id: id.0, name, start, first, increment, owner, identity }
+    }
+
+    fn restored(self) -> schema::Sequence {
+        let Self { id, name, start, first, increment, owner, identity } = self;
+        let owner = owner.map(|(table, column)| (TableId(table), column));
+        let identity = identity.map(|identity| match identity {
+            Identity::Always => schema::Identity::Always,
+            Identity::ByDefault => schema::Identity::ByDefault,
+        });
+        schema::Sequence { id: SequenceId(id), name, start, first, increment, owner, identity }
+    }
+}
+
+impl Notes {
+    fn of(catalog: &Catalog) -> Self {
+        let declaration = |schema::Declaration { table, name, columns, references }| {
+            let references = references.map(|(table, columns): (TableId, _)| (table.0, columns));
+            Declaration { table: table.0, name, columns, references }
+        };
+        let unvalidated = |(table, constraint): (TableId, _)| match constraint {
+            schema::Constraint::NotNull(column) => (table.0, Constraint::NotNull(column)),
+            schema::Constraint::Check(name) => (table.0, Constraint::Check(name)),
+            schema::Constraint::Unique(claims) => (table.0, Constraint::Unique(claims.0)),
+        };
+        let schema::Texts { defaults, constraints, indexes } = &catalog.texts;
+        Self {
+            roles: catalog.roles.iter().map(|(name, it)| (name.clone(), Role::of(it))).collect(),
+            declarations: catalog.declarations.iter().cloned().map(declaration).collect(),
+            unvalidated: catalog.unvalidated.iter().cloned().map(unvalidated).collect(),
+            provisional: catalog.provisional.iter().map(|(table, at)| (table.0, *at)).collect(),
+            defaults: defaults
+                .iter()
+                .map(|((table, at), it)| ((table.0, *at), (it.sql.clone(), it.reads_zone)))
+                .collect(),
+            constraints: constraints
+                .iter()
+                .map(|((table, name), sql)| ((table.0, name.clone()), sql.clone()))
+                .collect(),
+            indexes: indexes.iter().map(|(name, it)| (name.clone(), Index::of(it))).collect(),
+        }
+    }
+
+    fn restore(self, catalog: &mut Catalog) {
+        let declaration = |Declaration { table, name, columns, references }| {
+            let references = references.map(|(table, columns)| (TableId(table), columns));
+            schema::Declaration { table: TableId(table), name, columns, references }
+        };
+        let unvalidated = |(table, constraint)| match constraint {
+            Constraint::NotNull(column) => (TableId(table), schema::Constraint::NotNull(column)),
+            Constraint::Check(name) => (TableId(table), schema::Constraint::Check(name)),
+            Constraint::Unique(id) => (TableId(table), schema::Constraint::Unique(TableId(id))),
+        };
+        let default = |((table, at), (sql, reads_zone))| {
+            ((TableId(table), at), schema::DefaultText { sql, reads_zone })
+        };
+        let constraint = |((table, name), sql)| ((TableId(table), name), sql);
+        catalog.roles = self.roles.into_iter().map(|(name, it)| (name, it.restored())).collect();
+        catalog.declarations = self.declarations.into_iter().map(declaration).collect();
+        catalog.unvalidated = self.unvalidated.into_iter().map(unvalidated).collect();
+        catalog.provisional =
+            self.provisional.into_iter().map(|(table, at)| (TableId(table), at)).collect();
+        catalog.texts = schema::Texts {
+            defaults: self.defaults.into_iter().map(default).collect(),
+            constraints: self.constraints.into_iter().map(constraint).collect(),
+            indexes: self.indexes.into_iter().map(|(name, it)| (name, it.restored())).collect(),
+        };
+    }
+}
+
+impl Role {
+    fn of(role: &schema::Role) -> Self {
+        let access = match role.access {
+            schema::Access::ReadOnly => Access::ReadOnly,
+            schema::Access::ReadWrite => Access::ReadWrite,
+            schema::Access::Admin => Access::Admin,
+        };
+        Self { id: role.id, access, verifier: role.verifier.clone().map(|secret| secret.0) }
+    }
+
+    fn restored(self) -> schema::Role {
+        let access = match self.access {
+            Access::ReadOnly => schema::Access::ReadOnly,
+            Access::ReadWrite => schema::Access::ReadWrite,
+            Access::Admin => schema::Access::Admin,
+        };
+        schema::Role { id: self.id, access, verifier: self.verifier.map(schema::Secret) }
+    }
+}
+
+impl Index {
+    fn of(index: &schema::IndexText) -> Self {
+        let schema::IndexText { table, unique, method, parts, predicate, reads } = index.clone();
+        let part = |schema::IndexPart { key, class, direction }| {
+            let key = match key {
+                schema::IndexKey::Column(column) => IndexKey::Column(column),
+                schema::IndexKey::Expression(sql) => IndexKey::Expression(sql),
+            };
+            let Direction { descending, nulls_first } = direction;
+            IndexPart { key, class, descending, nulls_first }
+        };
+        let parts = parts.into_iter().map(part).collect();
+        Self { table: table.0, unique, method, parts, predicate, reads }
+    }
+
+    fn restored(self) -> schema::IndexText {
+        let Self { table, unique, method, parts, predicate, reads } = self;
+        let part = |IndexPart { key, class, descending, nulls_first }| {
+            let key = match key {
+                IndexKey::Column(column) => schema::IndexKey::Column(column),
+                IndexKey::Expression(sql) => schema::IndexKey::Expression(sql),
+            };
+            schema::IndexPart { key, class, direction: Direction { descending, nulls_first } }
+        };
+        let parts = parts.into_iter().map(part).collect();
+        schema::IndexText { table: TableId(table), unique, method, parts, predicate, reads }
+    }
+}

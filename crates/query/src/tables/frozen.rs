@@ -1,0 +1,76 @@
+//! Tables held still at one epoch, so that a scan of them may take any time.
+//!
+//! That involves every node, so it is put off until the first scan. The replicas let go when this is
+//! dropped, or a lease after this node has died.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{OnceCell, oneshot};
+use tributary_epoch::Epoch;
+use tributary_schema::{Table, TableId};
+use tributary_shard::{Purpose, Snapshot};
+use tributary_value::{SqlError, SqlResult, row};
+
+use super::Batches;
+use crate::Engine;
+
+pub(crate) struct Frozen {
+    engine: Engine,
+    epoch: Epoch,
+    tables: Vec<TableId>,
+    lease: OnceCell<Lease>,
+}
+
+struct Lease {
+    snapshot: Arc<Snapshot>,
+    /// Dropping it ends the task that keeps the lease.
+    _keeper: oneshot::Sender<()>,
+}
+
+impl Frozen {
+    pub fn new(engine: &Engine, epoch: Epoch, tables: Vec<TableId>) -> Self {
+        Self { engine: engine.clone(), epoch, tables, lease: OnceCell::new() }
+    }
+
+    pub fn has(&self, table: TableId) -> bool {
+        self.tables.contains(&table)
+    }
+
+    /// The first call must come while the shards still remember the epoch.
+    pub async fn snapshot(&self) -> SqlResult<&Snapshot> {
+        Ok(&self.lease.get_or_try_init(|| self.freeze()).await?.snapshot)
+    }
+
+    async fn freeze(&self) -> SqlResult<Lease> {
+        let (host, cluster) = (self.engine.host(), self.engine.cluster());
+        let (membership, time) = (Arc::clone(&cluster.membership()), (cluster.id(), self.epoch));
+        let taken = Snapshot::take(host, &membership, time, self.tables.clone(), Purpose::Export);
+        let snapshot = Arc::new(taken.await.map_err(SqlError::refused)?);
+        let ((_keeper, dropped), kept) = (oneshot::channel(), snapshot.clone());
+        host.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = dropped => kept.release().await,
+                never = kept.keep_leases() => match never {},
+            }
+        });
+        Ok(Lease { snapshot, _keeper })
+    }
+
+    /// Every row of `table`, cut to `width`.
+    pub fn scan(&self, table: Arc<Table>, width: usize) -> Batches<'_> {
+        let id = table.id;
+        let pages = stream::once(self.snapshot())
+            .map_ok(move |snapshot| snapshot.rows(vec![id]).map_err(SqlError::refused))
+            .try_flatten();
+        let decode = move |stored: &Bytes| {
+            let mut row = row::decode(stored)?;
+            row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
+            row.truncate(width);
+            Ok(row)
+        };
+        pages.map(move |page| page?.1.iter().map(&decode).collect()).boxed()
+    }
+}

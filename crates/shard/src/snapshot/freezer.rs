@@ -1,0 +1,130 @@
+//! The replicas that a node holds frozen for snapshots.
+//!
+//! A frozen replica keeps the store from reclaiming what is overwritten. Invariant: it is let go
+//! within a lease of the last word from its reader. That can fail the reader, and never misleads it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
+use tributary_epoch::{Cluster, ShardId};
+use tributary_host::{Host, Request};
+
+use super::{Freeze, Purpose, Read, Release, Renew, Reply};
+use crate::{Frozen, Page, Shards};
+
+pub(super) const LEASE: Duration = Duration::from_secs(30);
+/// How long a replica has to reach the epoch. Others can stand in for one that does not.
+pub(super) const CATCH_UP: Duration = Duration::from_secs(2);
+/// A restore applies one page at a time, and its shard applies nothing else meanwhile.
+const PAGE_BYTES: usize = 128 << 10;
+/// How many pages a node reads at once. The others wait, and are few: see [`Purpose::limit`].
+const READS: usize = 8;
+const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
+
+struct Hold {
+    purpose: Purpose,
+    replicas: BTreeMap<ShardId, Arc<Frozen>>,
+    until: Instant,
+}
+
+#[derive(Clone)]
+struct Freezer {
+    host: Host,
+    cluster: Cluster,
+    shards: Shards,
+    holds: Arc<Mutex<BTreeMap<u64, Hold>>>,
+    reads: Arc<Semaphore>,
+}
+
+fn count(holds: &BTreeMap<u64, Hold>, purpose: Purpose) -> usize {
+    holds.values().filter(|hold| hold.purpose == purpose).count()
+}
+
+pub(crate) fn serve(host: Host, cluster: Cluster, shards: Shards) {
+    let (holds, reads) = (Arc::default(), Semaphore::new(READS).into());
+    let freezer = Freezer { host, cluster, shards, holds, reads };
+    for (purpose, name, help) in [
+        (Purpose::Backup, "tributary_backups", "Backups for which this node holds snapshots."),
+        (Purpose::Export, "tributary_exports", "Clients for which this node holds snapshots."),
+    ] {
+        let holds = freezer.holds.clone();
+        freezer.host.metrics().gauge_fn(name, help, move || count(&holds.lock(), purpose) as f64);
+    }
+    freezer.answer(Freezer::freeze);
+    freezer.answer(Freezer::read);
+    freezer.answer(async |this, Renew(id)| {
+        this.holds.lock().get_mut(&id).ok_or(NOT_HELD)?.until = Instant::now() + LEASE;
+        Ok(())
+    });
+    freezer.answer(async |this, Release(id)| {
+        this.holds.lock().remove(&id);
+        Ok(())
+    });
+}
+
+impl Freezer {
+    fn answer<R: Request, F>(&self, handle: impl Fn(Freezer, R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let this = self.clone();
+        self.host.on_request(move |_, request: R, responder| {
+            let work = handle(this.clone(), request);
+            this.host.spawn(async move { responder.reply(work.await) });
+        });
+    }
+
+    async fn freeze(self, request: Freeze) -> Reply<Vec<(ShardId, RangeInclusive<u32>)>> {
+        let Freeze { id, purpose, cluster, epoch, ref tables } = request;
+        if self.cluster.id() != cluster {
+            return Err("it is of another cluster".into());
+        }
+        self.reserve(id, purpose)?;
+        let (node, membership) = (self.cluster.node_id(), Arc::clone(&self.cluster.membership()));
+        let here = membership.shards().filter(|shard| shard.replication.involves(node));
+        let shards = &self.shards;
+        let freeze = |shard| async move {
+            let frozen = timeout(CATCH_UP, shards.freeze(shard, epoch, tables)).await.ok()??;
+            Some((shard, Arc::new(frozen)))
+        };
+        let frozen = join_all(here.map(|shard| freeze(shard.id)).collect::<Vec<_>>()).await;
+        let frozen: BTreeMap<_, _> = frozen.into_iter().flatten().collect();
+        let list = frozen.iter().map(|(shard, it)| (*shard, it.hashes().clone())).collect();
+        self.holds.lock().get_mut(&id).ok_or(NOT_HELD)?.replicas = frozen;
+        Ok(list)
+    }
+
+    fn reserve(&self, id: u64, purpose: Purpose) -> Reply<()> {
+        let mut holds = self.holds.lock();
+        let (limit, readers) = purpose.limit();
+        if count(&holds, purpose) >= limit {
+            return Err(format!("{limit} {readers} are already running"));
+        }
+        holds
+            .insert(id, Hold { purpose, replicas: BTreeMap::new(), until: Instant::now() + LEASE });
+        self.host.spawn(self.clone().expire(id));
+        Ok(())
+    }
+
+    async fn expire(self, id: u64) {
+        let until = || self.holds.lock().get(&id).map(|hold| hold.until);
+        while let Some(until) = until().filter(|until| *until > Instant::now()) {
+            sleep_until(until).await;
+        }
+        self.holds.lock().remove(&id);
+    }
+
+    async fn read(self, Read { id, shard, table, from }: Read) -> Reply<Page> {
+        let _turn = self.reads.acquire().await;
+        let replica = self.holds.lock().get(&id).and_then(|it| it.replicas.get(&shard).cloned());
+        let replica = replica.ok_or(NOT_HELD)?;
+        let page = move || replica.page(table, from.as_deref(), PAGE_BYTES);
+        self.host.blocking(page).await.map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,214 @@
+//! Whole tables at one epoch, for as long as it takes to read them: for backups and `COPY … TO`.
+//!
+//! An ordinary read can go back only a few seconds. So a [`Snapshot`] has every replica freeze the
+//! tables, and then reads each shard from any of its own. They all freeze the same rows in the same
+//! order, so a read that fails carries on at another.
+//!
+//! Invariant: nothing is ever frozen later. If a shard's last frozen replica is lost, so is the snapshot.
+
+mod freezer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use tributary_epoch::{Epoch, Membership, ShardId};
+use tributary_host::{Address, Host, Lane, Message, Request};
+use tributary_schema::TableId;
+
+pub(crate) use self::freezer::serve;
+use self::freezer::{CATCH_UP, LEASE};
+use crate::Page;
+
+/// How many times each replica is asked for a page, before the read fails.
+const READ_ROUNDS: usize = 5;
+const RETRY: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const PAGES_IN_FLIGHT: usize = 8;
+
+/// The error is for a person to read.
+type Reply<T> = Result<T, String>;
+
+/// Each has an allowance of its own, so that no client can keep a backup from being taken.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Backup,
+    Export,
+}
+
+impl Purpose {
+    /// How many a node holds at once, and what to call them.
+    fn limit(self) -> (usize, &'static str) {
+        match self {
+            Purpose::Backup => (4, "backups"),
+            Purpose::Export => (64, "exports"),
+        }
+    }
+}
+
+/// Freezes what it can of the node's replicas, and lists those.
+#[derive(Clone, Serialize, Deserialize)]
+struct Freeze {
+    id: u64,
+    purpose: Purpose,
+    cluster: u64,
+    epoch: Epoch,
+    tables: Vec<TableId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Renew(u64);
+
+#[derive(Serialize, Deserialize)]
+struct Release(u64);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Read {
+    id: u64,
+    shard: ShardId,
+    table: TableId,
+    from: Option<Bytes>,
+}
+
+macro_rules! requests {
+    ($($request:ident($name:literal, $lane:ident) -> $response:ty;)*) => {$(
+        impl Message for $request {
+            const NAME: &'static str = $name;
+            const LANE: Lane = Lane::$lane;
+        }
+
+        impl Request for $request {
+            type Response = Reply<$response>;
+        }
+    )*};
+}
+
+requests! {
+    Freeze("snapshot.freeze", Data) -> Vec<(ShardId, RangeInclusive<u32>)>;
+    Renew("snapshot.renew", Data) -> ();
+    Release("snapshot.release", Data) -> ();
+    Read("snapshot.read", Bulk) -> Page;
+}
+
+async fn ask<R, T>(host: &Host, node: &Address, request: R, patience: Duration) -> Reply<T>
+where
+    R: Request<Response = Reply<T>>,
+{
+    let reply = host.call(node, request, patience).await.map_err(|error| error.to_string());
+    reply.flatten().map_err(|why| format!("{node}: {why}"))
+}
+
+/// It lasts while [`Snapshot::keep_leases`] runs. Its holder need not be a node.
+pub struct Snapshot {
+    host: Host,
+    id: u64,
+    /// The nodes that may have frozen something.
+    asked: BTreeSet<Address>,
+    /// For every shard, the nodes that did.
+    holders: BTreeMap<ShardId, Vec<Address>>,
+}
+
+impl Snapshot {
+    /// Freezes `tables` at a recent epoch of a cluster. An election, a split or a `DROP TABLE` can
+    /// make this fail, and then a newer epoch may do.
+    pub async fn take(
+        host: &Host,
+        membership: &Membership,
+        (cluster, epoch): (u64, Epoch),
+        tables: Vec<TableId>,
+        purpose: Purpose,
+    ) -> Result<Self, String> {
+        let replicas = membership.shards().flat_map(|shard| &shard.replication.replicas);
+        let live = replicas.filter(|node| membership.is_live(**node));
+        let asked: BTreeSet<_> =
+            live.filter_map(|node| membership.address(*node)).cloned().collect();
+        let request = Freeze { id: host.random(), purpose, cluster, epoch, tables };
+        let calls = asked.iter().map(|node| ask(host, node, request.clone(), 2 * CATCH_UP));
+        let answers = join_all(calls.collect::<Vec<_>>()).await;
+
+        let mut holders: BTreeMap<_, _> = membership.shards().map(|it| (it.id, vec![])).collect();
+        let mut complaint = "they are down or behind, or the epoch is too old".to_owned();
+        for (node, answer) in asked.iter().zip(answers) {
+            for (shard, hashes) in answer.map_err(|why| complaint = why).unwrap_or_default() {
+                // The shards of one membership cover every hash once, so these must be just those.
+                if membership.shard(shard).is_some_and(|info| info.hashes == hashes) {
+                    holders.entry(shard).or_default().push(node.clone());
+                }
+            }
+        }
+        let snapshot = Self { host: host.clone(), id: request.id, asked, holders };
+        let Some((shard, _)) = snapshot.holders.iter().find(|(_, nodes)| nodes.is_empty()) else {
+            return Ok(snapshot);
+        };
+        snapshot.release().await;
+        Err(format!("no replica of shard {} can be read: {complaint}", shard.0))
+    }
+
+    pub async fn keep_leases(&self) -> Infallible {
+        loop {
+            sleep(LEASE / 10).await;
+            let renew = |node| self.host.call(node, Renew(self.id), CALL_TIMEOUT);
+            join_all(self.asked.iter().map(renew).collect::<Vec<_>>()).await;
+        }
+    }
+
+    pub async fn release(&self) {
+        let release = |node| self.host.call(node, Release(self.id), RETRY);
+        join_all(self.asked.iter().map(release).collect::<Vec<_>>()).await;
+    }
+
+    /// Pages of rows as they are stored, in no useful order. Only a few are read ahead.
+    pub fn rows(
+        &self,
+        tables: Vec<TableId>,
+    ) -> BoxStream<'_, Result<(TableId, Vec<Bytes>), String>> {
+        let shards: Vec<ShardId> = self.holders.keys().copied().collect();
+        let id = self.id;
+        let parts = tables.into_iter().flat_map(move |table| {
+            shards.clone().into_iter().map(move |shard| Read { id, shard, table, from: None })
+        });
+        let pages = stream::try_unfold(
+            (parts, FuturesUnordered::new()),
+            move |(mut parts, mut pages)| async move {
+                for read in parts.by_ref().take(PAGES_IN_FLIGHT - pages.len()) {
+                    let replica = read.shard.0 as usize;
+                    pages.push(self.read(read, replica));
+                }
+                let Some(result) = pages.next().await else { return Ok(None) };
+                let (read, replica, Page { rows, next }) = result?;
+                let table = read.table;
+                if next.is_some() {
+                    pages.push(self.read(Read { from: next, ..read }, replica));
+                }
+                Ok(Some(((table, rows), (parts, pages))))
+            },
+        );
+        pages.boxed()
+    }
+
+    /// Starts with one of the shard's replicas, and says which one answered.
+    async fn read(&self, read: Read, first: usize) -> Reply<(Read, usize, Page)> {
+        let (holders, mut replica) = (&self.holders[&read.shard], first);
+        loop {
+            let holder = &holders[replica % holders.len()];
+            let page = ask(&self.host, holder, read.clone(), CALL_TIMEOUT).await;
+            let failures = replica - first + 1;
+            match page {
+                Ok(page) => return Ok((read, replica, page)),
+                Err(why) if failures == READ_ROUNDS * holders.len() => {
+                    let shard = read.shard.0;
+                    return Err(format!("every snapshot of shard {shard} is out of reach: {why}"));
+                }
+                Err(_) if failures.is_multiple_of(holders.len()) => sleep(RETRY).await,
+                Err(_) => {}
+            }
+            replica += 1;
+        }
+    }
+}
