@@ -186,9 +186,10 @@ impl Reporter {
         parcel.into_iter().for_each(|parcel| self.node.send(parcel));
     }
 
-    /// Says what the shard weighs, now that its hashes stop at `end`. Costs no epoch.
-    pub fn weighs(&self, end: u32, load: Load) {
-        self.node.send(Parcel::Load(self.line.shard, end, load));
+    /// A way to say later what the shard weighs, now that its hashes stop at `end`. Costs no epoch.
+    pub fn weighs(&self, end: u32) -> impl FnOnce(Load) + use<> {
+        let (node, shard) = (self.node.clone(), self.line.shard);
+        move |load| node.send(Parcel::Load(shard, end, load))
     }
 
     /// The outcomes that the shard must log, unless it already has.

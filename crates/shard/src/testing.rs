@@ -25,12 +25,14 @@ pub struct Setup {
     /// Its `join` is filled in.
     pub config: Config,
     pub options: Options,
+    /// One read of the store in so many needs the disk, or none if it is zero.
+    pub cold_one_in: u64,
 }
 
 impl Default for Setup {
     fn default() -> Self {
         let (config, options) = (Config::default(), Options::default());
-        Self { seed: 0, nodes: 3, shards: 4, replicas: 3, config, options }
+        Self { seed: 0, nodes: 3, shards: 4, replicas: 3, config, options, cold_one_in: 0 }
     }
 }
 
@@ -120,6 +122,7 @@ impl TestCluster {
     }
 
     fn boot(&self, node: usize, store: MemoryStore, log: MemoryLog) -> Slot {
+        store.set_cold(self.setup.cold_one_in);
         let host = self.network.start(Self::address(node));
         let (joined, node) = watch::channel(None);
         let slot = Slot { store: Arc::new(store), log: Arc::new(log), node };

@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use crate::waiting::unless_refused;
 use crate::{Error, Result};
 
 const NOTE: &str = "CORRUPT";
@@ -21,7 +22,8 @@ pub fn check(dir: &Path) -> Result<()> {
 
 /// Leaves a note in `dir` if `result` says that it is corrupt.
 pub fn noting<T>(dir: &Path, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
-    result.map_err(Into::into).inspect_err(|error| {
+    // A read that was refused says nothing of the disk, however it failed.
+    unless_refused(result.map_err(Into::into)).inspect_err(|error| {
         if let Error::Corrupt(reason) = error {
             _ = std::fs::write(dir.join(NOTE), reason);
         }

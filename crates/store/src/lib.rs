@@ -14,6 +14,7 @@ pub mod corruption;
 mod memory;
 mod range;
 mod rocks;
+mod waiting;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use buckets::BucketCache;
 pub use memory::MemoryStore;
 pub use range::{KeyRange, successor};
 pub use rocks::RocksStore;
+pub use waiting::without_waiting;
 
 /// The length of the key prefix that filters are built on.
 pub const PREFIX_LEN: usize = 8;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
+use crate::waiting::need_disk;
 use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, Write};
 
 /// A handle to an imaginary disk. Clones share it.
@@ -21,6 +22,16 @@ struct Disk {
     live: Contents,
     flushed: Contents,
     fault: Option<Error>,
+    /// See [`MemoryStore::set_cold`].
+    cold_one_in: u64,
+    reads: u64,
+}
+
+impl Disk {
+    fn read(&mut self) -> Result<()> {
+        self.reads += 1;
+        if self.reads.is_multiple_of(self.cold_one_in) { need_disk() } else { Ok(()) }
+    }
 }
 
 impl MemoryStore {
@@ -32,7 +43,12 @@ impl MemoryStore {
     /// simulate a crash, or keep it for later as an old disk.
     pub fn crash_image(&self) -> Self {
         let flushed = self.0.lock().flushed.clone();
-        Self(Arc::new(Mutex::new(Disk { live: flushed.clone(), flushed, fault: None })))
+        Self(Arc::new(Mutex::new(Disk { live: flushed.clone(), flushed, ..Disk::default() })))
+    }
+
+    /// Makes one read in so many need the disk, or none if it is zero.
+    pub fn set_cold(&self, one_in: u64) {
+        self.0.lock().cold_one_in = one_in;
     }
 
     /// Makes every write and flush fail from now on, or work again.
@@ -43,7 +59,14 @@ impl MemoryStore {
 
 impl Reader for MemoryStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.0.lock().live.get(key)
+        let mut disk = self.0.lock();
+        disk.read()?;
+        disk.live.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
+        self.0.lock().read()?;
+        self.cursor().scan(start, end, order, visit)
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {

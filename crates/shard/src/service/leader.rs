@@ -275,13 +275,16 @@ impl<'a> Leader<'a> {
     }
 
     fn weigh(&mut self) {
-        let Context { reader, lookups, .. } = self.context;
+        let Context { host, reader, lookups, .. } = self.context;
         let operations = std::mem::take(&mut self.ops) + lookups.swap(0, Relaxed);
         let operations = operations / TRIM_INTERVAL.as_secs();
-        self.reporter.weighs(
-            reader.status().extent.last,
-            Load { bytes: reader.approximate_bytes(), operations },
-        );
+        let (reader, report) = (reader.clone(), self.reporter.weighs(reader.status().extent.last));
+        // The size comes from the files' indexes, which may be on the disk.
+        let waiting = host.clone();
+        host.spawn(async move {
+            let bytes = waiting.blocking(move || reader.approximate_bytes()).await;
+            report(Load { bytes, operations });
+        });
     }
 
     /// Until the sequencer knows of a child, the parent's labels also have to speak for that.

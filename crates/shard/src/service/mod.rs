@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tributary_epoch::{Cluster, Opening, ShardHost, ShardId, ShardInfo};
 use tributary_host::watch;
 use tributary_host::{AbortHandle, Address, CallError, Host};
@@ -27,7 +27,7 @@ use tributary_store::Store;
 pub use self::admission::{Admission, Work, Worth};
 use self::leader::Leader;
 use self::queue::Job;
-use self::reads::ReadCounters;
+use self::reads::{DISK_READERS, ReadCounters};
 use crate::messages::{Canvass, Declined, ForLeader, Relayed, Submit};
 use crate::{Reader, ShardMachine, Shards};
 
@@ -41,6 +41,7 @@ pub(crate) struct Service {
     cluster: Cluster,
     replicas: ArcSwap<FxHashMap<ShardId, Arc<Replica>>>,
     pub admission: Admission,
+    disk_readers: Semaphore,
     counters: ReadCounters,
 }
 
@@ -67,6 +68,7 @@ impl Service {
         let service = Arc::new(Self {
             replicas: ArcSwap::default(),
             admission: Admission::new(host.clone()),
+            disk_readers: Semaphore::new(DISK_READERS),
             counters: ReadCounters::new(host.metrics()),
             host: host.clone(),
             cluster,

@@ -1,14 +1,20 @@
 //! Answering questions from this node's replicas.
 //!
-//! Invariants: a recovering replica answers nothing, and maintenance is never shed.
+//! A question is first tried on the calling thread, from memory. If it needs the disk, it is asked
+//! again on a thread that can wait, and so are many others at once.
+//!
+//! Invariants: a recovering replica answers nothing, maintenance is never shed, and the threads that
+//! answer hits never wait for the disk.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use futures::future::join_all;
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::ShardId;
 use tributary_host::{Counter, Metrics, Responder};
+use tributary_store::without_waiting;
 use tributary_value::SqlState;
 
 use super::{Replica, Service, Work, Worth};
@@ -18,12 +24,17 @@ use crate::{Lane, ReadFailure, Reader, Status};
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
 const PAGE_ROWS: usize = 1024;
+/// How many threads may be waiting for the disk, besides those of maintenance.
+pub(super) const DISK_READERS: usize = 128;
+/// After waiting this long for one of them, a question is refused, since its caller is giving up.
+const DISK_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct ReadCounters {
     fills: Counter,
     maintenance: Counter,
     uncached: Counter,
     pulls: Counter,
+    from_disk: Counter,
 }
 
 impl ReadCounters {
@@ -34,6 +45,7 @@ impl ReadCounters {
             maintenance: lookups("maintenance_lookups", "Key lookups that kept views current."),
             uncached: lookups("uncached_lookups", "Key lookups and pages for uncached statements."),
             pulls: lookups("pulls", "Pulls from change logs that this node's shards answered."),
+            from_disk: lookups("disk_reads", "Batches of lookups that had to wait for the disk."),
         }
     }
 
@@ -71,11 +83,13 @@ impl Service {
         lane: Lane,
     ) -> Result<Answer, Unanswered> {
         let replicas = self.replicas.load();
-        self.answer_from(replicas.get(&shard).ok_or(Unanswered::Absent)?, question, lane)
+        let replica = replicas.get(&shard).ok_or(Unanswered::Absent)?;
+        let answer = without_waiting(|| ask(&replica.reader, question));
+        self.account(replica, question, lane, answer.unwrap_or(Err(ReadFailure::Behind)))
     }
 
-    /// Has the replica here, if there is one, look up this many keys. To learn why it could not,
-    /// [ask](Self::answer) it.
+    /// Has the replica here, if there is one, look up this many keys without waiting. If it could
+    /// not, ask it as any other node would.
     pub fn look_up<T>(
         &self,
         shard: ShardId,
@@ -85,19 +99,21 @@ impl Service {
     ) -> Option<T> {
         let replicas = self.replicas.load();
         let replica = replicas.get(&shard)?;
-        let found = read(&replica.reader)?;
+        let found = without_waiting(|| read(&replica.reader))??;
         self.counters.lookups(lane).add(keys as u64);
         replica.lookups.fetch_add(keys as u64, Relaxed);
         Some(found)
     }
 
-    fn answer_from(
+    /// Counts an answer, or says what a failure means to the caller.
+    fn account(
         &self,
         replica: &Replica,
         question: &Question,
         lane: Lane,
+        answer: Result<Answer, ReadFailure>,
     ) -> Result<Answer, Unanswered> {
-        let answer = ask(&replica.reader, question).map_err(|failure| match failure {
+        let answer = answer.map_err(|failure| match failure {
             ReadFailure::Behind if replica.status.borrow().recovering => Unanswered::Absent,
             // These are this disk's troubles, so the caller should try another.
             ReadFailure::Error(error) if error.state == SqlState::REFUSED => Unanswered::Absent,
@@ -142,32 +158,54 @@ impl Service {
 
     async fn answer_all(&self, read: &Read) -> Vec<Result<Answer, Unanswered>> {
         let now = Instant::now();
-        let mut answers = Vec::with_capacity(read.questions.len());
-        for (shard, question) in &read.questions {
+        let answers = read.questions.iter().map(|(shard, question)| {
             // Without a majority, a replica has no leader to catch up with.
             let may_catch_up = self.cluster.membership().is_available(*shard);
             let until = if may_catch_up { now + CATCH_UP } else { now };
-            answers.push(self.answer_by(until, *shard, question, read.lane).await);
-        }
-        answers
+            self.answer_by(until, *shard, question, read.lane)
+        });
+        join_all(answers).await
     }
 
     async fn answer_by(
         &self,
         until: Instant,
         shard: ShardId,
-        question: &Question,
+        question: &Arc<Question>,
         lane: Lane,
     ) -> Result<Answer, Unanswered> {
         let replica = self.replicas.load().get(&shard).cloned().ok_or(Unanswered::Absent)?;
         loop {
             let progress = replica.reader.progress();
-            let answer = self.answer_from(&replica, question, lane);
+            let answer = match without_waiting(|| ask(&replica.reader, question)) {
+                Some(answer) => answer,
+                None => Box::pin(self.ask_disk(&replica.reader, question, lane)).await?,
+            };
+            let answer = self.account(&replica, question, lane, answer);
             let behind = matches!(answer, Err(Unanswered::Failed(ReadFailure::Behind)));
             if !behind || Instant::now() >= until || timeout_at(until, progress).await.is_err() {
                 return answer;
             }
         }
+    }
+
+    async fn ask_disk(
+        &self,
+        reader: &Reader,
+        question: &Arc<Question>,
+        lane: Lane,
+    ) -> Result<Result<Answer, ReadFailure>, Unanswered> {
+        // Maintenance makes few calls at a time, and must not queue behind a flood of misses.
+        let _turn = match lane {
+            Lane::Maintenance => None,
+            Lane::Fill | Lane::Uncached => {
+                let turn = timeout(DISK_PATIENCE, self.disk_readers.acquire()).await;
+                Some(turn.map_err(|_| Unanswered::Overloaded)?)
+            }
+        };
+        self.counters.from_disk.increment();
+        let (reader, question) = (reader.clone(), question.clone());
+        Ok(self.host.blocking(move || ask(&reader, &question)).await)
     }
 }
 

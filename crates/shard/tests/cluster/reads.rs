@@ -43,6 +43,20 @@ async fn local_lookups_never_wait_and_are_counted_by_lane() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lookups_that_need_the_disk_are_made_elsewhere_and_are_exact() {
+    for cold_one_in in [1, 3] {
+        let setup = Setup { cold_one_in, ..Setup::default() };
+        let (cluster, bank) = Bank::open(setup, 24, definitions()).await;
+        let node = cluster.node(1).await;
+        let before = bank.commit(&node, bank.transfer(0, 0, 1, 5)).await;
+        let after = bank.commit(&node, bank.transfer(1, 1, 2, 3)).await;
+        audit(&node, before).await;
+        audit(&node, after).await;
+        assert!(node.host.metrics().total("tributary_disk_reads_total") > 0.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_replica_costs_one_hedge() {
     let setup = Setup { nodes: 5, shards: 10, ..Setup::default() };
     let (cluster, bank) = Bank::open(setup, 24, definitions()).await;

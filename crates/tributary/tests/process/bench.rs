@@ -35,6 +35,15 @@ fn the_model_agrees_with_postgresql_and_with_tributary_on_every_key() {
     }
 }
 
+#[test]
+fn answers_are_right_when_they_come_from_the_disk() {
+    let (ports, dir) = (Ports::claim(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let flags = format!("--base-port {} --dir {} {SMALL}", ports.base, dir.path().display());
+    let report = report(&mut tributary(&format!("bench --on-disk {flags} {SHORT}")));
+    assert_eq!(report["void"], false);
+    assert!(report["disk_read_bytes_per_second"].as_f64() > Some(0.0));
+}
+
 #[tokio::test]
 async fn a_change_behind_the_models_back_voids_the_run() {
     let cluster = Cluster::start(2);

@@ -1,0 +1,91 @@
+//! Reads that give up rather than wait for the disk.
+//!
+//! RocksDB can confine a read to its own cache, but most of what it lacks is in the kernel's, and
+//! handing such a read to another thread costs several times as much as doing it. Only the kernel
+//! knows which is which. RocksDB offers no hook in Rust for how it reads a file, so this module
+//! defines `pread`, and the linker gives RocksDB that one in place of the C library's. It differs only
+//! inside [`without_waiting`], where it asks the kernel for cached bytes alone. If there are none,
+//! the kernel still starts to fetch them, so that whoever reads them next waits for less.
+//!
+//! Invariant: once a read has been refused, every store operation of that scope fails, whatever
+//! RocksDB made of the refusal. So nothing that is short of a block is returned or cached.
+
+use std::cell::Cell;
+
+use crate::{Error, Result};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    MayWait,
+    MustNotWait,
+    Refused,
+}
+
+thread_local! {
+    static MODE: Cell<Mode> = const { Cell::new(Mode::MayWait) };
+}
+
+/// Runs `read`, whose reads of any store fail at once if they need the disk. If one did, the result
+/// is `None`, and `read` should be repeated on a thread that can wait. It must not write to a store.
+pub fn without_waiting<T>(read: impl FnOnce() -> T) -> Option<T> {
+    let outer = MODE.replace(Mode::MustNotWait);
+    let result = read();
+    (MODE.replace(outer) != Mode::Refused).then_some(result)
+}
+
+/// For a store that is about to need its disk. Fails if that has to be left to another thread.
+pub(crate) fn need_disk() -> Result<()> {
+    if MODE.get() == Mode::MustNotWait {
+        MODE.set(Mode::Refused);
+    }
+    unless_refused(Ok(()))
+}
+
+pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<T> {
+    match MODE.get() {
+        Mode::Refused => Err(Error::Io(String::new())),
+        Mode::MayWait | Mode::MustNotWait => result,
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]
+mod system {
+    use std::ffi::{c_int, c_void};
+    use std::io;
+    use std::os::fd::BorrowedFd;
+
+    use super::{MODE, Mode, need_disk};
+
+    /// # Safety
+    ///
+    /// As for the C library's function of this name.
+    #[unsafe(no_mangle)]
+    unsafe extern "C" fn pread(file: c_int, into: *mut c_void, most: usize, offset: i64) -> isize {
+        // SAFETY: this is the library's other name for the function that the caller meant.
+        let plainly = || unsafe { libc::pread64(file, into, most, offset) };
+        if MODE.get() == Mode::MayWait {
+            return plainly();
+        }
+        let piece = libc::iovec { iov_base: into, iov_len: most };
+        // SAFETY: it writes no more than `pread` would.
+        let read = unsafe { libc::preadv2(file, &piece, 1, offset, libc::RWF_NOWAIT) };
+        // Some kernels say that a file has ended when they mean that they would have to wait.
+        if read > 0 {
+            return read;
+        }
+        let cannot_tell = io::Error::last_os_error().raw_os_error() == Some(libc::EOPNOTSUPP);
+        if read < 0 && cannot_tell && is_in_memory(file) {
+            return plainly();
+        }
+        _ = need_disk();
+        // SAFETY: it is this thread's `errno`.
+        unsafe { *libc::__errno_location() = libc::EAGAIN };
+        -1
+    }
+
+    fn is_in_memory(file: c_int) -> bool {
+        // SAFETY: the caller is reading from it, so it is open.
+        let file = unsafe { BorrowedFd::borrow_raw(file) };
+        rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC)
+    }
+}
