@@ -15,7 +15,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 
 - [Building a cache under load](backfill.md), and [why no entry can stop a log](bounded-entries.md)
 - [Applying writes](shard-apply.md), [reading a shard as it was](shard-reads.md), [reaching shards](shard-access.md)
-- [Transactions without locks](transactions.md), and [where a ranking is kept](rankings.md)
+- [Transactions without locks](transactions.md), [no anomaly that PostgreSQL forbids](isolation.md), and [where a ranking is kept](rankings.md)
 
 **Views**
 

@@ -159,3 +159,20 @@ Each entry says what went wrong, what found it, and the fix.
   `sim/tests/sim/sweeps.rs`.
 - **`DROP TABLE` gave no room back** (store; the same review). The simulator's store is in memory, where a deleted range
   is gone at once, and the history check never looks at a disk. The test is `store/tests/room.rs`.
+- **Lost updates at every isolation level** (transactions; an independent review). `FOR UPDATE` in a write's subquery was
+  ignored, `REPEATABLE READ` overwrote rows that had changed since its snapshot, and a locked row protected no other.
+  [The fixes](isolation.md). *Why they were missed:* the simulator and the history check tested one pattern of isolation,
+  "select these rows, then update them", which the guards handled. Neither had `FOR UPDATE` in a write. And the other two were
+  written down as differences from PostgreSQL, with a test that expected one of them. The tests checked our own
+  description, and nobody had checked the description.
+- **Reads that belonged to no transaction** (sessions; the same review). A pipeline's `SELECT`s before its first write,
+  and a cached `SELECT` before `SET TRANSACTION`, were never checked. *Why they were missed:* every test chose its level
+  in `BEGIN`. The random test of `SERIALIZABLE` drives the engine directly, below the session code that had both bugs.
+- **A search's guard was dropped with its unique index** (transactions; the same review), which allowed write skew under
+  `SERIALIZABLE`. *Why it was missed:* no test ran `DROP INDEX` between a transaction's search and its commit. The one
+  test of DDL under a transaction had only writes, which it is right to drop.
+- **`ROLLBACK TO` forgot what the client had read of its own earlier write** (transactions; the new search for
+  anomalies, in about 1 of 100 histories). Writing that value back could lose another's update. The same mistake had been
+  fixed for `SERIALIZABLE` alone, the only level that had a random test.
+- **No large table could be copied out** (`COPY TO`; an independent review). [The fix](export.md). *Why it was missed:*
+  the simulator's and the history check's tables are far below the limit, and they get data out only through backups.

@@ -18,6 +18,8 @@ Reads above `READ COMMITTED` become guards as well, which the shards check under
 Checking them at the gateway, at a newer epoch, would leave a gap before the commit. Phantoms are
 guarded by counts: over a key prefix, or over the table. An index cannot be, since it lags.
 
+That left anomalies which PostgreSQL forbids. [A later entry](isolation.md) closes them.
+
 **Hot rows.** A write that spans shards locks for a few epochs, so pgbench's TPC-B at scale 1 ran
 at about 100 a second on 32 connections. Now commits that would meet this node's own locks wait at
 the gateway and go as one write (`convoy.rs`). If that fails, each goes alone, since one's failure

@@ -443,16 +443,22 @@ impl Transaction {
 
     /// Forgets the writes since `savepoint`, and with them any later savepoints.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
-        if savepoint.steps < self.steps.len() {
-            let told = !self.steps[savepoint.steps..].iter().all(Step::is_write);
-            self.read.absorb(std::mem::take(&mut self.implied));
-            self.steps.truncate(savepoint.steps);
-            // What the client was told since may rest on what remains.
-            if told && !self.steps.is_empty() {
-                self.room_for_queries = None;
+        if savepoint.steps >= self.steps.len() {
+            return;
+        }
+        let undone = self.steps.split_off(savepoint.steps);
+        self.read.absorb(std::mem::take(&mut self.implied));
+        self.overlay = Overlay::default();
+        self.steps.iter().for_each(|step| self.overlay.apply(&step.draft.edits));
+        // The client still knows the rows that it was shown since, which may rest on what remains.
+        let showed = |step: &&Step| !step.is_write() || !step.draft.affected.rows.is_empty();
+        let Some(last) = self.steps.last_mut() else { return };
+        for step in undone.iter().filter(showed) {
+            self.room_for_queries = None;
+            for (guard, edit) in step.draft.ops.iter().filter_map(|op| self.overlay.fix(op)) {
+                last.draft.ops.push(guard);
+                last.draft.edits.push(edit);
             }
-            self.overlay = Overlay::default();
-            self.steps.iter().for_each(|step| self.overlay.apply(&step.draft.edits));
         }
     }
 

@@ -77,6 +77,19 @@ impl Overlay {
         }
     }
 
+    /// If `guard` reads a provisional row, makes that row exact. Returns the guard that sees to it,
+    /// and the edit that it has applied.
+    pub fn fix(&mut self, guard: &Op) -> Option<(Op, Edit)> {
+        let Verb::Read { key: values, .. } = &guard.verb else { return None };
+        let key = key::encode(values);
+        let version = self.tables.get_mut(&guard.table)?.rows.get_mut(&key)?;
+        let row = std::mem::take(&mut version.provisional).then(|| version.row.clone())?;
+        let verb = Verb::Read { key: values.clone(), filter: None };
+        let expect = Some(Expect::Rows(Vec::from_iter(row.clone())));
+        let edit = Edit::Row { table: guard.table, key, row, provisional: false };
+        Some((Op { verb, expect, ..guard.clone() }, edit))
+    }
+
     pub fn held(&self, table: TableId) -> Option<&Arc<Table>> {
         self.held.get(&table)
     }

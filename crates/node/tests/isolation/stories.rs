@@ -1,0 +1,177 @@
+//! Particular meetings of two transactions, each of which once ended wrongly or might.
+
+use std::time::Duration;
+
+use crate::history::Level;
+use crate::wire::{self, Connection};
+
+const SETUP: [&str; 5] = [
+    "CREATE TABLE accounts (id int PRIMARY KEY, balance int, email text)",
+    "CREATE TABLE entries (account int, amount int, PRIMARY KEY (account, amount))",
+    "CREATE UNIQUE INDEX emails ON accounts (email)",
+    "CREATE CACHE balance AS SELECT balance FROM accounts WHERE id = $1",
+    "INSERT INTO accounts VALUES (1, 100), (2, 100)",
+];
+
+/// Each line is a client, a statement, and after `=>` its rows or SQLSTATE. `|` continues a pipeline.
+async fn tell(story: &str) {
+    let (_network, nodes) = wire::start(0).await;
+    let mut clients = [Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await];
+    for sql in SETUP {
+        clients[0].ok(sql).await;
+    }
+    for line in story.trim().lines().map(str::trim) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let (sql, expected) = line[2..].split_once("=>").unwrap_or((&line[2..], ""));
+        let client = &mut clients[usize::from(line.starts_with('b'))];
+        let answer = match sql.trim().strip_prefix('|') {
+            Some("") => client.sync().await,
+            Some(sql) => client.pipe(sql).await,
+            None => client.query(sql).await,
+        };
+        let answer = answer.map_or_else(|error| error[..5].to_owned(), |rows| rows.join(" "));
+        assert_eq!(answer, expected.trim(), "{line} in {story}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_keeps_the_rows_that_it_read_for_update() {
+    tell("a BEGIN
+          a UPDATE accounts SET balance = balance + (SELECT balance FROM accounts WHERE id = 2 FOR UPDATE) WHERE id = 1
+          b UPDATE accounts SET balance = balance + 50 WHERE id = 2
+          a UPDATE accounts SET balance = 0 WHERE id = 2
+          a COMMIT
+          a SELECT balance FROM accounts ORDER BY id => 250 0").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_locked_row_is_a_mutex_even_if_it_is_left_unchanged() {
+    let locks = [
+        "SELECT FROM accounts WHERE id = 1 FOR UPDATE",
+        "UPDATE accounts SET balance = balance WHERE id = 1",
+        "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+    ];
+    for (ours, theirs) in locks.iter().flat_map(|ours| locks.map(|theirs| (ours, theirs))) {
+        tell(&format!(
+            "a BEGIN; {ours}
+             a SELECT count(*) FROM entries WHERE account = 1 => 0
+             b BEGIN; {theirs}; INSERT INTO entries VALUES (1, 1); COMMIT
+             a INSERT INTO entries VALUES (1, 2); COMMIT => 40001"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_is_not_deleted_from_under_a_new_child() {
+    tell(
+        "a BEGIN; DELETE FROM accounts WHERE id = 1; DELETE FROM entries WHERE account = 1
+          b BEGIN; SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE => 1
+          b INSERT INTO entries VALUES (1, 1); COMMIT
+          a COMMIT => 40001",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_holder_costs_no_retry_if_it_changed_no_answer() {
+    tell(
+        "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1
+          a SELECT balance FROM accounts WHERE id = 2 => 100
+          b BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1
+          b SELECT balance FROM accounts WHERE id = 2; COMMIT => 100
+          a COMMIT; SELECT balance FROM accounts WHERE id = 1 => 102",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_read_under_a_lock_is_checked_even_if_nothing_is_written() {
+    tell(
+        "a BEGIN; SELECT balance FROM accounts WHERE id = 1 FOR SHARE => 100
+          b UPDATE accounts SET balance = balance + 10 * (3 - 2 * id)
+          a SELECT balance FROM accounts WHERE id = 2 => 90
+          a COMMIT => 40001",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_read_of_an_own_write_outlasts_a_savepoint() {
+    tell(
+        "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1
+          a SAVEPOINT p; SELECT balance FROM accounts WHERE id = 1; ROLLBACK TO p => 101
+          b UPDATE accounts SET balance = balance + 50 WHERE id = 1
+          a UPDATE accounts SET balance = 202 WHERE id = 1; COMMIT => 40001",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeatable_read_never_writes_a_row_that_has_changed() {
+    for write in [
+        "DELETE FROM accounts WHERE id = 1",
+        "UPDATE accounts SET balance = 0 WHERE id = 1",
+        "UPDATE accounts SET email = 'new' WHERE id < 2",
+        "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 0",
+    ] {
+        tell(&format!(
+            "a BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 => 1
+             b UPDATE accounts SET balance = balance + 50 WHERE id = 1
+             a {write}; COMMIT => 40001"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_is_one_transaction_from_its_first_read() {
+    for level in &Level::ALL[1..] {
+        tell(&format!(
+            "a SET default_transaction_isolation = '{}'
+             a | SELECT balance FROM accounts WHERE id = 1 => 100
+             b UPDATE accounts SET balance = 150
+             a | SELECT balance FROM accounts WHERE id = 2 => 100
+             a | UPDATE accounts SET balance = 101 WHERE id = 1
+             a | => 40001",
+            level.name()
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_level_cannot_change_once_it_could_have_mattered() {
+    tell(
+        "a BEGIN; SELECT balance FROM accounts WHERE id = 1 => 100
+          a SET TRANSACTION ISOLATION LEVEL SERIALIZABLE => 25001
+          a ROLLBACK; SELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE => 25001
+          a ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT p
+          a SET TRANSACTION ISOLATION LEVEL READ COMMITTED => 25001
+          a ROLLBACK; SELECT 1; COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE => 1",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_is_still_checked_when_its_index_is_gone() {
+    tell(
+        "a BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT id FROM accounts WHERE email = 'x'
+          a INSERT INTO accounts VALUES (3, 0, 'x')
+          b DROP INDEX emails
+          b INSERT INTO accounts VALUES (4, 0, 'x')
+          a COMMIT => 40001",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_honoured_is_refused() {
+    tell(
+        "a SELECT FROM accounts FOR UPDATE NOWAIT => 0A000
+          a COPY (SELECT * FROM accounts FOR UPDATE) TO STDOUT => 0A000
+          a SET search_path = tenant => 0A000
+          a SET search_path = tenant, public",
+    )
+    .await;
+}

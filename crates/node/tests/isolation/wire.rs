@@ -1,0 +1,108 @@
+//! A cluster in memory, and connections to it that speak the protocol, pipelines included.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tributary_epoch::Init;
+use tributary_host::memory::{Conditions, Network};
+use tributary_node::{Config, Node};
+use tributary_replica::MemoryLog;
+use tributary_store::MemoryStore;
+
+pub async fn start(seed: u64) -> (Network, Vec<Node>) {
+    let network = Network::new(seed);
+    let jitter = Duration::from_millis(3);
+    network.set_conditions(Conditions { jitter, ..Conditions::default() });
+    let starting = ["a:1", "b:1", "c:1"].map(|address| {
+        let host = network.start(address);
+        let mut config = Config::default();
+        config.cluster.join = vec!["a:1".into()];
+        let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
+        host.run(Node::start(host.clone(), store, log, config))
+    });
+    let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
+    tributary_epoch::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
+    let mut nodes = Vec::new();
+    for node in starting {
+        nodes.push(node.await.unwrap().unwrap());
+    }
+    (network, nodes)
+}
+
+/// Rows, each with its fields between bars, or else an SQLSTATE and a message.
+pub type Answer = Result<Vec<String>, String>;
+
+pub struct Connection(DuplexStream);
+
+impl Connection {
+    pub async fn to(node: &Node) -> Self {
+        let (mut client, server) = tokio::io::duplex(1 << 16);
+        let gateway = node.gateway.clone();
+        node.host.spawn(async move { gateway.serve(server).await });
+        client.write_all(b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0").await.unwrap();
+        let mut connection = Self(client);
+        connection.receive(b"Z").await.unwrap();
+        connection
+    }
+
+    /// A simple query, which may have several statements.
+    pub async fn query(&mut self, sql: &str) -> Answer {
+        self.send(b'Q', &format!("{sql}\0")).await;
+        self.receive(b"Z").await
+    }
+
+    pub async fn ok(&mut self, sql: &str) -> Vec<String> {
+        self.query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
+
+    /// One statement of a pipeline, which goes on until [`Connection::sync`].
+    pub async fn pipe(&mut self, sql: &str) -> Answer {
+        self.send(b'P', &format!("\0{sql}\0\0\0")).await;
+        for (kind, zeros) in [(b'B', 8), (b'E', 5), (b'H', 0)] {
+            self.send(kind, &"\0".repeat(zeros)).await;
+        }
+        self.receive(b"CE").await
+    }
+
+    pub async fn sync(&mut self) -> Answer {
+        self.send(b'S', "").await;
+        self.receive(b"Z").await
+    }
+
+    async fn send(&mut self, kind: u8, body: &str) {
+        let length = (body.len() as u32 + 4).to_be_bytes();
+        self.0.write_all(&[&[kind][..], &length, body.as_bytes()].concat()).await.unwrap();
+    }
+
+    async fn receive(&mut self, until: &[u8]) -> Answer {
+        let (mut rows, mut error) = (Vec::new(), None);
+        loop {
+            let kind = self.0.read_u8().await.unwrap();
+            let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
+            self.0.read_exact(&mut body).await.unwrap();
+            match kind {
+                b'D' => rows.push(fields(&body[2..]).join("|")),
+                b'E' => {
+                    let text = String::from_utf8_lossy(&body).into_owned();
+                    let part = |tag| text.split('\0').find_map(|it| it.strip_prefix(tag)).unwrap();
+                    error = Some(format!("{} {}", part('C'), part('M')));
+                }
+                _ => {}
+            }
+            if until.contains(&kind) {
+                return error.map_or(Ok(rows), Err);
+            }
+        }
+    }
+}
+
+fn fields(mut body: &[u8]) -> Vec<String> {
+    let mut fields = Vec::new();
+    while let Some((length, rest)) = body.split_first_chunk() {
+        let (field, rest) = rest.split_at(i32::from_be_bytes(*length).max(0) as usize);
+        fields.push(String::from_utf8_lossy(field).into_owned());
+        body = rest;
+    }
+    fields
+}

@@ -1,0 +1,60 @@
+# No anomaly that PostgreSQL forbids
+
+**Problem.** An independent review lost acknowledged updates at every level. `FOR UPDATE` inside a
+write was dropped. `REPEATABLE READ` could delete a row that had changed since its snapshot. A
+pipeline's first reads, and a cached read before `SET TRANSACTION`, belonged to no transaction. And
+the documented "differences" hid a larger one: a locked row was no mutex, so "lock the event, count
+its seats, add one" oversold. [Transactions take no locks](transactions.md), and that was to stay.
+
+## A mutex without waiting
+
+What a lock gives a program is that its later reads see everything that earlier holders wrote.
+
+**Options** (reasoned).
+
+- *Check every read made after a lock,* as `SERIALIZABLE` does. It needs no new state, and is the
+  easiest to prove. But every `UPDATE` is a lock. So any web request that updates a row and then lists
+  something by an index would scan that table at commit, with every shard locked.
+- *A version on every row.* It is exact, and would also catch a row that is changed and changed back.
+  Every write would pay for it, in bytes, for the few that use a mutex.
+- *Stamps.* Chosen (`query/src/locks.rs`). A holder that changes the row shows in the row's value. One that
+  may not writes a random number into one of 16,384 slots of a hidden table, through the ordinary
+  commit. A transaction that reads other rows after taking a lock guards the row and its slot. Nothing
+  changes in the shards, and a transaction that only writes by key pays nothing.
+
+A failed guard is not yet an error. `READ COMMITTED` already ran its writes again after a conflict. It
+now runs its `SELECT`s again too, and compares digests of their rows. That is what allows a small table
+of slots, and no difference between shared and exclusive locks: a false conflict costs a second
+evaluation. The price is that "update a hot row, then read something else" now takes turns on that
+row, where it used to commute.
+
+**What is left.** A row that plain writes change and change back looks untouched. Closing that needs
+the versions above.
+
+## `REPEATABLE READ`
+
+It used to check the rows that it read, and let `n = n + 1` apply to the newest `n`. That is attractive,
+and loses the update in "copy the row to an archive, delete it". Every write at this level is now a
+compare-and-swap of the whole row, which the draft has in hand, so it costs no extra op.
+
+## The check
+
+`node/tests/isolation` follows Elle (Kingsbury and Alvaro, 2020). Every write adds a number that no
+other uses, so reads reveal the order of versions, and the search is for cycles of dependencies. Six
+clients run 40 transactions each on lists, registers, and sets of rows, which make phantoms. They go
+through the real protocol, with pipelines, caches, savepoints, locks, DDL, and in one run of four a
+node cut off. Elle itself is a Clojure library, and would have put a JVM into the test suite.
+
+**It finds the old bugs.** On `93c4bed` it fails at once on its migrations, which were not atomic. With
+those two left out, this many of 40 histories had a forbidden anomaly:
+
+| level | lost update | broken mutex | read of what nobody wrote | reads in no one order | G-single | G2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `READ COMMITTED` | 38 | 40 | 0 | 4 | allowed | allowed |
+| `REPEATABLE READ` | 40 | allowed | 11 | 0 | 34 | allowed |
+| `SERIALIZABLE` | 24 | 0 | 2 | 1 | 26 | 7 |
+
+**It found one more**, in about one history in a hundred, after the fixes above. Update a row, read it
+back inside a savepoint, and roll that back: the read's guard went with the savepoint, although the
+client still knew the value. `ROLLBACK TO` now pins such a row. The test also requires the anomalies
+that a level allows to occur, and a quarter of the transactions to commit, so that it cannot pass idly.
