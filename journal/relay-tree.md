@@ -10,11 +10,14 @@ relay may die or pause, or lose one link in one direction, and its subtree must 
 - **Children choose parents.** If the sequencer assigned them, it would have to notice a cut link
   between two other nodes, and then tell one of them through the broken tree. A child that hears no
   new pulse for 350 ms tries an uncle, then further up, and keeps probing its first choice.
-- **The shape comes from node ids**, not from the list of live nodes, in which one death would shift
+- **The shape comes from the list of all members**, not of the live ones, in which one death would shift
   every later node to a new parent.
+- **It follows zones and hosts.** At first it was a heap of ids, so with 100 nodes to a machine a frame crossed to each
+  machine about 90 times. It now crosses once. Children are dealt out evenly (on 40 nodes, eight relays have four each, where
+  four had eight), and the sequencer's voters, which were the first relays, are leaves.
 - **A relay that has lost touch says so**, and its children give it time. Otherwise the death of the
   root would send the whole cluster wandering at once.
-- **Liveness is a roll call**: runs of ids, merged on the way up, one run a level when all is well.
+- **Liveness is a roll call**: a bit for each id, merged on the way up.
   Having parents report silent children misses a child that dies with its parent, and blames one
   that has only moved. The root alone looks at every node, ten times a second.
 - **Only a node that hears pulses is on the roll.** One that can send and not receive would

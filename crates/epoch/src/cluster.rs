@@ -264,9 +264,28 @@ impl Cluster {
         self.node().newest.get()
     }
 
-    /// Never falls, and never passes [`newest`](Self::newest). An atomic load.
+    /// The floor of every read here: the settled epoch, or a later one that this node has let settle
+    /// without its views. Never falls, and never passes [`newest`](Self::newest). An atomic load.
     pub fn settled(&self) -> Epoch {
-        self.node().settled.get()
+        self.node().floor()
+    }
+
+    /// Whether this node is so slow that writes do not wait for it. A read must then call
+    /// [`confirm_floor`](Self::confirm_floor) first. An atomic load.
+    pub fn is_trailing(&self) -> bool {
+        self.node().is_trailing.load(Acquire)
+    }
+
+    /// Brings the floor up to whatever has settled anywhere by now. It gives up after a moment.
+    pub async fn confirm_floor(&self) {
+        if self.is_trailing() {
+            self.node().questions.next().await;
+        }
+    }
+
+    /// The node from which this one gets its frames, unless it leads the sequencer.
+    pub fn relay_parent(&self) -> Option<NodeId> {
+        self.node().parent()
     }
 
     /// The oldest epoch that has a [`moment`](Self::moment) here.

@@ -14,7 +14,8 @@ pub struct Config {
     /// write waits for one. A lone write does not wait for this. From nine nodes on,
     /// it is multiplied by half the square root of their number.
     pub epoch_spacing: Duration,
-    /// How long the settled epoch waits for a node that lags or has fallen silent.
+    /// The longest that the settled epoch waits for a node that lags or has fallen silent. Beyond
+    /// eight nodes it waits less, if the others are quick.
     pub settle_deadline: Duration,
     /// How long a node may be down before its replicas are rebuilt elsewhere.
     pub rebuild_after: Duration,

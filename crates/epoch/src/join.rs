@@ -23,7 +23,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::{Sequencer, ask};
 use crate::steward::Steward;
-use crate::{Cluster, Config, Epoch, Refusal, admin, resume};
+use crate::{Cluster, Config, Refusal, admin, resume};
 
 /// A node that answers `init` and `status`, but has not yet heard from the sequencer.
 pub struct Joining(oneshot::Receiver<Result<Cluster, Refusal>>);
@@ -123,7 +123,8 @@ impl Boot {
         let id = state.membership.node_at(address)?.id;
         let root = state.membership.node_at(&reply.leader)?.id;
         let (term, now) = (reply.term, reply.now);
-        let pulse = Pulse { term, beat: 0, root, now, settled: Epoch(0), everywhere: Epoch(0) };
+        let (settled, everywhere) = Default::default();
+        let pulse = Pulse { term, beat: 0, root, now, settled, everywhere, lateness: 0 };
         tracing::info!(node = id.0, epoch = state.epoch.0, "joined the cluster");
         let (config, sequencer) = (self.config.clone(), self.sequencer.clone());
         Some(Node::start(host.clone(), id, config, sequencer, state, pulse))

@@ -14,7 +14,7 @@
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
 //! | `placement` | where replicas and leaders should be | the leader; `steward` and `hosting` follow it |
 //! | `growth` | what shards weigh, and which should split | the leader |
-//! | `relay` | the tree, *done* and *settled* | `node` |
+//! | `relay` | the tree, *done* and *settled*, and who is late | `node`, `trailing` |
 //! | `state`, `timeline` | what a node knows of recent epochs | `node`, `fetch` |
 //!
 //! `charter`, `join` and `admin` bring a node, and a cluster, into being, and `resume` back.
@@ -44,6 +44,7 @@ mod state;
 mod steward;
 mod timeline;
 mod token;
+mod trailing;
 
 pub use admin::{Init, Status, drain, init, inquire, resume, split, status};
 pub use cluster::Cluster;

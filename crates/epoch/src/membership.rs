@@ -5,7 +5,7 @@
 //!
 //! Invariant: the shards' hash ranges are disjoint and cover every `u32`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -47,6 +47,13 @@ pub struct Member {
     pub state: NodeState,
     /// Its replicas are moving away, and it gets no new ones.
     pub draining: bool,
+}
+
+impl Member {
+    /// Its address without the port. Nodes that share one are taken to share a machine.
+    pub fn host(&self) -> &str {
+        self.address.as_str().rsplit_once(':').map_or(self.address.as_str(), |(host, _)| host)
+    }
 }
 
 /// A Raft group.
@@ -130,6 +137,8 @@ pub enum Amendment {
     Replication(Group, Replication),
     /// How many replicas each shard should have, once there are enough nodes.
     ReplicationFactor(usize),
+    /// See [`Membership::is_slow`].
+    Slow(NodeId, bool),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,6 +151,7 @@ pub struct Membership {
     /// Each shard by the first hash of its range, sorted.
     starts: Vec<(u32, ShardId)>,
     live: Vec<NodeId>,
+    slow: BTreeSet<NodeId>,
     /// How many nodes the cluster began with.
     founders: usize,
     #[serde(skip)]
@@ -173,6 +183,16 @@ impl Membership {
 
     pub fn is_live(&self, id: NodeId) -> bool {
         self.node(id).is_some_and(|member| member.state != NodeState::Down)
+    }
+
+    /// Whether a node has lately been far slower than its peers. It does not relay or lead, and
+    /// writes do not wait for it.
+    pub fn is_slow(&self, id: NodeId) -> bool {
+        self.slow.contains(&id)
+    }
+
+    pub fn slow_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.slow.iter().copied()
     }
 
     /// The live node that owns a cache key with this hash, by rendezvous hashing.
@@ -289,6 +309,8 @@ impl Membership {
                 }
             }
             Amendment::ReplicationFactor(factor) => self.replication_factor = *factor,
+            Amendment::Slow(id, true) => _ = self.slow.insert(*id),
+            Amendment::Slow(id, false) => _ = self.slow.remove(id),
         }
     }
 

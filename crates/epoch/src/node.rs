@@ -4,10 +4,11 @@
 //! waking a task. Readers never take that lock.
 //!
 //! Invariant: everything about an epoch (its frame, its catalog, its membership) can be read before
-//! `newest` names it, and `newest` names it before `settled` does.
+//! `newest` names it, and `newest` names it before the floor does. The floor reaches an epoch before
+//! `settled` does, and before it is reported done for views that are not.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,16 +17,17 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, broadcast, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
 use tributary_host::{Address, Counter, Histogram, Host};
 
 use crate::relay::messages::{Down, Parcel, Pulse, Up};
-use crate::relay::{CUT_OFF, Output, Relay};
+use crate::relay::{CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::timeline::{Indexed, Page, Timeline, TouchTable};
+use crate::trailing::{self, Questions};
 use crate::{
     ClusterTime, Config, Epoch, Event, Frame, Membership, NodeId, Outcome, Position, Schema,
     ShardId, TransactionId,
@@ -135,6 +137,10 @@ pub(crate) struct Node {
     pub touched: TouchTable,
     pub newest: Watermark,
     pub settled: Watermark,
+    /// See [`Cluster::settled`](crate::Cluster::settled).
+    floor: AtomicU64,
+    pub is_trailing: AtomicBool,
+    pub questions: Questions,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
     pub membership: Shared<Membership>,
@@ -164,6 +170,7 @@ impl Node {
     ) -> Arc<Node> {
         let (now, epoch) = (Instant::now(), state.epoch);
         let relay = Relay::new(id, &config, &state, pulse, now);
+        let relay_trails = relay.is_trailing(now);
         let core = Core {
             relay,
             early: BTreeMap::new(),
@@ -180,6 +187,9 @@ impl Node {
             touched: TouchTable::new(),
             newest: Watermark::default(),
             settled: Watermark::default(),
+            floor: AtomicU64::new(epoch.0),
+            is_trailing: AtomicBool::new(relay_trails),
+            questions: Questions::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
@@ -208,6 +218,8 @@ impl Node {
             this.act(|core, now| core.relay.receive(from, up, now))
         });
         host.spawn(node.clone().tick());
+        host.spawn(node.clone().sample_lateness());
+        host.spawn(trailing::run(node.clone()));
         node.sequencer.attach(&node);
         node
     }
@@ -248,6 +260,11 @@ impl Node {
 
     /// Returns whether there is a new path to the sequencer.
     fn flush(&self, relay: &mut Relay, now: Instant) -> bool {
+        self.raise_floor(relay.floor());
+        // Every hit reads this, so its cache line is left alone unless it changes.
+        if relay.is_trailing(now) != self.is_trailing.load(Ordering::Relaxed) {
+            self.is_trailing.store(relay.is_trailing(now), Ordering::Release);
+        }
         let mut rerouted = false;
         for output in relay.outputs() {
             match output {
@@ -272,6 +289,40 @@ impl Node {
             });
             _ = timeout_at(alarm, self.tick_sooner.notified()).await;
         }
+    }
+
+    /// The pauses are random, or they could fall into step with a CPU quota and never overrun.
+    async fn sample_lateness(self: Arc<Self>) {
+        loop {
+            let extra = Duration::from_millis(self.host.random() % HEARTBEAT.as_millis() as u64);
+            let due = Instant::now() + HEARTBEAT / 2 + extra;
+            sleep_until(due).await;
+            self.act(|core, now| core.relay.sample(now - due, now));
+        }
+    }
+
+    pub fn floor(&self) -> Epoch {
+        Epoch(self.floor.load(Ordering::Acquire))
+    }
+
+    /// `epoch` must not be past `newest`.
+    pub fn raise_floor(&self, epoch: Epoch) {
+        if epoch > self.floor() {
+            self.floor.fetch_max(epoch.0, Ordering::Release);
+        }
+    }
+
+    pub fn furthest_settled(&self) -> Epoch {
+        self.core.lock().relay.furthest_settled()
+    }
+
+    pub fn parent(&self) -> Option<NodeId> {
+        self.core.lock().relay.parent().map(|(id, _)| id)
+    }
+
+    pub fn reachable_parent(&self) -> Option<Address> {
+        let relay = &self.core.lock().relay;
+        relay.parent().filter(|_| relay.in_touch(Instant::now())).map(|(_, it)| it.clone())
     }
 
     /// Repeats what the shards' leaders sent and the sequencer seems not to have.
@@ -397,6 +448,7 @@ impl Node {
             self.touched.skip_to(epoch);
             *self.timeline.write() = Timeline::new(state);
             self.announce_newest();
+            self.raise_floor(epoch);
             self.settled.raise(epoch);
             self.undecided.lock().clear();
             core.lines.values().filter_map(Weak::upgrade).for_each(|line| line.wake());

@@ -259,10 +259,17 @@ impl<'a> Planner<'a> {
     }
 
     fn choose_leader(&mut self, group: Group, it: &mut Replication) {
-        let fit = |node: &NodeId| it.wanted.contains(node) && !self.is_leaving(*node);
+        let is_slow = |node: NodeId| self.membership.is_slow(node);
+        let fit =
+            |node: &NodeId| it.wanted.contains(node) && !self.is_leaving(*node) && !is_slow(*node);
         let candidates = it.replicas.iter().copied().filter(|node| fit(node) && self.is_up(*node));
         let best = candidates.min_by_key(|node| self.leading[node]);
-        let (Group::Shard(_), Some(best)) = (group, best) else { return };
+        if group == Group::Sequencer {
+            // Any voter will do, so it is only ever asked to get away from a slow one.
+            it.wanted_leader = best.filter(|_| it.leader.is_some_and(is_slow));
+            return;
+        }
+        let Some(best) = best else { return };
         let (current, weight) = (it.wanted_leader.filter(fit), weigh(self.weights, group));
         if current
             .is_none_or(|current| self.leading[&current] > self.leading[&best] + margin(weight))

@@ -113,8 +113,7 @@ impl Lane<'_> {
         let chosen = match self.dice.below(8) {
             0 | 1 => self.shard_leader(),
             2 | 3 => self.fleet.membership().and_then(|it| self.machine_of(it.sequencer().leader)),
-            // The first node relays for those after the eighth.
-            4 if self.fleet.members().len() > 9 => self.machine_of(Some(NodeId(1))),
+            4 if self.fleet.members().len() > 9 => self.relay(),
             4 => self.largest_owner(),
             5 => self.await_cue(|cue| matches!(cue, Cue::Commit(_))).await,
             6 => self.await_cue(|cue| matches!(cue, Cue::Backfill)).await,
@@ -132,6 +131,12 @@ impl Lane<'_> {
         let membership = self.fleet.membership()?;
         let shard = membership.shards().nth(self.dice.below(membership.shards().len()))?;
         self.machine_of(shard.replication.leader)
+    }
+
+    fn relay(&self) -> Option<usize> {
+        let root = self.fleet.membership()?.sequencer().leader;
+        let mut parents = self.fleet.nodes().into_iter().map(|node| node.cluster.relay_parent());
+        self.machine_of(parents.find(|parent| parent.is_some() && *parent != root)?)
     }
 
     fn largest_owner(&self) -> Option<usize> {

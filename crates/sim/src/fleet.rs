@@ -31,6 +31,8 @@ pub struct Layout {
     pub shards: usize,
     pub replicas: usize,
     pub zones: usize,
+    /// How many machines in a row have one host name, and so one zone.
+    pub per_host: usize,
     pub config: Config,
     /// Planted in every node.
     pub bug: Option<Bug>,
@@ -38,7 +40,21 @@ pub struct Layout {
 
 impl Default for Layout {
     fn default() -> Layout {
-        Layout { nodes: 3, shards: 4, replicas: 3, zones: 1, config: Config::default(), bug: None }
+        Layout {
+            nodes: 3,
+            shards: 4,
+            replicas: 3,
+            zones: 1,
+            per_host: 1,
+            config: Config::default(),
+            bug: None,
+        }
+    }
+}
+
+impl Layout {
+    fn address(&self, index: usize) -> Address {
+        format!("node{}:{}", index / self.per_host + 1, index % self.per_host + 1).into()
     }
 }
 
@@ -93,7 +109,7 @@ impl Fleet {
         let fleet = Fleet { network, operator, layout, machines: RefCell::default() };
         let Layout { nodes, shards, replicas, .. } = fleet.layout;
         (0..nodes).for_each(|_| _ = fleet.add());
-        let (init, first) = (Init { nodes, shards: Some(shards), replicas }, address(0));
+        let (init, first) = (Init { nodes, shards: Some(shards), replicas }, fleet.address(0));
         tributary_epoch::init(&fleet.operator, &first, init, |_| {}).await.map_err(|e| e.0)?;
         fleet.until_healthy().await;
         Ok(fleet)
@@ -103,7 +119,7 @@ impl Fleet {
     pub fn add(&self) -> usize {
         let index = self.machines.borrow().len();
         self.machines.borrow_mut().push(Rc::new(Machine {
-            address: address(index),
+            address: self.layout.address(index),
             disk: RefCell::default(),
             node: RefCell::default(),
             pauses: Rc::default(),
@@ -112,7 +128,7 @@ impl Fleet {
         }));
         self.boot(index);
         // A cluster of one admits the second only once its own `--join` names that.
-        if index == 1 && self.layout.nodes == 1 && self.network.is_running(&address(0)) {
+        if index == 1 && self.layout.nodes == 1 && self.network.is_running(&self.address(0)) {
             self.kill(0);
             self.boot(0);
         }
@@ -148,8 +164,8 @@ impl Fleet {
         self.resume(index);
         let mut config = self.layout.config.clone();
         let known = self.members().into_iter().chain(0..self.layout.nodes).take(3);
-        config.cluster.join = known.map(address).collect();
-        config.cluster.zone = format!("zone{}", index % self.layout.zones);
+        config.cluster.join = known.map(|index| self.layout.address(index)).collect();
+        config.cluster.zone = format!("zone{}", index / self.layout.per_host % self.layout.zones);
         let (host, slot) = (self.network.start(machine.address.clone()), Arc::new(OnceLock::new()));
         self.layout.bug.into_iter().for_each(|bug| host.plant(bug));
         machine.node.replace(slot.clone());
@@ -285,8 +301,4 @@ impl Drop for Fleet {
     fn drop(&mut self) {
         self.network.shut_down();
     }
-}
-
-fn address(index: usize) -> Address {
-    format!("node{}:1", index + 1).as_str().into()
 }

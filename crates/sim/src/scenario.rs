@@ -15,6 +15,7 @@ use crate::queries::CACHEABLE;
 use crate::tables::Scale;
 
 const UPHEAVALS: u64 = 1_000_000_000;
+const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -42,7 +43,21 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
-        if seed < UPHEAVALS { scenario } else { scenario.into_upheaval(dice) }
+        match seed {
+            UPHEAVALS.. => scenario.into_upheaval(dice),
+            _ if seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 => scenario.into_large(dice),
+            _ => scenario,
+        }
+    }
+
+    /// Enough nodes and shards that frames pass through relays, by host and by zone, that one node
+    /// gathers a scattered lookup for the others, and that a slow node is left behind.
+    fn into_large(mut self, dice: &mut Dice) -> Scenario {
+        self.duration = self.duration.min(Duration::from_secs(6));
+        let Layout { nodes, shards, zones, per_host, .. } = &mut self.layout;
+        (*nodes, *shards) = (17 + dice.below(16), 9 + dice.below(12));
+        (*zones, *per_host) = (dice.pick(&[1, 3]), dice.pick(&[1, 1, 2, 4]));
+        self
     }
 
     /// Few clients, since they take most of a run's time, and nodes that are soon given up for lost.
@@ -123,5 +138,5 @@ fn draw_layout(dice: &mut Dice) -> Layout {
     let shards = dice.pick(&[1, 2, 3, 4, 4, 7]);
     config.eager_results = [0, 1, config.eager_results][(nodes + shards) % 3];
     config.cluster.inline_bytes = [config.cluster.inline_bytes, 2048][(nodes + shards) % 2];
-    Layout { nodes, shards, replicas, zones: dice.pick(&[1, 1, 3]), config, bug: None }
+    Layout { nodes, shards, replicas, zones: dice.pick(&[1, 1, 3]), per_host: 1, config, bug: None }
 }

@@ -1,11 +1,12 @@
 //! What travels along the relay tree. Any of it may be lost, late or repeated.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tributary_host::{Lane, Message};
 
+use super::pace::Standard;
 use crate::sequencer::command::ShardReport;
 use crate::timeline::Page;
 use crate::{ClusterTime, Epoch, Group, Ingestion, Load, NodeId, NodeState, ShardId, Transaction};
@@ -21,6 +22,22 @@ pub(crate) struct Pulse {
     pub settled: Epoch,
     /// Every node that is not down has the schema changes through this epoch.
     pub everywhere: Epoch,
+    /// The nodes' usual [lateness](super::pace), in microseconds.
+    pub lateness: u32,
+}
+
+/// A reading of one node's own clock, in microseconds. It wraps.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stamp(u32);
+
+impl Stamp {
+    pub fn plus(self, time: Duration) -> Stamp {
+        Stamp(self.0.wrapping_add(time.as_micros() as u32))
+    }
+
+    pub fn since(self, earlier: Stamp) -> Duration {
+        Duration::from_micros((self.0.wrapping_sub(earlier.0) as i32).max(0) as u64)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,21 +48,30 @@ pub(crate) struct Down {
     pub in_touch: bool,
     /// The sender's newest epoch, which tells the receiver of a gap.
     pub newest: Epoch,
+    pub sent: Stamp,
     pub frames: Page,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
     /// Makes the sender a child, for as long as it keeps coming.
-    News {
-        from: NodeId,
-        done: Epoch,
-        roll: Option<Roll>,
-        parcels: Vec<(Hops, Parcel)>,
-    },
+    News(News),
     /// Asks for one [`Down`], to learn whether the receiver would do as a parent.
     Probe,
     Leave(NodeId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub from: NodeId,
+    /// Every read in the sender's subtree shows this epoch, but for nodes that are left behind.
+    pub done: Epoch,
+    /// The sender's reads [ask how far the others are](crate::trailing), so nobody need wait for it.
+    pub is_trailing: bool,
+    /// The receiver's latest stamp, plus the time for which the sender held it.
+    pub echo: Option<Stamp>,
+    pub roll: Option<Roll>,
+    pub parcels: Vec<(Hops, Parcel)>,
 }
 
 /// How many relays a parcel has passed. While the tree is being repaired it can hold a cycle.
@@ -62,6 +88,8 @@ pub(crate) enum Parcel {
     /// The membership has this node's state wrong.
     Presence(NodeId, NodeState),
     Claim(Claim),
+    /// This node, or its link, has been slow for a while beside its peers.
+    Slow(NodeId),
 }
 
 /// A group's leader says that the membership has its group wrong.
@@ -77,33 +105,33 @@ pub(crate) struct Claim {
 /// The nodes of a subtree that are alive and in touch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roll {
-    /// Sorted runs of ids. A healthy subtree is one run for each of its levels.
-    runs: Vec<RangeInclusive<u32>>,
+    /// A bit for each id.
+    present: Vec<u8>,
     /// They all have the schema changes through this epoch.
     pub schema: Epoch,
+    pub standard: Standard,
 }
 
 impl Roll {
-    pub fn of(node: Option<NodeId>, schema: Epoch) -> Roll {
-        Roll { runs: node.into_iter().map(|node| node.0..=node.0).collect(), schema }
+    pub fn nobody(schema: Epoch) -> Roll {
+        Roll { present: Vec::new(), schema, standard: Standard::default() }
+    }
+
+    pub fn of(NodeId(id): NodeId, schema: Epoch, standard: Standard) -> Roll {
+        let mut present = vec![0; id as usize / 8];
+        present.push(1 << (id % 8));
+        Roll { present, schema, standard }
     }
 
     pub fn merge(&mut self, other: &Roll) {
         self.schema = self.schema.min(other.schema);
-        self.runs.extend(other.runs.iter().cloned());
-        self.runs.sort_by_key(|run| *run.start());
-        self.runs.dedup_by(|next, run| {
-            let adjoins = *next.start() <= run.end().saturating_add(1);
-            if adjoins {
-                *run = *run.start()..=*run.end().max(next.end());
-            }
-            adjoins
-        });
+        self.standard.merge(other.standard);
+        self.present.resize(self.present.len().max(other.present.len()), 0);
+        self.present.iter_mut().zip(&other.present).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
-    pub fn contains(&self, node: NodeId) -> bool {
-        let at = self.runs.partition_point(|run| *run.end() < node.0);
-        self.runs.get(at).is_some_and(|run| run.contains(&node.0))
+    pub fn contains(&self, NodeId(id): NodeId) -> bool {
+        self.present.get(id as usize / 8).is_some_and(|bits| bits >> (id % 8) & 1 == 1)
     }
 }
 

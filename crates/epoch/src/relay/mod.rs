@@ -3,21 +3,25 @@
 //! Children choose parents. A parent serves whoever has written to it lately, and a child that
 //! hears no new [`Pulse`] tries its next choice. So the tree mends itself without agreement, and
 //! round a cut link as well as a dead node. Nothing here can make an answer wrong: frames are
-//! numbered, and *settled* only decides who waits.
+//! numbered, and *settled* only decides who waits. `pace` says who is not waited for.
 //!
 //! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
 
+mod children;
 pub(crate) mod messages;
+mod pace;
 mod tree;
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_host::Address;
 
-use self::messages::{Down, Hops, Parcel, Pulse, Roll, Up};
+use self::children::Children;
+use self::messages::{Down, Hops, News, Parcel, Pulse, Roll, Stamp, Up};
+use self::pace::Pace;
+use self::tree::Tree;
 use crate::state::State;
 use crate::timeline::Page;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
@@ -30,6 +34,8 @@ const PATIENCE: Duration = Duration::from_millis(1200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without a pulse, a node is cut off, and stops guessing at the sequencer's clock.
 pub(crate) const CUT_OFF: Duration = Duration::from_secs(2);
+/// A node that is no longer slow goes on trailing until its parent has surely heard that.
+const TRAILING_AFTERWARDS: Duration = Duration::from_secs(1);
 const MAX_HOPS: Hops = 12;
 /// This many parcels are sent on at once, however recently others were.
 const MAX_HELD: usize = 256;
@@ -45,13 +51,6 @@ pub(crate) enum Output {
     Rerouted,
 }
 
-struct Child {
-    address: Address,
-    heard: Instant,
-    done: Epoch,
-    roll: Option<Roll>,
-}
-
 struct Parent {
     id: NodeId,
     address: Address,
@@ -59,6 +58,8 @@ struct Parent {
     rank: usize,
     chosen: Instant,
     heard: Option<Instant>,
+    /// Of the last that was heard, until it has been echoed.
+    stamp: Option<Stamp>,
 }
 
 pub(crate) struct Relay {
@@ -72,8 +73,12 @@ pub(crate) struct Relay {
     pulsed: Instant,
     leading: bool,
     parent: Option<Parent>,
-    children: BTreeMap<NodeId, Child>,
-    progress: Progress,
+    tree: Tree,
+    /// Whom it would have as its parent under the present root, best first.
+    choices: Vec<NodeId>,
+    children: Children,
+    pace: Pace,
+    trails_until: Instant,
     parcels: Vec<(Hops, Parcel)>,
     hold_parcels_until: Option<Instant>,
     /// The subtree's *done* and schema epoch, as last passed on.
@@ -81,16 +86,6 @@ pub(crate) struct Relay {
     next_heartbeat: Instant,
     next_probe: Instant,
     outputs: Vec<Output>,
-}
-
-/// Whom the settled epoch still waits for.
-struct Progress {
-    /// This node's own *done*, if anything reports one.
-    done: Option<Epoch>,
-    /// When each epoch after `overdue` arrived.
-    arrivals: VecDeque<(Epoch, Instant)>,
-    /// Whoever is not done with this epoch has missed the deadline.
-    overdue: Epoch,
 }
 
 impl Relay {
@@ -105,8 +100,11 @@ impl Relay {
             pulsed: now,
             leading: false,
             parent: None,
-            children: BTreeMap::new(),
-            progress: Progress { done: None, arrivals: VecDeque::new(), overdue: state.epoch },
+            tree: Tree::of(&state.membership),
+            choices: Vec::new(),
+            children: Children::new(state.epoch, now),
+            pace: Pace::default(),
+            trails_until: now,
             parcels: Vec::new(),
             hold_parcels_until: None,
             told: (Epoch(0), None),
@@ -114,7 +112,7 @@ impl Relay {
             next_probe: now,
             outputs: Vec::new(),
         };
-        relay.choose_parent(0, now);
+        relay.start_over(now);
         relay
     }
 
@@ -123,7 +121,26 @@ impl Relay {
     }
 
     pub fn done(&self) -> Epoch {
-        self.progress.done.map_or(self.newest, |done| done.min(self.newest))
+        self.pace.done().map_or(self.newest, |done| done.min(self.newest))
+    }
+
+    /// Reads must be answered at this epoch or later, since it may have been reported done.
+    pub fn floor(&self) -> Epoch {
+        self.pace.floor().max(self.pulse.settled).min(self.newest)
+    }
+
+    /// Whether epochs may settle that this node has not heard of. The root hears first.
+    pub fn is_trailing(&self, now: Instant) -> bool {
+        !self.leading && (self.is_slow() || now < self.trails_until)
+    }
+
+    /// No later epoch has settled, unless this node too was left behind.
+    pub fn furthest_settled(&self) -> Epoch {
+        self.told.0.max(self.pulse.settled)
+    }
+
+    pub fn parent(&self) -> Option<(NodeId, &Address)> {
+        self.parent.as_ref().map(|parent| (parent.id, &parent.address))
     }
 
     pub fn in_touch(&self, now: Instant) -> bool {
@@ -145,9 +162,9 @@ impl Relay {
     /// When [`Relay::tick`] is next due.
     pub fn next_tick(&self) -> Instant {
         let held = self.hold_parcels_until.filter(|_| !self.parcels.is_empty());
-        let awaited = self.progress.arrivals.iter().find(|(epoch, _)| *epoch > self.told.0);
-        let deadline = awaited.map(|(_, arrived)| *arrived + self.config.settle_deadline);
-        held.into_iter().chain(deadline).fold(self.next_heartbeat, Instant::min)
+        let deadline = self.children.awaited_since(self.told.0).map(|it| it + self.patience());
+        let due = [held, deadline, self.pace.next_due(self.grace())];
+        due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
     /// This node leads the sequencer, whose clock reads `clock`.
@@ -174,7 +191,7 @@ impl Relay {
 
     pub fn resign(&mut self, now: Instant) {
         if std::mem::take(&mut self.leading) {
-            self.choose_parent(0, now);
+            self.start_over(now);
         }
     }
 
@@ -182,7 +199,7 @@ impl Relay {
     /// [`Relay::advance`] if there were any or this returned true.
     pub fn hear(&mut self, down: &Down, now: Instant) -> bool {
         if let Some(parent) = self.parent.as_mut().filter(|parent| parent.id == down.from) {
-            parent.heard = Some(now);
+            (parent.heard, parent.stamp) = (Some(now), Some(down.sent));
         }
         let (was_in_touch, old) = (self.in_touch(now), self.pulse);
         let fresh = (down.pulse.term, down.pulse.beat) > (old.term, old.beat);
@@ -194,9 +211,9 @@ impl Relay {
         let astray = self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
         if down.pulse.term > old.term {
             self.leading = false;
-            self.choose_parent(0, now);
+            self.start_over(now);
             self.greet_children(now);
-        } else if astray && down.in_touch && self.choices().first() == Some(&down.from) {
+        } else if astray && down.in_touch && self.choices.first() == Some(&down.from) {
             self.choose_parent(0, now);
         }
         if fresh && (!was_in_touch || down.pulse.term > old.term) {
@@ -208,24 +225,42 @@ impl Relay {
     /// The node is now at `state`. Passes on the pulse, with whatever `frames` children may lack.
     pub fn advance(&mut self, state: &State, frames: Page, now: Instant) {
         if state.epoch > self.newest {
-            self.progress.arrivals.push_back((self.newest.next(), now));
+            self.children.arrived(state.epoch, now);
+            self.pace.arrived(state.epoch, now);
             (self.newest, self.schema) = (state.epoch, state.schema.epoch);
             self.hold_parcels_until = None;
         }
         if !Arc::ptr_eq(&self.membership, &state.membership) {
-            let first = self.choices().first().copied();
-            self.membership = state.membership.clone();
-            if !self.leading && self.choices().first().copied() != first {
-                self.choose_parent(0, now);
-            }
+            self.follow_membership(&state.membership, now);
         }
         self.send_down(frames, now);
         self.pass_up(false, now);
     }
 
+    fn follow_membership(&mut self, membership: &Arc<Membership>, now: Instant) {
+        if self.is_slow() {
+            self.trails_until = now + TRAILING_AFTERWARDS;
+        }
+        let first = self.choices.first().copied();
+        (self.membership, self.tree) = (membership.clone(), Tree::of(membership));
+        self.choices = self.tree.parents(self.me, self.pulse.root, membership);
+        if !self.leading && self.choices.first().copied() != first {
+            self.choose_parent(0, now);
+        }
+    }
+
     pub fn report_done(&mut self, epoch: Epoch, now: Instant) {
-        self.progress.done = self.progress.done.max(Some(epoch));
+        self.pace.finished(epoch, now);
         self.pass_up(false, now);
+    }
+
+    /// Takes how far a timer overran, about ten times a second, and reports whoever is slow.
+    pub fn sample(&mut self, overrun: Duration, now: Instant) {
+        let usual = Duration::from_micros(self.pulse.lateness.into());
+        let own = self.pace.sample(overrun, usual, now).then_some(self.me);
+        for node in self.children.complaints(self.me, &self.membership).into_iter().chain(own) {
+            self.send(Parcel::Slow(node), now);
+        }
     }
 
     /// Sends a parcel towards the sequencer, or drops it if there is no way there.
@@ -237,16 +272,12 @@ impl Relay {
     pub fn receive(&mut self, address: &Address, up: Up, now: Instant) {
         match up {
             Up::Probe => self.nudge(address, now),
-            Up::Leave(child) => _ = self.children.remove(&child),
-            Up::News { from, done, roll, parcels } => {
-                if !self.children.contains_key(&from) {
+            Up::Leave(child) => self.children.remove(child),
+            Up::News(mut news) => {
+                if self.children.hear(address, &mut news, now) {
                     self.nudge(address, now);
                 }
-                let new = || Child { address: address.clone(), heard: now, done, roll: None };
-                let child = self.children.entry(from).or_insert_with(new);
-                (child.heard, child.done) = (now, child.done.max(done));
-                child.roll = roll.or(child.roll.take());
-                for (hops, parcel) in parcels {
+                for (hops, parcel) in news.parcels {
                     self.carry(hops.saturating_add(1), parcel, now);
                 }
             }
@@ -264,7 +295,7 @@ impl Relay {
         let heartbeat = now >= self.next_heartbeat;
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
-            self.children.retain(|_, child| now < child.heard + SILENCE);
+            self.children.drop_silent(now);
             // A relay that is in touch speaks when its parent does.
             if self.leading || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
                 self.send_down(Vec::new(), now);
@@ -281,8 +312,10 @@ impl Relay {
         self.config.epoch_spacing / 2 + added / 4
     }
 
-    fn choices(&self) -> Vec<NodeId> {
-        tree::parents(self.me, self.pulse.root, &self.membership)
+    /// Finds its place under a new root.
+    fn start_over(&mut self, now: Instant) {
+        self.choices = self.tree.parents(self.me, self.pulse.root, &self.membership);
+        self.choose_parent(0, now);
     }
 
     fn mend(&mut self, now: Instant) {
@@ -297,20 +330,20 @@ impl Relay {
             self.choose_parent(parent.rank + 1, now);
         } else if parent.rank > 0 && now >= self.next_probe {
             self.next_probe = now + PROBE_INTERVAL;
-            let first = self.choices().first().and_then(|id| self.membership.address(*id));
+            let first = self.choices.first().and_then(|id| self.membership.address(*id));
             self.outputs.extend(first.map(|address| Output::Up(address.clone(), Up::Probe)));
         }
     }
 
     fn choose_parent(&mut self, rank: usize, now: Instant) {
-        let choices = self.choices();
+        let choices = &self.choices;
         let rank = if rank < choices.len() { rank } else { 0 };
         let chosen = choices.get(rank).and_then(|id| Some((*id, self.membership.address(*id)?)));
         let Some((id, address)) = chosen.map(|(id, address)| (id, address.clone())) else { return };
         if self.parent.as_ref().is_some_and(|parent| parent.id != id) {
             self.leave_parent();
         }
-        self.parent = Some(Parent { id, address, rank, chosen: now, heard: None });
+        self.parent = Some(Parent { id, address, rank, chosen: now, heard: None, stamp: None });
         self.next_probe = now + PROBE_INTERVAL;
         self.pass_up(true, now);
     }
@@ -322,9 +355,9 @@ impl Relay {
 
     /// A new leader's pulse goes also to those who ought to be children, and may have wandered off.
     fn greet_children(&mut self, now: Instant) {
-        let usual = tree::children(self.me, self.pulse.root);
+        let usual = self.tree.children(self.me, self.pulse.root).into_iter();
         let mut to: Vec<_> = usual.filter_map(|id| self.membership.address(id)).cloned().collect();
-        to.extend(self.children.values().map(|child| child.address.clone()));
+        to.extend(self.children.addresses());
         to.sort_unstable();
         to.dedup();
         self.outputs.push(Output::Down(to, self.down(Vec::new(), now)));
@@ -332,7 +365,14 @@ impl Relay {
 
     fn down(&self, frames: Page, now: Instant) -> Down {
         let (from, pulse, newest) = (self.me, self.pulse, self.newest);
-        Down { from, pulse, in_touch: self.in_touch(now), newest, frames }
+        Down {
+            from,
+            pulse,
+            in_touch: self.in_touch(now),
+            newest,
+            sent: self.children.stamp(now),
+            frames,
+        }
     }
 
     fn beat(&mut self, now: Instant) {
@@ -347,8 +387,7 @@ impl Relay {
             self.beat(now);
         }
         if !self.children.is_empty() {
-            let to = self.children.values().map(|child| child.address.clone()).collect();
-            self.outputs.push(Output::Down(to, self.down(frames, now)));
+            self.outputs.push(Output::Down(self.children.addresses(), self.down(frames, now)));
         }
     }
 
@@ -360,36 +399,51 @@ impl Relay {
         }
     }
 
-    /// The least *done* in the subtree, leaving out whoever has missed the deadline.
+    fn grace(&self) -> Duration {
+        let usual = Duration::from_micros(self.pulse.lateness.into());
+        pace::grace(&self.config, self.membership.live_nodes().len(), usual)
+    }
+
+    fn patience(&self) -> Duration {
+        pace::patience(&self.config, self.grace(), self.children.round_trip())
+    }
+
+    fn is_slow(&self) -> bool {
+        self.membership.is_slow(self.me)
+    }
+
+    /// The newest epoch that every read in the subtree shows, but for nodes that are left behind.
     fn subtree_done(&mut self, now: Instant) -> Epoch {
-        let Progress { arrivals, overdue, .. } = &mut self.progress;
-        while arrivals.pop_front_if(|(_, at)| *at + self.config.settle_deadline <= now).is_some() {
-            *overdue = arrivals.front().map_or(self.newest, |(next, _)| Epoch(next.0 - 1));
+        self.pace.raise_floor(self.grace(), now);
+        let own = if self.is_slow() { self.newest } else { self.done().max(self.pace.floor()) };
+        self.children.done(self.patience(), now).map_or(own, |done| done.min(own))
+    }
+
+    /// A node that is out of touch stays off the roll, so that it is marked down even if its own
+    /// messages get through.
+    fn roll(&self, now: Instant) -> Roll {
+        if !self.in_touch(now) {
+            return Roll::nobody(self.schema);
         }
-        let all = self.children.values().map(|child| child.done).chain([self.done()]);
-        all.filter(|done| *done >= self.progress.overdue).fold(self.newest, Epoch::min)
+        let mut roll = Roll::of(self.me, self.schema, self.pace.standard());
+        self.children.rolls().for_each(|other| roll.merge(other));
+        roll
     }
 
-    fn rolls(&self) -> impl Iterator<Item = &Roll> {
-        self.children.values().filter_map(|child| child.roll.as_ref())
-    }
-
-    /// Passes on what has changed, or with `heartbeat` everything. A node that is out of touch
-    /// stays off the roll, so that it is marked down even if its own messages get through.
+    /// Passes on what has changed, or with `heartbeat` everything.
     fn pass_up(&mut self, heartbeat: bool, now: Instant) {
         let done = self.subtree_done(now);
-        let schema = self.rolls().map(|roll| roll.schema).fold(self.schema, Epoch::min);
+        let schema = self.children.rolls().map(|roll| roll.schema).fold(self.schema, Epoch::min);
         let call_roll = heartbeat || self.told.1 != Some(schema);
-        let roll = call_roll.then(|| {
-            let mut roll = Roll::of(Some(self.me).filter(|_| self.in_touch(now)), self.schema);
-            self.rolls().filter(|_| self.in_touch(now)).for_each(|other| roll.merge(other));
-            roll
-        });
+        let roll = call_roll.then(|| self.roll(now));
         let progressed = done > self.told.0;
         self.told = (done.max(self.told.0), Some(schema));
         if self.leading {
             self.outputs.extend(self.parcels.drain(..).map(|(_, parcel)| Output::Parcel(parcel)));
-            self.outputs.extend(roll.map(Output::Roll));
+            if let Some(roll) = roll {
+                self.pulse.lateness = roll.standard.usual().as_micros() as u32;
+                self.outputs.push(Output::Roll(roll));
+            }
             if done > self.pulse.settled {
                 self.pulse.settled = done;
                 self.send_down(Vec::new(), now);
@@ -400,15 +454,21 @@ impl Relay {
         // This node's own come in bursts, which the sequencer is waiting to see the end of.
         let own = self.parcels.last().is_some_and(|(hops, _)| *hops == 0);
         let parcels_due = own || self.parcels.len() > if held { MAX_HELD } else { 0 };
-        if let Some(parent) =
-            self.parent.as_ref().filter(|_| progressed || call_roll || parcels_due)
-        {
-            if !self.parcels.is_empty() {
-                self.hold_parcels_until = Some(now + self.parcel_gap());
-            }
-            let parcels = std::mem::take(&mut self.parcels);
-            let news = Up::News { from: self.me, done, roll, parcels };
-            self.outputs.push(Output::Up(parent.address.clone(), news));
+        if progressed || call_roll || parcels_due {
+            self.send_up(done, roll, now);
         }
+    }
+
+    fn send_up(&mut self, done: Epoch, roll: Option<Roll>, now: Instant) {
+        // Children that it still has are not trailing, and must be waited for.
+        let (is_trailing, gap) = (self.is_slow() && self.children.is_empty(), self.parcel_gap());
+        let Some(parent) = &mut self.parent else { return };
+        if !self.parcels.is_empty() {
+            self.hold_parcels_until = Some(now + gap);
+        }
+        let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
+        let parcels = std::mem::take(&mut self.parcels);
+        let news = News { from: self.me, done, is_trailing, echo, roll, parcels };
+        self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
     }
 }

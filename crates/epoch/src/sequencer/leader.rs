@@ -12,6 +12,7 @@ use tributary_schema::SourceId;
 
 use super::command::{Command, Orders, Request, ShardReport};
 use super::ledger::Ledger;
+use super::stragglers::Stragglers;
 use crate::growth::Growth;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Claim, Parcel, Roll};
@@ -49,6 +50,7 @@ pub(super) struct Leader<Caller> {
     /// The oldest epoch whose following frames an index needs.
     needed: Epoch,
     census: Census,
+    stragglers: Stragglers,
     claims: BTreeMap<Group, Claim>,
     /// The last input for which the planner found nothing to do.
     planned: Option<(Arc<Membership>, BTreeSet<NodeId>)>,
@@ -131,6 +133,7 @@ impl<Caller> Leader<Caller> {
                 reviewed: now,
                 down_since: BTreeMap::new(),
             },
+            stragglers: Stragglers::default(),
             claims: BTreeMap::new(),
             planned: None,
             growth: Growth::default(),
@@ -214,6 +217,7 @@ impl<Caller> Leader<Caller> {
                 self.census.presences.insert(node, state);
                 self.review_soon(now);
             }
+            Parcel::Slow(node) => self.stragglers.complain(node, now),
             Parcel::Claim(claim) => {
                 let known = self.claims.get(&claim.group).map(|it| (it.term, it.revision));
                 if known < Some((claim.term, claim.revision)) {
@@ -292,6 +296,7 @@ impl<Caller> Leader<Caller> {
 
     fn review_membership(&mut self, membership: &Arc<Membership>, now: Instant) -> Vec<Amendment> {
         let mut amendments = self.census.review(membership, now);
+        amendments.extend(self.stragglers.review(membership, now));
         for (group, claim) in std::mem::take(&mut self.claims) {
             let Some(known) = membership.replication(group) else { continue };
             if (claim.term, claim.revision) > (known.term, known.revision) {

@@ -8,6 +8,7 @@ mod leader;
 mod ledger;
 mod records;
 pub(crate) mod service;
+mod stragglers;
 mod transactions;
 
 use tributary_replica::GroupId;

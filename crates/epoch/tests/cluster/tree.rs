@@ -9,8 +9,11 @@ use crate::harness::*;
 async fn deep_cluster() -> (Harness, usize, usize) {
     let harness = Harness::up(1, 80, Config::default()).await;
     sleep(millis(3000)).await;
-    let relay = if harness.sequencer_leader(1) == 1 { 2 } else { 1 };
-    (harness, relay, 8 * relay + 1)
+    let parent = |node: usize| harness.cluster(node).relay_parent().map(|it| it.0 as usize);
+    let root = Some(harness.sequencer_leader(1));
+    let child = (17..60).find(|node| parent(*node).and_then(parent) == root).unwrap();
+    let relay = parent(child).unwrap();
+    (harness, relay, child)
 }
 
 /// A shard that `node` does not lead.
@@ -98,7 +101,10 @@ async fn an_idle_node_sends_a_bounded_number_of_messages() {
     let holds_nothing = |node: &usize| {
         harness.cluster(1).membership().groups().all(|(_, it)| !it.involves(NodeId(*node as u32)))
     };
-    let leaf = (20..=80).find(holds_nothing).unwrap();
+    let is_leaf = |node: &usize| {
+        (1..=80).all(|other| harness.cluster(other).relay_parent() != Some(NodeId(*node as u32)))
+    };
+    let leaf = (20..=80).filter(is_leaf).find(holds_nothing).unwrap();
     let before = sent(leaf);
     sleep(millis(10_000)).await;
     assert!(sent(leaf) - before <= 101.0);

@@ -32,7 +32,7 @@ impl Progress {
     }
 
     pub fn is_reached(&self, cluster: &Cluster) -> bool {
-        self.unconfirmed.is_empty() && self.epoch <= cluster.newest()
+        self.unconfirmed.is_empty() && self.epoch <= cluster.newest() && !cluster.is_trailing()
     }
 
     /// May be dropped at any point, and called again.
@@ -43,6 +43,7 @@ impl Progress {
             self.unconfirmed.pop();
         }
         shared.cluster.wait_epoch(self.epoch).await;
+        shared.cluster.confirm_floor().await;
     }
 
     /// The epoch for a read that no cache serves. The session rises to it.

@@ -8,4 +8,5 @@ mod majorities;
 mod outages;
 mod seeds;
 mod stage;
+mod stragglers;
 mod sweeps;

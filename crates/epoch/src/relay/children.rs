@@ -1,0 +1,126 @@
+//! What a relay knows of the nodes that have chosen it, and how long it waits for them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_host::Address;
+
+use super::SILENCE;
+use super::messages::{News, Roll, Stamp};
+use super::pace::{Median, Strikes};
+use crate::{Epoch, Membership, NodeId};
+
+struct Child {
+    address: Address,
+    heard: Instant,
+    done: Epoch,
+    is_trailing: bool,
+    roll: Option<Roll>,
+    round_trip: Median,
+    strikes: Strikes,
+}
+
+pub(super) struct Children {
+    by_id: BTreeMap<NodeId, Child>,
+    /// When each epoch after `overdue` arrived, by the last of each batch.
+    arrivals: VecDeque<(Epoch, Instant)>,
+    /// Whoever is not done with this epoch has been waited for long enough.
+    overdue: Epoch,
+    /// What stamps count from.
+    started: Instant,
+}
+
+impl Children {
+    pub fn new(epoch: Epoch, now: Instant) -> Children {
+        Children { by_id: BTreeMap::new(), arrivals: VecDeque::new(), overdue: epoch, started: now }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
+    pub fn addresses(&self) -> Vec<Address> {
+        self.by_id.values().map(|child| child.address.clone()).collect()
+    }
+
+    pub fn rolls(&self) -> impl Iterator<Item = &Roll> {
+        self.by_id.values().filter_map(|child| child.roll.as_ref())
+    }
+
+    pub fn stamp(&self, now: Instant) -> Stamp {
+        Stamp::default().plus(now - self.started)
+    }
+
+    /// Takes in all but the parcels. Returns whether the child is new.
+    pub fn hear(&mut self, address: &Address, news: &mut News, now: Instant) -> bool {
+        let (is_new, stamp) = (!self.by_id.contains_key(&news.from), self.stamp(now));
+        let child = self.by_id.entry(news.from).or_insert_with(|| Child {
+            address: address.clone(),
+            heard: now,
+            done: news.done,
+            is_trailing: false,
+            roll: None,
+            round_trip: Median::default(),
+            strikes: Strikes::default(),
+        });
+        (child.heard, child.done) = (now, child.done.max(news.done));
+        (child.is_trailing, child.roll) =
+            (news.is_trailing, news.roll.take().or(child.roll.take()));
+        news.echo.into_iter().for_each(|echo| child.round_trip.add(stamp.since(echo)));
+        is_new
+    }
+
+    pub fn remove(&mut self, child: NodeId) {
+        self.by_id.remove(&child);
+    }
+
+    pub fn drop_silent(&mut self, now: Instant) {
+        self.by_id.retain(|_, child| now < child.heard + SILENCE);
+    }
+
+    pub fn arrived(&mut self, epoch: Epoch, now: Instant) {
+        self.arrivals.push_back((epoch, now));
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = &Child> {
+        self.by_id.values().filter(|child| !child.is_trailing)
+    }
+
+    /// The usual round trip to the farthest child that is waited for.
+    pub fn round_trip(&self) -> Duration {
+        self.awaited().map(|child| child.round_trip.get()).max().unwrap_or_default()
+    }
+
+    /// When the first epoch after `done` arrived, unless it is overdue.
+    pub fn awaited_since(&self, done: Epoch) -> Option<Instant> {
+        self.arrivals.iter().find(|(epoch, _)| *epoch > done).map(|(_, arrived)| *arrived)
+    }
+
+    /// The least of their *done*, leaving out those that have outlasted `patience`.
+    pub fn done(&mut self, patience: Duration, now: Instant) -> Option<Epoch> {
+        while let Some((epoch, _)) = self.arrivals.pop_front_if(|(_, at)| *at + patience <= now) {
+            self.overdue = epoch;
+        }
+        self.awaited().map(|child| child.done).filter(|done| *done >= self.overdue).min()
+    }
+
+    /// Those whose links have long been slow beside the links to children that are as far away. If
+    /// it is this node that is slow, they all are alike, and its own parent will notice.
+    pub fn complaints(&mut self, me: NodeId, membership: &Membership) -> Vec<NodeId> {
+        let host = membership.node(me).map(|it| it.host());
+        let place = |id: NodeId| membership.node(id).map(|it| (&it.zone, Some(it.host()) == host));
+        let mut links: Vec<_> = self
+            .by_id
+            .iter()
+            .map(|(id, child)| (child.round_trip.get(), *id, place(*id)))
+            .collect();
+        links.sort_unstable();
+        let mut is_slow = |(id, child): (&NodeId, &mut Child)| {
+            let peers = links.iter().filter(|(_, other, at)| other != id && *at == place(*id));
+            let (usual, ..) = peers.clone().nth(peers.count() / 2)?;
+            child.strikes.judge(child.round_trip.get(), *usual).then_some(*id)
+        };
+        self.by_id.iter_mut().filter_map(&mut is_slow).collect()
+    }
+}

@@ -1,0 +1,167 @@
+//! How long to wait for a node, and when to call it slow, both by its peers' standard.
+//!
+//! A write's reply waits until every node's reads would show it. A late node is taken out of that
+//! wait in one of three ways, of which the first two keep that true:
+//!
+//! | the node | what happens | its reads |
+//! | --- | --- | --- |
+//! | has an epoch, but its views are not done within the *grace* | it raises its own floor to that epoch, and reports it done | pass over the views |
+//! | is late for seconds on end | the sequencer calls it *slow*, and it asks not to be waited for | first ask how far the others are |
+//! | says nothing for a little longer than the grace | its parent goes on without it | may miss a write, until it hears that |
+//!
+//! A node's *lateness* is how long its timers overrun plus how long its views take over an epoch.
+//! The standard is the geometric mean over all nodes, which one very slow node hardly moves.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Config, Epoch};
+
+/// Lateness is a moving average over about this many samples, of which there are ten a second.
+const SMOOTHING: u32 = 8;
+/// One long stall must not look like seconds of slowness.
+const LONGEST_SAMPLE: Duration = Duration::from_millis(250);
+/// The grace is this many times the usual lateness.
+const SLACK: u32 = 4;
+/// Up to this many nodes, the whole deadline is given. Stalls add up over nodes, so beyond it the
+/// least grace shrinks in proportion, down to this share of the longest.
+const FEW_NODES: usize = 8;
+const LEAST_SHARE: usize = 5;
+/// Less than this is what a healthy machine's scheduler and network do.
+const NOISE: Duration = Duration::from_millis(10);
+const STRIKES_TO_COMPLAIN: u8 = 20;
+const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
+const MOST_UNDONE: usize = 1024;
+
+/// The lateness of some nodes, in a form that adds up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standard {
+    nodes: u32,
+    /// Of the logarithms of microseconds, in sixteenths of a doubling.
+    sum: u32,
+}
+
+impl Standard {
+    fn of(lateness: Duration) -> Standard {
+        let micros = lateness.as_micros().max(1) as f64;
+        Standard { nodes: 1, sum: (16.0 * micros.log2()) as u32 }
+    }
+
+    pub fn merge(&mut self, other: Standard) {
+        self.nodes = self.nodes.saturating_add(other.nodes);
+        self.sum = self.sum.saturating_add(other.sum);
+    }
+
+    pub fn usual(self) -> Duration {
+        let doublings = f64::from(self.sum) / 16.0 / f64::from(self.nodes.max(1));
+        Duration::from_micros(doublings.exp2() as u64).min(LONGEST_SAMPLE)
+    }
+}
+
+/// How long a node's views may take over an epoch before its reads pass over them.
+pub(super) fn grace(config: &Config, nodes: usize, usual: Duration) -> Duration {
+    let longest = config.settle_deadline * 3 / 4;
+    let least = longest * FEW_NODES as u32 / nodes.clamp(FEW_NODES, FEW_NODES * LEAST_SHARE) as u32;
+    (SLACK * usual).clamp(least, longest)
+}
+
+/// How long a parent waits for a child: enough for one that runs out of grace to say so.
+pub(super) fn patience(config: &Config, grace: Duration, round_trip: Duration) -> Duration {
+    (grace + (grace / 3).max(SLACK * round_trip)).min(config.settle_deadline)
+}
+
+/// Counts the samples at which something was slow, less those at which it was not.
+#[derive(Default)]
+pub(super) struct Strikes(u8);
+
+impl Strikes {
+    /// Returns whether it is time to complain, which recurs for as long as the slowness lasts.
+    pub fn judge(&mut self, delay: Duration, usual: Duration) -> bool {
+        self.0 = if delay > 3 * usual + NOISE { self.0 + 1 } else { self.0.saturating_sub(1) };
+        let complains = self.0 == STRIKES_TO_COMPLAIN;
+        if complains {
+            self.0 -= STRIKES_BETWEEN_COMPLAINTS;
+        }
+        complains
+    }
+}
+
+/// Follows the median of some durations, so that stalls do not count.
+#[derive(Default)]
+pub(super) struct Median(Duration);
+
+impl Median {
+    pub fn add(&mut self, sample: Duration) {
+        let step = (self.0 / 8).max(Duration::from_micros(100));
+        self.0 = sample.clamp(self.0.saturating_sub(step), self.0 + step);
+    }
+
+    pub fn get(&self) -> Duration {
+        self.0
+    }
+}
+
+/// How this node itself is keeping up.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// How far its views are, once they have reported that.
+    done: Option<Epoch>,
+    /// Its reads are answered at this epoch or later, wherever its views are.
+    floor: Epoch,
+    /// When the epochs after `done` arrived, by the last of each batch.
+    undone: VecDeque<(Epoch, Instant)>,
+    /// How long the views took since the last sample, and over how many batches.
+    took: (Duration, u32),
+    lateness: Duration,
+    strikes: Strikes,
+}
+
+impl Pace {
+    pub fn done(&self) -> Option<Epoch> {
+        self.done
+    }
+
+    pub fn floor(&self) -> Epoch {
+        self.floor
+    }
+
+    pub fn standard(&self) -> Standard {
+        Standard::of(self.lateness)
+    }
+
+    pub fn arrived(&mut self, epoch: Epoch, now: Instant) {
+        if self.done.is_some() && self.undone.len() < MOST_UNDONE {
+            self.undone.push_back((epoch, now));
+        }
+    }
+
+    pub fn finished(&mut self, epoch: Epoch, now: Instant) {
+        self.done = self.done.max(Some(epoch));
+        while let Some((_, arrived)) = self.undone.pop_front_if(|(it, _)| *it <= epoch) {
+            self.took = (self.took.0 + (now - arrived), self.took.1 + 1);
+        }
+    }
+
+    /// When the floor must next rise, unless the views get there first.
+    pub fn next_due(&self, grace: Duration) -> Option<Instant> {
+        self.undone.iter().find(|(epoch, _)| *epoch > self.floor).map(|(_, at)| *at + grace)
+    }
+
+    pub fn raise_floor(&mut self, grace: Duration, now: Instant) {
+        let overdue = self.undone.iter().take_while(|(_, arrived)| *arrived + grace <= now);
+        self.floor = overdue.fold(self.floor, |floor, (epoch, _)| floor.max(*epoch));
+    }
+
+    /// Takes how far a timer overran. Returns whether to tell the sequencer that this node is slow.
+    pub fn sample(&mut self, overrun: Duration, usual: Duration, now: Instant) -> bool {
+        let (total, batches) = std::mem::take(&mut self.took);
+        let waiting = self.undone.front().map(|(_, arrived)| now - *arrived);
+        let views = total.checked_div(batches).or(waiting).unwrap_or_default();
+        let sample = (overrun + views).min(LONGEST_SAMPLE);
+        self.lateness = (self.lateness * (SMOOTHING - 1) + sample) / SMOOTHING;
+        self.strikes.judge(self.lateness, usual)
+    }
+}

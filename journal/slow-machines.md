@@ -1,0 +1,52 @@
+# A slow machine slows only itself
+
+## The problem
+
+A write's reply waits until every node's caches show it, so that a connection pool sees its own writes. On 40 machines with
+round trips of 2 to 3 ms, its p99 was 208 to 280 ms. The wait for one node was cut off only after 150 ms, and a slow machine
+also held up the nodes that it relayed for and the shards that it led.
+
+## The options (reasoned)
+
+- **Wait for a share of the nodes, or for less time.** It is the least code. But a read on a node that was left behind then misses
+  an acknowledged write, and on a slow machine that would be most reads.
+- **Make every read's floor the newest epoch that its node has**, and wait only for nodes to *receive* an epoch. Then hits stop
+  for each step of maintenance, on every node.
+- **Leases**: a node answers only if it has heard lately. Each hit would read the clock, and idle nodes would need a heartbeat
+  every few milliseconds.
+- **Chosen: three kinds of lateness, treated apart**, so that the guarantee bends only for the one that cannot be foreseen.
+  `crates/epoch/src/relay/pace.rs` has the rules.
+  1. *The views are late.* The node raises its own floor and reports the epoch done. Its reads show the write, by a fill or
+     from another node, and nobody else waits.
+  2. *The machine or its link is slow for seconds.* The sequencer calls it slow. It stops relaying, hands over what it leads,
+     and is not waited for. Each of its reads first asks its parent how far the others are, so it pays one round trip and misses
+     nothing. Reads that arrive together share the question.
+  3. *It stalls without warning.* Its parent goes on after about four times what the nodes usually take: at least 30 ms on 40
+     nodes, and still 150 ms on up to eight. A read that reaches it in the instant that it wakes can miss a write, as it always could
+     after 150 ms.
+
+Slowness is measured where blame is clear. A node times its own timers and views, which also finds a slow root. A parent compares
+the links to its children with each other, so a slow parent accuses nobody. Our first thought was to derive the wait from how long
+epochs take to settle. But that is a maximum over nodes, so one slow node would have set its own standard. It is the geometric mean
+of the nodes' lateness, summed on the way up the tree. Timers are sampled at random intervals, since a fixed 100 ms would fall
+into step with a CPU quota's period and never overrun.
+
+## Simulated
+
+`crates/sim/tests/sim/stragglers.rs`: 40 nodes and shards, 1 to 2 ms each way, syncs of 1 ms, about 350 writes a second. Each write
+is then read at the slow node with no token. The figures are the p99 of the *other* nodes' writes, which is 41 to 43 ms when
+nothing is slow. Simulated nodes take no time to compute, so this shows who waits for whom, and not real latency.
+
+| | before | after | p99 of the slow node's own reads, before and after |
+| --- | --- | --- | --- |
+| a relay that runs for 25 ms in each 100 | 111 ms | 41 ms | 75 ms, 79 ms |
+| the sequencer's leader, likewise | 114 ms | 40 ms | 4 ms, 79 ms |
+| a relay whose links take 25 ms each way | 219 ms | 40 ms | 52 ms, 145 ms |
+| some node stalls for 120 ms in each second | 145 ms | 67 ms | |
+
+No read at the slow node missed a write, before or after. Its own readers now pay what everyone's writers did.
+
+## Limits
+
+At most one node in eight is called slow, and none in a cluster of fewer than five. It takes about three seconds to be noticed,
+and 30 quiet ones to be forgiven. A slow *link* at the sequencer's leader is not noticed, since all of its children look alike.
