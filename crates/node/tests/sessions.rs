@@ -391,3 +391,81 @@ async fn a_cache_that_does_not_serve_says_why() {
     run(session, "ALTER TABLE votes ADD weight int").await;
     assert_eq!(run(session, outdated).await, Value::text("latest"));
 }
+
+/// A column of `tributary.caches` for the cache `profile`.
+async fn figure(session: &mut Session, column: &str) -> i64 {
+    let sql = format!("SELECT ({column})::bigint FROM tributary.caches WHERE name = 'profile'");
+    run(session, &sql).await.as_int().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_that_nobody_reads_cost_nothing_and_are_right_when_someone_does() {
+    const USERS: i64 = 2000;
+    let (_network, nodes) = start(11).await;
+    let session = &mut nodes[0].gateway.session();
+    let profile = |user: &str| {
+        format!(
+            "SELECT plan + users.id FROM users JOIN firms ON firms.id = firm WHERE users.id = {user}"
+        )
+    };
+    for sql in [
+        "CREATE TABLE users (id int PRIMARY KEY, firm int)",
+        "CREATE TABLE firms (id int PRIMARY KEY, plan int)",
+        "INSERT INTO firms VALUES (1, 0), (2, 7)",
+        &format!("INSERT INTO users SELECT g, 1 FROM generate_series(1, {USERS}) g"),
+        &format!("CREATE CACHE profile AS {}", profile("$1")),
+    ] {
+        run(session, sql).await;
+    }
+    for user in 1..=USERS {
+        run(session, &profile(&user.to_string())).await;
+    }
+    for plan in 1..=5 {
+        run(session, &format!("UPDATE firms SET plan = {plan} WHERE id = 1")).await;
+    }
+    run(session, "UPDATE users SET firm = 2 WHERE id % 100 = 0").await;
+    assert_eq!(figure(session, "upkeep_ms * 1000").await, 0);
+    let misses = figure(session, "misses").await;
+    for user in (10..=USERS).step_by(10) {
+        let plan = if user % 100 == 0 { 7 } else { 5 };
+        assert_eq!(run(session, &profile(&user.to_string())).await, Value::Int(plan + user));
+    }
+    assert_eq!(figure(session, "misses").await, misses, "each caught up, and none was filled");
+
+    // Further behind than anything is kept for, they are filled again.
+    for plan in 6..=300 {
+        run(session, &format!("UPDATE firms SET plan = {plan} WHERE id = 1")).await;
+    }
+    for user in (1..=USERS).step_by(50) {
+        assert_eq!(run(session, &profile(&user.to_string())).await, Value::Int(300 + user));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_costly_result_catches_up_for_its_readers_while_writes_go_on() {
+    let (_network, nodes) = start(12).await;
+    let (reader, writer) = (&mut nodes[0].gateway.session(), &mut nodes[1].gateway.session());
+    let query =
+        "SELECT cardinality(array_agg(voter)), (SELECT count(*) FROM votes WHERE thread = 2)
+        FROM votes WHERE thread = 1";
+    run(writer, "INSERT INTO votes SELECT 1, g FROM generate_series(1, 5000) g").await;
+    run(writer, &format!("CREATE CACHE profile AS {query}")).await;
+    let writing = async {
+        for voter in 5001..=5040 {
+            run(writer, &format!("INSERT INTO votes VALUES (1, {voter}), (2, {voter})")).await;
+        }
+    };
+    let reading = async {
+        let mut seen = 0;
+        while seen < 5040 {
+            let row = reader.execute(query, &[]).await.unwrap().rows.remove(0);
+            let [first, second] = [0, 1].map(|column| row[column].as_int().unwrap());
+            assert!(first >= seen && first == 5000 + second, "{row:?} after {seen}");
+            seen = first;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    tokio::join!(writing, reading);
+    assert!(figure(reader, "misses").await <= 3);
+}

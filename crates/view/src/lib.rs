@@ -16,6 +16,7 @@ mod cells;
 mod dataflow;
 mod history;
 mod maintain;
+mod parking;
 mod policy;
 mod render;
 mod resident;
@@ -37,7 +38,7 @@ use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::maintain::{Eviction, Inbox, Maintainer};
-use crate::policy::{FillCost, Policy};
+use crate::policy::{FillCost, Policy, Upkeep};
 use crate::resident::{Key, Residents};
 use crate::serve::{Fills, Forwarding};
 pub use crate::stats::CacheStats;
@@ -50,7 +51,8 @@ const MISSES: (&str, &str) =
 pub struct Config {
     /// In bytes. It covers all view state on this node.
     pub budget: usize,
-    /// How many results take their changes in one step without having been asked for.
+    /// How many results each thread steps at once without their having been asked for. Eight times
+    /// as many may have routes from one key.
     pub eager_results: usize,
 }
 
@@ -82,6 +84,7 @@ pub struct Published {
     /// How many fields each row of a page has.
     width: usize,
     fill_cost: FillCost,
+    upkeep: Upkeep,
     hits: Counter,
     misses: Counter,
     /// Key lookups that fills made, for each of the definition's sources.
@@ -97,6 +100,7 @@ impl Published {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
             fill_cost: FillCost::default(),
+            upkeep: Upkeep::default(),
             hits,
             misses,
             upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),

@@ -9,8 +9,15 @@
 //! halved from time to time. A key that was hot would outlast many halvings, so a result's count
 //! is also believed only as far as the time since its last read bears it out.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::task::Context;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_value::meter;
 
 use crate::maintain::RESULT_OVERHEAD;
 
@@ -24,7 +31,7 @@ const COPIED_FROM: u8 = 3;
 pub struct Frequency(AtomicU8);
 
 impl Frequency {
-    fn get(&self) -> u8 {
+    pub fn get(&self) -> u8 {
         self.0.load(Relaxed)
     }
 
@@ -34,7 +41,7 @@ impl Frequency {
         }
     }
 
-    fn record(&self) -> u8 {
+    pub fn record(&self) -> u8 {
         let count = self.get().saturating_add(1);
         self.raise_to(count);
         count
@@ -58,19 +65,48 @@ const TICKS_TO_A_HALVING: usize = 32;
 pub struct Popularity {
     pub count: Frequency,
     last_read: AtomicU8,
+    /// How many steps it has taken since it was last read.
+    unread_steps: AtomicU8,
 }
 
 impl Popularity {
     /// A count, times the ticks for which a key with that count goes unread one time in thirty.
     const SUSPICIOUS: u8 = 160;
 
+    /// A result that has taken this many steps for no reader takes no more until it has one.
+    const MOST_UNREAD_STEPS: u8 = 2;
+
+    /// Most keys that have been read only once are not read again, so those take no step unasked.
     pub fn new(count: u8, Tick(now): Tick) -> Self {
-        Self { count: Frequency(count.into()), last_read: now.into() }
+        let unread_steps = if count > 1 { 0 } else { Self::MOST_UNREAD_STEPS };
+        Self {
+            count: Frequency(count.into()),
+            last_read: now.into(),
+            unread_steps: unread_steps.into(),
+        }
+    }
+
+    /// Whether its reads have kept up with its changes.
+    pub fn is_recent(&self) -> bool {
+        self.unread_steps.load(Relaxed) < Self::MOST_UNREAD_STEPS
+    }
+
+    /// A step may be `for_a_read`, which shows that it is in use even if it is never unparked.
+    pub fn count_step(&self, for_a_read: Option<Tick>) {
+        match for_a_read {
+            Some(now) => self.last_read.store(now.0, Relaxed),
+            None => {
+                self.unread_steps.store(self.unread_steps.load(Relaxed).saturating_add(1), Relaxed)
+            }
+        }
     }
 
     pub fn record(&self, Tick(now): Tick) -> u8 {
         if self.last_read.load(Relaxed) != now {
             self.last_read.store(now, Relaxed);
+        }
+        if self.unread_steps.load(Relaxed) != 0 {
+            self.unread_steps.store(0, Relaxed);
         }
         self.count.record()
     }
@@ -107,8 +143,62 @@ impl Saving {
         Self(28.0 + reply_bytes as f32 / 1000.0)
     }
 
+    pub fn price(self) -> Price {
+        Price(self.0)
+    }
+
+    /// What is left for each of so many `reads` after so many `steps` at a `price` each. A result
+    /// that is not read is not stepped, so no more steps count than reads.
+    pub fn less_upkeep(self, reads: u8, steps: u8, price: Price) -> Self {
+        let share = (f32::from(steps) / f32::from(reads.max(1))).min(1.0);
+        Self((self.0 - share * price.0).max(self.0 / 16.0))
+    }
+
     pub fn score(self, reads: u8, bytes: usize) -> f32 {
         (f32::from(reads) + 0.25) * self.0 / bytes as f32
+    }
+}
+
+/// Microseconds of this node's CPU.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub struct Price(pub f32);
+
+/// Runs `work`, and returns what it took while it was not waiting, also in the meter's steps. A
+/// simulation's clock stands still meanwhile, so there each step is taken for a nanosecond.
+pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Price, u64) {
+    let (mut work, mut time, mut steps) = (pin!(work), Duration::ZERO, 0);
+    let turn = |context: &mut Context| {
+        let (started, taken) = (Instant::now(), meter::taken());
+        let poll = work.as_mut().poll(context);
+        (time, steps) = (time + started.elapsed(), steps + (meter::taken() - taken));
+        poll
+    };
+    let output = poll_fn(turn).await;
+    let nanos = if time.is_zero() { steps as f32 } else { time.as_nanos() as f32 };
+    (output, Price(nanos / 1000.0), steps)
+}
+
+/// What a cache's changes cost on this node.
+#[derive(Default)]
+pub struct Upkeep {
+    /// For one result to take one changed row.
+    typical: Average,
+    spent_nanos: AtomicU64,
+}
+
+impl Upkeep {
+    /// None until some result has been stepped.
+    pub fn typical(&self) -> Option<Price> {
+        Some(Price(self.typical.get())).filter(|price| price.0 > 0.0)
+    }
+
+    pub fn record(&self, spent: Price, typical: Option<Price>) {
+        self.spent_nanos.fetch_add((spent.0 * 1000.0) as u64, Relaxed);
+        typical.into_iter().for_each(|price| self.typical.record(price.0));
+    }
+
+    pub fn spent(&self) -> Duration {
+        Duration::from_nanos(self.spent_nanos.load(Relaxed))
     }
 }
 
@@ -142,6 +232,11 @@ impl FillCost {
         self.work.record(work);
         self.calls.record(calls);
         Saving(work + calls * Saving::of_hop(0).0)
+    }
+
+    /// What a fill takes, here and on the nodes that it calls.
+    pub fn usual(&self) -> Duration {
+        Duration::from_secs_f32(self.in_hops() * Saving::of_hop(0).0 / 1e6)
     }
 
     /// How many other nodes a fill calls.

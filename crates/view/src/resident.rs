@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::cells::{Cells, Content};
 use crate::dataflow::Page;
 use crate::history::History;
+use crate::parking::Parking;
 use crate::policy::{Popularity, Tick};
 use crate::render::{Overrides, render};
 use crate::{At, CacheHandle, Formats, Request, Served};
@@ -49,32 +50,7 @@ pub struct Resident {
     pub key: Key,
     pub reads: Popularity,
     pub history: History<Shown>,
-    /// Whether it has changes that are [put off](crate::maintain) until someone wants it.
-    is_parked: AtomicBool,
-    is_wanted: AtomicBool,
-}
-
-impl Resident {
-    pub fn new(cache: CacheHandle, key: Key, reads: Popularity, history: History<Shown>) -> Self {
-        let (is_parked, is_wanted) = Default::default();
-        Self { cache, key, reads, history, is_parked, is_wanted }
-    }
-
-    pub fn is_parked(&self) -> bool {
-        self.is_parked.load(SeqCst)
-    }
-
-    /// Parking must come before `done` passes the changes put off, and unparking after it has
-    /// reached the step that applied them.
-    pub fn set_parked(&self, is_parked: bool) {
-        self.is_wanted.store(false, SeqCst);
-        self.is_parked.store(is_parked, SeqCst);
-    }
-
-    /// Returns whether it was not wanted already.
-    pub fn want(&self) -> bool {
-        !self.is_wanted.swap(true, SeqCst)
-    }
+    pub parking: Parking,
 }
 
 /// One version of a result.
@@ -190,7 +166,7 @@ impl Residents {
     }
 
     pub fn parked(&self, key: &Key) -> Option<Arc<Resident>> {
-        self.table.pin().get(&key.hash).filter(|resident| resident.is_parked()).cloned()
+        self.table.pin().get(&key.hash).filter(|resident| resident.parking.is_parked()).cloned()
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -214,7 +190,7 @@ impl Residents {
         let resident = table.get(&key.hash).filter(|_| floor <= done)?;
         let is_ours =
             resident.key == *key && resident.cache.definition.id == request.cache.definition.id;
-        if !is_ours || resident.is_parked() {
+        if !is_ours || resident.parking.is_parked() {
             return None;
         }
         let is_hot = resident.reads.record(self.now()) >= HOT;
@@ -223,7 +199,7 @@ impl Residents {
         loop {
             // Maintenance overtook this read, and may be in the middle of a step. The version is
             // taken only afterwards, since one taken earlier may lack what unparking applied.
-            if at > done && (at > self.done() || resident.is_parked()) {
+            if at > done && (at > self.done() || resident.parking.is_parked()) {
                 return None;
             }
             let version = resident.history.at(at);

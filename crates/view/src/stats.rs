@@ -20,6 +20,9 @@ pub struct CacheStats {
     pub bytes: u64,
     pub hits: u64,
     pub misses: u64,
+    /// The CPU time that its hits would have taken as fills, and that its changes have taken.
+    pub saved: Duration,
+    pub upkeep: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +43,10 @@ impl Views {
         let caches = self.0.caches.pin();
         let stats = caches.iter().map(|(id, cache)| {
             let (keys, bytes) = (cache.keys.load(Relaxed) as u64, cache.bytes.load(Relaxed) as u64);
-            (*id, CacheStats { keys, bytes, hits: cache.hits.get(), misses: cache.misses.get() })
+            let (hits, misses) = (cache.hits.get(), cache.misses.get());
+            let (saved, upkeep) =
+                (cache.fill_cost.usual().mul_f64(hits as f64), cache.upkeep.spent());
+            (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep })
         });
         stats.collect()
     }
@@ -67,6 +73,8 @@ impl Views {
             total.bytes += stats.bytes;
             total.hits += stats.hits;
             total.misses += stats.misses;
+            total.saved += stats.saved;
+            total.upkeep += stats.upkeep;
         }
         totals
     }

@@ -138,6 +138,8 @@ impl Session {
                 rounded(hits as f64 / (hits + misses) as f64),
                 rounded(cluster.lag().as_secs_f64()),
                 Value::text(&cache.sql),
+                millis(stats.map(|stats| stats.saved).unwrap_or_default()),
+                millis(stats.map(|stats| stats.upkeep).unwrap_or_default()),
             ]
         });
         Ok(rows.collect())

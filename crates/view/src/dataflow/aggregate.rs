@@ -10,7 +10,7 @@ use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
 use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, row};
 
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
-use super::{Env, Horizon, Opened, State, Upstream};
+use super::{Env, Horizon, Opened, State, Stepping, Upstream};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Groups {
@@ -21,7 +21,7 @@ pub struct Groups {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Group {
-    /// For an aggregate, the spellings of the group, such as 1.0 and 1.00. For a first, its rows.
+    /// For an aggregate, the spellings of the group, such as 1.0 and 1.00. For a first, its rows in order.
     members: Bag,
     accumulators: Vec<Accumulator>,
 }
@@ -29,7 +29,7 @@ struct Group {
 #[derive(Debug, Serialize, Deserialize)]
 enum Accumulator {
     Total(Sum),
-    /// For `min` and `max`: each value's key encoding, which sorts the bag, then its row encoding.
+    /// For `min`, `max`, `bool_and` and `bool_or`: each value's key encoding, which sorts the bag, then its row encoding.
     Sorted(Bag),
     /// For `count(DISTINCT …)`: key encodings.
     Distinct(Bag),
@@ -50,7 +50,7 @@ pub async fn open(
     let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
         let mut rows = groups.apply(operator, input.rows, env)?;
-        rows.extend(Group::default().output(operator, env)?.map(|empty| (empty, 1)));
+        rows.extend(Group::default().output(operator)?.map(|empty| (empty, 1)));
         consolidate(&mut rows);
         Ok(Opened { state: State::Groups(Box::new(groups)), rows })
     };
@@ -63,10 +63,10 @@ impl Groups {
         operator: &Operator,
         input: &Operator,
         env: &[Value],
-        upstream: &impl Upstream,
+        stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<Rows> {
         let delta =
-            super::step(input, &mut self.input, env, &mut Horizon::default(), upstream).await?;
+            super::step(input, &mut self.input, env, &mut Horizon::default(), stepping).await?;
         self.apply(operator, delta, env)
     }
 
@@ -81,9 +81,9 @@ impl Groups {
         let mut out = Rows::new();
         for (key, inputs) in touched {
             let mut group = self.groups.remove(&key).unwrap_or_default();
-            out.extend(group.output(operator, env)?.map(|old| (old, -1)));
+            out.extend(group.output(operator)?.map(|old| (old, -1)));
             group.apply(operator, &inputs, env)?;
-            out.extend(group.output(operator, env)?.map(|new| (new, 1)));
+            out.extend(group.output(operator)?.map(|new| (new, 1)));
             if !group.members.is_empty() {
                 self.groups.insert(key, group);
             }
@@ -105,9 +105,12 @@ fn shape(operator: &Operator) -> (usize, &[Aggregate]) {
 impl Group {
     fn apply(&mut self, operator: &Operator, inputs: &[Input], env: &[Value]) -> SqlResult<()> {
         let (groups, aggregates) = shape(operator);
-        let width = if matches!(operator, Operator::First { .. }) { usize::MAX } else { groups };
+        if let Operator::First { order, .. } = operator {
+            let delta = inputs.iter().map(|(row, _, count)| (row.clone(), *count)).collect();
+            return Sorter::new(order, env).update(&mut self.members, delta);
+        }
         let member =
-            |(row, _, count): &Input| Ok((row.part(&row[..prefix_length(row, width)?]), *count));
+            |(row, _, count): &Input| Ok((row.part(&row[..prefix_length(row, groups)?]), *count));
         self.members.apply(inputs.iter().map(member).collect::<SqlResult<_>>()?)?;
         if self.accumulators.is_empty() {
             self.accumulators = aggregates.iter().map(Accumulator::new).collect();
@@ -119,12 +122,13 @@ impl Group {
     }
 
     /// An aggregate without groups has a row even when its input has none.
-    fn output(&self, operator: &Operator, env: &[Value]) -> SqlResult<Option<Blob>> {
-        if let Operator::First { order, .. } = operator {
-            return Ok(Sorter::new(order, env).sort(self.members[..].into())?.into_iter().next());
+    fn output(&self, operator: &Operator) -> SqlResult<Option<Blob>> {
+        let first = self.members.iter().next();
+        if let Operator::First { .. } = operator {
+            return Ok(first.map(|(row, _)| row.clone()));
         }
         let (groups, aggregates) = shape(operator);
-        let mut out = match self.members.first() {
+        let mut out = match first {
             Some((spelling, _)) => spelling.to_vec(),
             None if groups == 0 => Vec::new(),
             None => return Ok(None),
@@ -144,13 +148,13 @@ impl Group {
 
 impl Accumulator {
     fn new(aggregate: &Aggregate) -> Self {
-        use AggregateFunction::{Avg, Count, Max, Min};
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min};
         let is_invertible = !aggregate.distinct && Sum::is_invertible(aggregate.argument_type);
         match aggregate.function {
             Count if aggregate.distinct => Self::Distinct(Bag::default()),
             Count => Self::Total(Sum::default()),
             AggregateFunction::Sum | Avg if is_invertible => Self::Total(Sum::default()),
-            Min | Max => Self::Sorted(Bag::default()),
+            Min | Max | BoolAnd | BoolOr => Self::Sorted(Bag::default()),
             _ => Self::Inputs(Bag::default()),
         }
     }
@@ -192,10 +196,9 @@ impl Accumulator {
             (Self::Total(sum), _) => sum.sum(aggregate.argument_type),
             (Self::Distinct(values), _) => Ok(Value::Int(values.len() as i64)),
             (Self::Sorted(values), function) => {
-                let end = if *function == AggregateFunction::Min {
-                    values.first()
-                } else {
-                    values.last()
+                let end = match function {
+                    AggregateFunction::Min | AggregateFunction::BoolAnd => values.iter().next(),
+                    _ => values.iter().next_back(),
                 };
                 let Some((both, _)) = end else { return Ok(Value::Null) };
                 let (_, value) = key::split_first(both).ok_or_else(|| SqlError::corrupt("key"))?;

@@ -13,11 +13,18 @@ use tributary_value::{SqlResult, Value, meter};
 
 use super::rows::{Decoder, prefix_length, write_nulls};
 use super::top::Top;
-use super::{Upstream, key_of};
+use super::{Reroutes, Stepping, Upstream, key_of};
 
 /// The state of a result's operators, without the rows that its page holds.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Circuit(Top);
+
+/// What a step made of a result.
+pub struct Stepped {
+    /// None if it has the same rows.
+    pub page: Option<Page>,
+    pub reroutes: Reroutes,
+}
 
 /// The rows of a result, in order.
 #[derive(Debug)]
@@ -48,38 +55,55 @@ impl Circuit {
         Ok((Self(top), page))
     }
 
-    /// Brings the circuit and its `page` to the upstream's epoch. Returns the new page, unless it
-    /// has the same rows.
+    /// Brings the circuit and its `page` to the upstream's epoch. If the circuit `is_lasting`, and
+    /// so will not be packed afterwards, it is indexed on the way.
     pub async fn step(
         &mut self,
         plan: &Plan,
         args: &[Value],
         page: &Page,
+        is_lasting: bool,
         upstream: &impl Upstream,
-    ) -> SqlResult<Option<Page>> {
+    ) -> SqlResult<Stepped> {
+        let (body, ranking) = (&plan.body, &plan.ranking);
+        let mut stepping = Stepping { upstream, is_lasting, reroutes: Reroutes::new() };
+        let Some(ahead) = self.0.start_step(body, ranking, args, &mut stepping).await? else {
+            return Ok(Stepped { page: None, reroutes: stepping.reroutes });
+        };
+        meter::make(page.fields.len() + page.rows * size_of::<Blob>())?;
         let (old, known): (Vec<_>, Vec<_>) = page.split(plan)?.into_iter().unzip();
         self.0.restore_shown(old.iter().cloned());
-        self.0.step(&plan.body, &plan.ranking, args, upstream).await?;
-        let new = self.0.take_shown();
+        self.0.finish_step(ahead, body, ranking, args, &mut stepping).await?;
+        let (new, reroutes) = (self.0.take_shown(), stepping.reroutes);
         if new == old {
-            return Ok(None);
+            return Ok(Stepped { page: None, reroutes });
         }
         let known = old.iter().map(|row| &row[..]).zip(known).filter(|_| !page.slots.is_empty());
-        let known = known.collect();
-        decorate(plan, args, &new, &known, upstream).await.map(Some)
+        let page = decorate(plan, args, &new, &known.collect(), upstream).await?;
+        Ok(Stepped { page: Some(page), reroutes })
     }
 
-    /// The source keys whose changes it must be stepped for, sorted.
+    /// The source keys whose changes it must be stepped for, sorted, each once for every scan of it.
     pub fn keys(&self, plan: &Plan, args: &[Value]) -> Box<[KeyHash]> {
         let mut keys = Vec::new();
         super::keys(&plan.body, &self.0.input, args, &mut |hash| keys.push(hash));
         keys.sort_unstable();
-        keys.dedup();
         keys.into()
     }
 }
 
 impl Page {
+    /// The same rows with their decorations as they are upstream, so that it needs no cells.
+    pub async fn redecorated(
+        &self,
+        plan: &Plan,
+        args: &[Value],
+        upstream: &impl Upstream,
+    ) -> SqlResult<Page> {
+        let rows: Vec<_> = self.split(plan)?.into_iter().map(|(body, _)| body).collect();
+        decorate(plan, args, &rows, &FxHashMap::default(), upstream).await
+    }
+
     /// Each row's body, with the whole row.
     fn split(&self, plan: &Plan) -> SqlResult<Vec<(Blob, Decorated<'_>)>> {
         let (width, slots) = (plan.body.width(), plan.decorations.len());

@@ -6,36 +6,69 @@
 //!
 //! The first term is taken before the left rows are updated and the second after the right rows
 //! are, so a write that reaches both sides in one step is counted once. A left row with a new key
-//! opens its right side at the new epoch. An outer join is not linear in its right side, so there
-//! the first term is the difference between the group's old and new output.
+//! opens its right side at the new epoch. An outer join is not linear in its right side, so each
+//! left row counts its matches, and its padding comes or goes when that reaches or leaves zero.
+//!
+//! Invariant: an index, if there is one, has every source key that any group's right side reads.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Blob, Join, KeyHash, Matching};
+use smallvec::SmallVec;
+use tributary_schema::{Blob, Join, KeyHash, Matching, Operator};
 use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, meter, row};
 
-use super::rows::{Bag, Builder, Decoder, Rows, consolidate, size_of_rows, write_nulls};
-use super::{Env, Horizon, Opened, State, Upstream};
+use super::rows::{Bag, Builder, Decoder, Rows, consolidate, require_present};
+use super::rows::{size_of_rows, write_nulls};
+use super::{Env, Horizon, Opened, Sorted, State, Stepping, Upstream};
+
+/// More right rows than this are not kept for one key, if they can simply be read again.
+const MOST_RIGHT_ROWS: usize = if cfg!(test) { 2 } else { 32 };
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct JoinState {
     left: State,
     /// By key. None is without left rows.
-    groups: Vec<Group>,
+    groups: Sorted<Group>,
+    #[serde(skip)]
+    index: Option<Index>,
 }
+
+/// How many scans of a group's right side read a source key, by that key and the group's.
+type Index = BTreeMap<(KeyHash, Blob), i32>;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Group {
     key: Blob,
-    left_rows: Bag,
+    /// In the order of their bytes.
+    left_rows: Sorted<LeftRow>,
     right: State,
-    /// Empty unless the join [`keeps_right_rows`].
-    right_rows: Bag,
+    /// If they are not [kept](keeps_right_rows), they are read again when a left row comes or goes.
+    right_rows: Option<Bag>,
 }
 
-/// A windowed right side's rows are held by the ranking downstream. Rather than hold them twice,
-/// the join upqueries for them when a left row comes or goes.
-fn keeps_right_rows(join: &Join) -> bool {
-    !join.right.is_windowed()
+#[derive(Debug, Serialize, Deserialize)]
+struct LeftRow {
+    row: Blob,
+    count: i64,
+    /// Always zero in an inner join, which does not care.
+    matches: i64,
+}
+
+/// Right rows are needed only when a left row comes or goes. A windowed side's are held by the
+/// ranking downstream already. And to read many of them again costs about as much as to pair them.
+fn keeps_right_rows(join: &Join, count: usize) -> bool {
+    let is_plain_scan = |it: &Operator| matches!(it, Operator::Scan(_));
+    let is_constant = |it: &Operator| {
+        matches!(it, Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. })
+    };
+    !(join.right.is_windowed()
+        || is_constant(beneath_maps(&join.left))
+        || count > MOST_RIGHT_ROWS && is_plain_scan(beneath_maps(&join.right)))
+}
+
+fn beneath_maps(operator: &Operator) -> &Operator {
+    if let Operator::Map { input, .. } = operator { beneath_maps(input) } else { operator }
 }
 
 fn right_env(env: &[Value], key: &[u8]) -> Env {
@@ -90,36 +123,56 @@ impl<'a> Pairing<'a> {
         Self { join, decoder: Decoder::new(&join.on) }
     }
 
-    /// Unless the join is inner, `right` must be all the right rows and not a delta.
-    fn pair(
+    /// Pairs one left row, which counts so many `times`, and returns how many rows it matched.
+    fn pair<'r>(
         &mut self,
-        left: &[(Blob, i64)],
-        right: &[(Blob, i64)],
+        (left, times): (&[u8], i64),
+        right: impl Iterator<Item = &'r (Blob, i64)>,
         env: &[Value],
         out: &mut Builder,
-    ) -> SqlResult<()> {
-        for (left, times) in left {
-            let mut matches = 0;
-            for (right, count) in right {
-                out.bytes.extend_from_slice(left);
-                out.bytes.extend_from_slice(right);
-                if self.holds(out.row(), env)? {
-                    matches += count;
-                    out.keep(product(*times, *count)?)?;
-                } else {
-                    out.discard()?;
-                }
-            }
-            if matches == 0 && self.join.matching != Matching::Inner {
-                out.bytes.extend_from_slice(left);
-                write_nulls(&mut out.bytes, self.join.right.width());
-                out.keep(*times)?;
-            } else if matches > 1 && self.join.matching == Matching::Scalar {
-                let message = "more than one row returned by a subquery used as an expression";
-                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
+    ) -> SqlResult<i64> {
+        let mut matches = 0;
+        for (right, count) in right {
+            out.bytes.extend_from_slice(left);
+            out.bytes.extend_from_slice(right);
+            if self.holds(out.row(), env)? {
+                matches += count;
+                out.keep(product(times, *count)?)?;
+            } else {
+                out.discard()?;
             }
         }
-        Ok(())
+        Ok(if self.join.matching == Matching::Inner { 0 } else { matches })
+    }
+
+    /// Adds a left row's padding if it has no `matches`, or takes that back if `times` is negative.
+    fn pad(&self, (left, times): (&[u8], i64), matches: i64, out: &mut Builder) -> SqlResult<()> {
+        require_present(matches >= 0)?;
+        match (self.join.matching, matches) {
+            (Matching::Left | Matching::Scalar, 0) => {
+                out.bytes.extend_from_slice(left);
+                write_nulls(&mut out.bytes, self.join.right.width());
+                out.keep(times)
+            }
+            (Matching::Scalar, 2..) => {
+                let message = "more than one row returned by a subquery used as an expression";
+                Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Joins a left row to all the right rows of its key.
+    fn join<'r>(
+        &mut self,
+        (row, count): (Blob, i64),
+        right: impl Iterator<Item = &'r (Blob, i64)>,
+        env: &[Value],
+        out: &mut Builder,
+    ) -> SqlResult<LeftRow> {
+        let matches = self.pair((&row, count), right, env, out)?;
+        self.pad((&row, count), matches, out)?;
+        Ok(LeftRow { row, count, matches })
     }
 
     fn holds(&mut self, joined: &[u8], env: &[Value]) -> SqlResult<bool> {
@@ -129,9 +182,20 @@ impl<'a> Pairing<'a> {
 }
 
 impl Group {
-    fn new(join: &Join, key: Blob, left_rows: Rows, right: Opened) -> SqlResult<Self> {
-        let right_rows = if keeps_right_rows(join) { Bag::of(right.rows)? } else { Bag::default() };
-        Ok(Self { key, left_rows: Bag::of(left_rows)?, right: right.state, right_rows })
+    fn open(
+        pairing: &mut Pairing,
+        (key, mut left): (Blob, Rows),
+        right: Opened,
+        env: &[Value],
+        out: &mut Builder,
+    ) -> SqlResult<Self> {
+        consolidate(&mut left);
+        require_present(left.iter().all(|(_, count)| *count > 0))?;
+        let left_rows = left.into_iter().map(|row| pairing.join(row, right.rows.iter(), env, out));
+        let left_rows = left_rows.collect::<SqlResult<_>>()?;
+        let is_kept = keeps_right_rows(pairing.join, right.rows.len());
+        let right_rows = is_kept.then(|| Bag::of(right.rows)).transpose()?;
+        Ok(Self { key, left_rows, right: right.state, right_rows })
     }
 
     /// `L(old) ⋈ ΔR`.
@@ -142,18 +206,47 @@ impl Group {
         env: &[Value],
         out: &mut Builder,
     ) -> SqlResult<()> {
-        if pairing.join.matching == Matching::Inner {
-            pairing.pair(&self.left_rows, &delta, env, out)?;
-            if keeps_right_rows(pairing.join) {
-                self.right_rows.apply(delta)?;
+        for LeftRow { row, count, matches } in self.left_rows.iter_mut() {
+            let more = pairing.pair((row, *count), delta.iter(), env, out)?;
+            if more != 0 {
+                pairing.pad((row, -*count), *matches, out)?;
+                *matches += more;
+                pairing.pad((row, *count), *matches, out)?;
             }
-            return Ok(());
         }
-        let leaving: Rows =
-            self.left_rows.iter().map(|(row, count)| (row.clone(), -count)).collect();
-        pairing.pair(&leaving, &self.right_rows, env, out)?;
-        self.right_rows.apply(delta)?;
-        pairing.pair(&self.left_rows, &self.right_rows, env, out)
+        if let Some(rows) = &mut self.right_rows {
+            rows.apply(delta)?;
+        }
+        self.right_rows.take_if(|rows| !keeps_right_rows(pairing.join, rows.len()));
+        Ok(())
+    }
+
+    /// `ΔL ⋈ R(new)`. The right rows are either kept or have been `read` again.
+    fn apply_left(
+        &mut self,
+        pairing: &mut Pairing,
+        delta: Rows,
+        read: &[(Blob, i64)],
+        env: &[Value],
+        out: &mut Builder,
+    ) -> SqlResult<()> {
+        for counted in delta {
+            let right = self.right_rows.iter().flat_map(|rows| rows.iter()).chain(read);
+            let new = pairing.join(counted, right, env, out)?;
+            let found = self.left_rows.find(|held| held.row.cmp(&new.row));
+            let count = new.count + found.map_or(0, |at| self.left_rows.get(at).count);
+            require_present(count >= 0)?;
+            match found {
+                Ok(at) if count == 0 => drop(self.left_rows.remove(at)),
+                Ok(at) => self.left_rows.get_mut(at).count = count,
+                Err(gap) => self.left_rows.insert(gap, new),
+            }
+        }
+        Ok(())
+    }
+
+    fn keys(&self, join: &Join, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
+        super::keys(&join.right, &self.right, &right_env(env, &self.key), visit);
     }
 }
 
@@ -176,7 +269,6 @@ pub async fn open(
     let mut pairing = Pairing::new(join);
     let mut instances = Vec::with_capacity(envs.len());
     for ((left, groups), env) in grouped.into_iter().zip(envs) {
-        let mut state = JoinState { left, groups: Vec::with_capacity(groups.len()) };
         let matched = &rights.as_slice()[..groups.len()];
         let count = matched.iter().map(|right| right.rows.len()).sum();
         let sizes = groups.iter().zip(matched).map(|((_, left), right)| {
@@ -184,10 +276,11 @@ pub async fn open(
         });
         // A condition may turn away nearly all of a large product.
         let mut joined = Builder::with_capacity(count, sizes.sum::<usize>().min(1 << 20));
-        for ((key, left_rows), right) in groups.into_iter().zip(&mut rights) {
-            pairing.pair(&left_rows, &right.rows, env, &mut joined)?;
-            state.groups.push(Group::new(join, key, left_rows, right)?);
+        let mut opened = SmallVec::with_capacity(groups.len());
+        for (left, right) in groups.into_iter().zip(&mut rights) {
+            opened.push(Group::open(&mut pairing, left, right, env, &mut joined)?);
         }
+        let state = JoinState { left, groups: Sorted::Flat(opened), index: None };
         let mut rows = Rows::new();
         joined.finish(&mut rows);
         instances.push(Opened { state: State::Join(Box::new(state)), rows });
@@ -201,79 +294,124 @@ impl JoinState {
         join: &Join,
         env: &[Value],
         horizon: &mut Horizon,
-        upstream: &impl Upstream,
+        stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<Rows> {
         let mut pairing = Pairing::new(join);
         let mut out = Builder::default();
-        for group in &mut self.groups {
-            let inner = right_env(env, &group.key);
-            let mut is_touched = false;
-            super::keys(&join.right, &group.right, &inner, &mut |hash| {
-                is_touched |= upstream.may_have_changed(hash);
-            });
-            if is_touched {
-                let delta = super::step(&join.right, &mut group.right, &inner, horizon, upstream);
-                let delta = delta.await?;
+        if stepping.is_lasting && self.index.is_none() {
+            self.index = Some(self.new_index(join, env));
+        }
+        for key in self.touched(join, env, stepping.upstream.changed()) {
+            let at = self.groups.find(|group| group.key.cmp(&key));
+            let group = self.groups.get_mut(at.ok().expect("only its own groups are touched"));
+            let (inner, mark) = (right_env(env, &key), stepping.reroutes.len());
+            let delta =
+                super::step(&join.right, &mut group.right, &inner, horizon, stepping).await?;
+            if !delta.is_empty() {
                 group.apply_right(&mut pairing, delta, env, &mut out)?;
             }
+            self.reindex(&key, &stepping.reroutes[mark..]);
         }
-        let mut delta = super::step(&join.left, &mut self.left, env, horizon, upstream).await?;
+        let mut delta = super::step(&join.left, &mut self.left, env, horizon, stepping).await?;
         consolidate(&mut delta);
-        self.apply_left(&mut pairing, delta, env, horizon, upstream, &mut out).await?;
+        if !delta.is_empty() {
+            self.apply_left(&mut pairing, delta, env, horizon, stepping, &mut out).await?;
+        }
         let mut rows = Rows::new();
         out.finish(&mut rows);
         consolidate(&mut rows);
         Ok(rows)
     }
 
-    /// `ΔL ⋈ R(new)`.
     async fn apply_left(
         &mut self,
         pairing: &mut Pairing<'_>,
         delta: Rows,
         env: &[Value],
         horizon: &mut Horizon,
-        upstream: &impl Upstream,
+        stepping: &mut Stepping<'_, impl Upstream>,
         out: &mut Builder,
     ) -> SqlResult<()> {
         let join = pairing.join;
         let deltas = by_key(join, delta)?;
-        let lacks_rows = |key: &Blob| !keeps_right_rows(join) || self.find(key).is_err();
-        let lacking = deltas.iter().filter(|(key, _)| lacks_rows(key));
+        let find = |groups: &Sorted<Group>, key: &Blob| groups.find(|group| group.key.cmp(key));
+        let has_rows =
+            |key| find(&self.groups, key).is_ok_and(|at| self.groups.get(at).right_rows.is_some());
+        let lacking = deltas.iter().filter(|(key, _)| !has_rows(key));
         let inner: Vec<Env> = lacking.map(|(key, _)| right_env(env, key)).collect();
-        let mut opened = super::open(&join.right, &inner, horizon, upstream).await?.into_iter();
+        let mut opened =
+            super::open(&join.right, &inner, horizon, stepping.upstream).await?.into_iter();
         let mut next_opened = || opened.next().expect("one instance for each key that lacks rows");
         for (key, delta) in deltas {
-            match self.find(&key) {
-                Ok(position) => {
-                    let group = &mut self.groups[position];
-                    match keeps_right_rows(join) {
-                        true => pairing.pair(&delta, &group.right_rows, env, out)?,
-                        false => pairing.pair(&delta, &next_opened().rows, env, out)?,
-                    }
-                    group.left_rows.apply(delta)?;
+            let mark = stepping.reroutes.len();
+            match find(&self.groups, &key) {
+                Ok(at) => {
+                    let group = self.groups.get_mut(at);
+                    let read = group.right_rows.is_none().then(|| next_opened().rows);
+                    group.apply_left(pairing, delta, &read.unwrap_or_default(), env, out)?;
                     if group.left_rows.is_empty() {
-                        self.groups.remove(position);
+                        let gone = self.groups.remove(at);
+                        gone.keys(join, env, &mut |hash| stepping.reroutes.push((hash, -1)));
                     }
                 }
                 Err(gap) => {
-                    let right = next_opened();
-                    pairing.pair(&delta, &right.rows, env, out)?;
-                    self.groups.insert(gap, Group::new(join, key, delta, right)?);
+                    let new = Group::open(pairing, (key.clone(), delta), next_opened(), env, out)?;
+                    new.keys(join, env, &mut |hash| stepping.reroutes.push((hash, 1)));
+                    self.groups.insert(gap, new);
                 }
             }
+            self.reindex(&key, &stepping.reroutes[mark..]);
         }
         Ok(())
     }
 
-    fn find(&self, key: &Blob) -> Result<usize, usize> {
-        self.groups.binary_search_by(|group| group.key.cmp(key))
+    /// The keys of the groups whose right sides read any of the `changed` source keys, in order.
+    fn touched(&self, join: &Join, env: &[Value], changed: &[KeyHash]) -> Vec<Blob> {
+        let has_changed = |hash: &KeyHash| changed.binary_search(hash).is_ok();
+        let Some(index) = &self.index else {
+            let is_touched = |group: &&Group| {
+                let mut is_touched = false;
+                group.keys(join, env, &mut |hash| is_touched |= has_changed(&hash));
+                is_touched
+            };
+            return self.groups.iter().filter(is_touched).map(|group| group.key.clone()).collect();
+        };
+        let readers = |hash: &KeyHash| {
+            let (hash, from) = (*hash, index.range((*hash, Blob::default())..));
+            from.map(|(entry, _)| entry).take_while(move |(read, _)| *read == hash)
+        };
+        // One of many small joins must not go through all of a large step's changes.
+        let mut keys: Vec<Blob> = match index.len() < changed.len() {
+            true => index.keys().filter(|it| has_changed(&it.0)).map(|it| it.1.clone()).collect(),
+            false => changed.iter().flat_map(readers).map(|it| it.1.clone()).collect(),
+        };
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    fn new_index(&self, join: &Join, env: &[Value]) -> Index {
+        let mut entries = Vec::with_capacity(self.groups.len());
+        for group in self.groups.iter() {
+            group.keys(join, env, &mut |hash| entries.push((hash, group.key.clone())));
+        }
+        entries.sort_unstable();
+        entries.chunk_by(|a, b| a == b).map(|same| (same[0].clone(), same.len() as i32)).collect()
+    }
+
+    fn reindex(&mut self, key: &Blob, reroutes: &[(KeyHash, i8)]) {
+        let Some(index) = &mut self.index else { return };
+        for (hash, sign) in reroutes {
+            let scans = index.entry((*hash, key.clone())).or_default();
+            *scans += i32::from(*sign);
+            if *scans == 0 {
+                index.remove(&(*hash, key.clone()));
+            }
+        }
     }
 
     pub fn keys(&self, join: &Join, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
         super::keys(&join.left, &self.left, env, visit);
-        for group in &self.groups {
-            super::keys(&join.right, &group.right, &right_env(env, &group.key), visit);
-        }
+        self.groups.iter().for_each(|group| group.keys(join, env, visit));
     }
 }

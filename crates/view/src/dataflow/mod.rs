@@ -7,7 +7,10 @@
 //!   Sibling instances open in one batch, so a fill makes one round of upqueries for each level of
 //!   the plan and not one for each row.
 //! - **step**: the delta to an instance's rows, from the changes to the source keys that it reads.
-//! - **keys**: which source keys those are.
+//! - **keys**: which source keys those are. A step also says which it has begun or ceased to read.
+//!
+//! A step costs in proportion to its changes and to the deltas that they cause, not to the state.
+//! The exceptions are a window that must be read again, and the aggregates that keep whole inputs.
 //!
 //! Invariant: all that [`Upstream`] answers during one open or step is exact at one epoch, the one
 //! that the instance is being brought to. State of different epochs is therefore never combined,
@@ -22,6 +25,7 @@ mod join;
 mod map;
 mod rows;
 mod scan;
+mod sorted;
 #[cfg(test)]
 mod tests;
 mod top;
@@ -38,6 +42,7 @@ use tributary_value::{SqlResult, Value, meter};
 pub use self::circuit::{Circuit, Page};
 use self::rows::Rows;
 pub use self::scan::key_of;
+pub use self::sorted::Sorted;
 use self::top::Horizon;
 
 /// What an instance's expressions read as their parameters.
@@ -54,8 +59,28 @@ pub trait Upstream: Sync {
     /// What has happened to a key since the epoch that the step starts from, in order.
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change>;
 
-    /// `false` promises that no key with this hash has changes.
-    fn may_have_changed(&self, hash: KeyHash) -> bool;
+    /// The hashes of all the keys that have [`changes`](Self::changes), in order. A fill has none.
+    fn changed(&self) -> &[KeyHash] {
+        &[]
+    }
+}
+
+/// The source keys that instances have begun (1) or ceased (-1) to read, in the order that they did.
+pub type Reroutes = Vec<(KeyHash, i8)>;
+
+/// One step of one circuit.
+struct Stepping<'a, U> {
+    upstream: &'a U,
+    /// Whether the state stays unpacked, so that an index of it will be used again.
+    is_lasting: bool,
+    reroutes: Reroutes,
+}
+
+impl<U> Stepping<'_, U> {
+    /// Notes the keys of an instance that has been opened (1) or is about to be dropped (-1).
+    fn reroute(&mut self, operator: &Operator, state: &State, env: &[Value], sign: i8) {
+        keys(operator, state, env, &mut |hash| self.reroutes.push((hash, sign)));
+    }
 }
 
 /// Counts what a lookup has brought, and returns about how many bytes that is.
@@ -141,33 +166,37 @@ fn step<'a>(
     state: &'a mut State,
     env: &'a [Value],
     horizon: &'a mut Horizon,
-    upstream: &'a impl Upstream,
+    stepping: &'a mut Stepping<'_, impl Upstream>,
 ) -> BoxFuture<'a, SqlResult<Rows>> {
     async move {
         match (operator, state) {
-            (Operator::Scan(scan), state) => scan::step(scan, state, env, horizon, upstream),
+            (Operator::Scan(scan), state) => {
+                scan::step(scan, state, env, horizon, stepping.upstream)
+            }
             (Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. }, _) => {
                 Ok(Rows::new())
             }
             (Operator::Map { input, filter, columns }, state) => {
-                let mut delta = step(input, state, env, horizon, upstream).await?;
-                map::Map::new(filter.as_ref(), columns).apply(&mut delta, env)?;
+                let mut delta = step(input, state, env, horizon, stepping).await?;
+                if !delta.is_empty() {
+                    map::Map::new(filter.as_ref(), columns).apply(&mut delta, env)?;
+                }
                 Ok(delta)
             }
             (Operator::Join(join), State::Join(state)) => {
-                state.step(join, env, horizon, upstream).await
+                state.step(join, env, horizon, stepping).await
             }
             (
                 Operator::Aggregate { input, .. } | Operator::First { input, .. },
                 State::Groups(groups),
-            ) => groups.step(operator, input, env, upstream).await,
+            ) => groups.step(operator, input, env, stepping).await,
             (Operator::Top { input, ranking }, State::Top(top)) => {
-                top::step(top, input, ranking, env, upstream).await
+                top::step(top, input, ranking, env, stepping).await
             }
             (Operator::Union { inputs }, State::Union(states)) => {
                 let mut delta = Rows::new();
                 for (input, state) in inputs.iter().zip(states) {
-                    delta.extend(step(input, state, env, horizon, upstream).await?);
+                    delta.extend(step(input, state, env, horizon, stepping).await?);
                 }
                 Ok(delta)
             }
@@ -177,7 +206,7 @@ fn step<'a>(
     .boxed()
 }
 
-/// Visits the hash of every source key that an instance reads.
+/// Visits the hash of every source key that an instance reads, once for each scan that does.
 fn keys(operator: &Operator, state: &State, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
     match (operator, state) {
         (Operator::Scan(scan), _) => {

@@ -4,13 +4,16 @@
 //! expression reads are ever decoded.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tributary_schema::{Blob, SortKey};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, Value, key, meter, row};
 
-/// Up to this many changed rows, moving the tail for each is cheaper than sorting everything.
+use super::sorted::{At, Sorted};
+
+/// Up to this many changed rows, moving a list's tail for each is cheaper than sorting it again.
 const FEW: usize = 8;
 
 /// In any order, and a row may appear more than once.
@@ -92,45 +95,56 @@ pub fn consolidate(rows: &mut Rows) {
 }
 
 /// A delta removes only rows that exist, unless there is a bug. That costs one result, not the node.
-fn require_present(is_present: bool) -> SqlResult<()> {
+pub fn require_present(is_present: bool) -> SqlResult<()> {
     is_present.then_some(()).ok_or_else(|| SqlError::internal("a change removes an absent row"))
 }
 
-/// Consolidated rows, all with positive counts.
+/// Consolidated rows, all with positive counts. They are in the order of their bytes, unless a
+/// [`Sorter`] keeps them in its own.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Bag(Rows);
+pub struct Bag(Sorted<(Blob, i64)>);
 
 impl Bag {
     pub fn of(mut rows: Rows) -> SqlResult<Self> {
         consolidate(&mut rows);
         require_present(rows.iter().all(|(_, count)| *count > 0))?;
-        Ok(Self(rows))
+        Ok(Self(Sorted::Flat(rows)))
     }
 
     pub fn apply(&mut self, mut delta: Rows) -> SqlResult<()> {
-        if delta.len() > FEW {
-            delta.append(&mut self.0);
+        if self.is_empty() {
             *self = Self::of(delta)?;
             return Ok(());
         }
         consolidate(&mut delta);
-        for (row, count) in delta {
-            let position = self.0.binary_search_by(|held| held.0.cmp(&row)).unwrap_or_else(|gap| {
-                self.0.insert(gap, (row, 0));
-                gap
-            });
-            self.0[position].1 += count;
-            require_present(self.0[position].1 >= 0)?;
-            if self.0[position].1 == 0 {
-                self.0.remove(position);
-            }
+        delta.into_iter().try_for_each(|(row, count)| {
+            let found = self.0.find(|held| held.0.cmp(&row));
+            self.add(found, row, count)
+        })
+    }
+
+    fn add(&mut self, found: Result<At, At>, row: Blob, count: i64) -> SqlResult<()> {
+        let total = count + found.map_or(0, |at| self.0.get(at).1);
+        require_present(total >= 0)?;
+        match found {
+            Ok(at) if total == 0 => drop(self.0.remove(at)),
+            Ok(at) => self.0.get_mut(at).1 = total,
+            Err(gap) => self.0.insert(gap, (row, count)),
         }
         Ok(())
+    }
+
+    /// Takes out the first row, as many times as it is there but no more than `most`.
+    pub fn take_first(&mut self, most: usize) -> Option<(Blob, usize)> {
+        let (row, count) = self.iter().next()?.clone();
+        let taken = most.min(count as usize);
+        self.add(Ok(At::START), row.clone(), -(taken as i64)).ok()?;
+        Some((row, taken))
     }
 }
 
 impl std::ops::Deref for Bag {
-    type Target = [(Blob, i64)];
+    type Target = Sorted<(Blob, i64)>;
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -217,30 +231,77 @@ impl<'a> Sorter<'a> {
         Ok(&self.key)
     }
 
-    /// Each row as often as it counts, which must be at least once. Ties go by the rows' bytes, so
-    /// that they break the same way each time.
-    pub fn sort(&mut self, mut rows: Rows) -> SqlResult<Vec<Blob>> {
+    /// The rows in order. Ties go by the rows' bytes, so that they break the same way each time.
+    fn rank(&mut self, mut rows: Rows) -> SqlResult<impl Iterator<Item = (Blob, i64)> + use<>> {
         let mut ranked = Vec::with_capacity(rows.len());
-        for (position, (row, count)) in rows.iter().enumerate() {
+        for (position, (row, _)) in rows.iter().enumerate() {
             let key = self.key(row)?;
             count_row(key.len())?;
-            count_copies(row.len(), count - 1)?;
             ranked.push((Blob::copy(key), position));
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| rows[a.1].0.cmp(&rows[b.1].0)));
-        let mut sorted = Vec::with_capacity(rows.len());
-        for (_, position) in ranked {
-            let (row, count) = std::mem::take(&mut rows[position]);
-            sorted.extend(std::iter::repeat_n(row, count as usize));
+        Ok(ranked.into_iter().map(move |(_, position)| std::mem::take(&mut rows[position])))
+    }
+
+    /// Each row as often as it counts, which must be at least once.
+    pub fn sort(&mut self, rows: Rows) -> SqlResult<Vec<Blob>> {
+        Ok(self.split(rows, usize::MAX)?.0)
+    }
+
+    /// The first `length` rows, each as often as it counts, and the others.
+    pub fn split(&mut self, rows: Rows, length: usize) -> SqlResult<(Vec<Blob>, Bag)> {
+        let (mut first, mut rest) = (Vec::with_capacity(rows.len().min(length)), Rows::new());
+        for (row, count) in self.rank(rows)? {
+            require_present(count > 0)?;
+            let copies = (count as usize).min(length - first.len());
+            count_copies(row.len(), copies as i64 - 1)?;
+            match (count - copies as i64, rest.last_mut()) {
+                (0, _) => {}
+                (more, Some((last, total))) if *last == row => *total += more,
+                (more, _) => rest.push((row.clone(), more)),
+            }
+            first.extend(std::iter::repeat_n(row, copies));
         }
-        Ok(sorted)
+        Ok((first, Bag(Sorted::Flat(rest))))
+    }
+
+    /// Where `row` is in a bag that is kept in this order.
+    fn find(&mut self, bag: &Bag, row: &[u8]) -> SqlResult<Result<At, At>> {
+        let (key, mut failure) = (Blob::copy(self.key(row)?), None);
+        let found = bag.find(|(held, _)| match self.key(held) {
+            Ok(theirs) => (theirs, &**held).cmp(&(&*key, row)),
+            Err(error) => {
+                failure = Some(error);
+                Ordering::Equal
+            }
+        });
+        failure.map_or(Ok(found), Err)
+    }
+
+    /// Applies a delta to a bag that is kept in this order.
+    pub fn update(&mut self, bag: &mut Bag, mut delta: Rows) -> SqlResult<()> {
+        consolidate(&mut delta);
+        if bag.is_empty() {
+            *bag = self.split(delta, 0)?.1;
+            return Ok(());
+        }
+        delta.into_iter().try_for_each(|(row, count)| {
+            let found = self.find(bag, &row)?;
+            bag.add(found, row, count)
+        })
+    }
+
+    pub fn compare(&mut self, a: &[u8], b: &[u8]) -> SqlResult<Ordering> {
+        let key = Blob::copy(self.key(a)?);
+        Ok((&*key, a).cmp(&(self.key(b)?, b)))
     }
 
     /// Applies a delta to rows that [`sort`](Self::sort) gave.
     pub fn apply(&mut self, sorted: &mut Vec<Blob>, mut delta: Rows) -> SqlResult<()> {
         if delta.len() > FEW {
             delta.extend(sorted.drain(..).map(|row| (row, 1)));
-            *sorted = self.sort(Bag::of(delta)?.0)?;
+            consolidate(&mut delta);
+            *sorted = self.sort(delta)?;
             return Ok(());
         }
         consolidate(&mut delta);

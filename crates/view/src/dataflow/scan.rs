@@ -210,10 +210,11 @@ pub fn step(
             State::Tally(totals) => {
                 let old = totals.remove(&place);
                 let new = scan.source.definition.apply(old.as_deref(), change).map(Blob::from);
-                totals.extend(new.clone().map(|row| (place, row)));
+                totals.extend(new.clone().map(|row| (Blob::copy(&place), row)));
                 (old, new)
             }
-            _ => (change.old.as_ref().map(Blob::from), change.new.as_ref().map(Blob::from)),
+            // A row that is kept must not keep alive the whole frame that it came in.
+            _ => (change.old.as_ref().map(Blob::from), change.new.as_deref().map(Blob::copy)),
         };
         delta.extend(old.map(|row| (row, -1)).into_iter().chain(new.map(|row| (row, 1))));
     }

@@ -4,7 +4,7 @@
 //! a *horizon*, a place in that order, and from then on maintains the query over the entries up to
 //! the horizon. Filters and joins in between need no rule of their own for this.
 //!
-//! Invariant: `rows` is exactly the input's rows from entries up to the horizon, and either there
+//! Invariant: it holds exactly the input's rows from entries up to the horizon, and either there
 //! are at least `offset + limit` of them or there is no horizon. No unseen row can outrank a held
 //! one, so the first rows held are the first rows of all. When too few are left, or far too many
 //! have gathered, the window is read again around a new horizon.
@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, Operator, Ranking};
 use tributary_value::{Expr, Scope, SqlError, SqlResult, SqlState, Value};
 
-use super::rows::{Rows, Sorter, consolidate};
-use super::{Env, Opened, State, Upstream};
+use super::rows::{Bag, Rows, Sorter, consolidate, count_copies};
+use super::{Env, Opened, State, Stepping, Upstream};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Horizon {
@@ -41,8 +41,12 @@ impl Horizon {
 pub struct Top {
     pub input: State,
     horizon: Horizon,
-    /// In order, except while a caller has [taken](Top::take_shown) some.
-    rows: Vec<Blob>,
+    /// The rows up to the last that is shown, in order, less any that are [taken](Top::take_shown).
+    head: Vec<Blob>,
+    /// The rows after those, in order. They may be far more, and most changes touch only them.
+    tail: Bag,
+    /// How many rows it holds in all.
+    length: usize,
     shown: Range<usize>,
     /// With more rows than this, the window is narrowed.
     capacity: usize,
@@ -67,56 +71,108 @@ impl Top {
         loop {
             let mut horizon = Horizon { wanted, ..Horizon::default() };
             let opened = super::open(input, &envs, &mut horizon, upstream).await?.remove(0);
-            let rows = Sorter::new(&ranking.order, env).sort(opened.rows)?;
-            if rows.len() >= needed || horizon.through.is_none() {
+            let length = total(&opened.rows) as usize;
+            if length >= needed || horizon.through.is_none() {
+                let (head, tail) = Sorter::new(&ranking.order, env).split(opened.rows, needed)?;
                 horizon.is_chosen = true;
-                let capacity =
-                    rows.len().max(needed).saturating_add(spare(needed).saturating_mul(3));
-                return Ok(Top { input: opened.state, horizon, rows, shown, capacity });
+                let capacity = length.max(needed).saturating_add(spare(needed).saturating_mul(3));
+                return Ok(Top {
+                    input: opened.state,
+                    horizon,
+                    head,
+                    tail,
+                    length,
+                    shown,
+                    capacity,
+                });
             }
             wanted = wanted.saturating_mul(4);
         }
     }
 
-    pub async fn step(
+    /// The first half of a step, which needs none of the rows that are shown. Unless those stay as
+    /// they are, it returns what is left for [`Top::finish_step`] to do.
+    pub async fn start_step(
         &mut self,
         input: &Operator,
         ranking: &Ranking,
         env: &[Value],
-        upstream: &impl Upstream,
-    ) -> SqlResult<()> {
-        let delta = super::step(input, &mut self.input, env, &mut self.horizon, upstream).await?;
-        if !self.horizon.is_crowded {
-            if delta.is_empty() {
-                return Ok(());
-            }
-            Sorter::new(&ranking.order, env).apply(&mut self.rows, delta)?;
+        stepping: &mut Stepping<'_, impl Upstream>,
+    ) -> SqlResult<Option<Rows>> {
+        let mut delta =
+            super::step(input, &mut self.input, env, &mut self.horizon, stepping).await?;
+        self.length = self.length.saturating_add_signed(total(&delta) as isize);
+        if self.must_read_again(input) {
+            return Ok(Some(Rows::new()));
         }
-        let is_short = self.rows.len() < self.shown.end && self.horizon.through.is_some();
-        let is_long = self.rows.len() > self.capacity && input.is_windowed();
-        if is_short || is_long || self.horizon.is_crowded {
-            *self = Top::open(input, ranking, env, upstream).await?;
+        consolidate(&mut delta);
+        let mut sorter = Sorter::new(&ranking.order, env);
+        let (mut ahead, mut behind) = (Rows::new(), Rows::new());
+        for (row, count) in delta {
+            let in_tail = match self.tail.iter().next() {
+                // Copies of the tail's first row may also end the head.
+                Some((first, held)) if *first == row => count.max(-held),
+                Some((first, _)) if sorter.compare(&row, first)?.is_gt() => count,
+                // More copies than the head has room for cannot all stay in it.
+                _ => count.saturating_sub_unsigned(self.shown.end as u64).max(0),
+            };
+            behind.extend((in_tail != 0).then(|| (row.clone(), in_tail)));
+            ahead.extend((count != in_tail).then(|| (row, count - in_tail)));
+        }
+        sorter.update(&mut self.tail, behind)?;
+        Ok(Some(ahead).filter(|ahead| !ahead.is_empty()))
+    }
+
+    pub async fn finish_step(
+        &mut self,
+        ahead: Rows,
+        input: &Operator,
+        ranking: &Ranking,
+        env: &[Value],
+        stepping: &mut Stepping<'_, impl Upstream>,
+    ) -> SqlResult<()> {
+        if self.must_read_again(input) {
+            stepping.reroute(input, &self.input, env, -1);
+            *self = Top::open(input, ranking, env, stepping.upstream).await?;
+            stepping.reroute(input, &self.input, env, 1);
+            return Ok(());
+        }
+        let (mut sorter, end) = (Sorter::new(&ranking.order, env), self.shown.end);
+        sorter.apply(&mut self.head, ahead)?;
+        let overflow = self.head.drain(end.min(self.head.len())..);
+        sorter.update(&mut self.tail, overflow.map(|row| (row, 1)).collect())?;
+        while self.head.len() < end
+            && let Some((row, copies)) = self.tail.take_first(end - self.head.len())
+        {
+            count_copies(row.len(), copies as i64)?;
+            self.head.extend(std::iter::repeat_n(row, copies));
         }
         Ok(())
     }
 
+    fn must_read_again(&self, input: &Operator) -> bool {
+        let is_short = self.length < self.shown.end && self.horizon.through.is_some();
+        let is_long = self.length > self.capacity && input.is_windowed();
+        is_short || is_long || self.horizon.is_crowded
+    }
+
     fn shown_positions(&self) -> Range<usize> {
-        self.shown.start.min(self.rows.len())..self.shown.end.min(self.rows.len())
+        self.shown.start.min(self.head.len())..self.shown.end.min(self.head.len())
     }
 
     pub fn shown(&self) -> &[Blob] {
-        &self.rows[self.shown_positions()]
+        &self.head[self.shown_positions()]
     }
 
     /// Hands the shown rows to a caller that keeps them anyway, so that they are not held twice.
     pub fn take_shown(&mut self) -> Vec<Blob> {
         let shown = self.shown_positions();
-        self.rows.drain(shown).collect()
+        self.head.drain(shown).collect()
     }
 
     pub fn restore_shown(&mut self, rows: impl IntoIterator<Item = Blob>) {
         let start = self.shown_positions().start;
-        self.rows.splice(start..start, rows);
+        self.head.splice(start..start, rows);
     }
 }
 
@@ -132,6 +188,10 @@ fn shown_range(ranking: &Ranking, env: &[Value]) -> SqlResult<Range<usize>> {
     let offset = count(&ranking.offset, "OFFSET", *b"2201X")?.unwrap_or(0);
     let limit = count(&ranking.limit, "LIMIT", *b"2201W")?.unwrap_or(usize::MAX);
     Ok(offset..offset.saturating_add(limit))
+}
+
+fn total(rows: &Rows) -> i64 {
+    rows.iter().map(|(_, count)| count).sum()
 }
 
 fn counted(rows: &[Blob], count: i64) -> impl Iterator<Item = (Blob, i64)> {
@@ -158,10 +218,13 @@ pub async fn step(
     input: &Operator,
     ranking: &Ranking,
     env: &[Value],
-    upstream: &impl Upstream,
+    stepping: &mut Stepping<'_, impl Upstream>,
 ) -> SqlResult<Rows> {
+    let Some(ahead) = top.start_step(input, ranking, env, stepping).await? else {
+        return Ok(Rows::new());
+    };
     let mut delta: Rows = counted(top.shown(), -1).collect();
-    top.step(input, ranking, env, upstream).await?;
+    top.finish_step(ahead, input, ranking, env, stepping).await?;
     delta.extend(counted(top.shown(), 1));
     consolidate(&mut delta);
     Ok(delta)

@@ -13,9 +13,12 @@ use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Advance, Epoch, Frame, Notice};
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyChanges, KeyRange, Lane, ReadError, Selection, Shards};
-use tributary_value::SqlResult;
+use tributary_value::{SqlResult, meter};
 
 use crate::dataflow::{Upstream, count_read};
+
+/// What a row that was looked up may keep alive beside itself.
+const LOOKUP_BUFFER: usize = 2048;
 
 pub type Dated = (Epoch, Arc<KeyChanges>);
 
@@ -109,7 +112,52 @@ impl Changes {
 }
 
 /// The changes that one result has yet to apply, in order for each key.
-pub type Backlog = Vec<(KeyHash, Arc<KeyChanges>)>;
+#[derive(Default)]
+pub struct Backlog {
+    changes: Vec<(KeyHash, Arc<KeyChanges>)>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Backlog {
+    pub fn push(&mut self, hash: KeyHash, changes: &Arc<KeyChanges>) {
+        self.rows += changes.changes.len();
+        // The rows are shared with the other readers of the key, unless there are none.
+        self.bytes += size_of_changes(changes) / 2;
+        self.changes.push((hash, changes.clone()));
+    }
+
+    pub fn append(&mut self, later: Backlog) {
+        match self.is_empty() {
+            true => self.changes = later.changes,
+            false => self.changes.extend(later.changes),
+        }
+        (self.rows, self.bytes) = (self.rows + later.rows, self.bytes + later.bytes);
+    }
+
+    /// One for each key and epoch.
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+/// Judged by the first of the rows, so as to take no time.
+pub fn size_of_changes(all: &KeyChanges) -> usize {
+    let rows = all.changes.first().into_iter().flat_map(|it| it.old.iter().chain(&it.new));
+    128 + all.changes.len() * (size_of::<Change>() + rows.map(|row| row.len()).sum::<usize>())
+}
 
 type Lookup = Shared<BoxFuture<'static, Result<Vec<Window>, ReadError>>>;
 
@@ -150,14 +198,18 @@ impl Upqueries {
 /// A step as one result sees it.
 pub struct Since<'a> {
     /// Sorted by hash.
-    backlog: Backlog,
+    backlog: Vec<(KeyHash, Arc<KeyChanges>)>,
+    changed: Vec<KeyHash>,
     upqueries: &'a Upqueries,
 }
 
 impl<'a> Since<'a> {
-    pub fn new(mut backlog: Backlog, upqueries: &'a Upqueries) -> Self {
+    pub fn new(backlog: Backlog, upqueries: &'a Upqueries) -> Self {
+        let mut backlog = backlog.changes;
         backlog.sort_by_key(|(hash, _)| *hash);
-        Self { backlog, upqueries }
+        let mut changed: Vec<_> = backlog.iter().map(|(hash, _)| *hash).collect();
+        changed.dedup();
+        Self { backlog, changed, upqueries }
     }
 
     fn of(&self, hash: KeyHash) -> impl Iterator<Item = &KeyChanges> {
@@ -169,7 +221,12 @@ impl<'a> Since<'a> {
 impl Upstream for Since<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let windows = self.upqueries.lookup(source, ranges).await?;
-        count_read(&windows).map(|_| windows)
+        count_read(&windows)?;
+        meter::make(LOOKUP_BUFFER)?;
+        if meter::is_turn_over() {
+            tokio::task::yield_now().await;
+        }
+        Ok(windows)
     }
 
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change> {
@@ -177,7 +234,7 @@ impl Upstream for Since<'_> {
         all.filter(move |c| c.source == source && c.key == key).flat_map(|c| &c.changes)
     }
 
-    fn may_have_changed(&self, hash: KeyHash) -> bool {
-        self.of(hash).next().is_some()
+    fn changed(&self) -> &[KeyHash] {
+        &self.changed
     }
 }

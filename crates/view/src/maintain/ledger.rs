@@ -1,11 +1,11 @@
 //! What only the maintainer knows of the resident results: their operators' state, which source
 //! keys lead to them, and what all of it weighs.
 //!
-//! Invariants: a result has a route from each source key that its circuit reads. A key is watched,
+//! Invariants: a result is [routed](super::routes) from each source key that its circuit reads. A key is watched,
 //! and may have a cell, for as long as any readable version of any page shows it.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,20 +15,27 @@ use tributary_epoch::Epoch;
 use tributary_schema::{KeyHash, SourceId};
 
 use super::changes::Backlog;
+use super::job::Update;
+use super::routes::Routes;
 use super::{Candidate, RESULT_OVERHEAD, Resting, least_size};
 use crate::cells::Content;
-use crate::dataflow::Page;
+use crate::dataflow::{Page, Reroutes, Sorted};
 use crate::history::{History, Step, Version};
-use crate::policy::{Popularity, Saving, Tick};
-use crate::resident::{Resident, Residents, Shown};
+use crate::parking::Parking;
+use crate::policy::{Frequency, Popularity, Price, Saving, Tick};
+use crate::resident::{HOT, Resident, Residents, Shown};
 
 /// A route in a B-tree that is two thirds full, and the result's own copy of the hash.
 const ROUTE_SIZE: usize = 32;
 /// An entry of a hash table that is half full.
 const WATCH_SIZE: usize = 32;
-/// A place in a backlog, and a share of the change, which many results have in common.
-const BACKLOG_SIZE: usize = 96;
 const OLD_CELL_SIZE: usize = 112;
+/// About this many changed rows cost a step as much as all else that it does.
+const ROWS_TO_A_STEP: f32 = 8.0;
+/// Packing, or unpacking and indexing, in microseconds. It only has to tell large from small.
+const PRICE_OF_A_BYTE: f32 = 0.02;
+/// A result that has of late taken this many steps is busy.
+const BUSY: u8 = 8;
 
 pub type Slot = usize;
 
@@ -36,7 +43,7 @@ pub struct Ledger {
     residents: Arc<Residents>,
     results: Slab<Held>,
     by_hash: FxHashMap<u64, Slot>,
-    routes: BTreeSet<(KeyHash, u32)>,
+    pub routes: Routes,
     /// How many slots of pages show each key.
     watched: FxHashMap<KeyHash, u32>,
     /// Versions whose predecessors are still readable, oldest first.
@@ -50,10 +57,16 @@ pub struct Held {
     pub resident: Arc<Resident>,
     /// Absent while it is being stepped.
     pub state: Option<Resting>,
-    keys: Box<[KeyHash]>,
+    /// Once for each scan that reads it.
+    keys: Sorted<KeyHash>,
+    /// Those of `keys` whose crowds it is in.
+    crowds: Vec<KeyHash>,
     /// If it is parked: the epoch at which it was last exact, and what has changed since.
     parked: Option<Box<(Epoch, Backlog)>>,
     saving: Saving,
+    /// Its recent steps, and what one for a single row takes, once it has had any.
+    pub steps: Frequency,
+    price: Option<Price>,
     /// Of its state, its routes and its latest page.
     size: usize,
     /// How many its latest page has.
@@ -67,12 +80,46 @@ enum Superseding {
 
 impl Held {
     pub fn score(&self, now: Tick) -> f32 {
-        self.saving
-            .score(self.resident.reads.get(now), self.size + self.slots as usize * WATCH_SIZE / 2)
+        let put_off = self.parked.as_ref().map_or(0, |parked| parked.1.bytes());
+        let size = self.size + put_off + self.slots as usize * WATCH_SIZE / 2;
+        let reads = self.resident.reads.get(now);
+        self.saving.less_upkeep(reads, self.steps.get(), self.price_of_one()).score(reads, size)
     }
 
-    pub fn backlog_length(&self) -> usize {
-        self.parked.as_ref().map_or(0, |parked| parked.1.len())
+    /// Until it or another result of its cache has been stepped, a guess from what its fill took.
+    fn price_of_one(&self) -> Price {
+        let known = self.price.or(self.resident.cache.upkeep.typical());
+        known.unwrap_or(Price(self.saving.price().0 / ROWS_TO_A_STEP))
+    }
+
+    /// What a step for so many changed rows is expected to take.
+    pub fn price_of(&self, state: &Resting, rows: usize) -> Price {
+        let unusual = state.unusual_bytes() as f32 * PRICE_OF_A_BYTE;
+        Price(self.price_of_one().0 * weight_of(rows) + unusual)
+    }
+
+    /// Whether a read would rather pay this than do without the result.
+    pub fn is_worth(&self, price: Price) -> bool {
+        price <= self.saving.price()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.steps.get() >= BUSY
+    }
+
+    /// How many changes it has put off, and how many rows they have.
+    pub fn put_off(&self) -> (usize, usize) {
+        self.parked.as_ref().map_or((0, 0), |parked| (parked.1.len(), parked.1.rows()))
+    }
+
+    /// The source keys that it reads, some of them more than once, in order.
+    pub fn keys(&self) -> impl Iterator<Item = &KeyHash> {
+        self.keys.iter()
+    }
+
+    fn publish_signals(&self, routes: &Routes) {
+        let signals = self.crowds.iter().map(|hash| routes.signal(*hash));
+        self.resident.parking.set_signals(signals.collect());
     }
 
     pub fn uses(&self, source: SourceId) -> bool {
@@ -84,13 +131,24 @@ impl Held {
     }
 }
 
-pub fn size_of_result(state: &Resting, keys: &[KeyHash], page: &Page) -> usize {
-    least_size(page) + state.size() + keys.len() * ROUTE_SIZE
+/// A step for so many rows, as a multiple of one for a single row.
+fn weight_of(rows: usize) -> f32 {
+    1.0 + rows.saturating_sub(1) as f32 / ROWS_TO_A_STEP
+}
+
+/// Each of some sorted keys, once.
+pub fn distinct<'a>(keys: impl Iterator<Item = &'a KeyHash>) -> impl Iterator<Item = KeyHash> {
+    let mut last = None;
+    keys.copied().filter(move |hash| last.replace(*hash) != Some(*hash))
+}
+
+pub fn size_of_result(state: &Resting, keys: usize, page: &Page) -> usize {
+    least_size(page) + state.size() + keys * ROUTE_SIZE
 }
 
 impl Ledger {
-    pub fn new(residents: Arc<Residents>) -> Self {
-        let (results, by_hash, routes, watched, superseding) = Default::default();
+    pub fn new(residents: Arc<Residents>, routes: Routes) -> Self {
+        let (results, by_hash, watched, superseding) = Default::default();
         Self {
             residents,
             results,
@@ -105,7 +163,10 @@ impl Ledger {
 
     /// With a seventh more for the holes that eviction leaves in the allocator's pages.
     pub fn bytes(&self) -> usize {
-        let held = self.bytes + self.superseded_bytes + self.watched.len() * WATCH_SIZE;
+        let held = self.bytes
+            + self.superseded_bytes
+            + self.routes.bytes()
+            + self.watched.len() * WATCH_SIZE;
         held + held / 7
     }
 
@@ -125,32 +186,65 @@ impl Ledger {
         self.by_hash.get(&hash).copied()
     }
 
-    pub fn take_state(&mut self, slot: Slot) -> Option<(Arc<Resident>, Resting)> {
-        let held = self.results.get_mut(slot)?;
-        Some((held.resident.clone(), held.state.take()?))
+    pub fn take_state(&mut self, slot: Slot) -> Option<Resting> {
+        self.results[slot].state.take()
     }
 
     /// Puts off changes to a result that is exact, but for any that were put off before, at `exact_at`.
     pub fn park(&mut self, slot: Slot, exact_at: Epoch, changes: Backlog) {
         let held = &mut self.results[slot];
-        self.bytes += changes.len() * BACKLOG_SIZE;
+        self.bytes += changes.bytes();
         let parked = held.parked.get_or_insert_with(|| {
-            held.resident.set_parked(true);
-            Box::new((exact_at, Backlog::new()))
+            held.resident.parking.mark();
+            Box::new((exact_at, Backlog::default()))
         });
-        parked.1.extend(changes);
+        parked.0 = parked.0.min(exact_at);
+        parked.1.append(changes);
     }
 
     /// Readers go on taking it for parked until they are told otherwise.
     pub fn unpark(&mut self, slot: Slot) -> Option<(Epoch, Backlog)> {
         let parked = self.results[slot].parked.take()?;
-        self.bytes -= parked.1.len() * BACKLOG_SIZE;
+        self.bytes -= parked.1.bytes();
         Some(*parked)
     }
 
-    /// The results whose circuits read a key.
-    pub fn readers(&self, hash: KeyHash) -> impl Iterator<Item = Slot> {
-        self.routes.range((hash, 0)..=(hash, u32::MAX)).map(|(_, slot)| *slot as Slot)
+    /// Parks a result with whatever its crowds have logged for it, which must be all `through` an
+    /// epoch. Returns false if some of that has been forgotten.
+    pub fn hear_crowds(&mut self, slot: Slot, through: Epoch) -> bool {
+        let (held, mut backlog, mut exact_at) = (&self.results[slot], Backlog::default(), through);
+        for hash in &held.crowds {
+            let Some(logged) = self.routes.logged(*hash, held.resident.parking.heard()) else {
+                return false;
+            };
+            for (epoch, changes) in logged {
+                exact_at = exact_at.min(Epoch(epoch.0 - 1));
+                backlog.push(*hash, changes);
+            }
+        }
+        if !backlog.is_empty() {
+            self.park(slot, exact_at, backlog);
+        }
+        let held = &mut self.results[slot];
+        held.resident.parking.set_heard(through);
+        // A member of a crowd waits to be woken after each change, which a hot result should not.
+        if !held.crowds.is_empty() && held.resident.reads.get(self.residents.now()) >= HOT {
+            held.crowds.drain(..).for_each(|hash| self.routes.single_out(hash, slot));
+            held.publish_signals(&self.routes);
+        }
+        true
+    }
+
+    /// Notes what a step took. If it was for nothing but so many `rows`, the next will take as much.
+    pub fn charge(&mut self, slot: Slot, spent: Price, rows: Option<usize>) {
+        let held = &mut self.results[slot];
+        // A thread that loses its core in the middle of a step makes it seem far dearer than it is.
+        let measured =
+            rows.map(|rows| (spent.0 / weight_of(rows)).min(held.price_of_one().0 * 8.0));
+        let price = measured.map(|new| Price(held.price.map_or(new, |old| old.0.midpoint(new))));
+        held.price = price.or(held.price);
+        held.steps.record();
+        held.resident.cache.upkeep.record(spent, price);
     }
 
     pub fn is_watched(&self, hash: KeyHash) -> bool {
@@ -160,59 +254,87 @@ impl Ledger {
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
     /// must wait for the end of `step`.
     pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step) -> Slot {
-        let Candidate { cache, key, state, keys, page, saving, .. } = candidate;
-        let size = size_of_result(&state, &keys, &page);
+        let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
+        let size = size_of_result(&state, keys.len(), &page);
         let slot = self.results.vacant_key();
         self.by_hash.insert(key.hash, slot);
-        self.routes.extend(keys.iter().map(|hash| (*hash, slot as u32)));
+        let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot)).collect();
         self.watch(&page);
         self.bytes += size;
         cache.bytes.fetch_add(size, Relaxed);
         cache.keys.fetch_add(1, Relaxed);
         let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
-        let reads = Popularity::new(reads, self.residents.now());
-        let resident = Arc::new(Resident::new(cache, key, reads, history));
-        self.results.insert(Held {
-            resident,
+        let (reads, parking) = (Popularity::new(reads, self.residents.now()), Parking::default());
+        parking.set_heard(epoch.max(step.start));
+        let held = Held {
+            resident: Arc::new(Resident { cache, key, reads, history, parking }),
             state: Some(state),
-            keys,
+            keys: Sorted::Flat(keys.into_vec().into()),
+            crowds,
             parked: None,
             saving,
+            steps: Frequency::default(),
+            price: None,
             size,
             slots,
-        })
+        };
+        if !held.crowds.is_empty() {
+            held.publish_signals(&self.routes);
+        }
+        self.results.insert(held)
     }
 
-    /// Records what a step made of a result.
-    pub fn update(
-        &mut self,
-        slot: Slot,
-        step: Step,
-        state: Resting,
-        keys: Box<[KeyHash]>,
-        page: Option<Arc<Page>>,
-    ) {
+    /// Records what a step made of a result, and returns the keys that it did not read before.
+    pub fn update(&mut self, slot: Slot, step: Step, update: Update) -> Vec<KeyHash> {
         let resident = self.results[slot].resident.clone();
-        if let Some(page) = page {
+        if let Some(page) = update.page {
             self.watch(&page);
             self.results[slot].slots = page.slots.len() as u32;
             self.superseded_bytes += least_size(&resident.history.latest().value.page);
             let version = resident.history.push(step, Shown::new(page));
             self.superseding.push_back(Superseding::Page(version));
         }
+        let new = self.reroute(slot, update.reroutes);
         let held = &mut self.results[slot];
-        if held.keys != keys {
-            for gone in held.keys.iter().filter(|hash| keys.binary_search(hash).is_err()) {
-                self.routes.remove(&(*gone, slot as u32));
-            }
-            let new = keys.iter().filter(|hash| held.keys.binary_search(hash).is_err());
-            self.routes.extend(new.map(|hash| (*hash, slot as u32)));
-        }
-        let size = size_of_result(&state, &keys, &resident.history.latest().value.page);
+        let page = &resident.history.latest().value.page;
+        let size = size_of_result(&update.state, held.keys.len(), page);
         self.bytes = self.bytes + size - held.size;
         resident.cache.bytes.fetch_add(size.wrapping_sub(held.size), Relaxed);
-        (held.state, held.keys, held.size) = (Some(state), keys, size);
+        (held.state, held.size) = (Some(update.state), size);
+        new
+    }
+
+    fn reroute(&mut self, slot: Slot, mut reroutes: Reroutes) -> Vec<KeyHash> {
+        let (held, mut new, mut crowds_differ) = (&mut self.results[slot], Vec::new(), false);
+        // A window that is read again leaves most of its keys and takes them up anew.
+        reroutes.sort_unstable();
+        for same in reroutes.chunk_by(|a, b| a.0 == b.0) {
+            let (hash, more) = (same[0].0, same.iter().map(|it| isize::from(it.1)).sum::<isize>());
+            let find = |keys: &Sorted<KeyHash>| keys.find(|held| held.cmp(&hash));
+            let was_read = more != 0 && find(&held.keys).is_ok();
+            for _ in 0..more.abs() {
+                match find(&held.keys) {
+                    Ok(at) | Err(at) if more > 0 => held.keys.insert(at, hash),
+                    Ok(at) => _ = held.keys.remove(at),
+                    Err(_) => debug_assert!(false, "only a key that is read is left"),
+                }
+            }
+            if more > 0 && !was_read {
+                new.push(hash);
+                if self.routes.add(hash, slot) {
+                    held.crowds.push(hash);
+                    crowds_differ = true;
+                }
+            } else if was_read && find(&held.keys).is_err() && self.routes.remove(hash, slot) {
+                held.crowds.retain(|other| *other != hash);
+                crowds_differ = true;
+            }
+        }
+        if crowds_differ {
+            held.publish_signals(&self.routes);
+        }
+        new
     }
 
     pub fn set_cell(&mut self, hash: KeyHash, key: &[u8], step: Step, row: Option<&[u8]>) {
@@ -228,9 +350,8 @@ impl Ledger {
         let Held { resident, keys, size, .. } = self.results.remove(slot);
         self.residents.remove(resident.key.hash);
         self.by_hash.remove(&resident.key.hash);
-        for hash in keys {
-            self.routes.remove(&(hash, slot as u32));
-        }
+        distinct(keys.iter()).for_each(|hash| _ = self.routes.remove(hash, slot));
+        resident.parking.set_evicted();
         // Its earlier versions keep their cells until they are forgotten in their turn.
         self.release(&resident.history.latest().value);
         self.bytes -= size;

@@ -1,13 +1,18 @@
 //! The maintainer: the one task on a node that changes resident state.
 //!
-//! It admits what fills offer, [steps](step) everything to the newest epoch, reports that epoch as
-//! done, and evicts down to the budget. Since nothing else writes, it needs no locks, and since
+//! It admits what fills offer, takes a [step] to the newest epoch, reports that epoch as done, and
+//! evicts down to the budget. The work on each result is a [job], which it [schedules](schedule).
+//! Since nothing else writes, it needs no locks, and since
 //! readers only follow atomic pointers, it blocks none of them.
 
 mod changes;
+mod job;
 mod ledger;
 #[cfg(test)]
 mod races;
+mod resting;
+mod routes;
+mod schedule;
 mod step;
 
 use std::collections::BTreeSet;
@@ -18,15 +23,20 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, mpsc};
+use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Epoch, Frame, Gone, Schema};
 use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{CacheId, KeyHash};
 
 use self::ledger::{Held, Ledger, Slot, size_of_result};
-use self::step::Arrivals;
-use crate::dataflow::{Circuit, Page};
+pub use self::resting::Resting;
+use self::routes::Routes;
+use self::schedule::Elsewhere;
+use self::step::{Arrival, Arrivals};
+use crate::dataflow::Page;
 use crate::history::Step;
+use crate::parking::CaughtUp;
 use crate::policy::Saving;
 use crate::resident::{HOT, Key, Resident};
 use crate::serve::FillFlight;
@@ -42,9 +52,9 @@ const MOST_SAMPLES: usize = 4;
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 /// How long an offer waits for the next epoch, so as to share a step with it and with others.
 const GATHER: Duration = Duration::from_millis(3);
+/// How long a reader waits for the maintainer to see to a parked result, and then for its jobs.
 const WAKE_PATIENCE: Duration = Duration::from_millis(20);
-const OVERDUE_EACH_STEP: usize = 3;
-const WOKEN_WHEN_IDLE: usize = 256;
+const JOB_PATIENCE: Duration = Duration::from_millis(500);
 /// A fill that ends more epochs behind than this is not worth rolling forward.
 const MOST_EPOCHS_BEHIND: u64 = 2000;
 
@@ -56,44 +66,6 @@ pub fn least_size(page: &Page) -> usize {
 /// The allocator rounds sizes up to its classes, and keeps some of each class free.
 fn allocated(bytes: usize) -> usize {
     bytes + bytes / 8
-}
-
-/// A circuit between steps. Most are touched rarely, and serialized they take a tenth of the room.
-pub enum Resting {
-    Packed(Box<[u8]>),
-    /// Too large to unpack for each change.
-    Live(Box<Circuit>, usize),
-}
-
-impl Resting {
-    const MOST_PACKED: usize = 64 << 10;
-    /// How many times larger a live circuit of short rows is than a packed one.
-    const INFLATION: usize = 12;
-
-    pub fn new(circuit: Circuit) -> Self {
-        let packed = postcard::to_stdvec(&circuit).expect("a circuit is plain data");
-        match packed.len() {
-            ..=Self::MOST_PACKED => Self::Packed(packed.into()),
-            // Unpacked, its rows no longer keep alive the buffers that they were read into.
-            length => {
-                Self::Live(Box::new(Self::Packed(packed.into()).wake()), length * Self::INFLATION)
-            }
-        }
-    }
-
-    fn wake(self) -> Circuit {
-        match self {
-            Self::Packed(bytes) => postcard::from_bytes(&bytes).expect("it was packed here"),
-            Self::Live(circuit, _) => *circuit,
-        }
-    }
-
-    fn size(&self) -> usize {
-        match self {
-            Self::Packed(bytes) => allocated(bytes.len()),
-            Self::Live(_, size) => *size,
-        }
-    }
 }
 
 /// A fill's result, exact at `epoch`.
@@ -144,7 +116,7 @@ impl Inbox {
 
     /// Drops the candidate if too much is already waiting.
     pub fn offer(&self, candidate: Candidate) {
-        let size = size_of_result(&candidate.state, &candidate.keys, &candidate.page);
+        let size = size_of_result(&candidate.state, candidate.keys.len(), &candidate.page);
         let kibibytes = u32::try_from(size.div_ceil(1024)).unwrap_or(u32::MAX);
         if let Ok(permit) = self.room.clone().try_acquire_many_owned(kibibytes) {
             _ = self.candidates.send((candidate, permit));
@@ -152,17 +124,24 @@ impl Inbox {
     }
 
     /// Has a parked result brought up to date, but does not wait long: it can be filled instead.
-    pub async fn wake(&self, parked: Arc<Resident>) {
-        self.want(&parked);
-        let mut done = self.done.subscribe();
-        _ = tokio::time::timeout(WAKE_PATIENCE, done.wait_for(|_| !parked.is_parked())).await;
-    }
-
-    fn want(&self, parked: &Resident) {
-        if parked.want() {
-            self.wanted.lock().insert(parked.key.hash);
-            self.is_wanted.notify_one();
+    /// If it stays parked but has reached the epoch `fresh`, returns its page as it was then.
+    pub async fn wake(&self, parked: Arc<Resident>, fresh: Epoch) -> Option<CaughtUp> {
+        let (parking, mut done) = (&parked.parking, self.done.subscribe());
+        let (mut since, last) = (Instant::now(), Instant::now() + JOB_PATIENCE);
+        while parking.is_parked() && !parking.is_evicted() {
+            if let Some(caught_up) = parking.handed_out(fresh) {
+                return Some(caught_up);
+            }
+            let is_away = parking.is_away();
+            if !is_away && parking.want() {
+                self.wanted.lock().insert(parked.key.hash);
+                self.is_wanted.notify_one();
+            }
+            let deadline = if is_away { last } else { last.min(since + WAKE_PATIENCE) };
+            timeout_at(deadline, done.changed()).await.ok()?.ok()?;
+            since = if is_away { Instant::now() } else { since };
         }
+        None
     }
 
     pub async fn wait_done(&self, epoch: Epoch) {
@@ -176,8 +155,7 @@ pub struct Maintainer {
     offers: Offers,
     announcements: broadcast::Receiver<Bytes>,
     schema: Arc<Schema>,
-    /// The hashes of parked results with long backlogs.
-    overdue: BTreeSet<u64>,
+    elsewhere: Elsewhere,
     /// Drives the sampling of victims.
     random: u64,
     evictions: Counter,
@@ -189,11 +167,14 @@ impl Maintainer {
     pub fn new(views: Views, offers: Offers) -> Self {
         let (host, cluster) = (&views.0.host, &views.0.cluster);
         Self {
-            ledger: Ledger::new(views.0.residents.clone()),
+            ledger: Ledger::new(
+                views.0.residents.clone(),
+                Routes::new(8 * views.0.config.eager_results),
+            ),
             offers,
             announcements: cluster.announcements(),
             schema: cluster.schema().clone(),
-            overdue: BTreeSet::new(),
+            elsewhere: Elsewhere::new(host),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),
             inconsistencies: host.metrics().counter(
@@ -213,13 +194,17 @@ impl Maintainer {
             let next = Epoch(self.views.0.residents.done().0 + 1);
             let first = tokio::select! {
                 biased;
+                () = std::future::ready(()), if !self.elsewhere.late.is_empty() => None,
                 () = cluster.wait_epoch(next) => None,
+                outcome = self.elsewhere.outcomes.recv() => {
+                    self.elsewhere.late.extend(outcome);
+                    None
+                }
                 () = views.0.inbox.is_wanted.notified() => None,
                 offer = self.offers.0.recv() => offer,
                 () = tokio::time::sleep(TIDY_AFTER), if !is_tidy => {
                     self.tidy();
                     self.ledger.shrink();
-                    self.wake_some();
                     is_tidy = true;
                     continue;
                 }
@@ -244,15 +229,6 @@ impl Maintainer {
         }
     }
 
-    /// Uses a quiet moment to catch up on parked results.
-    fn wake_some(&self) {
-        let residents = self.ledger.results().iter().map(|(_, held)| &held.resident);
-        residents
-            .filter(|it| it.is_parked())
-            .take(WOKEN_WHEN_IDLE)
-            .for_each(|it| self.views.0.inbox.want(it));
-    }
-
     fn is_planted_to_stall(&self) -> bool {
         let host = &self.views.0.host;
         host.has_bug(Bug::MaintenanceDelayed)
@@ -267,14 +243,16 @@ impl Maintainer {
         self.follow_schema();
         let oldest = cluster.oldest().max(Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND)));
         candidates.retain(|candidate| candidate.epoch >= oldest && self.is_welcome(candidate));
-        let after = candidates.iter().map(|candidate| candidate.epoch).fold(step.start, Epoch::min);
+        let late = self.late_outcomes(oldest);
+        let exact = candidates.iter().map(|it| it.epoch).chain(late.iter().map(|it| it.step.end));
+        let after = exact.fold(step.start, Epoch::min);
         let flights: Vec<_> =
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
-        let mut wanted = std::mem::take(&mut *views.0.inbox.wanted.lock());
-        wanted.extend(std::iter::from_fn(|| self.overdue.pop_first()).take(OVERDUE_EACH_STEP));
-        let mut arrivals = Arrivals { wanted, ..Arrivals::default() };
+        let mut arrivals = Arrivals::default();
+        arrivals.wanted = std::mem::take(&mut *views.0.inbox.wanted.lock());
         let has_lost_changes = match self.frames(after, step.end) {
             Ok(frames) => {
+                late.into_iter().for_each(|outcome| self.take_back(outcome, step, &mut arrivals));
                 candidates
                     .into_iter()
                     .for_each(|candidate| self.enter(candidate, step, &mut arrivals));
@@ -291,10 +269,12 @@ impl Maintainer {
         if has_lost_changes {
             self.ledger.forget_before(step.end);
         }
-        for held in arrivals.filled_at.keys().filter_map(|slot| self.ledger.results().get(*slot)) {
+        let new = arrivals.results.iter().filter(|(_, arrival)| arrival.unheard.is_none());
+        for held in new.filter_map(|(slot, _)| self.ledger.results().get(*slot)) {
             residents.insert(held.resident.clone());
         }
-        arrivals.unparked.iter().for_each(|resident| resident.set_parked(false));
+        let unparked = arrivals.unparked.iter().map(|resident| &resident.parking);
+        unparked.filter(|parking| !parking.is_evicted()).for_each(|parking| parking.unmark());
         drop(flights);
         // Last, so that it also reaches a key that was filled just before it was announced.
         self.obey_announcements();
@@ -304,12 +284,21 @@ impl Maintainer {
         }
     }
 
+    /// Those whose results are still here. One from before `oldest` cannot be rolled forward.
+    fn late_outcomes(&mut self, oldest: Epoch) -> Vec<job::Outcome> {
+        let mut late = std::mem::take(&mut self.elsewhere.late);
+        late.extend(std::iter::from_fn(|| self.elsewhere.outcomes.try_recv().ok()));
+        late.retain(|outcome| !outcome.resident.parking.is_evicted());
+        late.extract_if(.., |it| it.step.end < oldest).for_each(|outcome| self.evict(outcome.slot));
+        late
+    }
+
     fn frames(&self, after: Epoch, through: Epoch) -> Result<Vec<Arc<Frame>>, Gone> {
         (after.0 + 1..=through.0).map(|epoch| self.views.0.cluster.frame(Epoch(epoch))).collect()
     }
 
     fn is_welcome(&self, candidate: &Candidate) -> bool {
-        let size = size_of_result(&candidate.state, &candidate.keys, &candidate.page);
+        let size = size_of_result(&candidate.state, candidate.keys.len(), &candidate.page);
         let policy = &self.views.0.policy;
         policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
@@ -322,13 +311,9 @@ impl Maintainer {
         let is_unrolled = self.views.0.host.has_bug(Bug::FillNotRolledForward);
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
         let reads = self.views.0.policy.estimate(candidate.key.hash);
-        if epoch < step.start {
-            for hash in candidate.keys.iter().chain(&candidate.page.slots) {
-                let earliest = arrivals.keys.entry(*hash).or_insert(epoch);
-                *earliest = epoch.min(*earliest);
-            }
-        }
-        arrivals.filled_at.insert(self.ledger.add(candidate, reads, step), epoch);
+        arrivals.listen_since(epoch, step, candidate.keys.iter().chain(&candidate.page.slots));
+        let slot = self.ledger.add(Candidate { epoch, ..candidate }, reads, step);
+        arrivals.results.insert(slot, Arrival { exact_at: epoch, unheard: None });
     }
 
     /// A dropped cache's sources stop sending notices, so its results must go before the next step.
@@ -367,7 +352,6 @@ impl Maintainer {
             .0
             .policy
             .remember(resident.key.hash, resident.reads.get(self.views.0.residents.now()));
-        self.overdue.remove(&resident.key.hash);
         self.evictions.increment();
     }
 
@@ -393,6 +377,7 @@ impl Maintainer {
                 .iter()
                 .filter(|(_, held)| held.resident.reads.count.halve() < HOT / 2);
             cooled.for_each(|(_, held)| held.resident.history.latest().value.drop_reply());
+            self.ledger.results().iter().for_each(|(_, held)| _ = held.steps.halve());
         }
         let fixed = policy.fixed_size() + residents.cells.fixed_size();
         let used = |ledger: &Ledger| fixed + ledger.bytes() + residents.reply_bytes();

@@ -13,7 +13,10 @@ use tributary_schema::{Catalog, KeyHash};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Value, key, row};
 
+use super::changes::Backlog;
+use super::job::Update;
 use super::ledger::{Ledger, Slot};
+use super::routes::Routes;
 use super::{Candidate, Resting};
 use crate::dataflow::Page;
 use crate::history::Step;
@@ -84,7 +87,8 @@ impl Writer {
 
     fn update(&mut self, slot: Slot, n: u64, end: u64) {
         let (step, page) = (Step { start: Epoch(n - 1), end: Epoch(end) }, Some(self.page(n)));
-        self.ledger.update(slot, step, Resting::Packed(Box::default()), Box::default(), page);
+        let (state, reroutes) = (Resting::Packed(Box::default()), Vec::new());
+        self.ledger.update(slot, step, Update { state, reroutes, page, stands_alone: false });
     }
 
     /// The steps to epoch `n` and to the one after it, in the maintainer's order.
@@ -92,7 +96,7 @@ impl Writer {
         let (is_put_off, is_lost) = (!n.is_multiple_of(3), n.is_multiple_of(23));
         let step = Step { start: Epoch(n - 1), end: Epoch(n) };
         match is_put_off {
-            true => self.ledger.park(slot, step.start, Vec::new()),
+            true => self.ledger.park(slot, step.start, Backlog::default()),
             false => self.update(slot, n, n),
         }
         let (mut key, body) = (Vec::new(), self.cache.definition.plan.body.width());
@@ -108,7 +112,7 @@ impl Writer {
             self.update(slot, n, n + 1);
         }
         self.residents.set_done(Epoch(n + 1));
-        resident.set_parked(false);
+        resident.parking.unmark();
         if is_lost {
             slot = self.admit(n);
         }
@@ -136,7 +140,7 @@ fn read_until(is_over: &AtomicBool, cache: &CacheHandle, residents: &Residents) 
 #[test]
 fn a_hit_that_maintenance_overtakes_is_still_exact_at_its_label() {
     let (cache, residents) = (cache(), Arc::new(Residents::new(1 << 20, Epoch(2))));
-    let ledger = Ledger::new(residents.clone());
+    let ledger = Ledger::new(residents.clone(), Routes::new(0));
     let mut writer = Writer { cache: cache.clone(), residents: residents.clone(), ledger };
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {

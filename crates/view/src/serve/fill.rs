@@ -12,7 +12,7 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
-use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
+use tributary_schema::{Change, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lane, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
@@ -87,10 +87,6 @@ impl Upstream for Upqueries<'_> {
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
         std::iter::empty()
     }
-
-    fn may_have_changed(&self, _: KeyHash) -> bool {
-        false
-    }
 }
 
 struct Evaluated {
@@ -114,8 +110,10 @@ impl Views {
             if epoch > self.0.residents.done() && self.0.residents.contains(key) {
                 self.0.inbox.wait_done(epoch).await;
             }
-            if let Some(parked) = self.0.residents.parked(key) {
-                Box::pin(self.0.inbox.wake(parked)).await;
+            if let Some(parked) = self.0.residents.parked(key)
+                && let Some((epoch, page)) = Box::pin(self.0.inbox.wake(parked, fresh)).await
+            {
+                return Ok(Answer { was_resident, ..write(request, epoch, &page, out)? });
             }
             if let Some(served) = self.0.residents.read(request, key, epoch, out) {
                 return Ok(Answer { served, was_resident });

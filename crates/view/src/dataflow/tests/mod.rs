@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use tributary_query::MemoryTables;
 use tributary_schema::{Cache, Catalog, Rel, Scan};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
-use tributary_value::{Expr, Row, Scope, SqlResult, Type, Value, row};
+use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, meter, row};
 
 use self::model::Model;
 use super::{Circuit, Page, Upstream};
@@ -34,6 +34,54 @@ fn maintained_results_equal_recomputed_ones() {
     }
 }
 
+/// The meter counts each key that is worked out and each row that is made, sorted or paired.
+#[test]
+fn a_changed_row_costs_the_same_in_any_amount_of_state() {
+    let tables = "CREATE TABLE l (k int, id int, r int, v int, PRIMARY KEY (k, id));
+        CREATE TABLE r (id int PRIMARY KEY, v int)";
+    for query in [
+        "SELECT max(l.v + r.v), count(DISTINCT r.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
+        "SELECT l.id FROM l LEFT JOIN r ON r.id = l.r WHERE l.k = 1 ORDER BY r.v DESC, l.id LIMIT 5",
+        "SELECT DISTINCT ON (l.k) r.id FROM l JOIN r ON r.id = l.r WHERE l.k = 1 ORDER BY l.k, r.v DESC",
+        "SELECT count(*) FROM l LEFT JOIN r ON r.v % 7 <> l.v WHERE l.k = 1 AND l.id <= 2",
+        "SELECT bool_and(r.v > l.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
+    ] {
+        let [few, many] = [100, 10_000].map(|rows| cost_of_a_change(tables, query, rows));
+        assert!(many <= 2 * few, "{few} steps, but {many} with more state: {query}");
+    }
+}
+
+fn cost_of_a_change(schema: &str, query: &str, rows: usize) -> u64 {
+    let (mut catalog, mut tables) = (Catalog::default(), MemoryTables::default());
+    let mut run = |sql: &str, model: &Model| {
+        for parsed in parse(sql).unwrap() {
+            match bind(&parsed, &catalog, &[]).unwrap() {
+                Statement::Ddl(ddl) => catalog = apply_ddl(&catalog, &ddl).unwrap().catalog,
+                Statement::Mutation(write) => drop(tables.write(&catalog, &write, &[]).unwrap()),
+                Statement::Select { query, .. } => {
+                    catalog = tributary_plan::create_cache(&catalog, "c", sql, query).unwrap();
+                }
+                other => panic!("unexpected {other:?}"),
+            }
+        }
+        (catalog.cache_named("c").unwrap().clone(), model.after(&catalog, &tables))
+    };
+    let series = format!("FROM generate_series(1, {rows}) g");
+    let load =
+        format!("INSERT INTO l SELECT 1, g, g, g {series}; INSERT INTO r SELECT g, g {series}");
+    let (cache, mut model) = run(&format!("{schema}; {query}; {load}"), &Model::default());
+    let (mut circuit, mut page) = block_on(Circuit::open(&cache.plan, &[], &model)).unwrap();
+    // The first change makes the indexes.
+    let costs = [1, 2].map(|id| {
+        model = run(&format!("UPDATE r SET v = 1000000 + id WHERE id = {id}"), &model).1;
+        let before = meter::taken();
+        let stepped = block_on(circuit.step(&cache.plan, &[], &page, true, &model)).unwrap();
+        stepped.page.into_iter().for_each(|new| page = new);
+        meter::taken() - before
+    });
+    costs[1]
+}
+
 fn run(catalog: &Catalog, seed: u64) {
     let cache = catalog.caches.values().next().unwrap();
     let rng = &mut StdRng::seed_from_u64(seed);
@@ -48,7 +96,7 @@ fn run(catalog: &Catalog, seed: u64) {
         }
         model = model.after(catalog, &tables);
         for (args, held) in &mut results {
-            let result = block_on(advance(cache, args, held.take(), &model));
+            let result = block_on(advance(cache, args, held.take(), seed % 2 == 1, &model));
             let context = format!("seed {seed}, step {step}, {args:?}: {}", cache.sql);
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {
@@ -81,21 +129,34 @@ fn is_ordered(rel: &Rel) -> bool {
 }
 
 /// As the maintainer would: only if a key that the circuit says it reads has changed, through a
-/// packed state, and by a new fill after an error.
+/// packed state unless it `is_lasting`, and by a new fill after an error that is not a bug.
 async fn advance(
     cache: &Cache,
     args: &[Value],
     held: Option<(Circuit, Page)>,
+    is_lasting: bool,
     model: &Model,
 ) -> SqlResult<(Circuit, Page)> {
-    if let Some((circuit, page)) = held {
-        if !circuit.keys(&cache.plan, args).iter().any(|key| model.may_have_changed(*key)) {
+    if let Some((mut circuit, page)) = held {
+        let mut keys = circuit.keys(&cache.plan, args).into_vec();
+        if !keys.iter().any(|key| model.changed().contains(key)) {
             return Ok((circuit, page));
         }
-        let mut circuit: Circuit =
-            postcard::from_bytes(&postcard::to_stdvec(&circuit).unwrap()).unwrap();
-        if let Ok(new) = circuit.step(&cache.plan, args, &page, model).await {
-            return Ok((circuit, new.unwrap_or(page)));
+        if !is_lasting {
+            circuit = postcard::from_bytes(&postcard::to_stdvec(&circuit).unwrap()).unwrap();
+        }
+        match circuit.step(&cache.plan, args, &page, is_lasting, model).await {
+            Ok(stepped) => {
+                for (key, sign) in stepped.reroutes {
+                    match keys.binary_search(&key) {
+                        Ok(at) | Err(at) if sign > 0 => keys.insert(at, key),
+                        found => _ = keys.remove(found.expect("only a key that is read is left")),
+                    }
+                }
+                assert_eq!(keys, *circuit.keys(&cache.plan, args), "{}", cache.sql);
+                return Ok((circuit, stepped.page.unwrap_or(page)));
+            }
+            Err(error) => assert_ne!(error.state, SqlState::INTERNAL_ERROR, "{}", cache.sql),
         }
     }
     Circuit::open(&cache.plan, args, model).await

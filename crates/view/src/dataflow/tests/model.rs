@@ -18,6 +18,7 @@ type Places = BTreeMap<Bytes, Bytes>;
 pub struct Model {
     entries: BTreeMap<(SourceId, Bytes), Places>,
     changes: BTreeMap<(SourceId, Bytes), Vec<Change>>,
+    changed: Vec<KeyHash>,
 }
 
 impl Model {
@@ -47,6 +48,8 @@ impl Model {
                 next.changes.insert(key.clone(), changes);
             }
         }
+        next.changed = next.changes.keys().map(|(source, key)| KeyHash::of(*source, key)).collect();
+        next.changed.sort_unstable();
         next
     }
 }
@@ -74,8 +77,8 @@ impl Upstream for Model {
         self.changes.get(&(source, Bytes::copy_from_slice(key))).into_iter().flatten()
     }
 
-    fn may_have_changed(&self, hash: KeyHash) -> bool {
-        self.changes.keys().any(|(source, key)| KeyHash::of(*source, key) == hash)
+    fn changed(&self) -> &[KeyHash] {
+        &self.changed
     }
 }
 

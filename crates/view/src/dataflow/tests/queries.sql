@@ -87,3 +87,34 @@ SELECT b.id, a.y FROM b JOIN a ON a.id = b.a WHERE b.x = $1 OR b.y = ANY($2);
 SELECT a, id FROM b WHERE x = (SELECT y FROM a WHERE id = $1) ORDER BY y, a, id LIMIT 2;
 SELECT x FROM a EXCEPT SELECT x FROM b WHERE a = $1;
 WITH d AS (SELECT a, count(*) AS n FROM b GROUP BY a) SELECT l.n, r.n FROM d l, d r WHERE l.a = $1 AND r.a = l.n;
+
+-- What is pushed down through joins
+SELECT sum(b.y), count(*), avg(b.x), min(b.y) FROM a JOIN b ON b.a = a.id WHERE a.x = $1;
+SELECT a.y, sum(b.y), count(*), count(b.x) FROM a LEFT JOIN b ON b.x = a.id WHERE a.x = $1 GROUP BY a.y;
+SELECT count(*), sum(CASE WHEN b.y > 1 THEN 1 ELSE 2 END) FROM c LEFT JOIN b ON b.a = c.q WHERE c.p = $1;
+SELECT b.x, count(*) FROM a JOIN b ON b.a = a.id WHERE a.x = $1 GROUP BY b.x;
+SELECT c.q, count(b.id) FROM c LEFT JOIN b ON b.a = c.q AND b.y > c.x WHERE c.p = $1 GROUP BY c.q;
+SELECT count(*) FROM c JOIN b ON b.a = c.q AND b.y > c.x WHERE c.p = $1;
+SELECT count(*) FROM a l JOIN a r ON r.x = l.x AND r.y > l.y WHERE l.id = $1;
+SELECT c.q, b.id FROM c LEFT JOIN b ON b.y BETWEEN c.x AND c.q WHERE c.p = $1;
+SELECT c.q, b.id FROM c LEFT JOIN b ON b.y <> c.x WHERE c.p = $1;
+SELECT a.id, max(b.id) FROM a LEFT JOIN b ON b.a = a.x AND b.id % 3 = a.y WHERE a.id = $1 GROUP BY a.id;
+SELECT a.id, array_agg(c.x ORDER BY c.x), count(*) FROM a LEFT JOIN b ON b.a = a.id LEFT JOIN c ON c.p = b.x
+    WHERE a.x = $1 GROUP BY a.id ORDER BY a.y, a.id LIMIT 2;
+SELECT a.id, array_agg(b.x ORDER BY b.id), sum(b.x * a.y), bool_or(b.id IS NULL) FROM a LEFT JOIN b ON b.a = a.id
+    WHERE a.x = $1 GROUP BY a.id;
+SELECT a.id, count(DISTINCT b.id), count(DISTINCT c.q), max(c.x) FROM a LEFT JOIN b ON b.a = a.id LEFT JOIN c ON c.p = a.id
+    WHERE a.x = $1 GROUP BY a.id;
+SELECT DISTINCT a.id, a.y FROM a JOIN c ON c.p = a.id WHERE c.q = $1 ORDER BY a.y, a.id LIMIT 2;
+SELECT DISTINCT a.id, a.y FROM a JOIN b ON b.a = a.id WHERE a.x = $1 ORDER BY a.y, a.id LIMIT 2;
+SELECT a, max(y), min(x), count(*) FROM b WHERE a = ANY($1) GROUP BY a;
+SELECT DISTINCT ON (x) x, a, id FROM b WHERE x = ANY($1) ORDER BY x, y DESC, a, id;
+SELECT count(*), sum(y), bool_or(y > 2), bool_and(y > 0) FROM b WHERE a = $1 AND x <> $2;
+SELECT EXISTS (SELECT FROM a JOIN b ON b.a = a.x JOIN c ON c.p = b.x WHERE a.id = $1);
+SELECT id FROM a WHERE id NOT IN (SELECT q FROM c WHERE p = $1) ORDER BY y, id LIMIT 2;
+SELECT id FROM a WHERE x = $1 OR y IN (SELECT x FROM c WHERE p = $1);
+SELECT a, id FROM b WHERE a IN (SELECT id FROM a WHERE id = $1 OR x = $1) ORDER BY y, a, id LIMIT 2;
+SELECT a, id FROM b WHERE x = $1 OR y = $1 ORDER BY id, a LIMIT 2 OFFSET $2;
+SELECT a, id FROM b ORDER BY x - y DESC, a, id LIMIT 3;
+SELECT a, id FROM b WHERE a = $1 ORDER BY id / x, id LIMIT 1;
+SELECT sum(round(z, 2)::numeric(9, 2)), sum(DISTINCT z), avg(DISTINCT y) FROM a WHERE x = $1;

@@ -1,0 +1,118 @@
+//! One result taking its changes. A job owns all that it needs, so it can run on any thread and
+//! outlast the step that began it.
+//!
+//! Invariant: a job changes nothing that a reader or the maintainer can see. It only has an outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use tributary_value::{Meter, SqlError, SqlResult, row};
+
+use super::Resting;
+use super::changes::{Backlog, Since, Upqueries};
+use super::ledger::Slot;
+use crate::dataflow::{Page, Reroutes};
+use crate::history::Step;
+use crate::policy::{Price, timed};
+use crate::resident::Resident;
+
+/// A result whose upqueries take longer than this is evicted.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// So is one whose changes take more of the meter's steps than these.
+const MOST_STEPS_IF_AWAITED: u64 = 1 << 25;
+const MOST_STEPS: u64 = 1 << 28;
+/// How many of one thread's jobs may be waiting for upqueries at once.
+const MOST_AT_ONCE: usize = 256;
+/// Other tasks get to run after this many jobs.
+const TURN: usize = 8;
+
+pub struct Job {
+    pub slot: Slot,
+    pub resident: Arc<Resident>,
+    pub state: Resting,
+    /// From the last epoch at which the result is known to be exact.
+    pub step: Step,
+    pub backlog: Backlog,
+    /// Whether any change came before the step's last epoch. Upqueries see only that epoch, so
+    /// what the result was in between is then unknown.
+    pub is_blurred: bool,
+    pub is_busy: bool,
+    /// Whether the maintainer waits for it.
+    pub is_awaited: bool,
+    pub upqueries: Arc<Upqueries>,
+}
+
+pub struct Outcome {
+    pub slot: Slot,
+    pub resident: Arc<Resident>,
+    pub step: Step,
+    pub rows: usize,
+    /// What it took, and whether that was all for its changes and so says what others will take.
+    pub price: Price,
+    pub is_typical: bool,
+    pub update: SqlResult<Update>,
+}
+
+pub struct Update {
+    pub state: Resting,
+    pub reroutes: Reroutes,
+    /// None if the result needs no new version.
+    pub page: Option<Arc<Page>>,
+    /// Whether that page is exact at the job's end without the cells.
+    pub stands_alone: bool,
+}
+
+impl Job {
+    pub async fn run(self) -> Outcome {
+        let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
+        let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
+        let in_time = tokio::time::timeout(PATIENCE, self.update());
+        let (update, price, _) = timed(in_time).await;
+        let update = update.unwrap_or_else(|_| Err(SqlError::refused("a shard does not answer")));
+        Outcome { slot, resident, step, rows, price, is_typical, update }
+    }
+
+    async fn update(self) -> SqlResult<Update> {
+        let (plan, old) = (
+            &self.resident.cache.definition.plan,
+            self.resident.history.latest().value.page.clone(),
+        );
+        let args = row::decode(&self.resident.key.args)?;
+        let (mut circuit, weight) = self.state.wake(self.is_busy);
+        let since = Since::new(self.backlog, &self.upqueries);
+        // By the time that nobody has waited for a job, the cells may have forgotten its epoch.
+        let redecorates = !self.is_awaited && !plan.decorations.is_empty();
+        let stepping = async {
+            let mut stepped = circuit.step(plan, &args, &old, weight.is_some(), &since).await?;
+            if redecorates {
+                let page = stepped.page.as_ref().unwrap_or(&old);
+                stepped.page = Some(page.redecorated(plan, &args, &since).await?);
+            }
+            Ok(stepped)
+        };
+        let meter = Meter::new(if self.is_awaited { MOST_STEPS_IF_AWAITED } else { MOST_STEPS });
+        let (stepped, _, steps) = timed(meter.supervise(|_| Ok(()), stepping)).await;
+        let stepped = stepped?;
+        Ok(Update {
+            state: Resting::after_step(circuit, weight, steps),
+            reroutes: stepped.reroutes,
+            // A page that ends as it began may have differed in between, so it gets a version all
+            // the same, which moves a read inside the step up to its end.
+            page: stepped.page.map(Arc::new).or(self.is_blurred.then_some(old)),
+            stands_alone: redecorates || plan.decorations.is_empty(),
+        })
+    }
+}
+
+/// Runs jobs on the thread that polls it, each for as long as it need not wait.
+pub fn run_all(jobs: Vec<Job>) -> BoxStream<'static, Outcome> {
+    let take_turns = async |(count, outcome): (usize, Outcome)| {
+        if count % TURN == TURN - 1 || outcome.update.is_err() {
+            tokio::task::yield_now().await;
+        }
+        outcome
+    };
+    let outcomes = stream::iter(jobs).map(Job::run).buffer_unordered(MOST_AT_ONCE);
+    outcomes.enumerate().then(take_turns).fuse().boxed()
+}

@@ -1,0 +1,268 @@
+//! When each result takes its changes: in this step, in the background, or when it is next read.
+//!
+//! Every write's acknowledgement waits for a step. So a step waits only for results that are cheap
+//! by what their last changes took, and that someone has been reading. The rest are *parked*. A
+//! costly one that a reader wants is caught up in the background, where it delays only that reader.
+//!
+//! Invariant: a result that leaves a step without its changes, for whatever reason, is parked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout_at};
+use tributary_epoch::Epoch;
+use tributary_host::workers::go_last;
+use tributary_host::{Bug, Host};
+use tributary_value::SqlState;
+
+use super::Maintainer;
+use super::changes::{Backlog, Upqueries};
+use super::job::{Job, Outcome, Update, run_all};
+use super::ledger::Slot;
+use super::step::{Arrival, Arrivals, Work};
+use crate::history::Step;
+use crate::policy::Price;
+
+/// A step waits for no result that is expected to cost more than this.
+const MOST_AWAITED: Price = Price(500.0);
+/// Nor for longer than this. What is not done by then goes on in the background.
+const PATIENCE: Duration = Duration::from_millis(20);
+/// Less work than this is not worth waking another thread for.
+const LEAST_SHARE: Price = Price(200.0);
+/// A result may always put off this many changes. After that, only while they cost less than a fill.
+const FEW_PUT_OFF: usize = 64;
+/// With this many, it takes them in the background.
+const MOST_PUT_OFF: usize = 4096;
+/// Background jobs at once, for each thread. A second can run while the first waits for a shard.
+const LANES: usize = 2;
+
+/// Jobs that run elsewhere than in the maintainer's task.
+pub struct Elsewhere {
+    lanes: Arc<Semaphore>,
+    sender: mpsc::UnboundedSender<Outcome>,
+    /// Bounded, since a result has at most one job.
+    pub outcomes: mpsc::UnboundedReceiver<Outcome>,
+    /// Outcomes that came during a step that did not wait for them.
+    pub late: Vec<Outcome>,
+}
+
+impl Elsewhere {
+    pub fn new(host: &Host) -> Self {
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        let lanes = Arc::new(Semaphore::new(LANES * host.threads()));
+        Self { lanes, sender, outcomes, late: Vec::new() }
+    }
+
+    fn run(&self, host: &Host, outcomes: impl StreamExt<Item = Outcome> + Send + 'static) {
+        let sender = self.sender.clone();
+        host.spawn(outcomes.for_each(move |outcome| std::future::ready(_ = sender.send(outcome))));
+    }
+
+    fn run_in_background(&self, host: &Host, job: Job) {
+        let (lanes, sender) = (self.lanes.clone(), self.sender.clone());
+        host.spawn(async move {
+            let _lane = lanes.acquire().await;
+            go_last().await;
+            _ = sender.send(job.run().await);
+        });
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum When {
+    Now,
+    /// Now, if it is among the most read.
+    Perhaps,
+    InBackground,
+    OnceWanted,
+    /// It is cheaper to fill it again, if that is ever needed.
+    Never,
+}
+
+impl Maintainer {
+    /// Sees to all the `work`, and returns when what the step waits for is done.
+    pub(super) async fn schedule(
+        &mut self,
+        mut work: BTreeMap<Slot, Work>,
+        end: Epoch,
+        upqueries: &Arc<Upqueries>,
+        arrivals: &mut Arrivals,
+    ) {
+        let (host, now) = (self.views.0.host.clone(), self.views.0.residents.now());
+        let mut plan: Vec<_> =
+            work.iter().map(|(slot, it)| (*slot, self.when(*slot, it))).collect();
+        let reads = |slot: Slot| self.ledger.results()[slot].resident.reads.get(now);
+        let mut perhaps: Vec<_> = plan.iter_mut().filter(|(_, it)| *it == When::Perhaps).collect();
+        perhaps.sort_by_cached_key(|(slot, _)| std::cmp::Reverse(reads(*slot)));
+        let eager = self.views.0.config.eager_results * host.threads();
+        perhaps.into_iter().skip(eager).for_each(|(_, when)| *when = When::OnceWanted);
+
+        let (mut awaited, mut price) = (Vec::new(), Price(0.0));
+        for (slot, when) in plan {
+            let work = work.remove(&slot).expect("it was just listed");
+            match when {
+                When::Never => self.evict(slot),
+                When::OnceWanted if host.has_bug(Bug::ParkedChangesLost) => {
+                    self.ledger.park(slot, work.start, Backlog::default());
+                }
+                When::OnceWanted => self.ledger.park(slot, work.start, work.backlog),
+                When::Now | When::Perhaps | When::InBackground => {
+                    let Some(mut job) = self.job(slot, work, end, upqueries, arrivals) else {
+                        continue;
+                    };
+                    // Its crowds' changes are known only now.
+                    let own = self.ledger.results()[slot].price_of(&job.state, job.backlog.rows());
+                    job.is_awaited = when != When::InBackground && own <= MOST_AWAITED;
+                    if job.is_awaited {
+                        price.0 += own.0;
+                        awaited.push(job);
+                    } else {
+                        self.leave_behind(slot, end);
+                        self.elsewhere.run_in_background(&host, job);
+                    }
+                }
+            }
+        }
+        let shares = host.threads().min(1 + (price.0 / LEAST_SHARE.0) as usize);
+        self.run_awaited(awaited, shares, end, arrivals).await;
+    }
+
+    fn when(&self, slot: Slot, work: &Work) -> When {
+        let held = &self.ledger.results()[slot];
+        let (put_off, rows) = held.put_off();
+        let (put_off, rows) = (put_off + work.backlog.len(), rows + work.backlog.rows());
+        let Some(state) = &held.state else {
+            return if put_off > 2 * MOST_PUT_OFF { When::Never } else { When::OnceWanted };
+        };
+        let price = held.price_of(state, rows);
+        let is_in_use = !held.resident.parking.is_parked() && held.resident.reads.is_recent();
+        match put_off {
+            0 => When::Now,
+            _ if work.is_wanted => When::Now,
+            _ if is_in_use && price <= MOST_AWAITED => When::Perhaps,
+            1..=FEW_PUT_OFF => When::OnceWanted,
+            _ if !held.is_worth(price) => When::Never,
+            MOST_PUT_OFF.. => When::InBackground,
+            _ => When::OnceWanted,
+        }
+    }
+
+    /// All that a result has to apply. None if that is nothing, or is no longer known.
+    fn job(
+        &mut self,
+        slot: Slot,
+        mut work: Work,
+        end: Epoch,
+        upqueries: &Arc<Upqueries>,
+        arrivals: &mut Arrivals,
+    ) -> Option<Job> {
+        if !self.ledger.hear_crowds(slot, end) {
+            self.evict(slot);
+            return None;
+        }
+        if let Some((start, mut backlog)) = self.ledger.unpark(slot) {
+            backlog.append(work.backlog);
+            work = Work { start: start.min(work.start), is_blurred: true, backlog, ..work };
+        }
+        let held = &self.ledger.results()[slot];
+        let (resident, is_busy) = (held.resident.clone(), held.is_busy());
+        if work.backlog.is_empty() {
+            arrivals.unparked.push(resident);
+            return None;
+        }
+        resident.reads.count_step(work.is_wanted.then(|| self.views.0.residents.now()));
+        let Work { start, is_blurred, backlog, .. } = work;
+        let (state, step) = (self.ledger.take_state(slot)?, Step { start, end });
+        let (is_awaited, upqueries) = (true, upqueries.clone());
+        Some(Job {
+            slot,
+            resident,
+            state,
+            step,
+            backlog,
+            is_blurred,
+            is_busy,
+            is_awaited,
+            upqueries,
+        })
+    }
+
+    /// Parks a result whose job will take it to `end`, so that later changes are kept for it.
+    fn leave_behind(&mut self, slot: Slot, end: Epoch) {
+        self.ledger.park(slot, end, Backlog::default());
+        self.ledger.results()[slot].resident.parking.set_away(true);
+    }
+
+    /// Runs the jobs in so many `shares`, one of them on this thread.
+    async fn run_awaited(&mut self, jobs: Vec<Job>, shares: usize, end: Epoch, all: &mut Arrivals) {
+        let (host, deadline) = (self.views.0.host.clone(), Instant::now() + PATIENCE);
+        let mut waiting: BTreeMap<_, _> =
+            jobs.iter().map(|it| (it.slot, it.resident.clone())).collect();
+        let (share, mut jobs) = (jobs.len().div_ceil(shares), jobs);
+        while jobs.len() > share {
+            self.elsewhere.run(&host, run_all(jobs.split_off(jobs.len() - share)));
+        }
+        let mut own = run_all(jobs);
+        while !waiting.is_empty() && Instant::now() <= deadline {
+            let next = async {
+                tokio::select! {
+                    biased;
+                    Some(outcome) = own.next() => Some(outcome),
+                    outcome = self.elsewhere.outcomes.recv() => outcome,
+                }
+            };
+            let Ok(Some(outcome)) = timeout_at(deadline, next).await else { break };
+            if !waiting.get(&outcome.slot).is_some_and(|it| Arc::ptr_eq(it, &outcome.resident)) {
+                self.elsewhere.late.push(outcome);
+                continue;
+            }
+            let (slot, step) = (outcome.slot, outcome.step);
+            all.unparked.extend(waiting.remove(&slot));
+            match self.account_for(outcome) {
+                Some(update) => _ = self.ledger.update(slot, step, update),
+                None => _ = all.unparked.pop(),
+            }
+        }
+        if !waiting.is_empty() {
+            self.elsewhere.run(&host, own);
+            waiting.into_keys().for_each(|slot| self.leave_behind(slot, end));
+        }
+    }
+
+    /// Takes back a result whose job ended after its step, and has it rolled forward in this one.
+    pub(super) fn take_back(&mut self, outcome: Outcome, step: Step, arrivals: &mut Arrivals) {
+        let (slot, resident, own) = (outcome.slot, outcome.resident.clone(), outcome.step);
+        resident.parking.set_away(false);
+        let Some(mut update) = self.account_for(outcome) else { return };
+        let page = update.page.get_or_insert_with(|| resident.history.latest().value.page.clone());
+        let page = page.clone();
+        if update.stands_alone {
+            resident.parking.hand_out((own.end, page.clone()));
+        }
+        // Before it joins any crowd, whose changes until now it gets as a newcomer does.
+        if !self.ledger.hear_crowds(slot, step.start) {
+            return self.evict(slot);
+        }
+        let unheard = self.ledger.update(slot, Step { start: own.start, end: step.end }, update);
+        arrivals.listen_since(own.end, step, unheard.iter().chain(&page.slots));
+        arrivals.results.insert(slot, Arrival { exact_at: own.end, unheard: Some(unheard) });
+    }
+
+    /// Notes what a job took. If it failed, evicts its result.
+    fn account_for(&mut self, outcome: Outcome) -> Option<Update> {
+        let Outcome { slot, resident, rows, price, is_typical, update, .. } = outcome;
+        self.ledger.charge(slot, price, is_typical.then_some(rows));
+        if let Err(error) = &update {
+            if error.state == SqlState::INTERNAL_ERROR {
+                let cache = &resident.cache.definition.name;
+                tracing::error!(cache, %error, "evicted a result whose state was inconsistent");
+                self.inconsistencies.increment();
+            }
+            self.evict(slot);
+        }
+        update.ok()
+    }
+}

@@ -1,0 +1,108 @@
+//! Whether a resident result may be read, or has changes that were put off until someone wants it.
+//!
+//! A result is *parked* in one of two ways. The maintainer may mark it. Or a key that it reads with
+//! a [crowd](crate::maintain) of others may have changed: then nobody has visited the result, and
+//! it is the reader who notices.
+//!
+//! Invariant: a result is parked before `done` passes a change that it lacks, and stays so until
+//! `done` has reached the step that applied it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use arc_swap::ArcSwapOption;
+use tributary_epoch::Epoch;
+
+use crate::dataflow::Page;
+
+/// The last epoch at which a crowd's key changed.
+pub type Signal = Arc<AtomicU64>;
+
+/// A page that is exact at an epoch by itself, as a fill's is.
+pub type CaughtUp = (Epoch, Arc<Page>);
+
+#[derive(Default)]
+pub struct Parking {
+    is_marked: AtomicBool,
+    is_wanted: AtomicBool,
+    /// Whether it is being caught up while epochs go on without it.
+    is_away: AtomicBool,
+    is_evicted: AtomicBool,
+    /// Spares most hits a look at `signals`.
+    is_in_crowds: AtomicBool,
+    signals: ArcSwapOption<Vec<Signal>>,
+    /// It has been given its crowds' changes through this epoch.
+    heard: AtomicU64,
+    caught_up: ArcSwapOption<CaughtUp>,
+}
+
+impl Parking {
+    /// The maintainer marks a result before it moves `heard`, so the mark must be read last.
+    pub fn is_parked(&self) -> bool {
+        self.is_in_crowds.load(SeqCst) && self.has_signal() || self.is_marked.load(SeqCst)
+    }
+
+    fn has_signal(&self) -> bool {
+        let (heard, signals) = (self.heard().0, self.signals.load());
+        signals.iter().flat_map(|all| all.iter()).any(|signal| signal.load(SeqCst) > heard)
+    }
+
+    pub fn mark(&self) {
+        self.is_marked.store(true, SeqCst);
+    }
+
+    pub fn unmark(&self) {
+        self.is_wanted.store(false, SeqCst);
+        self.is_marked.store(false, SeqCst);
+        if self.caught_up.load().is_some() {
+            self.caught_up.store(None);
+        }
+    }
+
+    pub fn heard(&self) -> Epoch {
+        Epoch(self.heard.load(SeqCst))
+    }
+
+    pub fn set_heard(&self, epoch: Epoch) {
+        self.heard.store(epoch.0, SeqCst);
+    }
+
+    pub fn set_signals(&self, signals: Vec<Signal>) {
+        let is_in_crowds = !signals.is_empty();
+        self.signals.store(is_in_crowds.then(|| Arc::new(signals)));
+        self.is_in_crowds.store(is_in_crowds, SeqCst);
+    }
+
+    /// Returns whether it was not wanted already.
+    pub fn want(&self) -> bool {
+        !self.is_wanted.swap(true, SeqCst)
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.is_away.load(SeqCst)
+    }
+
+    pub fn set_away(&self, is_away: bool) {
+        self.is_away.store(is_away, SeqCst);
+        self.is_wanted.store(false, SeqCst);
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted.load(SeqCst)
+    }
+
+    pub fn set_evicted(&self) {
+        self.is_evicted.store(true, SeqCst);
+    }
+
+    /// A result that is slower than its changes is never unparked, but each time that it has caught
+    /// up with some epoch, that is good enough for the readers who came before.
+    pub fn hand_out(&self, caught_up: CaughtUp) {
+        self.caught_up.store(Some(Arc::new(caught_up)));
+    }
+
+    pub fn handed_out(&self, at_least: Epoch) -> Option<CaughtUp> {
+        self.caught_up.load().as_deref().filter(|(epoch, _)| *epoch >= at_least).cloned()
+    }
+}
