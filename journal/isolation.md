@@ -58,3 +58,8 @@ those two left out, this many of 40 histories had a forbidden anomaly:
 back inside a savepoint, and roll that back: the read's guard went with the savepoint, although the
 client still knew the value. `ROLLBACK TO` now pins such a row. The test also requires the anomalies
 that a level allows to occur, and a quarter of the transactions to commit, so that it cannot pass idly.
+
+After that, 400 more histories at each level (288,000 transactions, of which 68% committed) had no forbidden
+anomaly. On three real processes, one of which was killed, 16 clients raced for five seats at each of 81
+events for 20 s and oversold none. But 62% of those transactions got `40001`, where PostgreSQL would have
+made them wait: a contended mutex is safe here, and not cheap.
