@@ -1,24 +1,17 @@
 //! What a frame says of the keys that changed.
 //!
 //! Every node hears of every change and wants few of them. So a notice is only a name, and the
-//! changes that ride along are packed once, by the shard's leader. The sequencer and the relays pass
-//! them on as bytes, and a node decodes those that it wants.
+//! changes that ride along are [packed](pack) once, by the shard's leader. The sequencer and the
+//! relays pass them on as bytes, and a node rebuilds those that it wants. A rider holds its key, so
+//! its notice is not sent: each node works that out.
 //!
-//! Invariant: the packs hold one rider for each inline notice, in the same order.
+//! Invariant: the inline notices come first, and the packs hold one rider for each, in that order.
 
-use std::borrow::Cow;
 use std::ops::Deref;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tributary_schema::{KeyHash, SourceId};
-
-/// A shorter pack is not compressed. A longer one tends to repeat itself, since a row that moves
-/// in an ordering is there twice.
-const COMPRESSED_FROM: usize = 96;
-/// No LZ4 block grows by more than this.
-const GREATEST_RATIO: usize = 255;
+use serde::{Deserialize, Serialize, Serializer};
+use tributary_schema::{KeyChanges, KeyHash, SourceId, Unpacked, pack};
 
 /// If any notice of an advance that may name a key is not `Inline`, the key's changes must be
 /// pulled, and the answer replaces that advance's inline changes for the key.
@@ -66,72 +59,52 @@ impl Notice {
     }
 }
 
-/// Notices in the order in which their changes apply, with the *riders* of the inline ones.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Notices, with the *riders* of the inline ones in the order in which their changes apply.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(try_from = "(Vec<Bytes>, Vec<Notice>)")]
 pub struct Notices {
     list: Vec<Notice>,
-    packs: Vec<Pack>,
-}
-
-/// Some riders, each after its length.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Pack {
-    /// How long `bytes` were before they were compressed, if they are.
-    length: Option<u32>,
-    bytes: Bytes,
-}
-
-impl Pack {
-    fn new(plain: Vec<u8>) -> Pack {
-        let length = u32::try_from(plain.len()).ok().filter(|_| plain.len() >= COMPRESSED_FROM);
-        let compressed = length.map(|_| lz4_flex::compress(&plain));
-        match compressed.filter(|compressed| compressed.len() < plain.len()) {
-            Some(compressed) => Pack { length, bytes: Bytes::copy_from_slice(&compressed) },
-            None => Pack { length: None, bytes: plain.into() },
-        }
-    }
-
-    fn open(&self) -> Option<Cow<'_, [u8]>> {
-        let Some(length) = self.length else { return Some(Cow::Borrowed(&self.bytes)) };
-        let length = (length as usize).min(self.bytes.len() * GREATEST_RATIO);
-        lz4_flex::decompress(&self.bytes, length).ok().map(Cow::Owned)
-    }
+    /// Each with how many riders it has.
+    packs: Vec<(Bytes, usize)>,
 }
 
 impl Notices {
-    /// There must be one of `riders` for each inline notice.
-    pub fn new(list: Vec<Notice>, riders: &[impl Serialize]) -> Notices {
-        assert_eq!(list.iter().filter(|notice| notice.is_inline()).count(), riders.len());
-        let (mut plain, mut encoded) = (Vec::new(), Vec::new());
-        for rider in riders {
-            encoded.clear();
-            postcard::to_io(rider, &mut encoded).expect("riders can be encoded");
-            postcard::to_io(&encoded.len(), &mut plain).expect("a number can be encoded");
-            plain.extend_from_slice(&encoded);
-        }
-        Notices { list, packs: Vec::from_iter((!plain.is_empty()).then(|| Pack::new(plain))) }
+    /// Each of `riders` gets an inline notice. None of the `bare` ones may be.
+    pub fn new(riders: &[KeyChanges], bare: Vec<Notice>) -> Notices {
+        assert!(!bare.iter().any(Notice::is_inline), "an inline notice needs a rider");
+        let notice = |KeyChanges { source, key, .. }: &KeyChanges| Notice::Inline {
+            source: *source,
+            hash: KeyHash::of(*source, key),
+        };
+        let packs = Vec::from_iter((!riders.is_empty()).then(|| (pack(riders), riders.len())));
+        Notices { list: riders.iter().map(notice).chain(bare).collect(), packs }
+    }
+
+    /// The inline notices, and the rest.
+    fn split(&self) -> (&[Notice], &[Notice]) {
+        self.list.split_at(self.list.partition_point(Notice::is_inline))
     }
 
     pub fn append(&mut self, later: &Notices) {
-        self.list.extend_from_slice(&later.list);
+        let (end, (inline, bare)) = (self.split().0.len(), later.split());
+        self.list.splice(end..end, inline.iter().copied());
+        self.list.extend_from_slice(bare);
         self.packs.extend_from_slice(&later.packs);
     }
 
     /// The riders of the `wanted` notices. `None` if one has none, so that they must be pulled.
-    pub fn riders<T: DeserializeOwned>(&self, wanted: impl Fn(&Notice) -> bool) -> Option<Vec<T>> {
-        let count = |count: usize, notice: &Notice| notice.is_inline().then_some(count + 1);
-        let count = self.iter().filter(|notice| wanted(notice)).try_fold(0, count)?;
-        let mut riders = Vec::with_capacity(count);
-        let (mut packs, mut inline) = (self.packs.iter(), self.iter().filter(|it| it.is_inline()));
-        while riders.len() < count {
-            let pack = packs.next()?.open()?;
-            let mut rest = &pack[..];
-            while riders.len() < count && !rest.is_empty() {
-                let rider: &[u8];
-                (rider, rest) = postcard::take_from_bytes(rest).ok()?;
-                if wanted(inline.next()?) {
-                    riders.push(postcard::from_bytes(rider).ok()?);
-                }
+    pub fn riders(&self, wanted: impl Fn(&Notice) -> bool) -> Option<Vec<KeyChanges>> {
+        let (mut inline, bare) = self.split();
+        if bare.iter().any(&wanted) {
+            return None;
+        }
+        let mut riders = Vec::new();
+        for (packed, count) in &self.packs {
+            let notices = inline.split_off(..*count)?.iter().enumerate();
+            let mut positions = notices.filter(|(_, notice)| wanted(notice)).peekable();
+            if positions.peek().is_some() {
+                let unpacked = Unpacked::new(packed)?;
+                riders.extend(positions.map(|(position, _)| unpacked.get(position)));
             }
         }
         Some(riders)
@@ -139,15 +112,42 @@ impl Notices {
 
     /// Roughly how much memory they take.
     pub(crate) fn weight(&self) -> usize {
-        let packed: usize = self.packs.iter().map(|pack| pack.bytes.len()).sum();
+        let packed: usize = self.packs.iter().map(|(packed, _)| packed.len()).sum();
         size_of_val(&self.list[..]) + size_of_val(&self.packs[..]) + packed
+    }
+}
+
+impl Serialize for Notices {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let packs: Vec<&Bytes> = self.packs.iter().map(|(packed, _)| packed).collect();
+        (packs, self.split().1).serialize(serializer)
+    }
+}
+
+impl TryFrom<(Vec<Bytes>, Vec<Notice>)> for Notices {
+    type Error = &'static str;
+
+    fn try_from((packs, bare): (Vec<Bytes>, Vec<Notice>)) -> Result<Notices, Self::Error> {
+        if bare.iter().any(Notice::is_inline) {
+            return Err("an inline notice has no rider");
+        }
+        let mut notices = Notices::default();
+        for packed in packs {
+            let (before, unpacked) = (notices.list.len(), Unpacked::new(&packed));
+            let unpacked = unpacked.ok_or("a pack of riders is malformed")?;
+            let inline = unpacked.names().map(|(source, hash)| Notice::Inline { source, hash });
+            notices.list.extend(inline);
+            notices.packs.push((packed, notices.list.len() - before));
+        }
+        notices.list.extend(bare);
+        Ok(notices)
     }
 }
 
 /// For notices that are not inline.
 impl From<Notice> for Notices {
     fn from(notice: Notice) -> Notices {
-        Notices::new(vec![notice], &[(); 0])
+        Notices::new(&[], vec![notice])
     }
 }
 
@@ -163,41 +163,50 @@ impl Deref for Notices {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use tributary_schema::Change;
 
     use super::*;
 
     const SOURCE: SourceId = SourceId(1);
 
-    /// Keys, each with its rider if it has one.
-    type Listed = Vec<(u64, Option<String>)>;
+    /// Keys, each with the row that arrives if that rides along.
+    type Listed = Vec<(u8, Option<String>)>;
+
+    fn hash(key: u8) -> KeyHash {
+        KeyHash::of(SOURCE, &[key])
+    }
+
+    fn rider((key, row): &(u8, Option<String>)) -> Option<KeyChanges> {
+        let change = Change { place: Bytes::new(), old: None, new: Some(row.clone()?.into()) };
+        Some(KeyChanges { source: SOURCE, key: vec![*key].into(), changes: vec![change] })
+    }
 
     fn packed(listed: &Listed) -> Notices {
-        let notice = |(key, rider): &(u64, Option<String>)| match rider {
-            Some(_) => Notice::Inline { source: SOURCE, hash: KeyHash(*key) },
-            None => Notice::Key { source: SOURCE, hash: KeyHash(*key) },
-        };
-        let riders: Vec<_> = listed.iter().filter_map(|(_, rider)| rider.as_ref()).collect();
-        Notices::new(listed.iter().map(notice).collect(), &riders)
+        let bare = listed.iter().filter(|(_, row)| row.is_none());
+        let bare = bare.map(|(key, _)| Notice::Key { source: SOURCE, hash: hash(*key) });
+        Notices::new(&Vec::from_iter(listed.iter().filter_map(rider)), bare.collect())
     }
 
     proptest! {
         #[test]
         fn joined_reports_give_back_a_keys_riders_in_order_or_call_for_a_pull(
-            reports in vec(vec((0..6_u64, prop::option::weighted(0.9, "[ab]{0,80}")), 0..6), 0..5),
-            key in 0..6_u64,
+            reports in vec(vec((0..6_u8, prop::option::weighted(0.9, "[ab]{0,80}")), 0..6), 0..5),
+            key in 0..6_u8,
         ) {
             let mut notices = Notices::default();
             reports.iter().for_each(|report| notices.append(&packed(report)));
+            let sent: Notices = postcard::from_bytes(&postcard::to_stdvec(&notices).unwrap()).unwrap();
+            prop_assert_eq!(&sent, &notices);
             let named = reports.iter().flatten().filter(|(own, _)| *own == key);
-            let expected: Option<Vec<String>> = named.map(|(_, rider)| rider.clone()).collect();
-            prop_assert_eq!(notices.riders(|it| it.may_name(SOURCE, KeyHash(key))), expected);
+            let expected: Option<Vec<KeyChanges>> = named.map(rider).collect();
+            prop_assert_eq!(sent.riders(|it| it.may_name(SOURCE, hash(key))), expected);
         }
 
         #[test]
-        fn any_bytes_can_be_unpacked(length: Option<u32>, bytes: Vec<u8>) {
-            let list = vec![Notice::Inline { source: SOURCE, hash: KeyHash(0) }];
-            let notices = Notices { list, packs: vec![Pack { length, bytes: bytes.into() }] };
-            notices.riders::<String>(|_| true);
+        fn any_bytes_can_be_unpacked(bytes: Vec<u8>) {
+            if let Ok(notices) = Notices::try_from((vec![bytes.into()], Vec::new())) {
+                notices.riders(|_| true);
+            }
         }
     }
 }

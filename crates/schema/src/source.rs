@@ -80,13 +80,21 @@ pub struct Entry {
 }
 
 /// A delta to one place of one key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Change {
     pub place: Bytes,
     /// The row that leaves. In a tally, an amount to subtract.
     pub old: Option<Bytes>,
     /// The row that arrives. In a tally, an amount to add.
     pub new: Option<Bytes>,
+}
+
+/// The changes to one key of one source, in the order in which they apply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChanges {
+    pub source: SourceId,
+    pub key: Bytes,
+    pub changes: Vec<Change>,
 }
 
 /// Most keys have one at most.

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, Span, Split, Transaction, Unresolved};
+pub use tributary_schema::KeyChanges;
 use tributary_schema::{
-    Blob, Catalog, Change, Definition, KeyHash, SourceId, Table, TableId, Upsert, Window,
+    Blob, Catalog, Definition, KeyHash, SourceId, Table, TableId, Upsert, Window,
 };
 use tributary_value::{Expr, Row, SqlError, Value, key};
 
@@ -241,14 +242,6 @@ pub enum Applied {
         result: WriteResult,
     },
     Done,
-}
-
-/// The changes to one key of one source, in the order in which they apply.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyChanges {
-    pub source: SourceId,
-    pub key: Bytes,
-    pub changes: Vec<Change>,
 }
 
 /// Which of a span's changes a caller wants.

@@ -49,6 +49,7 @@ pub(crate) struct Down {
     /// The sender's newest epoch, which tells the receiver of a gap.
     pub newest: Epoch,
     pub sent: Stamp,
+    #[serde(with = "super::compressed")]
     pub frames: Page,
 }
 

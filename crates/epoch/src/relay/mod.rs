@@ -8,6 +8,7 @@
 //! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
 
 mod children;
+mod compressed;
 pub(crate) mod messages;
 mod pace;
 mod tree;

@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use tributary_epoch::{Notice, Notices, Position, Prepare, Report, Vote};
 use tributary_schema::{Catalog, Change, KeyHash, Placement, Source, SourceId};
 
@@ -22,6 +23,9 @@ const MAX_CHANGES: usize = 32 * 1024;
 /// With no more changed keys than this, an index is sent even the rows of a bulk load. Each of its
 /// shards would otherwise connect to this one for a row or two.
 const FEW_KEYS: usize = 8;
+
+/// What a change adds to a pack that has an equal one.
+const REPEAT_BYTES: usize = 2;
 
 /// Which changes ride in their notices.
 #[derive(Clone, Copy)]
@@ -104,7 +108,7 @@ fn notices<'a>(
             keys.entry(&it.key).or_default().extend(&it.changes);
         }
     }
-    let (mut notices, mut riders) = (Vec::new(), Vec::new());
+    let (mut notices, mut riders, mut large) = (Vec::new(), Vec::new(), Vec::new());
     for (source, keys) in sources {
         let Some(known) = catalog.sources.get(&source) else { continue };
         if keys.len() > MAX_KEYS || bulk.contains(&source) {
@@ -113,20 +117,40 @@ fn notices<'a>(
         }
         let inline = riding.limit(known, keys.len());
         for (key, changes) in keys {
-            let (hash, changes) = (KeyHash::of(source, key), known.definition.coalesce(changes));
+            let changes = known.definition.coalesce(changes);
             if changes.is_empty() {
                 continue;
             }
-            if key.len() + changes.iter().map(size).sum::<usize>() <= inline {
-                notices.push(Notice::Inline { source, hash });
-                riders.push(KeyChanges { source, key: key.clone(), changes });
+            let changes = KeyChanges { source, key: key.clone(), changes };
+            if key.len() + changes.changes.iter().map(size).sum::<usize>() <= inline {
+                riders.push(changes);
             } else {
-                notices.push(Notice::Key { source, hash });
+                large.push((changes, inline));
             }
         }
     }
+    for (changes, rides) in repeats(large, &riders) {
+        let KeyChanges { source, key, .. } = &changes;
+        match rides {
+            true => riders.push(changes),
+            false => notices.push(Notice::Key { source: *source, hash: KeyHash::of(*source, key) }),
+        }
+    }
     notices.extend(lapsed.map(|&source| Notice::All { source }));
-    Notices::new(notices, &riders)
+    Notices::new(&riders, notices)
+}
+
+/// Says of each key that is over its limit whether it fits after all, because `riders` already have
+/// most of its changes. The moves in one ranking of everything repeat those in the rankings by group.
+fn repeats(large: Vec<(KeyChanges, usize)>, riders: &[KeyChanges]) -> Vec<(KeyChanges, bool)> {
+    let riders = riders.iter().filter(|_| !large.is_empty());
+    let riding: FxHashSet<&Change> = riders.flat_map(|it| &it.changes).collect();
+    let cost = |change: &Change| if riding.contains(change) { REPEAT_BYTES } else { size(change) };
+    let fits = |(it, limit): &(KeyChanges, usize)| {
+        it.key.len() + it.changes.iter().map(cost).sum::<usize>() <= *limit
+    };
+    let verdicts: Vec<bool> = large.iter().map(fits).collect();
+    large.into_iter().map(|(changes, _)| changes).zip(verdicts).collect()
 }
 
 fn size(change: &Change) -> usize {

@@ -1,0 +1,411 @@
+//! Many keys' changes in few bytes, for sending to every node.
+//!
+//! The changes that one write causes repeat each other. A vote is a few bytes of news, but it moves
+//! a row in each ranking, and every move has the title twice and the thread's id four times, in two
+//! encodings. So keys, places and rows are taken apart into their values, and each value is written
+//! once and then referred to. A whole change that a second source repeats is one reference.
+//!
+//! A pack has two parts. The *shape* says what comes next, and is the same for all writes of a kind.
+//! The *data* is what differs. Apart, the shape is nearly free once a frame is compressed.
+//!
+//! Invariant: unpacking gives back exactly the bytes that were packed, whatever they were.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tributary_value::{Direction, Value, key, row};
+
+use crate::{Change, KeyChanges, KeyHash, SourceId};
+
+/// A value opens with a byte of shape: its [`Form`] in the top two bits, and one of these.
+const NEW: u8 = 1;
+const FAR: u8 = 2;
+/// Added to the distance of a value that is among the last [`NEARBY`].
+const NEAR: u8 = 3;
+const NEARBY: usize = 4;
+/// In place of another value.
+const END: u8 = 0;
+
+/// A change opens with a byte of shape: which rows it has, or that it is a repeat.
+const HAS_OLD: u8 = 1;
+const HAS_NEW: u8 = 2;
+const REPEAT: u8 = 4;
+
+/// A value, whatever its encoding if it is an integer.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Atom<'a> {
+    Int(i64),
+    Encoded(&'a [u8]),
+}
+
+/// How an atom is encoded where it appears.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    AsIs,
+    Row,
+    Ascending,
+    Descending,
+}
+
+impl Atom<'_> {
+    /// Whether a reference is shorter than the value itself.
+    fn is_long(self) -> bool {
+        match self {
+            Atom::Int(int) => int.unsigned_abs() >= 1 << 6,
+            Atom::Encoded(bytes) => bytes.len() > 1,
+        }
+    }
+
+    fn write(self, form: Form, out: &mut Vec<u8>) {
+        match (self, form) {
+            (Atom::Encoded(bytes), _) => out.extend_from_slice(bytes),
+            (Atom::Int(int), Form::AsIs | Form::Row) => row::write(out, &Value::Int(int)),
+            (Atom::Int(int), Form::Ascending | Form::Descending) => {
+                let descending = form == Form::Descending;
+                key::write(out, &Value::Int(int), Direction { descending, ..Direction::default() });
+            }
+        }
+    }
+}
+
+/// A tuple's first value and, if that is an integer, which and in what form.
+type First<'a> = (&'a [u8], Option<(i64, Form)>);
+
+/// For a key or a place.
+fn split_key(key: &[u8]) -> Option<First<'_>> {
+    let (first, _) = key::split_first(key)?;
+    let form = if first[0] < 0x80 { Form::Ascending } else { Form::Descending };
+    let value = (first.len() <= 9).then(|| key::read(&mut &first[..]));
+    Some((first, if let Some(Ok(Value::Int(int))) = value { Some((int, form)) } else { None }))
+}
+
+fn split_row(row: &[u8]) -> Option<First<'_>> {
+    let field = row::fields(row).next()?.ok()?;
+    Some((field.encoded(), field.as_int().map(|int| (int, Form::Row))))
+}
+
+type Split = fn(&[u8]) -> Option<First<'_>>;
+
+/// The changes as one string of bytes, for [`Unpacked::new`].
+pub fn pack(keys: &[KeyChanges]) -> Bytes {
+    let mut packer = Packer::default();
+    for KeyChanges { source, key, changes } in keys {
+        put_number(&mut packer.shape, source.0.into());
+        put_number(&mut packer.shape, changes.len() as u64);
+        packer.tuple(key, split_key);
+        changes.iter().for_each(|change| packer.change(change));
+    }
+    let Packer { shape, data, .. } = packer;
+    let mut packed = Vec::with_capacity(shape.len() + data.len() + 2);
+    put_number(&mut packed, shape.len() as u64);
+    packed.extend_from_slice(&shape);
+    packed.extend_from_slice(&data);
+    packed.into()
+}
+
+#[derive(Default)]
+struct Packer<'a> {
+    shape: Vec<u8>,
+    data: Vec<u8>,
+    /// Each value that was new or far, in order. So the next use of a far one is near.
+    atoms: Vec<Atom<'a>>,
+    /// Where each long one last is among those.
+    known_atoms: FxHashMap<Atom<'a>, usize>,
+    /// Numbered in the order in which they first came.
+    known_changes: FxHashMap<&'a Change, usize>,
+    /// The last change that was repeated. The next is usually the one after it.
+    repeated: usize,
+    scratch: Vec<u8>,
+}
+
+impl<'a> Packer<'a> {
+    fn change(&mut self, change: &'a Change) {
+        let fresh = self.known_changes.len();
+        let number = *self.known_changes.entry(change).or_insert(fresh);
+        if number < fresh {
+            self.shape.push(REPEAT);
+            put_signed(&mut self.shape, number as i64 - self.repeated as i64);
+            self.repeated = number;
+            return;
+        }
+        let Change { place, old, new } = change;
+        self.shape.push(u8::from(old.is_some()) * HAS_OLD + u8::from(new.is_some()) * HAS_NEW);
+        self.tuple(place, split_key);
+        old.iter().chain(new).for_each(|row| self.tuple(row, split_row));
+    }
+
+    fn tuple(&mut self, mut rest: &'a [u8], split: Split) {
+        while !rest.is_empty() {
+            let (first, int) = split(rest).unwrap_or((rest, None));
+            match int.filter(|&(int, form)| self.is_spelled(int, form, first)) {
+                Some((int, form)) => self.atom(Atom::Int(int), form),
+                None => self.atom(Atom::Encoded(first), Form::AsIs),
+            }
+            rest = &rest[first.len()..];
+        }
+        self.shape.push(END);
+    }
+
+    fn is_spelled(&mut self, int: i64, form: Form, encoded: &[u8]) -> bool {
+        self.scratch.clear();
+        Atom::Int(int).write(form, &mut self.scratch);
+        self.scratch == encoded
+    }
+
+    fn atom(&mut self, atom: Atom<'a>, form: Form) {
+        let (form, next) = ((form as u8) << 6, self.atoms.len());
+        let mut nearby = self.atoms.iter().rev().take(NEARBY);
+        if let Some(distance) = nearby.position(|near| *near == atom).filter(|_| atom.is_long()) {
+            return self.shape.push(form | (NEAR + distance as u8));
+        }
+        self.atoms.push(atom);
+        let earlier = atom.is_long().then(|| self.known_atoms.insert(atom, next)).flatten();
+        self.shape.push(form | if earlier.is_some() { FAR } else { NEW });
+        match (earlier, atom) {
+            (Some(earlier), _) => put_number(&mut self.data, (next - 1 - earlier) as u64),
+            (None, Atom::Int(int)) => put_signed(&mut self.data, int),
+            (None, Atom::Encoded(bytes)) => {
+                put_number(&mut self.data, bytes.len() as u64);
+                self.data.extend_from_slice(bytes);
+            }
+        }
+    }
+}
+
+/// A key, place or row, as a range of [`Unpacked::values`].
+type Tuple = Range<usize>;
+
+/// A pack, read far enough to name its keys and to rebuild the changes of any of them.
+#[derive(Default)]
+pub struct Unpacked<'a> {
+    /// Every tuple's values, one after another.
+    values: Vec<(Atom<'a>, Form)>,
+    /// A place and two rows.
+    changes: Vec<(Tuple, [Option<Tuple>; 2])>,
+    /// Every key's positions in `changes`, one after another.
+    uses: Vec<usize>,
+    /// A source, a key and a range of `uses`.
+    keys: Vec<(SourceId, Tuple, Range<usize>)>,
+}
+
+/// What is left of a pack.
+struct Unpacker<'a> {
+    shape: &'a [u8],
+    data: &'a [u8],
+    atoms: Vec<Atom<'a>>,
+    repeated: usize,
+}
+
+impl<'a> Unpacked<'a> {
+    /// `None` if [`pack`] cannot have made these bytes.
+    pub fn new(mut packed: &'a [u8]) -> Option<Self> {
+        let length = take_length(&mut packed)?;
+        let (shape, data) = packed.split_at_checked(length)?;
+        let mut from = Unpacker { shape, data, atoms: Vec::with_capacity(length / 2), repeated: 0 };
+        let mut all = Self { values: Vec::with_capacity(length), ..Self::default() };
+        while !from.shape.is_empty() {
+            let source = SourceId(take_number(&mut from.shape)?.try_into().ok()?);
+            let count = take_number(&mut from.shape)?;
+            let (key, first) = (all.read_tuple(&mut from)?, all.uses.len());
+            for _ in 0..count {
+                let change = all.read_change(&mut from)?;
+                all.uses.push(change);
+            }
+            all.keys.push((source, key, first..all.uses.len()));
+        }
+        Some(all)
+    }
+
+    fn read_change(&mut self, from: &mut Unpacker<'a>) -> Option<usize> {
+        let opening = *from.shape.split_off_first()?;
+        if opening == REPEAT {
+            let step = take_signed(&mut from.shape)?.try_into().ok()?;
+            from.repeated = from.repeated.checked_add_signed(step)?;
+            return Some(from.repeated).filter(|number| *number < self.changes.len());
+        }
+        let (place, mut rows) = (self.read_tuple(from)?, [None, None]);
+        for (row, flag) in rows.iter_mut().zip([HAS_OLD, HAS_NEW]) {
+            if opening & flag != 0 {
+                *row = Some(self.read_tuple(from)?);
+            }
+        }
+        self.changes.push((place, rows));
+        Some(self.changes.len() - 1)
+    }
+
+    fn read_tuple(&mut self, from: &mut Unpacker<'a>) -> Option<Tuple> {
+        const FORMS: [Form; 4] = [Form::AsIs, Form::Row, Form::Ascending, Form::Descending];
+        let first = self.values.len();
+        loop {
+            let opening = *from.shape.split_off_first()?;
+            if opening == END {
+                return Some(first..self.values.len());
+            }
+            let form = FORMS[usize::from(opening >> 6)];
+            self.values.push((from.atom(opening & 0x3f, form)?, form));
+        }
+    }
+
+    /// Each key's source and hash, in order.
+    pub fn names(&self) -> impl Iterator<Item = (SourceId, KeyHash)> {
+        let mut encoded = Vec::new();
+        self.keys.iter().map(move |(source, key, _)| {
+            encoded.clear();
+            self.write(key, &mut encoded);
+            (*source, KeyHash::of(*source, &encoded))
+        })
+    }
+
+    /// The changes of the key at that position among [`Unpacked::names`].
+    pub fn get(&self, position: usize) -> KeyChanges {
+        let (source, key, uses) = &self.keys[position];
+        let mut encoded = Vec::new();
+        let mut bytes = |tuple: &Tuple| {
+            encoded.clear();
+            self.write(tuple, &mut encoded);
+            Bytes::copy_from_slice(&encoded)
+        };
+        let key = bytes(key);
+        let changes = self.uses[uses.clone()].iter().map(|change| {
+            let (place, [old, new]) = &self.changes[*change];
+            let (old, new) = (old.as_ref().map(&mut bytes), new.as_ref().map(&mut bytes));
+            Change { place: bytes(place), old, new }
+        });
+        KeyChanges { source: *source, key, changes: changes.collect() }
+    }
+
+    fn write(&self, tuple: &Tuple, out: &mut Vec<u8>) {
+        self.values[tuple.clone()].iter().for_each(|(atom, form)| atom.write(*form, out));
+    }
+}
+
+impl<'a> Unpacker<'a> {
+    fn atom(&mut self, code: u8, form: Form) -> Option<Atom<'a>> {
+        let back = |atoms: &[Atom<'a>], distance| atoms.iter().nth_back(distance).copied();
+        let atom = match code {
+            NEW if form == Form::AsIs => {
+                let length = take_length(&mut self.data)?;
+                Atom::Encoded(self.data.split_off(..length)?)
+            }
+            NEW => Atom::Int(take_signed(&mut self.data)?),
+            FAR => back(&self.atoms, take_length(&mut self.data)?)?,
+            near => return back(&self.atoms, near.checked_sub(NEAR)?.into()),
+        };
+        self.atoms.push(atom);
+        Some(atom)
+    }
+}
+
+fn put_number(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+fn put_signed(out: &mut Vec<u8>, number: i64) {
+    put_number(out, (number << 1 ^ number >> 63) as u64);
+}
+
+fn take_number(input: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *input.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+fn take_length(input: &mut &[u8]) -> Option<usize> {
+    take_number(input)?.try_into().ok()
+}
+
+fn take_signed(input: &mut &[u8]) -> Option<i64> {
+    take_number(input).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// A key, a row or neither, of values that often recur.
+    fn tuple() -> impl Strategy<Value = Bytes> + Clone {
+        let int = prop_oneof![-3..3_i64, 1000..1003_i64, any::<i64>()].prop_map(Value::Int);
+        let text = "[ab]{0,3}".prop_map(|text| text.as_str().into());
+        let values = vec(prop_oneof![int, text, Just(Value::Null)], 0..4);
+        (values, 0..3, vec(any::<u8>(), 0..4), any::<bool>()).prop_map(
+            |(values, form, junk, is_sound)| {
+                let mut bytes = if form == 0 { row::encode(&values) } else { key::encode(&values) };
+                if form == 1 {
+                    key::complement(&mut bytes);
+                }
+                bytes.extend(junk.into_iter().filter(|_| !is_sound));
+                bytes.into()
+            },
+        )
+    }
+
+    fn keys() -> impl Strategy<Value = Vec<KeyChanges>> {
+        let row = || prop::option::of(tuple());
+        let change =
+            (tuple(), row(), row()).prop_map(|(place, old, new)| Change { place, old, new });
+        let picks = vec((0..300_u32, tuple(), vec(0..6_usize, 0..4)), 0..6);
+        (vec(change, 6), picks).prop_map(|(pool, keys)| {
+            let key = |(source, key, picks): (u32, Bytes, Vec<usize>)| {
+                let changes = picks.into_iter().map(|pick| pool[pick].clone()).collect();
+                KeyChanges { source: SourceId(source), key, changes }
+            };
+            keys.into_iter().map(key).collect()
+        })
+    }
+
+    fn unpack(packed: &[u8]) -> Option<Vec<KeyChanges>> {
+        let unpacked = Unpacked::new(packed)?;
+        let key = |(position, name)| {
+            let key = unpacked.get(position);
+            assert_eq!(name, (key.source, KeyHash::of(key.source, &key.key)));
+            key
+        };
+        Some(unpacked.names().enumerate().map(key).collect())
+    }
+
+    proptest! {
+        #[test]
+        fn what_is_packed_comes_back(keys in keys()) {
+            prop_assert_eq!(unpack(&pack(&keys)), Some(keys));
+        }
+
+        #[test]
+        fn a_damaged_pack_does_not_panic(keys in keys(), at: prop::sample::Index, byte: u8) {
+            let mut packed = pack(&keys).to_vec();
+            *at.get_mut(&mut packed) = byte;
+            unpack(&packed);
+        }
+    }
+
+    #[test]
+    fn a_row_that_moves_in_two_rankings_is_there_once() {
+        let (id, title) = (Value::Int(1_234_567), Value::from(&*"t".repeat(60)));
+        let entry = |votes| {
+            let mut place = key::encode([&Value::Int(votes)]);
+            key::complement(&mut place);
+            key::write_all(&mut place, [&id]);
+            (Bytes::from(place), Bytes::from(row::encode([&id, &title, &Value::Int(votes)])))
+        };
+        let ((to, new), (from, old)) = (entry(501), entry(500));
+        let changes = vec![
+            Change { place: to, old: None, new: Some(new) },
+            Change { place: from, old: Some(old), new: None },
+        ];
+        let ranking = |source| KeyChanges { source, key: Bytes::new(), changes: changes.clone() };
+        assert!(pack(&[SourceId(1), SourceId(2)].map(ranking)).len() < 100);
+    }
+}
