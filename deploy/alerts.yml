@@ -30,6 +30,27 @@ groups:
         annotations:
           summary: "{{ $value | humanize }} statements a second end with 40001 or 40003."
 
+      - alert: TributarySlotGrowing
+        expr: max by (job) (tributary_follow_slot_bytes) > 2^30 and deriv(max by (job) (tributary_follow_slot_bytes)[10m:]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "PostgreSQL keeps {{ $value | humanize1024 }}B of its log for Tributary's slot, and more each minute."
+
+      - alert: TributaryBehindPostgres
+        expr: tributary_follow_lag_seconds > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind PostgreSQL, which gets all its reads and keeps its log meanwhile."
+
+      - alert: TributaryTableNotFollowed
+        expr: tributary_follow_table{state="upstream"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The caches of {{ $labels.table }} are out of use. SHOW tributary.tables says why."
+
       - alert: TributaryDiskFilling
         expr: tributary_disk_free_bytes / tributary_disk_size_bytes < 0.2
         for: 5m

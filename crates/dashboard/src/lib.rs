@@ -5,6 +5,7 @@
 //!
 //! Invariant: while nobody asks, nothing here runs, and no read is sampled.
 
+mod following;
 mod gather;
 mod meter;
 mod overview;
@@ -38,14 +39,15 @@ struct Parts {
     views: Views,
     gateway: Gateway,
     meter: parking_lot::Mutex<Meter>,
+    following: following::Tables,
     /// Viewers share an overview, so that many cost the cluster no more than one.
     latest: Mutex<Option<(Instant, String)>>,
 }
 
 impl Dashboard {
     pub fn start(host: Host, cluster: Cluster, views: Views, gateway: Gateway) -> Self {
-        let (meter, latest) = Default::default();
-        let parts = Arc::new(Parts { host, cluster, views, gateway, meter, latest });
+        let (meter, following, latest) = Default::default();
+        let parts = Arc::new(Parts { host, cluster, views, gateway, meter, following, latest });
         gather::serve(&parts);
         Dashboard(parts)
     }
@@ -57,7 +59,9 @@ impl Dashboard {
         {
             return json.clone();
         }
-        let json = overview::describe(&self.0, &gather::from_all(&self.0).await).to_string();
+        let reading = gather::from_all(&self.0).await;
+        let following = self.0.following.describe(&self.0.gateway, &reading).await;
+        let json = overview::describe(&self.0, &reading, following).to_string();
         *latest = Some((Instant::now(), json.clone()));
         json
     }

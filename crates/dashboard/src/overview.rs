@@ -5,15 +5,20 @@
 use serde_json::{Value, json};
 use tributary_epoch::{Group, Membership, NodeState, Replication, Schema};
 use tributary_host::Histogram;
-use tributary_schema::Cache;
+use tributary_schema::{Cache, Catalog};
 
 use crate::Parts;
+use crate::following::Following;
 use crate::meter::{Reading, SETTLE_PATIENCE, Series, greatest_first, is_read, sum};
 
 const KEYS_SHOWN: usize = 8;
 const QUERIES_SHOWN: usize = 6;
 
-pub fn describe(Parts { cluster, .. }: &Parts, reading: &Reading) -> Value {
+pub fn describe(
+    Parts { cluster, .. }: &Parts,
+    reading: &Reading,
+    following: Option<Following>,
+) -> Value {
     let (membership, schema) = (cluster.membership(), cluster.schema());
     let nodes = membership.nodes().map(|node| {
         json!({
@@ -34,6 +39,7 @@ pub fn describe(Parts { cluster, .. }: &Parts, reading: &Reading) -> Value {
         let health = health(replication, &membership);
         json!({"name": name, "leader": leader, "replicas": replicas, "health": health})
     });
+    let scratch = following.as_ref().and_then(|following| following.scratch.as_ref());
     let (caches, shards) = (schema.catalog.caches.values(), membership.shards().len());
     json!({
         "cluster": format!("{:016x}", cluster.id()),
@@ -45,7 +51,8 @@ pub fn describe(Parts { cluster, .. }: &Parts, reading: &Reading) -> Value {
         "groups": groups.collect::<Value>(),
         "caches": caches.map(|it| cache(it, &schema, shards, reading)).collect::<Value>(),
         "hotKeys": hot_keys(reading, &schema),
-        "uncached": uncached(reading, &schema),
+        "uncached": uncached(reading, scratch.unwrap_or(&schema.catalog)),
+        "following": following.as_ref().map(|following| &following.status),
     })
 }
 
@@ -112,7 +119,7 @@ fn hot_keys(reading: &Reading, schema: &Schema) -> Value {
     keys.take(KEYS_SHOWN).collect()
 }
 
-fn uncached(reading: &Reading, Schema { catalog, .. }: &Schema) -> Value {
+fn uncached(reading: &Reading, catalog: &Catalog) -> Value {
     let costliest = greatest_first(&reading.uncached, |cost| cost.time.as_secs_f64());
     let mut adviser = tributary_gateway::Adviser::new(catalog);
     let queries = costliest.filter_map(|(shape, cost)| {

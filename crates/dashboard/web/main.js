@@ -43,13 +43,14 @@ function setVerdict(tone, text) {
 const stateOf = (node) => (node.state !== "down" && !node.vitals ? "silent" : node.state);
 const bySeverity = (state) => (a, b) => SEVERITY.indexOf(state(a)) - SEVERITY.indexOf(state(b));
 
-function drawHeader({ cluster, node, epoch, cutOff, nodes, groups, totals }) {
+function drawHeader({ cluster, node, epoch, cutOff, nodes, groups, totals, following }) {
   document.getElementById("identity").textContent = `cluster ${cluster} · from node ${node} · epoch ${epoch}`;
   const lost = groups.filter((group) => group.health === "unavailable").length;
   const unwell = nodes.filter((it) => stateOf(it) !== "up").length;
   if (cutOff) setVerdict("down", "This node is cut off from the sequencer");
   else if (lost) setVerdict("down", `${lost} of ${groups.length} groups unavailable`);
   else if (unwell) setVerdict("degraded", `${unwell} of ${nodes.length} nodes not up`);
+  else if (following?.lag_seconds >= 1) setVerdict("degraded", `${seconds(following.lag_seconds)} behind PostgreSQL`);
   else if (totals.refusals >= 1) setVerdict("degraded", `Refusing ${count(totals.refusals)} statements a second`);
   else setVerdict("healthy", "Healthy");
 }
@@ -71,6 +72,22 @@ function drawCharts({ totals }) {
     );
   };
   document.getElementById("charts").replaceChildren(...CHARTS.map(chart));
+}
+
+function drawFollowing({ following, totals }) {
+  document.getElementById("following").hidden = !following;
+  if (!following) return;
+  const summary = table([following], {
+    Follower: (it) => [element("b", `node ${it.follower}`), " ", element(`span.state.${it.trouble ? "down" : "up"}`, it.trouble ?? "streaming")],
+    Lag: (it) => seconds(it.lag_seconds),
+    "Log held by the slot": (it) => bytes(it.slot_bytes),
+    "Reads spared": () => percent((totals.hits + totals.misses) / totals.reads),
+  });
+  const tone = { followed: "up", copying: "recovering", upstream: "degraded" };
+  const state = (it) => element("p.note", element(`span.state.${tone[it.state]}`, it.name), ` ${it.state}${it.detail && ": "}${it.detail}`);
+  const [followed, others] = [true, false].map((wanted) => following.tables.filter((it) => (it.state === "followed") === wanted));
+  const names = followed.map((it) => it.name).join(", ");
+  fill("following", following.server, summary, names ? state({ name: names, state: "followed", detail: "" }) : null, others.map(state));
 }
 
 function drawNodes({ nodes }) {
@@ -169,7 +186,7 @@ async function refresh() {
   }
   overview = fresh;
   remember(overview);
-  for (const draw of [drawHeader, drawCharts, drawNodes, drawShards, drawCaches, drawQueries]) draw(overview);
+  for (const draw of [drawHeader, drawCharts, drawFollowing, drawNodes, drawShards, drawCaches, drawQueries]) draw(overview);
 }
 
 document.getElementById("caches").addEventListener("click", ({ target }) => {

@@ -12,12 +12,13 @@ use tributary_schema::{Catalog, Server};
 use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use crate::messages::{Start, Stop};
+use crate::messages::{AskStatus, Start, Status, Stop};
 use crate::{Follow, Node, follower, mirror, slot_name, upstream_of};
 
 /// Making a slot waits for the transactions that are running.
 const START_PATIENCE: Duration = Duration::from_secs(30);
 const CALL_PATIENCE: Duration = Duration::from_secs(90);
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// Time for a follower to notice that it is no longer wanted.
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 
@@ -57,6 +58,11 @@ pub async fn unfollow(host: &Host, peer: &Address) -> SqlResult<()> {
     ask(host, peer, Stop).await?
 }
 
+/// `None` for a cluster with tables of its own, or a node that has not joined one.
+pub async fn status(host: &Host, peer: &Address) -> Option<Status> {
+    host.call(peer, AskStatus, STATUS_PATIENCE).await.ok()?
+}
+
 async fn ask<R: Request>(host: &Host, peer: &Address, request: R) -> SqlResult<R::Response> {
     host.call(peer, request, CALL_PATIENCE).await.map_err(|error| match error {
         CallError::NotDelivered => unready(format!("{peer} is not a node of a running cluster")),
@@ -69,6 +75,11 @@ pub(crate) fn answer_operators(node: &Arc<Node>) {
     node.host.on_request(move |_, Start(server), responder| {
         let node = starting.clone();
         starting.host.spawn(async move { responder.reply(start(node, server).await) });
+    });
+    let asked = node.clone();
+    node.host.on_request(move |_, AskStatus, responder| {
+        let follow = Follow(asked.clone());
+        asked.host.spawn(async move { responder.reply(follow.status().await) });
     });
     let stopping = node.clone();
     node.host.on_request(move |_, Stop, responder| {

@@ -160,18 +160,16 @@ impl Follow {
             Report { trouble: Some("the follower does not answer".into()), ..Report::default() };
         let Report { trouble, slot_bytes, copies } = report.unwrap_or(silent);
         let tables = mirror::wanted_tables(&upstream).into_iter().map(|name| {
-            let (state, detail) = match (upstream.obstacles.get(&name), copies.get(&name)) {
-                (Some(why), _) => ("upstream", why.clone()),
-                _ if upstream.tables.get(&name).is_some_and(|it| it.is_copied) => {
-                    ("followed", "".into())
+            let state = mirror::state_of(&name, &upstream);
+            let detail = match (upstream.obstacles.get(&name), copies.get(&name)) {
+                _ if state == "followed" => String::new(),
+                (Some(why), _) => why.clone(),
+                (_, Some(&Progress::Copying { rows, estimate })) if rows < estimate => {
+                    format!("{rows} of about {estimate} rows")
                 }
-                (_, Some(Progress::Copying { rows, estimate })) => {
-                    ("copying", format!("{rows} of about {} rows", estimate.max(rows)))
-                }
-                (_, Some(Progress::Waiting)) => {
-                    ("copying", "waiting for older transactions to end".into())
-                }
-                (_, None) => ("copying", trouble.clone().unwrap_or("about to begin".into())),
+                (_, Some(Progress::Copying { rows, .. })) => format!("{rows} rows"),
+                (_, Some(Progress::Waiting)) => "waiting for older transactions to end".into(),
+                (_, None) => trouble.clone().unwrap_or("about to begin".into()),
             };
             TableStatus { name, state: state.into(), detail }
         });

@@ -32,7 +32,7 @@ use tributary_schema::{Catalog, Upstream};
 use tributary_shard::Shards;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-pub use admin::{follow, unfollow};
+pub use admin::{follow, status, unfollow};
 pub use caches::{Candidate, tables_of};
 pub use exact::{Admitted, Origin, admit};
 pub use freshness::{Freshness, Moment, Standing};
@@ -76,6 +76,9 @@ impl Node {
     /// Swaps in what `change` makes of the catalog, starting over if another got there first.
     async fn alter(&self, change: impl Fn(&Catalog) -> SqlResult<Catalog>) -> SqlResult<()> {
         loop {
+            if self.cluster.is_cut_off() {
+                return Err(SqlError::refused("this node cannot reach the sequencer"));
+            }
             let current = self.cluster.catalog();
             let next = change(&current)?;
             if next == *current {

@@ -84,3 +84,7 @@ request!(Start, "follow.start", SqlResult<Vec<String>>);
 #[derive(Serialize, Deserialize)]
 pub struct Stop;
 request!(Stop, "follow.stop", SqlResult<()>);
+
+#[derive(Serialize, Deserialize)]
+pub struct AskStatus;
+request!(AskStatus, "follow.status", Option<Status>);

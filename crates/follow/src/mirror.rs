@@ -75,6 +75,15 @@ pub fn wanted_tables(upstream: &Upstream) -> BTreeSet<String> {
     upstream.caches.values().flat_map(|wanted| wanted.tables.iter().cloned()).collect()
 }
 
+/// Of a table that some cache needs.
+pub fn state_of(table: &str, upstream: &Upstream) -> &'static str {
+    match upstream.tables.get(table) {
+        Some(followed) if followed.is_copied => "followed",
+        _ if upstream.obstacles.contains_key(table) => "upstream",
+        _ => "copying",
+    }
+}
+
 pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> SqlResult<Catalog> {
     let old = upstream_of(catalog)?;
     let mut next = catalog.clone();

@@ -95,7 +95,7 @@ impl Gateway {
         let reads =
             |bucket: usize| hits[bucket] * u64::from(ONE_IN) + slow[bucket] + uncached[bucket];
         Tally {
-            uncached: uncached.iter().sum(),
+            uncached: uncached.iter().sum::<u64>() + self.0.relaying.relayed_reads.get(),
             refusals: metrics.refusals.get(),
             read_times: std::array::from_fn(reads),
             write_times: metrics.writes.counts(),

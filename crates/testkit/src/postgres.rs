@@ -3,8 +3,9 @@
 //! Invariant: neither the server nor its files outlive the test process, even if that is killed.
 //! A shell holds a pipe from us, and stops the server and removes its directory when the pipe closes.
 
+use std::fs::Permissions;
 use std::net::TcpListener;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -19,21 +20,57 @@ const JANITOR: &str = r#"read _; "$0" stop -D data -m immediate; rm -rf "$PWD""#
 pub struct Postgres {
     port: u16,
     janitor: Child,
+    site: Site,
 }
 
 impl Postgres {
     /// Returns once the server accepts connections, which takes about a second.
     pub fn start() -> Postgres {
+        Postgres::start_with("")
+    }
+
+    /// With more lines for `postgresql.conf`.
+    pub fn start_with(settings: &str) -> Postgres {
         let site = Site::new();
         let mut janitor = site.command("sh".into());
         janitor.args(["-c", JANITOR]).arg(Self::binary("pg_ctl")).process_group(0);
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let mut postgres = Postgres { port: 0, janitor: janitor.spawn().expect("sh should run") };
-        site.initialize();
-        postgres.port = (0..PORT_ATTEMPTS).find_map(|_| site.serve()).unwrap_or_else(|| {
-            panic!("PostgreSQL did not start: {:?}", std::fs::read_to_string(site.dir.join("log")))
-        });
+        let mut postgres =
+            Postgres { port: 0, janitor: janitor.spawn().expect("sh should run"), site };
+        postgres.site.initialize();
+        postgres.write("postgresql.auto.conf", settings);
+        let serve = |_| {
+            let port = TcpListener::bind("127.0.0.1:0").ok()?.local_addr().ok()?.port();
+            postgres.site.serve(port).then_some(port)
+        };
+        let port = (0..PORT_ATTEMPTS).find_map(serve);
+        postgres.port =
+            port.unwrap_or_else(|| panic!("PostgreSQL did not start: {}", postgres.log()));
         postgres
+    }
+
+    /// Replaces a file of its data directory, such as `pg_hba.conf`.
+    pub fn write(&self, name: &str, text: &str) {
+        let path = self.site.dir.join("data").join(name);
+        std::fs::write(&path, text).expect("the directory is ours");
+        std::fs::set_permissions(&path, Permissions::from_mode(0o600)).expect("the file is ours");
+        let (user, group) = self.site.owner.unzip();
+        chown(&path, user, group).expect("root can give a file away");
+    }
+
+    pub fn stop(&self) {
+        let mut stop = self.site.command(Postgres::binary("pg_ctl"));
+        let stopped = stop.args(["stop", "-D", "data", "-m", "fast"]).output();
+        assert!(stopped.is_ok_and(|it| it.status.success()), "{}", self.log());
+    }
+
+    /// After [`Postgres::stop`], on the same port.
+    pub fn resume(&self) {
+        assert!(self.site.serve(self.port), "PostgreSQL did not start: {}", self.log());
+    }
+
+    pub fn log(&self) -> String {
+        std::fs::read_to_string(self.site.dir.join("log")).unwrap_or_default()
     }
 
     pub fn port(&self) -> u16 {
@@ -100,8 +137,7 @@ impl Site {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
-    fn serve(&self) -> Option<u16> {
-        let port = TcpListener::bind("127.0.0.1:0").ok()?.local_addr().ok()?.port();
+    fn serve(&self, port: u16) -> bool {
         let mut start = self.command(Postgres::binary("pg_ctl"));
         start.args([
             "start",
@@ -113,7 +149,7 @@ impl Site {
             "-o",
             &format!("-p {port} {SETTINGS}"),
         ]);
-        start.output().ok()?.status.success().then_some(port)
+        start.output().is_ok_and(|output| output.status.success())
     }
 }
 

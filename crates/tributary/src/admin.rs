@@ -203,9 +203,16 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let status = tributary_epoch::status(&self.at.host().await?, &self.at.peer).await?;
-        let text =
-            if self.json { format!("{:#}\n", as_json(&status)) } else { as_tables(&status)? };
+        let host = self.at.host().await?;
+        let status = tributary_epoch::status(&host, &self.at.peer).await?;
+        let following = tributary_follow::status(&host, &self.at.peer).await;
+        let text = if self.json {
+            let mut json = as_json(&status);
+            json["following"] = json!(following);
+            format!("{json:#}\n")
+        } else {
+            as_tables(&status)? + &following.as_ref().map_or(String::new(), crate::follow::describe)
+        };
         // A reader such as `head` may leave early.
         _ = std::io::stdout().write_all(text.as_bytes());
         Ok(())

@@ -2,6 +2,7 @@
 //! PostgreSQL.
 
 use anyhow::{Result, anyhow};
+use tributary_follow::Status;
 use tributary_schema::Server;
 
 use crate::admin::Peer;
@@ -48,4 +49,17 @@ impl Unfollow {
         println!("no longer following; the slot and the publication are gone");
         Ok(())
     }
+}
+
+/// For `tributary status`.
+pub fn describe(status: &Status) -> String {
+    let Status { server, slot, follower, trouble, lag_seconds, slot_bytes, tables } = status;
+    let (node, held) = (follower.unwrap_or(0), slot_bytes.unwrap_or(0) as f64 / f64::from(1 << 20));
+    let mut lines = vec![format!(
+        "\nnode {node} follows {server}: lag {lag_seconds:.1} s; slot {slot} holds {held:.1} MiB"
+    )];
+    lines.extend(trouble.iter().map(|trouble| format!("not streaming: {trouble}")));
+    lines.push(format!("\n{:<30}state", "table"));
+    lines.extend(tables.iter().map(|it| format!("{:<29} {:<10}{}", it.name, it.state, it.detail)));
+    lines.join("\n") + "\n"
 }

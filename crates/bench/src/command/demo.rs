@@ -27,7 +27,10 @@ pub struct Demo {
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.001)]
     scale: f64,
-    /// The three nodes take nine ports from here on
+    /// Start a PostgreSQL with the site's tables, and put the nodes in front of it
+    #[arg(long)]
+    follow: bool,
+    /// The three nodes take nine ports from here on, and a PostgreSQL the tenth
     #[arg(long, value_name = "P", default_value_t = 7500)]
     base_port: u16,
 }
@@ -43,6 +46,9 @@ impl Demo {
         let setup = Setup {
             scale: self.scale,
             base_port: self.base_port,
+            follow: self.follow,
+            // Each is a process of PostgreSQL's.
+            connections: NonZeroUsize::new(48).filter(|_| self.follow),
             generator_cores: NonZeroUsize::new(1 + self.rate.get() as usize / 30_000),
             ..Setup::default()
         };
@@ -74,19 +80,24 @@ fn invite(Stage { servers, model, .. }: &Stage) {
         format!("psql -h {host} -p {port} -U tributary -c")
     };
     let thread = model.keys.ranked(&model.data, Query::VoteCount, 0, Season::now());
-    let (first, second) = (psql(0), psql(1));
+    let (first, dashboard) = (psql(0), &servers.http[0]);
+    let (whose, there, second) = match &servers.upstream {
+        Some(url) => {
+            (" from in front of its PostgreSQL", "behind their backs", format!("psql {url} -c"))
+        }
+        None => ("", "on another node", psql(1)),
+    };
     println!(
         "
-Three nodes are serving a discussion site. The dashboard is at http://{}/
+Three nodes are serving a discussion site{whose}. The dashboard is at http://{dashboard}/
 
-Watch the votes come in, cast one on another node, and see what is cached:
+Watch the votes come in, cast one {there}, and see what is cached:
   {first} 'SELECT count(*) AS votes FROM votes WHERE thread_id = {thread}'
   {second} 'INSERT INTO votes VALUES ({thread}, 0)'
   {first} 'SHOW CACHES'
 
 Ctrl-C stops everything.
-",
-        servers.http[0]
+"
     );
 }
 

@@ -150,6 +150,8 @@ impl Options {
             dir: None,
             keep: false,
             secure: false,
+            follow: false,
+            postgres_cpus: None,
             program: None,
             redis_servers: None,
         };

@@ -95,6 +95,12 @@ pub struct Setup {
     /// Run the local cluster with TLS between all parties, and passwords
     #[arg(long, conflicts_with_all = ["hosts", "target"])]
     pub secure: bool,
+    /// Put the local cluster in front of a PostgreSQL, which takes the writes
+    #[arg(long, conflicts_with_all = ["hosts", "target", "secure", "on_disk"])]
+    pub follow: bool,
+    /// That PostgreSQL's cores [default: the nodes']
+    #[arg(long, value_name = "LIST", requires = "follow")]
+    pub postgres_cpus: Option<Cpus>,
     /// The SQL addresses of a running cluster, to use instead of a local one
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "dir")]
     pub hosts: Vec<String>,
@@ -285,6 +291,8 @@ impl Setup {
             dir: self.dir.clone(),
             keep: self.keep,
             secure: self.secure,
+            follow: self.follow,
+            postgres_cpus: self.postgres_cpus.clone(),
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
         }

@@ -44,6 +44,9 @@ pub struct Resources {
     /// Whether to leave the servers running.
     pub keep: bool,
     pub secure: bool,
+    /// Whether the cluster follows a PostgreSQL, and that one's cores if they are not `cpus`.
+    pub follow: bool,
+    pub postgres_cpus: Option<Cpus>,
     /// The `tributary` command that runs the nodes. `None` is this program.
     pub program: Option<PathBuf>,
     /// How many Redis servers the rival has. `None` is one for every two cores.
@@ -53,6 +56,8 @@ pub struct Resources {
 pub struct Servers {
     pub target: Target,
     pub http: Vec<String>,
+    /// The URL of the PostgreSQL that the cluster follows.
+    pub upstream: Option<String>,
     /// Of a secure cluster.
     certs_dir: Option<PathBuf>,
     pub processes: Processes,
@@ -114,6 +119,7 @@ impl Servers {
         Servers {
             target,
             http,
+            upstream: None,
             certs_dir: None,
             processes: Processes::default(),
             cluster: None,
@@ -126,6 +132,10 @@ impl Servers {
     pub async fn start(system: System, resources: &Resources) -> Result<Servers> {
         let (mut servers, dir) = Servers::prepare(system, resources)?;
         if system == System::Tributary {
+            if resources.follow {
+                servers.upstream =
+                    Some(postgres::start_upstream(&mut servers, resources, &dir).await?);
+            }
             tributary::start(&mut servers, resources, &dir).await?;
             return Ok(servers);
         }

@@ -9,6 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 
 use super::{Resources, Servers, complete, pinned};
+use crate::client::connect;
 
 const INITDB: &str = "--username=tributary --auth=trust --locale=C --encoding=UTF8 --no-sync";
 const SETTINGS: [&str; 19] = [
@@ -42,6 +43,44 @@ pub async fn start(
     dir: &Path,
     shared_buffers: u64,
 ) -> Result<()> {
+    let pid = launch(servers, resources, dir, shared_buffers).await?;
+    servers.processes.0.push(pid);
+    servers.tables.push(dir.join("postgres/base"));
+    servers.target.sql.push(url(resources, "postgres"));
+    Ok(())
+}
+
+/// One for the cluster to follow, on the port after the nodes'. Its CPU time is not counted with
+/// theirs. Returns its URL.
+pub async fn start_upstream(
+    servers: &mut Servers,
+    resources: &Resources,
+    dir: &Path,
+) -> Result<String> {
+    let resources = &Resources {
+        base_port: resources.base_port + 3 * resources.nodes as u16,
+        cpus: resources.postgres_cpus.clone().or(resources.cpus.clone()),
+        ..resources.clone()
+    };
+    launch(servers, resources, dir, resources.storage_cache).await?;
+    let client = connect(&url(resources, "postgres")).await?;
+    if client.query("SELECT FROM pg_database WHERE datname = 'tributary'", &[]).await?.is_empty() {
+        client.batch_execute("CREATE DATABASE tributary").await?;
+    }
+    Ok(url(resources, "tributary"))
+}
+
+fn url(resources: &Resources, database: &str) -> String {
+    format!("postgres://tributary@127.0.0.1:{}/{database}", resources.base_port)
+}
+
+/// Returns its process id.
+async fn launch(
+    servers: &mut Servers,
+    resources: &Resources,
+    dir: &Path,
+    shared_buffers: u64,
+) -> Result<u32> {
     let (bin, data) = (bin_dir()?, dir.join("postgres"));
     let owner = owner()?;
     let run = |mut command: Command| {
@@ -72,7 +111,10 @@ pub async fn start(
         format!("shared_buffers={}kB", shared_buffers / 1024),
         format!("max_connections={}", resources.connections * 2 + 300),
     ];
-    let settings = SETTINGS.into_iter().chain(sizes.iter().map(String::as_str));
+    // The last value of a setting counts.
+    let replication =
+        ["wal_level=logical", "max_wal_senders=8"].into_iter().filter(|_| resources.follow);
+    let settings = SETTINGS.into_iter().chain(replication).chain(sizes.iter().map(String::as_str));
     let options: String = settings.map(|setting| format!(" -c {setting}")).collect();
     if !pid_file.exists() {
         let mut start = pinned(resources, bin.join("pg_ctl"));
@@ -84,12 +126,7 @@ pub async fn start(
         let log = || fs::read_to_string(data.join("log")).unwrap_or_default();
         run(start).await.with_context(|| format!("PostgreSQL did not start: {}", log()))?;
     }
-    let pid = fs::read_to_string(&pid_file)?.lines().next().unwrap_or_default().parse()?;
-    servers.processes.0.push(pid);
-    servers.tables.push(data.join("base"));
-    let url = format!("postgres://tributary@127.0.0.1:{}/postgres", resources.base_port);
-    servers.target.sql.push(url);
-    Ok(())
+    Ok(fs::read_to_string(&pid_file)?.lines().next().unwrap_or_default().parse()?)
 }
 
 fn bin_dir() -> Result<PathBuf> {
@@ -97,7 +134,7 @@ fn bin_dir() -> Result<PathBuf> {
     let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
     let mut dirs = configured.into_iter().chain(versions.map(|version| version.path().join("bin")));
     let dir = dirs.find(|dir| dir.join("initdb").exists());
-    dir.context("this rival needs a PostgreSQL server: apt-get install postgresql")
+    dir.context("this needs a PostgreSQL server: apt-get install postgresql")
 }
 
 /// PostgreSQL refuses to run as root.
@@ -106,7 +143,7 @@ fn owner() -> Result<Option<(u32, u32)>> {
         return Ok(None);
     }
     let id = |flag| output_of("id", &[flag, "postgres"])?.parse().ok();
-    id("-u").zip(id("-g")).map(Some).context("as root, this rival needs a user named postgres")
+    id("-u").zip(id("-g")).map(Some).context("as root, this needs a user named postgres")
 }
 
 fn output_of(program: &str, args: &[&str]) -> Option<String> {

@@ -50,6 +50,7 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
         ("--cache-memory", Some((resources.view_memory / resources.nodes as u64).to_string())),
         ("--storage-cache", Some(resources.storage_cache.to_string())),
         ("--cpus", resources.cpus.as_ref().map(ToString::to_string)),
+        ("--follow", servers.upstream.clone()),
         ("--shards", resources.shards.map(|shards| shards.to_string())),
     ];
     let mut up = cluster.command("up");

@@ -21,7 +21,7 @@ use tributary_value::SqlError;
 
 pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Report};
-use crate::{Node, follower_of, until_following};
+use crate::{Node, follower_of, mirror, until_following};
 
 const TURN_CHECK: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(250);
@@ -83,6 +83,7 @@ pub async fn take_turns(node: &Arc<Node>) {
         tokio::select! {
             () = keep_following(node) => {}
             () = until_turn_is(false) => {}
+            () = gauge_tables(node) => {}
         }
         *node.desk.report.lock() = Report::default();
     }
@@ -102,5 +103,30 @@ async fn keep_following(node: &Arc<Node>) {
         }
         last = Some(error);
         sleep(RETRY).await;
+    }
+}
+
+/// Keeps a series for each table's state, for as long as it runs.
+async fn gauge_tables(node: &Node) {
+    struct Series<'a>(&'a Node, String);
+    impl Drop for Series<'_> {
+        fn drop(&mut self) {
+            self.0.host.metrics().remove(&self.1);
+        }
+    }
+    let mut schema = node.cluster.watch_schema();
+    loop {
+        let Some(upstream) = node.cluster.catalog().upstream.clone() else { return };
+        let mut shown = Vec::new();
+        for table in mirror::wanted_tables(&upstream) {
+            let state = mirror::state_of(&table, &upstream);
+            let name = format!("tributary_follow_table{{table={table:?},state={state:?}}}");
+            let help = "1 for each table that a cache needs. Only the follower reports it.";
+            node.host.metrics().gauge(&name, help).set(1.0);
+            shown.push(Series(node, name));
+        }
+        if schema.changed().await.is_err() {
+            return;
+        }
     }
 }

@@ -60,7 +60,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
 pub struct Relaying {
     pub follow: Follow,
     routes: routes::Routes,
-    pub cached_reads: Counter,
+    cached_reads: Counter,
     pub relayed_reads: Counter,
 }
 

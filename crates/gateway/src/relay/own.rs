@@ -117,13 +117,13 @@ impl<'a, C: Client> Relay<'a, C> {
                 None,
             ));
         }
+        if let Some(name) = parsed.as_ref().and_then(|parsed| parsed.as_evict_cache()) {
+            return Ok(own(Command::EvictCache { name: name.into() }, None));
+        }
         let Prepared { statement, params, description, .. } =
             Prepared::bind(parsed, &[], catalog.clone(), None)?;
         let command = match statement {
             Statement::DropCache { name, if_exists } => Command::DropCache { name, if_exists },
-            Statement::EvictCache { cache, .. } => {
-                Command::EvictCache { name: catalog.caches[&cache].name.clone() }
-            }
             Statement::ShowCaches => Command::ShowCaches,
             Statement::ShowUncachedQueries => Command::ShowUncached,
             Statement::Show { name } if name == "tributary.tables" => {
@@ -157,10 +157,7 @@ impl<'a, C: Client> Relay<'a, C> {
                 (self.drop_cache(name, *if_exists, &upstream).await.map(nothing)?, "DROP CACHE")
             }
             Command::EvictCache { name } => {
-                let tables =
-                    upstream.caches.get(name).map(|it| it.tables.clone()).unwrap_or_default();
-                self.ownership(&upstream).await?.check(&tables)?;
-                (self.run_here(own, params).await?, "EVICT CACHE")
+                (self.evict_cache(name, own, &upstream).await.map(nothing)?, "EVICT CACHE")
             }
             Command::ShowCaches => (self.show_caches(own, &upstream).await?, "SHOW"),
             Command::ShowUncached => (self.suggest(&upstream).await?, "SHOW"),
@@ -302,6 +299,18 @@ impl<'a, C: Client> Relay<'a, C> {
             None => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, missing).into()),
         }
         Ok(())
+    }
+
+    async fn evict_cache(&mut self, name: &str, own: &Own, upstream: &Upstream) -> Step<()> {
+        let wanted = upstream.caches.get(name);
+        if let Some(wanted) = wanted {
+            self.ownership(upstream).await?.check(&wanted.tables)?;
+        }
+        match self.run_here(own, &[]).await {
+            // One that is out of use holds nothing.
+            Err(error) if error.state == SqlState::UNDEFINED_OBJECT && wanted.is_some() => Ok(()),
+            evicted => Ok(evicted.map(drop)?),
+        }
     }
 
     /// With those that are out of use, and with the lag behind PostgreSQL.

@@ -63,6 +63,11 @@ impl Parsed {
         Some((name, *if_not_exists, select.text()))
     }
 
+    /// For an `EVICT CACHE`: the name of the cache.
+    pub fn as_evict_cache(&self) -> Option<&str> {
+        if let Syntax::EvictCache { name, .. } = &*self.syntax { Some(name) } else { None }
+    }
+
     /// The text with the literals that it compares as parameters, and its spacing and case evened
     /// out: the same for statements of one shape, and fit to follow `CREATE CACHE name AS`.
     pub fn normalized(&self) -> String {

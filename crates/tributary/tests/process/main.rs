@@ -5,6 +5,7 @@ mod bench;
 mod cluster;
 mod commands;
 mod drivers;
+mod follow;
 mod majorities;
 mod operations;
 mod pooled;

@@ -10,13 +10,17 @@ use crate::raw::{Raw, encode};
 
 fn converse(conversation: &str) {
     let (cluster, postgres) = (Cluster::start(1), Postgres::start());
-    let mut ours = Raw::start(cluster.port(0), "tributary");
-    let mut theirs = Raw::start(postgres.port(), "postgres");
+    let ours = Raw::start(cluster.port(0), "tributary");
+    compare(conversation, ours, Raw::start(postgres.port(), "postgres"));
+}
+
+pub fn compare(conversation: &str, mut ours: Raw, mut theirs: Raw) {
     let (mut lines, mut differences) = (Vec::new(), String::new());
     for line in conversation.lines().chain([""]).filter(|line| !line.starts_with('#')) {
         if let Some(sql) = line.strip_prefix("Ours ") {
             let replies = ours.query(sql);
-            assert!(replies[0].starts_with('C'), "{sql}: {replies:?}");
+            let mut answers = replies.iter().filter(|reply| *reply != "N ");
+            assert!(answers.next().is_some_and(|it| it.starts_with('C')), "{sql}: {replies:?}");
         } else if !line.is_empty() && !line.starts_with('<') {
             lines.push(line);
         } else if !line.is_empty() || !lines.is_empty() {

@@ -1,0 +1,133 @@
+//! A cache shows a role nothing that PostgreSQL would refuse it.
+
+use std::process::Command;
+
+use tributary_security::certs;
+use tributary_testkit::Postgres;
+
+use super::{Pair, answer, run, until};
+use crate::cluster::{connect, succeed};
+
+const READ: &str = "SELECT n FROM t WHERE id = 1";
+
+#[tokio::test]
+async fn privileges_and_names_are_postgresqls() {
+    let pair = Pair::start(2).await;
+    let (owner, direct) = (pair.through(1, "app").await, pair.direct("app").await);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE ROLE readers; CREATE ROLE guest LOGIN; CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&owner, setup).await;
+    let guest = pair.through(0, "guest").await;
+    assert_eq!(answer(&guest, READ).await, "42501");
+    for sql in [
+        "DROP CACHE c",
+        "EVICT CACHE c",
+        "CREATE CACHE d AS SELECT id FROM t",
+        "EXPLAIN SELECT n FROM t WHERE id = 1",
+        "SELECT n FROM t, tributary.nodes",
+    ] {
+        assert!(matches!(&*answer(&guest, sql).await, "42501" | "42P01"), "{sql}");
+    }
+
+    run(&owner, "GRANT SELECT ON t TO readers").await;
+    let changes = [
+        ("GRANT SELECT ON t TO guest", "REVOKE SELECT ON t FROM guest", "42501"),
+        ("GRANT readers TO guest", "REVOKE readers FROM guest", "42501"),
+        ("GRANT readers TO guest", "ALTER ROLE guest NOINHERIT", "42501"),
+        ("ALTER ROLE guest INHERIT", "REVOKE USAGE ON SCHEMA public FROM PUBLIC", "42P01"),
+        ("GRANT USAGE ON SCHEMA public TO PUBLIC", "ALTER TABLE t ENABLE ROW LEVEL SECURITY", ""),
+        (
+            "ALTER TABLE t DISABLE ROW LEVEL SECURITY",
+            "CREATE SCHEMA guest; GRANT USAGE ON SCHEMA guest TO guest; CREATE TABLE guest.t (id int, n int)",
+            "42501",
+        ),
+    ];
+    for (grant, revoke, refusal) in changes {
+        run(&owner, grant).await;
+        pair.expect_cached(&guest, READ, "7").await;
+        run(&owner, revoke).await;
+        assert_eq!(answer(&guest, READ).await, refusal, "{revoke}");
+    }
+    run(&owner, "DROP SCHEMA guest CASCADE").await;
+    pair.expect_cached(&guest, READ, "7").await;
+    run(&direct, "REVOKE readers FROM guest").await;
+    // The documented bound, which holds however slow the machine is.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(answer(&guest, READ).await, "42501");
+
+    let app = pair.through(0, "app").await;
+    run(&app, "GRANT guest TO app; CREATE SCHEMA other; CREATE TABLE other.t AS SELECT 1 id, 8 n")
+        .await;
+    for (change, expected, undo) in [
+        ("SET ROLE guest", "42501", "RESET ROLE"),
+        ("SELECT set_config('role', 'guest', false)", "42501", "DISCARD ALL"),
+        ("BEGIN; SET LOCAL ROLE guest", "42501", "ROLLBACK"),
+        ("SET search_path = other, public", "8", "RESET search_path"),
+        ("CREATE TEMP TABLE t AS SELECT 1 id, 9 n", "9", "DROP TABLE t"),
+    ] {
+        pair.expect_cached(&app, READ, "7").await;
+        run(&app, change).await;
+        assert_eq!(answer(&app, READ).await, expected, "{change}");
+        run(&app, undo).await;
+    }
+    pair.expect_cached(&app, READ, "7").await;
+
+    let elsewhere =
+        connect(&format!("postgres://postgres@127.0.0.1:{}/postgres", pair.cluster.port(0))).await;
+    assert_eq!(answer(&elsewhere.unwrap(), READ).await, "42P01");
+    let pid = answer(&app, "SELECT pg_backend_pid()").await;
+    run(&direct, &format!("SELECT pg_terminate_backend({pid})")).await;
+    until("the session to end", async || app.is_closed()).await;
+}
+
+#[tokio::test]
+async fn logins_are_postgresqls_with_or_without_tls() {
+    for (is_secure, is_upstream_secure) in [(false, true), (true, false), (true, true)] {
+        let pair = Pair::prepare(1, "").await;
+        let (postgres, dir) = (&pair.postgres, tempfile::tempdir().unwrap());
+        certs::make(dir.path(), &[]).unwrap();
+        for (theirs, ours) in [("server.crt", "node.crt"), ("server.key", "node.key")] {
+            postgres.write(theirs, &certs::read(dir.path(), ours).unwrap());
+        }
+        postgres
+            .write("pg_hba.conf", "host all postgres all trust\nhost all all all scram-sha-256");
+        postgres.stop();
+        postgres.write(
+            "postgresql.auto.conf",
+            &format!("wal_level = logical\nssl = {is_upstream_secure}"),
+        );
+        postgres.resume();
+        let mut url = pair.upstream_url("follower:secret");
+        if is_upstream_secure {
+            url += &format!(
+                "?sslmode=verify-full&sslrootcert={}",
+                dir.path().join(certs::CA_CERTIFICATE).display()
+            );
+        }
+        succeed(
+            pair.cluster
+                .up_command()
+                .args(is_secure.then_some("--secure"))
+                .args(["--follow", &url]),
+        );
+
+        let psql = |login: &str, sql: &str| {
+            let url = format!("postgres://{login}@127.0.0.1:{}/app", pair.cluster.port(0));
+            let output = Command::new(Postgres::binary("psql"))
+                .args([&url, "-XwqAtc", sql])
+                .output()
+                .unwrap();
+            String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+        };
+        let script = format!(
+            "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7); CREATE CACHE c AS {READ};
+             SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid(); {READ}"
+        );
+        let said = psql("app:app%20secret", &script);
+        assert!(said.starts_with(if is_upstream_secure { "t\n7\n" } else { "f\n7\n" }), "{said}");
+        assert!(psql("app:wrong", READ).contains("password authentication failed"));
+        assert_eq!(psql("postgres", READ).contains("asked for no password"), is_secure);
+        let log = std::fs::read_to_string(pair.cluster.dir().join("node1.log")).unwrap();
+        assert!(!log.contains("secret"));
+    }
+}

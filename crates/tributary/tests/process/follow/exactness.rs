@@ -1,0 +1,144 @@
+//! A cache answers only as PostgreSQL would, and otherwise `EXPLAIN` says why not.
+
+use super::{Pair, answer, run};
+use crate::cluster::succeed;
+
+#[tokio::test]
+async fn values_of_every_kind_are_copied_and_streamed() {
+    const ALL: &str = "SELECT * FROM t ORDER BY id";
+    const VALUES: &str =
+        "true, -32768, 1.5e-7, 'NaN', 12.50, E'tab\\t \\\\ \\n é', 'ab', '\\x00ff',
+        '0044-03-15 BC', '24:00', 'infinity', '2024-03-10 02:30+05:45', '1 year -2 days 3 s',
+        gen_random_uuid(), '{\"b\": 1,  \"a\": 2}', '{\"b\": 1.10, \"aa\": [null]}', '{1,NULL}',
+        '{\"a b\",\"\"}', 'sad', '10.0.0.1', 'fat cats', 7";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let tables = "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE DOMAIN score AS int;
+        CREATE TABLE t (id int PRIMARY KEY, a bool, b int2, c real, d float8, e numeric(6, 2), f text,
+            g char(4), h bytea, i date, j time, k timestamp, l timestamptz, m interval, n uuid, o json,
+            p jsonb, q int[], r text[], s mood, u inet, v tsvector, w score, large text);
+        ALTER TABLE t ALTER large SET STORAGE EXTERNAL";
+    run(&client, tables).await;
+    let insert = |id| {
+        format!(
+            "INSERT INTO t VALUES ({id}, {VALUES}, repeat('z', 9000)); INSERT INTO t VALUES (-{id})"
+        )
+    };
+    run(&client, &format!("{}; CREATE CACHE everything AS {ALL}", insert(1))).await;
+    pair.agree(&client, ALL).await;
+    // The large value is not sent again, even when its row moves.
+    for write in [
+        &insert(2),
+        "UPDATE t SET b = 1",
+        "UPDATE t SET id = 3 WHERE id = 1",
+        "DELETE FROM t WHERE id = -2",
+    ] {
+        run(&client, write).await;
+        pair.agree(&client, ALL).await;
+    }
+
+    let direct = pair.direct("app").await;
+    let columns = async |client: &tokio_postgres::Client| {
+        let rows = client
+            .query_typed("SELECT id, g, s, w, id + 1 FROM t WHERE s = 'sad'", &[])
+            .await
+            .unwrap();
+        format!("{:?}", rows[0].columns())
+    };
+    run(&client, "CREATE CACHE moods AS SELECT id, g, s, w, id + 1 FROM t WHERE s = $1").await;
+    pair.agree(&client, "SELECT id, g, s, w, id + 1 FROM t WHERE s = 'ok'").await;
+    assert_eq!(columns(&client).await, columns(&direct).await);
+    assert_eq!(answer(&client, "SELECT id, g, s, w, id + 1 FROM t WHERE s = 'no'").await, "22P02");
+
+    run(&client, "SET TimeZone = 'Asia/Tokyo'").await;
+    run(&direct, "SET TimeZone = 'Asia/Tokyo'").await;
+    pair.expect_cached(&client, ALL, &answer(&direct, ALL).await).await;
+    for (setting, value) in [
+        ("DateStyle", "German"),
+        ("IntervalStyle", "iso_8601"),
+        ("bytea_output", "escape"),
+        ("extra_float_digits", "0"),
+    ] {
+        let set = format!("RESET ALL; SELECT set_config('{setting}', '{value}', false)");
+        tokio::join!(run(&client, &set), run(&direct, &set));
+        pair.expect_relayed(&client, ALL, &answer(&direct, ALL).await, setting).await;
+    }
+
+    // Only the caches that read the column go.
+    tokio::join!(
+        run(&client, "RESET ALL; UPDATE t SET q = '{{1},{2}}'"),
+        run(&direct, "RESET ALL")
+    );
+    pair.agree(&client, "SELECT id, g, s, w, id + 1 FROM t WHERE s = 'ok'").await;
+    pair.expect_relayed(&client, ALL, &answer(&direct, ALL).await, "column q has a value").await;
+}
+
+#[tokio::test]
+async fn what_cannot_be_exact_goes_upstream() {
+    let pair = Pair::prepare(1, "LOCALE_PROVIDER icu ICU_LOCALE 'en'").await;
+    succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    let tables = "CREATE TYPE size AS ENUM ('small', 'large');
+        CREATE TABLE t (id int PRIMARY KEY, name text, code text COLLATE \"C\", s size, ip inet, at point,
+            twice int GENERATED ALWAYS AS (id * 2) STORED);
+        INSERT INTO t VALUES (1, 'a', 'a', 'small', '10.0.0.1', '(1,1)'), (2, 'É', 'B', 'large', NULL, NULL), (3, 'B', 'é', NULL, NULL, NULL);
+        CREATE TABLE heap (n int); INSERT INTO heap VALUES (1);
+        CREATE TABLE secret (id int PRIMARY KEY); ALTER TABLE secret ENABLE ROW LEVEL SECURITY;
+        CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY);
+        CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child () INHERITS (parent); INSERT INTO child VALUES (1);
+        CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE VIEW v AS SELECT id FROM t";
+    run(&client, tables).await;
+    let relayed = [
+        ("SELECT name FROM t ORDER BY name", "collation"),
+        ("SELECT max(name) FROM t", "collation"),
+        ("SELECT id FROM t WHERE name < 'b' ORDER BY id", "collation"),
+        ("SELECT id FROM (SELECT id, name || '' AS n FROM t) s ORDER BY n LIMIT 2", "collation"),
+        ("SELECT lower(name) FROM t WHERE id = 2", "case"),
+        ("SELECT id FROM t WHERE name ILIKE 'é'", "case"),
+        ("SELECT id FROM t ORDER BY s", "enum"),
+        ("SELECT ip::text FROM t WHERE id = 1", "inet"),
+        ("SELECT at FROM t WHERE id = 1", "point"),
+        ("SELECT count(*) FROM t WHERE at IS NULL", "point"),
+        ("SELECT twice FROM t WHERE id = 1", "generated"),
+        ("SELECT n FROM heap", "no primary key"),
+        ("SELECT id FROM secret", "row security"),
+        ("SELECT id FROM scratch", "unlogged"),
+        ("SELECT id FROM parent", "inherit"),
+        ("SELECT id FROM parts", "partitioned"),
+        ("SELECT count(*) FROM v", "view"),
+    ];
+    let cached = [
+        "SELECT name, ip, s FROM t ORDER BY code",
+        "SELECT id FROM t WHERE name = 'É'",
+        "SELECT id FROM t WHERE name LIKE 'B%'",
+    ];
+    for (number, sql) in relayed.iter().map(|(sql, _)| sql).chain(&cached).enumerate() {
+        run(&client, &format!("CREATE CACHE c{number} AS {sql}")).await;
+    }
+    for sql in cached {
+        pair.agree(&client, sql).await;
+    }
+    for (sql, reason) in relayed {
+        pair.expect_relayed(&client, sql, &answer(&direct, sql).await, reason).await;
+    }
+    // A table without a key was not published, so the app can still update it.
+    run(&client, "UPDATE heap SET n = 2; ALTER TABLE heap ADD PRIMARY KEY (n)").await;
+    pair.expect_cached(&client, "SELECT n FROM heap", "2").await;
+
+    run(&client, "CREATE CACHE named AS SELECT id FROM t WHERE name = $1").await;
+    pair.expect_relayed(&client, "SELECT id FROM t WHERE name = upper('é')", "2", "case").await;
+    assert_eq!(answer(&client, "CREATE CACHE bad AS SELECT nothing FROM t").await, "42703");
+    assert_eq!(answer(&client, "CREATE CACHE bad AS SELECT now() FROM t").await, "0A000");
+    assert_eq!(answer(&client, "CREATE CACHE named AS SELECT id FROM t").await, "42710");
+
+    run(&client, "SELECT id FROM child WHERE id = 1; SELECT 1").await;
+    run(&client, "SELECT code FROM t WHERE id = 3").await;
+    let suggested = client.query("SHOW UNCACHED QUERIES", &[]).await.unwrap();
+    let mut suggested = suggested.iter().map(|row| row.get::<_, &str>("suggestion"));
+    run(
+        &client,
+        suggested.find(|it| it.starts_with("CREATE") && it.contains("select code")).unwrap(),
+    )
+    .await;
+    pair.expect_cached(&client, "SELECT code FROM t WHERE id = 2", "B").await;
+}

@@ -1,0 +1,138 @@
+//! Caches outlive what is done to their tables, through the relay or behind its back.
+
+use super::{Pair, answer, run, until};
+
+const STAR: &str = "SELECT * FROM t ORDER BY 1";
+const SUM: &str = "SELECT count(*), sum(n) FROM t";
+
+fn copies(pair: &Pair) -> usize {
+    pair.postgres.log().matches("TO STDOUT").count()
+}
+
+#[tokio::test]
+async fn columns_come_and_go() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
+    let tables = "CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE t (id int PRIMARY KEY, n int, m mood DEFAULT 'ok', s varchar(5));
+        INSERT INTO t VALUES (1, 1), (2, 2)";
+    run(&client, &format!("{tables}; CREATE CACHE star AS {STAR}; CREATE CACHE total AS {SUM}"))
+        .await;
+    // Each has rows in the stream from before it and after it.
+    let mut id = 2;
+    let mut around = |change: &str| {
+        id += 2;
+        format!(
+            "INSERT INTO t VALUES ({id}, 3); {change}; INSERT INTO t VALUES ({id} + 1, 4); UPDATE t SET n = n + 1 WHERE id = 1"
+        )
+    };
+    let in_place = [
+        "ALTER TABLE t ADD five int NOT NULL DEFAULT 5",
+        "ALTER TABLE t ALTER five SET DEFAULT 6",
+        "ALTER TABLE t ADD at timestamptz DEFAULT now(), ADD tags text[] DEFAULT '{a,\"b c\"}'",
+        "ALTER TABLE t DROP at",
+        "ALTER TABLE t RENAME five TO six",
+        "ALTER TABLE t ALTER s TYPE varchar(9)",
+        "ALTER TYPE mood ADD VALUE 'sad'; CREATE INDEX ON t (n); ANALYZE t",
+    ];
+    for change in in_place {
+        run(&client, &around(change)).await;
+        pair.agree(&client, STAR).await;
+        pair.agree(&client, SUM).await;
+    }
+    assert_eq!(copies(&pair), 1, "a table was copied again for nothing");
+
+    let rewrites = [
+        "ALTER TABLE t ALTER n TYPE int USING n * 10",
+        "ALTER TABLE t ALTER n TYPE bigint",
+        "ALTER TABLE t DROP tags, ADD tags text[] DEFAULT '{z}'",
+        "ALTER TABLE t ADD r float8 DEFAULT random()",
+        "ALTER TABLE t ADD gone int; INSERT INTO t VALUES (-1); ALTER TABLE t DROP gone",
+        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, six)",
+        "ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET six = 0",
+        "TRUNCATE t",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 100)",
+    ];
+    for (turn, change) in rewrites.into_iter().enumerate() {
+        if turn % 2 == 0 {
+            run(&client, &around(change)).await;
+        } else {
+            // The cache may be old for a moment, but it is never a mixture.
+            let before = answer(&direct, STAR).await;
+            run(&direct, &around(change)).await;
+            let after = answer(&direct, STAR).await;
+            until(change, async || {
+                let shown = answer(&client, STAR).await;
+                assert!(shown == before || shown == after, "{change}: {shown}");
+                shown == after
+            })
+            .await;
+        }
+        pair.agree(&client, STAR).await;
+        pair.agree(&client, SUM).await;
+    }
+
+    run(&client, "ALTER TABLE t RENAME n TO k").await;
+    assert_eq!(answer(&client, SUM).await, "42703");
+    until("the cache to say why", async || {
+        answer(&client, "SHOW CACHES").await.contains("upstream: column")
+    })
+    .await;
+    run(&client, "ALTER TABLE t RENAME k TO n").await;
+    pair.agree(&client, SUM).await;
+
+    // PostgreSQL would refuse the update if the table were still published.
+    run(&client, "ALTER TABLE t DROP CONSTRAINT t_pkey1").await;
+    until("the update", async || answer(&client, "UPDATE t SET n = 0").await.is_empty()).await;
+    run(&client, "DROP TABLE t").await;
+    assert_eq!(answer(&client, SUM).await, "42P01");
+    run(&client, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)").await;
+    pair.expect_cached(&client, SUM, "1|7").await;
+}
+
+#[tokio::test]
+async fn a_table_is_copied_while_it_is_written() {
+    let pair = Pair::start(3).await;
+    let (client, writer, slow) =
+        (pair.through(0, "app").await, pair.direct("app").await, pair.direct("app").await);
+    run(&client, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT g, 0 FROM generate_series(1, 110000) g").await;
+    // It wrote before the table was published, so the stream will never carry it.
+    run(&slow, "BEGIN; INSERT INTO t VALUES (0, 1000)").await;
+    let create = async {
+        let create = format!("CREATE CACHE total AS {SUM}");
+        let commit = async {
+            let is_waiting = async || {
+                answer(&pair.through(1, "app").await, "SHOW tributary.tables")
+                    .await
+                    .contains("older")
+            };
+            until("the copy to wait", is_waiting).await;
+            run(&slow, "COMMIT").await;
+        };
+        tokio::join!(run(&client, &create), commit);
+    };
+    let write = async {
+        for id in 1.. {
+            let moves = format!(
+                "UPDATE t SET n = n + 1 WHERE id = {id}; DELETE FROM t WHERE id = 110000 - {id}; INSERT INTO t VALUES (-{id}, -1)"
+            );
+            run(&writer, &moves).await;
+            tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+        }
+    };
+    tokio::select! {
+        () = create => {}
+        () = write => {}
+    }
+    pair.expect_cached(&client, SUM, "110001|1000").await;
+
+    // Too large for one write.
+    run(&client, "UPDATE t SET n = n + 1").await;
+    pair.expect_cached(&client, SUM, "110001|111001").await;
+    run(&client, "DROP CACHE total").await;
+    until("the table to leave", async || {
+        answer(&writer, "SELECT count(*) FROM pg_publication_rel").await == "0"
+    })
+    .await;
+}

@@ -1,0 +1,124 @@
+//! A cluster in front of a PostgreSQL, which is also the oracle for every answer.
+//!
+//! On a busy machine any one read may be sent upstream, so a test that needs a cache to have
+//! answered repeats the read until one has, and checks each answer on the way.
+
+mod access;
+mod exactness;
+mod migrations;
+mod operations;
+mod relay;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use tokio_postgres::{Client, SimpleQueryMessage};
+use tributary_testkit::Postgres;
+
+use crate::cluster::{Cluster, connect, succeed};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The database `app` belongs to the role `app`, and the cluster follows it as no superuser.
+pub struct Pair {
+    // Dropped first.
+    pub cluster: Cluster,
+    pub postgres: Postgres,
+}
+
+impl Pair {
+    pub async fn start(nodes: usize) -> Pair {
+        let pair = Pair::prepare(nodes, "").await;
+        succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+        pair
+    }
+
+    /// With the cluster still stopped. `options` are those of `CREATE DATABASE`.
+    pub async fn prepare(nodes: usize, options: &str) -> Pair {
+        let postgres = Postgres::start_with("wal_level = logical");
+        let admin = connect(&postgres.connection_string()).await.unwrap();
+        run(&admin, "CREATE ROLE app LOGIN CREATEROLE PASSWORD 'app secret'").await;
+        run(&admin, "CREATE ROLE follower LOGIN REPLICATION IN ROLE app PASSWORD 'secret'").await;
+        run(&admin, &format!("CREATE DATABASE app OWNER app TEMPLATE template0 {options}")).await;
+        Pair { cluster: Cluster::stopped(nodes), postgres }
+    }
+
+    pub fn upstream_url(&self, user: &str) -> String {
+        format!("postgres://{user}@127.0.0.1:{}/app", self.postgres.port())
+    }
+
+    pub async fn direct(&self, user: &str) -> Client {
+        connect(&self.upstream_url(user)).await.unwrap()
+    }
+
+    pub async fn through(&self, node: usize, user: &str) -> Client {
+        connect(&format!("postgres://{user}@127.0.0.1:{}/app", self.cluster.port(node)))
+            .await
+            .unwrap()
+    }
+
+    pub fn metrics(&self, node: usize) -> String {
+        let mut stream = TcpStream::connect(self.cluster.describe(node, "http")).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let mut page = String::new();
+        stream.read_to_string(&mut page).unwrap();
+        page
+    }
+
+    pub fn cached_reads(&self, node: usize) -> u64 {
+        let (page, name) = (self.metrics(node), "tributary_follow_reads_total{by=\"cache\"} ");
+        page.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).unwrap()
+    }
+
+    /// Reads through node 0 until a cache answers. Every answer must be `expected`.
+    pub async fn expect_cached(&self, client: &Client, sql: &str, expected: &str) {
+        let before = self.cached_reads(0);
+        until(&format!("a cache to answer {sql}"), async || {
+            assert_eq!(answer(client, sql).await, expected, "{sql}");
+            self.cached_reads(0) > before
+        })
+        .await;
+    }
+
+    /// The same, expecting what PostgreSQL says to the role `app`.
+    pub async fn agree(&self, client: &Client, sql: &str) {
+        self.expect_cached(client, sql, &answer(&self.direct("app").await, sql).await).await;
+    }
+
+    /// The answer must be `expected`, and `EXPLAIN` must give `reason` for its being PostgreSQL's.
+    pub async fn expect_relayed(&self, client: &Client, sql: &str, expected: &str, reason: &str) {
+        let before = self.cached_reads(0);
+        assert_eq!(answer(client, sql).await, expected, "{sql}");
+        assert_eq!(self.cached_reads(0), before, "a cache answered {sql}");
+        let plan = answer(client, &format!("EXPLAIN {sql}")).await;
+        assert!(plan.contains("Sent to PostgreSQL") && plan.contains(reason), "{sql}: {plan}");
+    }
+}
+
+#[track_caller]
+pub fn run(client: &Client, sql: &str) -> impl Future<Output = ()> {
+    let caller = std::panic::Location::caller();
+    async move { client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{caller}: {error:?}")) }
+}
+
+/// Rows apart by `;` and fields by `|`, or else the SQLSTATE.
+pub async fn answer(client: &Client, sql: &str) -> String {
+    let messages = match client.simple_query(sql).await {
+        Ok(messages) => messages,
+        Err(error) => return error.code().map_or("closed", |code| code.code()).into(),
+    };
+    let line = |message: &SimpleQueryMessage| {
+        let SimpleQueryMessage::Row(row) = message else { return None };
+        Some((0..row.len()).map(|at| row.get(at).unwrap_or("NULL")).collect::<Vec<_>>().join("|"))
+    };
+    messages.iter().filter_map(line).collect::<Vec<_>>().join(";")
+}
+
+pub async fn until(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
+    let started = Instant::now();
+    while !is_so().await {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

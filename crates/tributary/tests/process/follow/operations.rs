@@ -1,0 +1,134 @@
+//! Beginning and ending, and the failures that an operator meets.
+
+use std::process::Command;
+
+use tributary_testkit::Postgres;
+
+use super::{Pair, answer, run, until};
+use crate::cluster::{Cluster, connect, succeed, tributary};
+
+const READ: &str = "SELECT n FROM t WHERE id = 1";
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+    CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+
+fn tool(cluster: &Cluster, arguments: &str) -> Command {
+    tributary(&format!("{arguments} --peer {}", cluster.describe(0, "peer")))
+}
+
+fn complaint(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success(), "{command:?} succeeded");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn following_says_what_is_missing_and_unfollowing_leaves_nothing() {
+    let pair = Pair::prepare(1, "").await;
+    let (cluster, unready) = (&pair.cluster, Postgres::start());
+    cluster.up();
+    run(&connect(&unready.connection_string()).await.unwrap(), "CREATE ROLE weak LOGIN").await;
+    let said = complaint(tool(
+        cluster,
+        &format!("follow postgres://weak@127.0.0.1:{}/postgres", unready.port()),
+    ));
+    for remedy in
+        ["SET wal_level = logical", "ALTER ROLE weak REPLICATION", "GRANT CREATE ON DATABASE"]
+    {
+        assert!(said.contains(remedy), "{said}");
+    }
+
+    let (earlier, follow) =
+        (cluster.connect(0).await, format!("follow {}", pair.upstream_url("follower")));
+    run(&earlier, "CREATE TABLE own (id int PRIMARY KEY)").await;
+    assert!(complaint(tool(cluster, &follow)).contains("tables of its own"));
+    run(&earlier, "DROP TABLE own").await;
+    succeed(&mut tool(cluster, &follow));
+    succeed(&mut tool(cluster, &follow));
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    assert_eq!(answer(&earlier, READ).await, "57P01");
+    assert!(
+        complaint(tool(cluster, &format!("backup {}/b", cluster.dir().display())))
+            .contains("follows")
+    );
+    assert!(succeed(&mut tool(cluster, "status")).contains("followed"));
+    until("the gauge", async || {
+        pair.metrics(0).contains("tributary_follow_table{table=\"t\",state=\"followed\"} 1")
+    })
+    .await;
+
+    run(&admin, "CREATE TABLE theirs (id int PRIMARY KEY)").await;
+    run(&pair.through(0, "postgres").await, "CREATE CACHE d AS SELECT id FROM theirs").await;
+    assert!(
+        answer(&client, "SHOW tributary.tables")
+            .await
+            .contains("GRANT SELECT ON public.theirs TO follower")
+    );
+
+    // A quiet table must not hold the log back.
+    run(&admin, "INSERT INTO theirs SELECT generate_series(1, 1000)").await;
+    let end = answer(&admin, "SELECT pg_current_wal_lsn()").await;
+    let is_past = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+    until("the slot to advance", async || answer(&admin, &is_past).await == "t").await;
+
+    succeed(&mut tool(cluster, "unfollow"));
+    let left =
+        "SELECT slot_name FROM pg_replication_slots UNION ALL SELECT pubname FROM pg_publication";
+    assert_eq!(answer(&admin, left).await, "");
+    run(&admin, "UPDATE t SET n = 1").await;
+    assert_eq!(answer(&client, READ).await, "1");
+    run(&cluster.connect(0).await, "CREATE TABLE t (id int PRIMARY KEY)").await;
+}
+
+#[tokio::test]
+async fn caches_come_back_after_each_loss() {
+    let pair = Pair::start(3).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let mut n = 0;
+    let mut recovers = async || {
+        n += 1;
+        run(&pair.direct("app").await, "UPDATE t SET n = n + 1").await;
+        let client = pair.through(0, "app").await;
+        pair.expect_cached(&client, READ, &n.to_string()).await;
+        client
+    };
+
+    // Sessions that are logged in are served until PostgreSQL is back.
+    let client = recovers().await;
+    pair.postgres.stop();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(answer(&client, READ).await, "1");
+    let lag =
+        answer(&client, "SHOW CACHES").await.split('|').nth(7).unwrap().parse::<f64>().unwrap();
+    assert!(lag >= 2.0, "{lag}");
+    pair.postgres.resume();
+    until("the old session to end", async || client.is_closed()).await;
+    recovers().await;
+
+    let admin = pair.direct("postgres").await;
+    let slot = answer(&admin, "SELECT slot_name FROM pg_replication_slots").await;
+    let losses = [
+        format!(
+            "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots; UPDATE t SET n = n; SELECT pg_drop_replication_slot('{slot}')"
+        ),
+        format!("DROP PUBLICATION {slot}"),
+        format!("ALTER PUBLICATION {slot} SET (publish = 'insert')"),
+        format!("ALTER PUBLICATION {slot} DROP TABLE t"),
+    ];
+    for loss in losses {
+        until(&loss, async || answer(&admin, &loss).await.len() != 5).await;
+        recovers().await;
+    }
+
+    for node in 0..3 {
+        pair.cluster.kill(node);
+        run(&admin, "INSERT INTO t SELECT max(id) + 1, 0 FROM t").await;
+        pair.cluster.up();
+        recovers().await;
+    }
+    pair.cluster.down();
+    run(&admin, "UPDATE t SET n = n").await;
+    pair.cluster.up();
+    recovers().await;
+}

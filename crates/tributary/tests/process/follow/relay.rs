@@ -1,0 +1,175 @@
+//! Whatever works on PostgreSQL works through the relay, message for message.
+
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt, TryStreamExt};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{AsyncMessage, NoTls};
+use tributary_testkit::Postgres;
+
+use super::{Pair, answer, run, until};
+use crate::cluster::{Cluster, succeed};
+use crate::protocol::compare;
+use crate::raw::Raw;
+
+/// Returns how many reads a cache answered.
+fn converse(conversation: &str) -> u64 {
+    let (postgres, twin) = (Postgres::start_with("wal_level = logical"), Postgres::start());
+    let pair = Pair { cluster: Cluster::stopped(1), postgres };
+    succeed(pair.cluster.up_command().args(["--follow", &pair.postgres.connection_string()]));
+    let [ours, theirs] =
+        [pair.cluster.port(0), twin.port()].map(|port| Raw::start(port, "postgres"));
+    compare(conversation, ours, theirs);
+    pair.cached_reads(0)
+}
+
+#[test]
+fn the_conversations_of_own_tables() {
+    converse(include_str!("../conversations/simple"));
+    converse(include_str!("../conversations/extended"));
+    converse(include_str!("../conversations/pipelines"));
+    converse(include_str!("../conversations/transactions"));
+    converse(include_str!("../conversations/copy"));
+}
+
+#[test]
+fn caches_among_relayed_messages() {
+    assert!(converse(include_str!("../conversations/relayed")) > 0);
+}
+
+#[tokio::test]
+async fn large_messages_cancelling_and_listening() {
+    let pair = Pair::start(2).await;
+    let client = pair.through(0, "app").await;
+    run(
+        &client,
+        "CREATE TABLE t (id int PRIMARY KEY, body text); CREATE CACHE c AS SELECT count(*) FROM t",
+    )
+    .await;
+
+    let large = "x".repeat(5 << 20);
+    let echoed = client.query_one("SELECT $1::text || 'y'", &[&large]).await.unwrap();
+    assert_eq!(echoed.get::<_, &str>(0).len(), large.len() + 1);
+    assert_eq!(
+        answer(&client, &format!("SELECT length('{large}')")).await,
+        large.len().to_string()
+    );
+
+    let rows: String = (0..50_000).map(|id| format!("{id}\trow {id}\n")).collect();
+    let mut sink = std::pin::pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    sink.send(Bytes::from(rows.clone())).await.unwrap();
+    sink.finish().await.unwrap();
+    pair.expect_cached(&client, "SELECT count(*) FROM t", "50000").await;
+    let copied = client.copy_out("COPY (SELECT * FROM t ORDER BY id) TO STDOUT").await.unwrap();
+    assert_eq!(copied.try_collect::<Vec<_>>().await.unwrap().concat(), rows.as_bytes());
+
+    // A balancer may send the cancellation to another node.
+    let token = client.cancel_token();
+    let keep_cancelling = until("the cancellation", async || {
+        let other = tokio::net::TcpStream::connect(("127.0.0.1", pair.cluster.port(1))).await;
+        token.cancel_query_raw(other.unwrap(), NoTls).await.is_err()
+    });
+    tokio::select! {
+        slept = client.simple_query("SELECT pg_sleep(600)") => {
+            assert_eq!(slept.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+        }
+        () = keep_cancelling => panic!("the node stopped listening"),
+    }
+
+    // A listener that is told of a commit finds it in the cache.
+    let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(0));
+    let (listener, mut connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+    let (sender, mut heard) = futures::channel::mpsc::unbounded();
+    let messages = futures::stream::poll_fn(move |context| connection.poll_message(context));
+    tokio::spawn(messages.map(Ok).forward(sender));
+    run(&listener, "LISTEN news").await;
+    let direct = pair.direct("app").await;
+    for round in 1..=20 {
+        run(&direct, &format!("INSERT INTO t VALUES (-{round}); NOTIFY news")).await;
+        assert!(matches!(heard.next().await, Some(Ok(AsyncMessage::Notification(_)))));
+        pair.expect_cached(&listener, "SELECT count(*) FROM t", &(50_000 + round).to_string())
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_session_sees_its_writes_and_never_goes_back() {
+    const READ: &str = "SELECT n FROM t WHERE id = 1";
+    let pair = Pair::start(3).await;
+    let (client, other, direct) =
+        (pair.through(0, "app").await, pair.through(1, "app").await, pair.direct("app").await);
+    run(
+        &client,
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+        CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
+        CREATE CACHE c AS SELECT n FROM t WHERE id = $1",
+    )
+    .await;
+    // Neither log is flushed when these are acknowledged.
+    run(&direct, "SET synchronous_commit = off").await;
+    run(&other, "SET synchronous_commit = off").await;
+    let mut n = 0;
+    let mut next = || {
+        n += 1;
+        n.to_string()
+    };
+    for _ in 0..15 {
+        for write in ["UPDATE t SET n = n + 1", "SELECT bump()", "BEGIN; SELECT bump(); COMMIT"] {
+            run(&client, write).await;
+            pair.expect_cached(&client, READ, &next()).await;
+        }
+        // What a relayed read has shown, a cache must.
+        run(&direct, "SELECT bump()").await;
+        let shown = next();
+        assert_eq!(answer(&client, "SELECT max(n) FROM t").await, shown);
+        pair.expect_cached(&client, READ, &shown).await;
+
+        run(&other, "SELECT bump()").await;
+        run(
+            &client,
+            &format!("SET tributary.token = '{}'", answer(&other, "SHOW tributary.token").await),
+        )
+        .await;
+        pair.expect_cached(&client, READ, &next()).await;
+    }
+    let last = answer(&direct, READ).await;
+    run(&client, "BEGIN").await;
+    pair.expect_cached(&client, READ, &last).await;
+    run(&client, "UPDATE t SET n = -1").await;
+    pair.expect_relayed(&client, READ, "-1", "this transaction has written").await;
+    run(&client, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    run(&direct, "UPDATE t SET n = -2").await;
+    pair.expect_relayed(&client, READ, &last, "this transaction").await;
+    run(&client, "COMMIT").await;
+    pair.expect_cached(&client, READ, "-2").await;
+}
+
+#[tokio::test]
+async fn a_commit_that_postgresql_does_not_show_yet_is_in_no_cache() {
+    const READ: &str = "SELECT n FROM t";
+    let pair = Pair::start(1).await;
+    let (client, writer, admin) =
+        (pair.through(0, "app").await, pair.direct("app").await, pair.direct("postgres").await);
+    run(&client, "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE CACHE c AS SELECT n FROM t").await;
+    pair.expect_cached(&client, READ, "1").await;
+    // It is in the log, and so in the stream, while it waits for a standby that never comes.
+    run(&admin, "ALTER SYSTEM SET synchronous_standby_names = nobody").await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    until("the setting", async || {
+        answer(&writer, "SHOW synchronous_standby_names").await == "nobody"
+    })
+    .await;
+    run(&admin, "CHECKPOINT").await;
+    let watch = async {
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        until("the commit to wait", async || answer(&admin, waiting).await == "1").await;
+        for _ in 0..50 {
+            assert_eq!(answer(&client, READ).await, "1");
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        run(&admin, "ALTER SYSTEM RESET synchronous_standby_names").await;
+        run(&admin, "SELECT pg_reload_conf()").await;
+    };
+    tokio::join!(run(&writer, "UPDATE t SET n = 2"), watch);
+    until("the commit", async || answer(&client, READ).await == "2").await;
+    pair.expect_cached(&client, READ, "2").await;
+}
