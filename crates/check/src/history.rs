@@ -46,6 +46,10 @@ pub enum Event {
         faulty: bool,
         outside: bool,
     },
+    /// The cluster follows a PostgreSQL, where the bulk counter has this many rows.
+    Follows {
+        bulk_rows: i64,
+    },
     Call(Call),
     Fault(Fault),
     /// Every serving node was up, and nothing was being done to it.

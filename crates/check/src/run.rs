@@ -10,10 +10,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::backup;
-use crate::cluster::{Cluster, Config};
+use crate::cluster::{Cluster, Config, Postgres};
 use crate::fault::{Kind, Saboteur};
 use crate::history::{Event, Micros, Recorder, SECOND, Span, seconds};
-use crate::load::{Connection, Load, Target};
+use crate::load::{Connection, Load, Target, Upstream};
 
 /// A fault from outside is noticed late, so this much time before it is not counted as healthy.
 const NOTICE: Micros = 5 * SECOND;
@@ -43,6 +43,12 @@ pub struct Options {
     /// Take backups meanwhile, and at the end restore and read each
     #[arg(long, conflicts_with = "hosts")]
     pub backups: bool,
+    /// Put the cluster in front of a PostgreSQL, to which some writers go directly
+    #[arg(long, conflicts_with_all = ["hosts", "secure", "backups"])]
+    pub follow: bool,
+    /// How many rows the one transaction of the fault huge-write changes
+    #[arg(long, default_value_t = 1_000_000, value_name = "N")]
+    pub huge_rows: i64,
     /// Add readers that never rest, so that the nodes poll
     #[arg(long)]
     pub rush: bool,
@@ -68,7 +74,9 @@ impl Options {
         let has_firewall = |kind: &Kind| !(self.unprivileged && kind.needs_firewall());
         ensure!(has_nodes(&self.fault), "this fault needs {} nodes", self.fault.least_nodes());
         ensure!(has_firewall(&self.fault), "this fault needs a firewall");
+        ensure!(self.follow || !self.fault.needs_postgres(), "this fault needs --follow");
         let mixes = |kind: &Kind| match kind {
+            _ if kind.needs_postgres() => self.follow && has_firewall(kind),
             Kind::None | Kind::Mixed | Kind::Grow => false,
             Kind::Delay => self.seed % 2 == 1,
             _ => has_nodes(kind) && has_firewall(kind),
@@ -110,10 +118,13 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         dir,
         nodes: options.nodes.into(),
         cache_memory: options.cache_memory.clone(),
+        follows: options.follow,
         proxied: kinds.contains(&Kind::Delay),
     };
     let mut cluster = Cluster::start(config.clone(), recorder.clone()).await?;
-    let load = Load::prepare(recorder.clone(), cluster.targets()).await?;
+    let bulk_rows = if kinds.contains(&Kind::HugeWrite) { options.huge_rows } else { 1 };
+    let upstream = options.follow.then(|| Upstream { target: Postgres::target(), bulk_rows });
+    let load = Load::prepare(recorder.clone(), cluster.targets(), upstream).await?;
     let clients = load.start(options.seed, options.rush);
     let duration = Duration::from_secs(options.seconds);
     let backups = (options.backups)
@@ -140,7 +151,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
 async fn on_hosts(options: &Options, recorder: &Arc<Recorder>) -> Result<()> {
     let target = |(node, sql): (usize, &String)| Target { node, sql: sql.clone(), login: None };
     let targets = (1..).zip(&options.hosts).map(target).collect();
-    let load = Load::prepare(recorder.clone(), targets).await?;
+    let load = Load::prepare(recorder.clone(), targets, None).await?;
     let clients = load.start(options.seed, options.rush);
     eprintln!("the load is running: faults may begin in 10 s");
     watch_health(&load, Instant::now() + Duration::from_secs(options.seconds)).await;

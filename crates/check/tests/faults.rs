@@ -124,6 +124,13 @@ survives! {
     kill_while_splitting: "--fault split-kill --seed 0",
     kill_in_a_secure_cluster: "--fault kill --seed 1 --secure",
     kill_during_a_backup: "--fault kill --seed 0 --backups",
+    kill_of_the_follower: "--follow --fault kill --seed 0",
+    pause_of_the_follower: "--follow --fault pause --seed 0",
+    crash_of_postgresql: "--follow --fault restart-postgres --seed 0",
+    postgresql_cut_off: "--follow --fault cut-postgres --seed 0",
+    a_dropped_slot: "--follow --fault drop-slot --seed 0",
+    migrations_upstream: "--follow --fault migrate --seed 0",
+    a_transaction_too_large_for_one_write: "--follow --fault huge-write --huge-rows 120000",
 }
 
 macro_rules! catches {

@@ -119,11 +119,10 @@ impl Follow {
         sql: &str,
         candidate: &Candidate,
     ) -> SqlResult<()> {
-        let Candidate { tables, problem, .. } = candidate;
         let create = |catalog: &Catalog| {
             let mut next = catalog.clone();
             let wanted =
-                Wanted { sql: sql.into(), tables: tables.clone(), problem: problem.clone() };
+                Wanted { sql: sql.into(), tables: candidate.tables.clone(), problem: None };
             if upstream_mut(&mut next)?.caches.insert(name.into(), wanted).is_some() {
                 let message = format!("cache \"{name}\" already exists");
                 return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));

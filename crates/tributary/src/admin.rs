@@ -211,7 +211,10 @@ impl Status {
             json["following"] = json!(following);
             format!("{json:#}\n")
         } else {
-            as_tables(&status)? + &following.as_ref().map_or(String::new(), crate::follow::describe)
+            [Some(as_tables(&status)?), following.as_ref().map(crate::follow::describe)]
+                .into_iter()
+                .flatten()
+                .collect()
         };
         // A reader such as `head` may leave early.
         _ = std::io::stdout().write_all(text.as_bytes());

@@ -3,6 +3,7 @@
 //! Invariant: nodes are numbered from 1 by their loopback address, and none outlives its `Cluster`.
 
 pub mod network;
+mod postgres;
 mod shim;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use self::network::Delay;
+pub use self::postgres::Postgres;
 pub use self::shim::Knob;
 use self::shim::Knobs;
 use crate::history::{Event, Recorder};
@@ -46,6 +48,7 @@ pub struct Config {
     pub proxied: bool,
     /// Where a secure cluster's certificates are, or are to be made.
     pub certs: Option<PathBuf>,
+    pub follows: bool,
 }
 
 impl Config {
@@ -90,6 +93,7 @@ pub struct Cluster {
     nodes: BTreeMap<usize, Node>,
     newest: usize,
     proxies: JoinSet<()>,
+    pub postgres: Option<Postgres>,
     /// A node has ended without an excuse, so the run has already failed.
     pub has_crashed: bool,
 }
@@ -100,6 +104,13 @@ pub struct Status {
     nodes: Vec<NodeStatus>,
     pub sequencer: Group,
     pub shards: Vec<Group>,
+    pub following: Option<Following>,
+}
+
+#[derive(Deserialize)]
+pub struct Following {
+    pub follower: Option<usize>,
+    pub slot: String,
 }
 
 #[derive(Deserialize)]
@@ -142,6 +153,7 @@ impl Status {
             self.nodes.iter().filter_map(|node| Some((node.id, number(&node.peer)?))).collect();
         let renumber = |id: &mut usize| *id = numbers.get(id).copied().unwrap_or(0);
         self.nodes.iter_mut().for_each(|node| renumber(&mut node.id));
+        self.following.iter_mut().flat_map(|it| &mut it.follower).for_each(renumber);
         for group in self.shards.iter_mut().chain([&mut self.sequencer]) {
             group.leader.iter_mut().for_each(renumber);
             for ids in group.wanted.iter_mut().chain([&mut group.replicas]) {
@@ -158,14 +170,27 @@ impl Cluster {
         let shim = shim::build(&config.dir).await?;
         let (count, login) = (config.nodes, config.certify().await?);
         let (nodes, proxies) = (BTreeMap::new(), JoinSet::new());
-        let mut cluster =
-            Self { config, recorder, shim, login, nodes, newest: 0, proxies, has_crashed: false };
+        let mut cluster = Self {
+            config,
+            recorder,
+            shim,
+            login,
+            nodes,
+            newest: 0,
+            proxies,
+            postgres: None,
+            has_crashed: false,
+        };
         for _ in 0..count {
             cluster.add().await?;
         }
         cluster.members().into_iter().try_for_each(|node| cluster.launch(node))?;
         let sizes = ["--nodes", &count.to_string(), "--shards", &count.max(6).to_string()];
         output(cluster.config.tool("init", 1).args(sizes)).await?;
+        if cluster.config.follows {
+            cluster.postgres = Some(Postgres::start(&cluster.config.dir).await?);
+            output(cluster.config.tool("follow", 1).arg(Postgres::url())).await?;
+        }
         Ok(cluster)
     }
 
@@ -288,6 +313,9 @@ impl Cluster {
     /// Stops every node, and records any panic that one has logged.
     pub async fn stop(mut self) -> Result<()> {
         self.kill(&self.members()).await?;
+        if let Some(postgres) = &mut self.postgres {
+            postgres.stop(Signal::QUIT).await?;
+        }
         for node in 1..=self.newest {
             let log = String::from_utf8_lossy(&fs::read(self.log(node))?).into_owned();
             if let Some(start) = log.find("panicked at") {

@@ -26,6 +26,16 @@ pub async fn drop_packets(links: &[(usize, usize)], percent: u32) -> Result<()> 
         format!("ip saddr {from} ip daddr {to} numgen random mod 100 >= {spared} counter drop; ")
     };
     let rules: String = links.iter().map(rule).collect();
+    install(&rules).await
+}
+
+/// Drops all that passes between the nodes and their PostgreSQL, in place of any earlier rules.
+pub async fn cut_off_postgres() -> Result<()> {
+    let address = ip(super::postgres::FOR_NODES);
+    install(&format!("ip daddr {address} counter drop; ip saddr {address} counter drop; ")).await
+}
+
+async fn install(rules: &str) -> Result<()> {
     nft(&format!(
         "add table ip check; delete table ip check; \
          table ip check {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"

@@ -34,7 +34,10 @@ impl Author {
     pub async fn run(mut self) {
         while self.has_work() {
             let settings = Settings { local: self.index % 4 == 3, ..self.client.some_settings() };
-            let Some(mut session) = self.client.connect(None, settings).await else { continue };
+            let Some(mut session) = self.client.connect_writer(self.index % 4 == 1, settings).await
+            else {
+                continue;
+            };
             if let Some(token) = &self.token
                 && !session.adopt(token).await
             {
@@ -64,6 +67,10 @@ impl Author {
         }
         if reply.succeeded() {
             self.look_at(&edits, session).await;
+            if session.bypasses() {
+                self.world.apply(&edits);
+                return true;
+            }
             // Without the token, only repeating the write can show it to the next session.
             if let Some(token) = session.token().await {
                 self.client.load.publish(&token);

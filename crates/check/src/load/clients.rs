@@ -123,6 +123,10 @@ pub async fn rival(mut client: Client) {
         ("SERIALIZABLE", CACHED_HALVES),
         ("REPEATABLE READ", CACHED_HALVES),
     ];
+    // PostgreSQL's REPEATABLE READ allows the skew that would lose one.
+    let is_safe =
+        |(level, _): &(&str, _)| client.load.upstream.is_none() || *level != "REPEATABLE READ";
+    let ways: Vec<_> = ways.into_iter().filter(is_safe).collect();
     while client.load.is_running() {
         let settings = client.some_settings();
         let Some(mut session) = client.connect(None, settings).await else { continue };
@@ -135,10 +139,10 @@ pub async fn rival(mut client: Client) {
 }
 
 /// Moves money between accounts that other tellers want too.
-pub async fn teller(mut client: Client) {
+pub async fn teller(mut client: Client, may_bypass: bool) {
     while client.load.is_running() {
         let settings = client.some_settings();
-        let Some(mut session) = client.connect(None, settings).await else { continue };
+        let Some(mut session) = client.connect_writer(may_bypass, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             let (request, statements) = some_transfer(&mut client);
             let form = if client.rng.random() { Form::Script } else { Form::Prepared };
@@ -171,6 +175,7 @@ pub async fn batch_teller(mut client: Client) {
             let start = load.recorder.now();
             let sent = timeout(Duration::from_micros(limit + PATIENCE), batcher.write(&statements));
             let reply = sent.await.map_or(Reply::Hung, |reply| reply.unwrap_or(Reply::Lost));
+            let reply = load.interpret(reply);
             stays = reply.succeeded() && client.rng.random_bool(0.97);
             let (span, limit) = (load.recorder.since(start), Some(limit));
             load.recorder.record(Event::Call(Call { session, node, span, limit, request, reply }));

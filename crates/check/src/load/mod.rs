@@ -8,6 +8,7 @@ mod registry;
 mod session;
 mod tls;
 mod trespass;
+mod upstream;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::author::Author;
 pub use self::session::Connection;
 use self::session::{Session, Settings};
 pub use self::tls::Login;
+pub use self::upstream::Upstream;
 use crate::history::{Event, Micros, Recorder, Route, SECOND};
 use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, Query, Shape, Table, WORLDS};
 
@@ -59,6 +61,7 @@ pub struct Load {
     /// Fires each time that `CREATE CACHE` is sent.
     pub backfilling: Notify,
     targets: Mutex<Arc<[Target]>>,
+    pub upstream: Option<Upstream>,
     /// One on each shard.
     counters: Vec<Counter>,
     inboxes: i64,
@@ -73,17 +76,24 @@ pub struct Load {
 
 impl Load {
     /// Makes the tables and caches, in a cluster that must not have them yet.
-    pub async fn prepare(recorder: Arc<Recorder>, targets: Vec<Target>) -> Result<Arc<Self>> {
+    pub async fn prepare(
+        recorder: Arc<Recorder>,
+        targets: Vec<Target>,
+        upstream: Option<Upstream>,
+    ) -> Result<Arc<Self>> {
         let connection = Connection::open(&targets[0]).await?;
         connection.text("SET statement_timeout = 60000").await?;
         for statement in model::schema() {
             connection.text(&statement).await?;
         }
         let counters = place_counters(&connection).await?;
+        if let Some(upstream) = &upstream {
+            upstream.prepare(&connection, &recorder).await?;
+        }
         for shape in Shape::cacheable() {
             connection.text(&shape.create_cache()).await?;
             for cached in [true, false] {
-                let plan = connection.text(&format!("EXPLAIN {}", shape.sql(cached))).await?;
+                let plan = explain(&connection, shape, cached).await?;
                 let served = plan.concat().concat().contains(&shape.cache_name());
                 ensure!(served == cached, "{shape:?} is planned the wrong way: {plan:?}");
             }
@@ -94,6 +104,7 @@ impl Load {
             backfilling: Notify::new(),
             inboxes: INBOXES_PER_NODE * targets.len() as i64,
             targets: Mutex::new(targets.into()),
+            upstream,
             counters,
             newest_token: Mutex::default(),
             newest_batch: AtomicI64::new(0),
@@ -113,8 +124,8 @@ impl Load {
         for _ in 0..READERS {
             tasks.spawn(clients::reader(client()));
         }
-        for _ in 0..TELLERS {
-            tasks.spawn(clients::teller(client()));
+        for teller in 0..TELLERS {
+            tasks.spawn(clients::teller(client(), teller % 4 == 0));
         }
         for _ in 0..3 {
             tasks.spawn(clients::browser(client()));
@@ -139,6 +150,9 @@ impl Load {
         tasks.spawn(registry::courier(client()));
         tasks.spawn(registry::inspector(client()));
         tasks.spawn(registry::alterer(client()));
+        if self.upstream.is_some() {
+            tasks.spawn(upstream::bulk_reader(client()));
+        }
         if self.target(0).login.is_some() {
             tasks.spawn(trespass::trespasser(client()));
         }
@@ -178,7 +192,8 @@ impl Load {
     }
 
     async fn audit(self: &Arc<Self>, target: &Target) {
-        let counters = self.counter_queries();
+        let bulk = self.upstream.as_ref().map(|_| Query { shape: Shape::Bulk, key: None });
+        let counters = self.counter_queries().chain(bulk);
         let cached = Shape::cacheable().filter(|&shape| shape != Shape::Page);
         let cached: Vec<Query> = cached.flat_map(Shape::queries).chain(counters).collect();
         let tables =
@@ -239,6 +254,10 @@ impl Load {
     }
 }
 
+async fn explain(connection: &Connection, shape: Shape, cached: bool) -> Result<Vec<Vec<String>>> {
+    connection.text(&format!("EXPLAIN {}", shape.sql(cached))).await
+}
+
 async fn place_counters(connection: &Connection) -> Result<Vec<Counter>> {
     let shards = connection.text("SELECT shard FROM tributary.shards").await?.len();
     let mut ids = BTreeMap::new();
@@ -269,6 +288,16 @@ impl Client {
         self.rest(20).await;
         let slot = slot.unwrap_or_else(|| self.rng.random_range(0..self.load.targets().len()));
         Session::open(&self.load, &self.load.target(slot), settings).await
+    }
+
+    /// A writer that `may_bypass` the cluster goes straight to its PostgreSQL, if it has one.
+    async fn connect_writer(&mut self, may_bypass: bool, settings: Settings) -> Option<Session> {
+        let load = self.load.clone();
+        let Some(upstream) = load.upstream.as_ref().filter(|_| may_bypass) else {
+            return self.connect(None, settings).await;
+        };
+        self.rest(20).await;
+        Session::open(&load, &upstream.target, settings).await
     }
 
     fn stays(&mut self, session: &Session) -> bool {

@@ -20,12 +20,16 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{Load, Target};
 use crate::history::{Call, Event, Micros, Reply, Request, Route, SECOND};
-use crate::model::{NULL, Query, Row, SPLIT_COUNTER};
+use crate::model::{BULK_COUNTER, NULL, Query, Row, SPLIT_COUNTER};
 
 pub const DEFAULT_TIMEOUT: Micros = 5 * SECOND;
 /// How long past its timeout a statement is waited for, and how long DDL is.
 pub const PATIENCE: Micros = 10 * SECOND;
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// In PostgreSQL, a table that is rewritten looks empty to an older snapshot that has not locked it.
+const UPSTREAM_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; \
+    LOCK forum_users, forum_threads, forum_comments, forum_votes, forum_follows, accounts IN ACCESS SHARE MODE";
 
 /// A connection whose statements are not part of the history.
 pub struct Connection {
@@ -126,7 +130,19 @@ impl Session {
     }
 
     pub fn is_usable(&self) -> bool {
-        !self.broken && self.load.targets().iter().any(|target| target.node == self.node)
+        let is_member = || self.load.targets().iter().any(|target| target.node == self.node);
+        !self.broken && (self.bypasses() || is_member())
+    }
+
+    /// Whether it goes straight to the PostgreSQL that the cluster follows.
+    pub fn bypasses(&self) -> bool {
+        self.node == 0
+    }
+
+    pub async fn increment_bulk(&mut self) -> Reply {
+        let sql = "WITH new AS (UPDATE bulk SET n = n + 1 RETURNING n) SELECT max(n) FROM new";
+        let run = async |this: &mut Self| this.rows(sql, &[], 0).await;
+        self.call(Request::Increment { counter: BULK_COUNTER }, Some(1), run).await
     }
 
     pub async fn read(&mut self, query: Query, route: Route) -> Reply {
@@ -186,7 +202,11 @@ impl Session {
 
     pub async fn snapshot(&mut self, open: bool) -> bool {
         let begins = ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "BEGIN READ ONLY"];
-        let sql = if open { begins[self.id as usize % begins.len()] } else { "ROLLBACK" };
+        let sql = match open {
+            true if self.load.upstream.is_some() => UPSTREAM_SNAPSHOT,
+            true => begins[self.id as usize % begins.len()],
+            false => "ROLLBACK",
+        };
         let run = async |this: &mut Self| this.command(sql).await;
         self.call(Request::Snapshot(open), Some(1), run).await.succeeded()
     }
@@ -267,6 +287,7 @@ impl Session {
             Err(_) => Reply::Hung,
         };
         let span = self.load.recorder.since(start);
+        let reply = self.load.interpret(reply);
         // Preparing is an exchange of its own, with its own timeout. Neither lends time to the other.
         let preparing = std::mem::take(&mut self.preparing);
         let running = (span.end - span.start).saturating_sub(preparing);

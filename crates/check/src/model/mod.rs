@@ -24,6 +24,8 @@ pub const TOPICS: i64 = 3;
 /// A counter that is the sum of two rows. An increment reads both and overwrites one, so that it
 /// is lost unless transactions are isolated.
 pub const SPLIT_COUNTER: i64 = -1;
+/// A counter that every row of a large table holds, when the cluster follows a PostgreSQL.
+pub const BULK_COUNTER: i64 = -2;
 /// Its rows, in the form that a cache serves.
 pub const CACHED_HALVES: &str = "SELECT n FROM halves ORDER BY id";
 pub const ACCOUNTS: i64 = 64;

@@ -31,6 +31,7 @@ pub enum Shape {
     /// Every account and transfer, at one moment.
     Ledger,
     Dump(Table),
+    Bulk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -115,6 +116,7 @@ impl Shape {
                 "count(*), sum(balance)::bigint, sum(moves)::bigint FROM accounts".into()
             }
             Self::Balances => "id, balance, moves FROM accounts ORDER BY id".into(),
+            Self::Bulk => "count(*), sum(n)::bigint FROM bulk".into(),
             Self::Page => "id, body FROM pages WHERE id = $1".into(),
             Self::Handles => "claim, handle FROM handles ORDER BY handle".into(),
             Self::Delivery => "count(*) FROM parcels WHERE batch = $1".into(),

@@ -51,6 +51,8 @@ struct History<'a> {
     nodes: usize,
     faulty: bool,
     outside: bool,
+    /// Only in front of a PostgreSQL.
+    bulk_rows: Option<i64>,
     hits: u64,
     misses: u64,
     slack: f64,
@@ -64,6 +66,7 @@ impl<'a> History<'a> {
                 Event::Plan { nodes, faulty, outside } => {
                     (history.nodes, history.faulty, history.outside) = (*nodes, *faulty, *outside);
                 }
+                Event::Follows { bulk_rows } => history.bulk_rows = Some(*bulk_rows),
                 Event::Call(call) => history.calls.push(call),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Healthy(span) => history.healthy.push(*span),
@@ -97,13 +100,15 @@ impl<'a> History<'a> {
 
 fn check_replies(history: &History, report: &mut Report) {
     let mut tried = 0;
+    // PostgreSQL takes writes from any node that reaches it.
+    let is_cut = |fault: &&&Fault| fault.effect == Effect::CutOff && history.bulk_rows.is_none();
+    let cuts = || history.faults.iter().filter(is_cut);
     for call in history.calls() {
         let is_read = matches!(call.request, Request::Read { .. });
         if matches!(call.reply, Reply::Error(_)) || (is_read && call.reply == Reply::Unknown) {
             report.blame(Promise::Errors, call, "not an error that this statement may get");
         }
-        let cuts = history.faults.iter().filter(|fault| fault.effect == Effect::CutOff);
-        for cut in cuts.filter(|cut| call.request.is_write() && cut.nodes.contains(&call.node)) {
+        for cut in cuts().filter(|cut| call.request.is_write() && cut.nodes.contains(&call.node)) {
             tried += usize::from(cut.span.overlaps(call.span));
             // `AlreadyDone` tells of an earlier attempt, which a cut-off node may know about.
             let is_done = matches!(call.reply, Reply::Done | Reply::Rows(_));
@@ -114,7 +119,7 @@ fn check_replies(history: &History, report: &mut Report) {
         }
     }
     report.measure(Promise::Minority, format!("{tried} writes tried"));
-    if tried == 0 && history.faults.iter().any(|fault| fault.effect == Effect::CutOff) {
+    if tried == 0 && cuts().next().is_some() {
         report.violation(Promise::Enough, "no write was sent to a cut-off node".into());
     }
 }

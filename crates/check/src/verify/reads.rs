@@ -8,7 +8,9 @@ use super::History;
 use super::answers::{Answers, Share};
 use super::writes::{Line, Version, Writes, counted};
 use crate::history::{Call, Micros, Reply, Request, Route, Span, seconds};
-use crate::model::{ACCOUNTS, OPENING_BALANCE, PAGE_BYTES, Query, Row, Shape, WORLDS};
+use crate::model::{
+    ACCOUNTS, BULK_COUNTER, OPENING_BALANCE, PAGE_BYTES, Query, Row, Shape, WORLDS,
+};
 use crate::report::{Promise, Report};
 
 /// For each line, times throughout which a cached result showed no more than some version.
@@ -149,6 +151,13 @@ impl Judge<'_> {
             (Shape::Counter, key) => {
                 let value = counted(call).ok_or_else(|| wrong("not a counter"))?;
                 vec![self.exact(call, Line::Counter(key.unwrap_or(0)), value, session)?]
+            }
+            (Shape::Bulk, _) => {
+                let version = match (rows.concat().as_slice(), self.history.bulk_rows) {
+                    (&[count, sum], Some(all)) if count == all && sum % all == 0 => sum / all,
+                    _ => return Err(wrong("only some of its rows have been incremented")),
+                };
+                vec![self.exact(call, Line::Counter(BULK_COUNTER), version as Version, session)?]
             }
             (Shape::BankTotal | Shape::Balances, _) => {
                 vec![self.exact(call, Line::Bank, transfers_in(query.shape, rows)?, session)?]

@@ -6,7 +6,7 @@ use super::History;
 use super::reads::Misses;
 use super::writes::{Line, Writes};
 use crate::history::{Call, Effect, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds};
-use crate::model::SPLIT_COUNTER;
+use crate::model::{BULK_COUNTER, SPLIT_COUNTER};
 use crate::report::{Promise, Report};
 
 const FRESHNESS: Micros = SECOND;
@@ -127,7 +127,7 @@ fn check_resumption(history: &History, report: &mut Report) {
     let mut increments = BTreeMap::<i64, Vec<Span>>::new();
     for call in history.calls() {
         if let Request::Increment { counter } = call.request
-            && counter != SPLIT_COUNTER
+            && ![SPLIT_COUNTER, BULK_COUNTER].contains(&counter)
         {
             increments
                 .entry(counter)

@@ -3,6 +3,8 @@
 //! Invariant: a fault begins only when every node is up, and harms at most one node's disk,
 //! so nothing here excuses a lost write. Each is recorded with evidence that it took effect.
 
+mod upstream;
+
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -86,6 +88,16 @@ pub enum Kind {
     SplitKill,
     /// Add a node, up to 12, and wait for shards to split and spread
     Grow,
+    /// Stop or crash the PostgreSQL that is followed, and start it again
+    RestartPostgres,
+    /// Drop all that passes between the nodes and that PostgreSQL
+    CutPostgres,
+    /// Drop its replication slot
+    DropSlot,
+    /// Add, retype and drop columns there, and rewrite a table
+    Migrate,
+    /// Change --huge-rows rows there in one transaction
+    HugeWrite,
 }
 
 impl Kind {
@@ -104,7 +116,12 @@ impl Kind {
     pub fn needs_firewall(self) -> bool {
         use Kind::{EmptyDiskLagging, Isolate, Loss, Minority, OldDiskLagging, OneLink, OneWay};
         [Isolate, Minority, OneWay, OneLink, Loss, OldDiskLagging, EmptyDiskLagging].contains(&self)
-            || self == Self::Storm
+            || [Self::Storm, Self::CutPostgres].contains(&self)
+    }
+
+    pub fn needs_postgres(self) -> bool {
+        use Kind::{CutPostgres, DropSlot, HugeWrite, Migrate, RestartPostgres};
+        [RestartPostgres, CutPostgres, DropSlot, Migrate, HugeWrite].contains(&self)
     }
 }
 
@@ -117,6 +134,8 @@ enum Aim {
     /// A shard's leader, just after `CREATE CACHE` was sent.
     Backfill,
     Anyone,
+    /// The node that reads PostgreSQL's stream.
+    Follower,
 }
 
 const AIMS: [Aim; 5] =
@@ -188,7 +207,9 @@ impl<'a> Saboteur<'a> {
         self.cluster.revive()?;
         let members = self.cluster.members();
         for target in self.cluster.targets() {
-            Connection::open(&target).await.with_context(|| format!("node {}", target.node))?;
+            let connection =
+                Connection::open(&target).await.with_context(|| format!("node {}", target.node))?;
+            timeout(HEALING, self.load.check_caches_in_use(&connection)).await??;
             let status = self.cluster.status(target.node).await?;
             if let Some(node) = members.iter().find(|&&node| !status.is_up(node)) {
                 bail!("node {} says that node {node} is not up", target.node);
@@ -207,7 +228,10 @@ impl<'a> Saboteur<'a> {
     }
 
     async fn inflict(&mut self, kind: Kind) -> Result<()> {
-        let aim = AIMS[(self.turn % AIMS.len() as u64) as usize];
+        let aim = match self.load.upstream {
+            Some(_) if self.turn.is_multiple_of(2) => Aim::Follower,
+            _ => AIMS[(self.turn % AIMS.len() as u64) as usize],
+        };
         self.turn = self.turn.wrapping_add(1);
         let status = self.cluster.status(self.cluster.members()[0]).await?;
         let node = self.take_aim(aim, &status).await;
@@ -257,6 +281,11 @@ impl<'a> Saboteur<'a> {
             Kind::Split => self.split(node, &status).await,
             Kind::SplitKill => self.kill_while_splitting(node, &status).await,
             Kind::Grow => self.grow(node).await,
+            Kind::RestartPostgres
+            | Kind::CutPostgres
+            | Kind::DropSlot
+            | Kind::Migrate
+            | Kind::HugeWrite => self.disturb_postgres(kind, &status).await,
         }
     }
 
@@ -277,6 +306,7 @@ impl<'a> Saboteur<'a> {
                 timeout(patience, self.load.backfilling.notified()).await.ok().and(shard_leader)
             }
             Aim::Anyone => None,
+            Aim::Follower => status.following.as_ref().and_then(|it| it.follower),
         };
         sleep(Duration::from_millis(self.rng.random_range(0..10))).await;
         chosen.filter(|node| members.contains(node)).unwrap_or(anyone)

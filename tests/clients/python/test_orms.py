@@ -1,0 +1,98 @@
+"""Unmodified ORMs and their migration tools, through a cluster in front of a PostgreSQL.
+
+Each app is the same small board, and knows nothing of Tributary. It takes steps as arguments:
+`migrate1`, `migrate2`, `post` (which checks that it can read what it wrote) and `page`.
+ORMS names those to run. ActiveRecord needs the packages ruby-activerecord and ruby-pg.
+"""
+
+import glob
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+
+import psycopg
+
+CLIENTS = pathlib.Path(__file__).parent.parent
+INSTALLED = CLIENTS / ".installed"
+APPS = {
+    "django": [sys.executable, "-m", "board"],
+    "gorm": [INSTALLED / "gorm"],
+    "kysely": ["node", CLIENTS / "node/kysely.js"],
+    "activerecord": ["ruby", CLIENTS / "ruby/board.rb"],
+    "hibernate": ["java", "-ea", "-cp", f"{INSTALLED}/hibernate/*:{CLIENTS}/hibernate", CLIENTS / "hibernate/Board.java"],
+}
+POSTGRES = int(os.environ["BASE_PORT"]) + 9
+NODE = POSTGRES + 1
+
+
+def setUpModule():
+    scratch = pathlib.Path(tempfile.mkdtemp())
+    unittest.addModuleCleanup(shutil.rmtree, scratch)
+    user = "postgres" if os.geteuid() == 0 else None
+    if user:
+        shutil.chown(scratch, user)
+    pg_ctl = (glob.glob("/usr/lib/postgresql/*/bin/pg_ctl") or ["pg_ctl"])[-1]
+
+    def control(*arguments):
+        subprocess.run([pg_ctl, "-s", "-D", "pg", *arguments], cwd=scratch, user=user, check=True)
+
+    control("initdb", "-o", "-U postgres -A trust -E UTF8 --locale=C.UTF-8 -N")
+    control("start", "-l", "log", "-o", f"-p {POSTGRES} -k '' -c wal_level=logical -c fsync=off")
+    unittest.addModuleCleanup(control, "stop", "-m", "immediate")
+    with psycopg.connect(port=POSTGRES, user="postgres", dbname="postgres", autocommit=True) as admin:
+        admin.execute("CREATE ROLE board LOGIN REPLICATION")
+        admin.execute("CREATE DATABASE board OWNER board")
+    cluster = [os.environ["TRIBUTARY"], "cluster"]
+    unittest.addModuleCleanup(subprocess.run, [*cluster, "down", "--dir", scratch / "cluster"], capture_output=True)
+    follow = f"--follow=postgres://board@127.0.0.1:{POSTGRES}/board"
+    subprocess.run([*cluster, "up", "--dir", scratch / "cluster", f"--base-port={NODE}", follow], check=True)
+
+
+def query(sql):
+    with psycopg.connect(port=NODE, user="board", dbname="board", autocommit=True) as connection:
+        cursor = connection.execute(sql)
+        return cursor.fetchall() if cursor.description else None
+
+
+class Orms(unittest.TestCase):
+    def app(self, name, port, *steps):
+        environment = os.environ | {"PGPORT": str(port), "PGUSER": "board", "PGDATABASE": "board"}
+        done = subprocess.run([*APPS[name], *steps], env=environment, capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+        return done.stdout
+
+    def check_cached_pages(self, name):
+        """Every cache of the app must come to serve its page, which must be PostgreSQL's."""
+
+        def reads():
+            rows = query("SELECT name, hits + misses FROM tributary.caches")
+            return {cache: count for cache, count in rows if cache.startswith(name)}
+
+        expected, before, deadline = self.app(name, POSTGRES, "page"), reads(), time.time() + 60
+        wanted = [row[0] for row in query("SHOW CACHES") if row[0].startswith(name)]
+        while unused := [cache for cache in wanted if reads().get(cache, 0) <= before.get(cache, 0)]:
+            self.assertLess(time.time(), deadline, f"{unused} served nothing: {query('SHOW CACHES')}")
+            self.assertEqual(self.app(name, NODE, *["page"] * 8), expected * 8)
+
+    def check(self, name):
+        self.app(name, NODE, "migrate1", "migrate1", "post", "post", "page")
+        shapes = [row[3].partition(" AS ")[2] for row in query("SHOW UNCACHED QUERIES") if row[3].startswith("CREATE")]
+        # Those of the page: the latest topics, their replies, and how many replies there are.
+        shapes = [shape for shape in shapes if f"{name}_topics" in shape or f"{name}_replies" in shape]
+        shapes = [shape for shape in shapes if "author" in shape.partition("where")[2] or "topic_id" in shape.partition("where")[2]]
+        self.assertGreaterEqual(len(shapes), 3, query("SHOW UNCACHED QUERIES"))
+        for number, shape in enumerate(shapes):
+            query(f"CREATE CACHE {name}_{number} AS {shape}")
+        self.check_cached_pages(name)
+        for _ in range(2):
+            self.app(name, NODE, "post", "migrate2", "post", "post")
+            self.check_cached_pages(name)
+
+
+for orm in os.environ.get("ORMS", "django gorm kysely").split():
+    setattr(Orms, f"test_{orm}", lambda self, orm=orm: self.check(orm))
