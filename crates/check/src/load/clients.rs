@@ -123,10 +123,10 @@ pub async fn rival(mut client: Client) {
         ("SERIALIZABLE", CACHED_HALVES),
         ("REPEATABLE READ", CACHED_HALVES),
     ];
-    // PostgreSQL's REPEATABLE READ allows the skew that would lose one.
-    let is_safe =
-        |(level, _): &(&str, _)| client.load.upstream.is_none() || *level != "REPEATABLE READ";
-    let ways: Vec<_> = ways.into_iter().filter(is_safe).collect();
+    // PostgreSQL rules out the skew that would lose one only among transactions that are all serializable.
+    let is_upstream = client.load.upstream.is_some();
+    let ways =
+        ways.map(|(level, select)| (if is_upstream { "SERIALIZABLE" } else { level }, select));
     while client.load.is_running() {
         let settings = client.some_settings();
         let Some(mut session) = client.connect(None, settings).await else { continue };
