@@ -8,7 +8,9 @@
 The arguments are PostgreSQL's port and a node's. PostgreSQL must be on this machine, for its CPU time.
 """
 
+import difflib
 import random
+import re
 import statistics
 import sys
 import time
@@ -92,7 +94,8 @@ def visit(urls):
         response = browser.get(url)
         times.append(time.perf_counter() - started)
         assert response.status_code == 200, url
-        pages.append(response.content)
+        # Each page says when it was made.
+        pages.append(re.sub(rb'<meta name="created".*', b"", response.content))
     return pages, 1000 * statistics.median(times), 1000 * (postgres_seconds() - before) / len(urls)
 
 
@@ -131,7 +134,7 @@ PAGES = {
 browser = Client()
 direct, relayed = measure(POSTGRES), measure(NODE)
 for _, _, _, suggestion, *_ in query("SHOW UNCACHED QUERIES"):
-    if suggestion.startswith("CREATE") and "django_migrations" not in suggestion:
+    if suggestion.startswith("CREATE"):
         query(suggestion)
     else:
         print(suggestion[:150], file=sys.stderr)
@@ -141,4 +144,7 @@ print("| page | PostgreSQL | relayed | cached | the same bytes |\n| --- | --- | 
 for name in PAGES:
     runs = [run[name] for run in (direct, relayed, cached)]
     same = "yes" if runs[0][0] == runs[1][0] == runs[2][0] else "NO"
+    for expected, *others in zip(*(pages for pages, _, _ in runs)):
+        for other in others:
+            sys.stderr.writelines(difflib.unified_diff(*(page.decode().splitlines(True) for page in (expected, other)), n=0))
     print(f"| {name} |", *(f"{wall:.1f}, {cpu:.1f} |" for _, wall, cpu in runs), f"{same} |")

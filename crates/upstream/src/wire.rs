@@ -1,6 +1,7 @@
 //! A socket to PostgreSQL, and the framing of its messages.
 
 use std::fmt::Display;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -8,18 +9,47 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
+use tokio_rustls::client::TlsStream;
 use tributary_host::workers::Socket;
 use tributary_schema::{Server, Tls};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
-const KEEPALIVE: Duration = Duration::from_secs(10);
+const SILENCE: Duration = Duration::from_secs(5);
+const KEEPALIVE: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 16 << 10;
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 
-pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {
+    /// Sets whether the connection fails when the server's machine acknowledges nothing for a few
+    /// seconds, as it does at first. TCP would go on trying for a quarter of an hour. It must be off
+    /// while much has been sent, since Linux also counts the time for which a busy server reads nothing.
+    fn mind_silence(&self, _minds: bool) {}
+}
 
-impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for S {}
+fn mind_silence(socket: &impl AsFd, minds: bool) {
+    _ = SockRef::from(socket).set_tcp_user_timeout(minds.then_some(SILENCE));
+}
+
+impl Stream for UnixStream {}
+
+impl Stream for TcpStream {
+    fn mind_silence(&self, minds: bool) {
+        mind_silence(self, minds);
+    }
+}
+
+impl Stream for Socket {
+    fn mind_silence(&self, minds: bool) {
+        mind_silence(self, minds);
+    }
+}
+
+impl Stream for TlsStream<Box<dyn Stream>> {
+    fn mind_silence(&self, minds: bool) {
+        self.get_ref().0.mind_silence(minds);
+    }
+}
 
 pub struct Wire {
     pub stream: Box<dyn Stream>,
@@ -99,6 +129,7 @@ async fn tcp(host: &str, port: u16) -> std::io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 2);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    stream.mind_silence(true);
     Ok(if Socket::can_adopt() { Box::new(Socket::adopt(stream)?) } else { Box::new(stream) })
 }
 

@@ -24,7 +24,7 @@ APPS = {
     "gorm": [INSTALLED / "gorm"],
     "kysely": ["node", CLIENTS / "node/kysely.js"],
     "activerecord": ["ruby", CLIENTS / "ruby/board.rb"],
-    "hibernate": ["java", "-ea", "-cp", f"{INSTALLED}/hibernate/*:{CLIENTS}/hibernate", CLIENTS / "hibernate/Board.java"],
+    "hibernate": ["java", "-ea", "-cp", f"{INSTALLED}/hibernate/*:{INSTALLED}/board:{CLIENTS}/hibernate", "Board"],
 }
 POSTGRES = int(os.environ["BASE_PORT"]) + 9
 NODE = POSTGRES + 1
@@ -87,7 +87,9 @@ class Orms(unittest.TestCase):
         shapes = [shape for shape in shapes if "author" in shape.partition("where")[2] or "topic_id" in shape.partition("where")[2]]
         self.assertGreaterEqual(len(shapes), 3, query("SHOW UNCACHED QUERIES"))
         for number, shape in enumerate(shapes):
-            query(f"CREATE CACHE {name}_{number} AS {shape}")
+            # The cache for a list of keys also serves one.
+            if not query(f"EXPLAIN {shape}")[0][0].startswith("Served"):
+                query(f"CREATE CACHE {name}_{number} AS {shape}")
         self.check_cached_pages(name)
         for _ in range(2):
             self.app(name, NODE, "post", "migrate2", "post", "post")

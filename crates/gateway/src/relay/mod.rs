@@ -48,6 +48,8 @@ const READ_BYTES: usize = 8 << 10;
 const BACKLOG_BYTES: usize = 128 << 10;
 /// A larger batch is relayed, and a larger message is passed on as it arrives.
 const HELD_BYTES: usize = 256 << 10;
+/// PostgreSQL's machine takes this much even while the server reads nothing.
+const SURELY_RECEIVED: usize = 16 << 10;
 /// PostgreSQL ends all its connections within this long of being told to stop.
 const STOPPING: Duration = Duration::from_millis(50);
 const LOSS_CHECK: Duration = Duration::from_millis(250);
@@ -133,6 +135,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         unsent: Unsent::new(shared.connections.results.clone()),
         replies: Inbound { buffer: login.wire.input, passing: 0 },
         upstream: login.wire.stream,
+        unread: 0,
         talk: Conversation::default(),
         reader: local::Reader::default(),
         seen: Moment::default(),
@@ -232,6 +235,8 @@ struct Relay<'a, C> {
     replies: Inbound,
     /// Towards the client, and towards PostgreSQL.
     is_unflushed: [bool; 2],
+    /// The most bytes that PostgreSQL may not have read yet.
+    unread: usize,
     talk: Conversation,
     reader: local::Reader,
     /// The client may have seen anything that was committed by then, or is in that epoch.
@@ -323,6 +328,7 @@ impl<'a, C: Client> Relay<'a, C> {
 
     /// Ends the session as PostgreSQL did, unless that is because PostgreSQL has stopped.
     async fn lose_upstream(&mut self) -> Result<(), Ended> {
+        self.lost = Some(self.freshness().now());
         if !self.talk.is_idle() || self.talk.in_upstream_block() || !self.reader.is_vetted() {
             return Err(Ended);
         }
@@ -332,13 +338,20 @@ impl<'a, C: Client> Relay<'a, C> {
     }
 
     async fn close(mut self) {
-        self.out.0.extend(self.last_words.take());
+        match self.last_words.take() {
+            Some(last_words) => self.out.0.extend_from_slice(&last_words),
+            None if self.lost.is_some() && self.replies.passing == 0 => {
+                let message = "the connection to PostgreSQL was lost";
+                self.out.fatal(&SqlError::new(SqlState::CONNECTION_FAILURE, message));
+            }
+            None => {}
+        }
         let farewell = async {
+            _ = self.client.write_all(&self.out.0).await;
+            _ = self.client.shutdown().await;
             // The client may have left without waiting for its last requests to be answered.
             _ = self.upstream.write_all(&self.talk.to_send).await;
             _ = self.upstream.shutdown().await;
-            _ = self.client.write_all(&self.out.0).await;
-            _ = self.client.shutdown().await;
         };
         _ = timeout(LOGIN_PATIENCE, farewell).await;
     }
@@ -371,6 +384,9 @@ impl<'a, C: Client> Relay<'a, C> {
     fn finish(&mut self, Finished { effects, committed, has_failed, timed }: Finished) {
         let (shared, freshness) = (self.shared(), self.freshness());
         freshness.note_reply();
+        if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
+            self.upstream.mind_silence(true);
+        }
         if effects.writes || committed.writes || (effects.reads && self.reader.is_monotonic()) {
             self.seen = freshness.now();
         }
@@ -501,10 +517,18 @@ impl<'a, C: Client> Relay<'a, C> {
             self.seek_agreement(name);
         }
         self.reader.close_portal();
+        self.note_sent(message.len());
         if self.talk.send(message, is_whole, agreed) == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
         }
         if tag == b'X' && self.talk.is_idle() { Err(Ended) } else { Ok(()) }
+    }
+
+    fn note_sent(&mut self, bytes: usize) {
+        if self.unread <= SURELY_RECEIVED && self.unread + bytes > SURELY_RECEIVED {
+            self.upstream.mind_silence(false);
+        }
+        self.unread += bytes;
     }
 
     /// Runs a query of ours in the client's session, which must be idle. The client's output may

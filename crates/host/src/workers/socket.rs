@@ -5,6 +5,7 @@
 
 use std::io::{self, Write};
 use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -151,6 +152,12 @@ impl Socket {
         let interest = Interest::READABLE | Interest::WRITABLE;
         sockets.registry.register(&mut socket.stream, Token(token), interest)?;
         Ok(socket)
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 
