@@ -561,9 +561,8 @@ impl<C: Client> Relay<'_, C> {
             at: At::Latest(at),
         };
         let sample = shared.sampler.start(&mut self.next_sample);
-        let hit = (at <= shared.cluster.newest())
-            .then(|| shared.views.hit(&request, &mut self.out.0))
-            .flatten();
+        let is_ready = at <= shared.cluster.newest() && !shared.cluster.is_trailing();
+        let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
         if let Some(started) = sample {
             shared.sampler.record(started, hit.is_some(), &matched.cache, &args);
         }
@@ -573,6 +572,7 @@ impl<C: Client> Relay<'_, C> {
                 let started = tokio::time::Instant::now();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
+                    shared.cluster.confirm_floor().await;
                     let served = shared.views.read(&request, &mut self.out.0).await.ok()?;
                     // Another node may have answered from beyond a change of the catalog.
                     shared.cluster.wait_epoch(served.epoch).await;
