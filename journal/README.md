@@ -8,7 +8,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 
 - [Why time is a sequence of epochs](epochs.md), and [who waits](who-waits.md) for a write to be visible
 - [The relay tree](relay-tree.md), [joining and healing](membership.md), [splitting a shard](splits.md)
-- [A slow machine slows only itself](slow-machines.md)
+- [A slow machine slows only itself](slow-machines.md); [connections and the balancer](connections.md) in a large cluster
 - [Coming back with an old or empty disk](recovery.md), and [what a node does with its directory](data-directory.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 

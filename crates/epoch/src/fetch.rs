@@ -20,6 +20,8 @@ pub(crate) const PAGE_WEIGHT: usize = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long the next peer is asked too, or one broken link would outlast every caller.
 const HEDGE: Duration = Duration::from_millis(100);
+/// A node that has joined must be on the roll soon after this.
+const DONOR_PATIENCE: Duration = Duration::from_millis(500);
 /// Beyond this many epochs, starting again is cheaper than taking the views through them all.
 const MAX_REPLAY: u64 = 1 << 13;
 
@@ -60,6 +62,19 @@ pub(crate) async fn state(host: &Host, peers: &[Address], at_least: Epoch) -> Op
         }
     }
     None
+}
+
+/// Asks one node, which may itself be joining, for a little while.
+pub(crate) async fn donated_state(host: &Host, donor: &Address, at_least: Epoch) -> Option<State> {
+    let ask = async {
+        loop {
+            match host.call(donor, FetchState { at_least }, DONOR_PATIENCE).await.ok()? {
+                Some(state) => return Some(state),
+                None => tokio::time::sleep(HEARTBEAT / 5).await,
+            }
+        }
+    };
+    timeout(DONOR_PATIENCE, ask).await.ok()?
 }
 
 /// The first frames that follow `after`. `Gone` if some peer answered, and none had them.

@@ -15,6 +15,8 @@ pub(crate) const UNIT: usize = 4;
 const SMALL: Load = Load { bytes: 64 << 20, operations: 1000 };
 /// How many reports in a row make a shard hot.
 const SUSTAINED: u32 = 3;
+/// A shard is weighed by about this many reports.
+const STEADY_REPORTS: u64 = 8;
 const MIN_SHARDS_PER_NODE: usize = 2;
 /// A shard's share of the load is reckoned as if there were at least this many for each node.
 const USUAL_SHARDS_PER_NODE: usize = 4;
@@ -27,7 +29,8 @@ const NODES_PER_SPLIT: usize = 8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub bytes: u64,
-    /// Rows written, and keys looked up on the leader, in a second.
+    /// Steps of writes in a second. Reads are left out: caches and mirrors take the hot ones, any
+    /// replica takes the rest, and a shard that was moved for them would only draw others.
     pub operations: u64,
 }
 
@@ -36,9 +39,17 @@ pub(crate) type Weights = BTreeMap<ShardId, usize>;
 
 struct Reading {
     load: Load,
+    /// Its operations over the last minute or two. Moving a shard takes about as long.
+    steady_operations: u64,
     /// The shard's last hash when this was taken.
     end: u32,
     busy_reports: u32,
+}
+
+impl Reading {
+    fn steady(&self) -> Load {
+        Load { operations: self.steady_operations, ..self.load }
+    }
 }
 
 #[derive(Default)]
@@ -55,10 +66,13 @@ impl Growth {
         let earlier = self.readings.get(&shard).filter(|it| it.end == end);
         let busy = limits.is_some_and(|limits| load.operations >= limits.operations);
         let busy_reports = if busy { earlier.map_or(0, |it| it.busy_reports) + 1 } else { 0 };
+        let mut steady_operations = load.operations;
         if let Some(earlier) = earlier {
+            let before = earlier.steady_operations;
+            steady_operations = before - before / STEADY_REPORTS + load.operations / STEADY_REPORTS;
             load.operations = load.operations.midpoint(earlier.load.operations);
         }
-        self.readings.insert(shard, Reading { load, end, busy_reports });
+        self.readings.insert(shard, Reading { load, steady_operations, end, busy_reports });
     }
 
     /// Unless the shard has split since.
@@ -66,8 +80,8 @@ impl Growth {
         self.readings.get(&shard.id).filter(|it| it.end == *shard.hashes.end())
     }
 
-    fn total(&self, membership: &Membership) -> (Load, u64) {
-        let loads = membership.shards().filter_map(|it| Some((self.reading(it)?.load, width(it))));
+    fn total(&self, membership: &Membership, of: fn(&Reading) -> Load) -> (Load, u64) {
+        let loads = membership.shards().filter_map(|it| Some((of(self.reading(it)?), width(it))));
         loads.fold((Load::default(), 0), |(sum, hashes), (load, width)| {
             let bytes = sum.bytes.saturating_add(load.bytes);
             let operations = sum.operations.saturating_add(load.operations);
@@ -77,7 +91,8 @@ impl Growth {
 
     /// A shard that has not reported is taken to be like the others, hash for hash.
     pub fn weights(&self, membership: &Membership) -> Weights {
-        let ((total, hashes), count) = (self.total(membership), membership.shards().len());
+        let ((total, hashes), count) =
+            (self.total(membership, Reading::steady), membership.shards().len());
         let part = |own: Option<u64>, total: u64, small: u64, shard| {
             let per_hash = total as f64 / hashes.max(1) as f64;
             let mean = (per_hash * (1_u64 << 32) as f64 / count as f64).max(small as f64);
@@ -85,7 +100,7 @@ impl Growth {
             (UNIT as f64 * own / mean).round() as usize
         };
         let weigh = |shard| {
-            let own = self.reading(shard).map(|it| it.load);
+            let own = self.reading(shard).map(Reading::steady);
             let size = part(own.map(|it| it.bytes), total.bytes, SMALL.bytes, shard);
             let load = part(own.map(|it| it.operations), total.operations, SMALL.operations, shard);
             (shard.id, UNIT + size + load)
@@ -103,8 +118,8 @@ impl Growth {
         let count = membership.shards().len() + splitting;
         let too_few = nodes > membership.founders() && count < MIN_SHARDS_PER_NODE * nodes;
         let widest = membership.shards().map(width).max()?;
-        let share =
-            self.total(membership).0.operations / count.max(USUAL_SHARDS_PER_NODE * nodes) as u64;
+        let share = self.total(membership, |it| it.load).0.operations
+            / count.max(USUAL_SHARDS_PER_NODE * nodes) as u64;
         let is_due = |shard: &&ShardInfo| {
             let coarser = |finest: u64| width(shard) * finest * nodes as u64 > 1 << 32;
             let outgrown =

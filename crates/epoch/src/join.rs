@@ -119,7 +119,11 @@ impl Boot {
         self.note_rebuff((reply.answer == Answer::Unnamed).then_some(&reply.leader));
         let Answer::Done(epoch) = reply.answer else { return None };
         peers.insert(0, reply.leader.clone());
-        let state = fetch::state(host, &peers, epoch).await?;
+        let donated = async { fetch::donated_state(host, reply.donor.as_ref()?, epoch).await };
+        let state = match donated.await {
+            Some(state) => state,
+            None => fetch::state(host, &peers, epoch).await?,
+        };
         let id = state.membership.node_at(address)?.id;
         let root = state.membership.node_at(&reply.leader)?.id;
         let (term, now) = (reply.term, reply.now);

@@ -15,7 +15,7 @@
 //! | `placement` | where replicas and leaders should be | the leader; `steward` and `hosting` follow it |
 //! | `growth` | what shards weigh, and which should split | the leader |
 //! | `relay` | the tree, *done* and *settled*, and who is late | `node`, `trailing` |
-//! | `state`, `timeline` | what a node knows of recent epochs | `node`, `fetch` |
+//! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
 //! `charter`, `join` and `admin` bring a node, and a cluster, into being, and `resume` back.
 
@@ -26,6 +26,7 @@ mod config;
 mod error;
 mod fetch;
 mod frame;
+mod grid;
 mod growth;
 mod hosting;
 mod join;
@@ -44,6 +45,7 @@ mod state;
 mod steward;
 mod timeline;
 mod token;
+mod touched;
 mod trailing;
 
 pub use admin::{Init, Status, drain, init, inquire, resume, split, status};

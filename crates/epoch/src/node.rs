@@ -26,7 +26,8 @@ use crate::relay::{CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
-use crate::timeline::{Indexed, Page, Timeline, TouchTable};
+use crate::timeline::{Indexed, Page, Timeline};
+use crate::touched::TouchTable;
 use crate::trailing::{self, Questions};
 use crate::{
     ClusterTime, Config, Epoch, Event, Frame, Membership, NodeId, Outcome, Position, Schema,
@@ -182,9 +183,9 @@ impl Node {
         let node = Arc::new(Node {
             host: host.clone(),
             id,
+            touched: TouchTable::new(epoch, config.timeline_bytes / 2, now),
             config,
             sequencer,
-            touched: TouchTable::new(),
             newest: Watermark::default(),
             settled: Watermark::default(),
             floor: AtomicU64::new(epoch.0),
@@ -208,7 +209,6 @@ impl Node {
                 "From a shard's report of a write until every healthy node's caches show it.",
             ),
         });
-        node.touched.skip_to(epoch);
         node.newest.raise(epoch);
         node.settled.raise(epoch);
         let this = node.clone();
@@ -221,6 +221,13 @@ impl Node {
         host.spawn(node.clone().sample_lateness());
         host.spawn(trailing::run(node.clone()));
         node.sequencer.attach(&node);
+        let this = Arc::downgrade(&node);
+        host.route_casual_calls(move |to| {
+            let node = this.upgrade()?;
+            let membership = node.membership.current.load();
+            let is_large = membership.nodes().len() > node.config.fully_connected;
+            is_large.then(|| crate::grid::go_between(node.id, to, &membership))?
+        });
         node
     }
 
@@ -400,7 +407,7 @@ impl Node {
 
     fn apply(&self, core: &Core, frame: &Arc<Frame>, now: Instant) {
         let indexed = Indexed::new(frame.clone(), now);
-        self.touched.note(frame);
+        self.touched.note(frame, now);
         let mut timeline = self.timeline.write();
         timeline.push(indexed);
         timeline.trim(self.settled.get(), self.config.timeline_bytes);

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tokio::time::Instant;
 use tributary_schema::{KeyHash, SourceId};
@@ -39,54 +38,9 @@ impl Touch {
 }
 
 /// Stands for a key, or with `None` for a whole source.
-fn fingerprint(source: SourceId, hash: Option<KeyHash>) -> u64 {
+pub(crate) fn fingerprint(source: SourceId, hash: Option<KeyHash>) -> u64 {
     let source = mix(source.0.into());
     hash.map_or(source, |hash| mix(source ^ hash.0))
-}
-
-/// The last epoch that touched each of a fixed number of buckets of keys. Keys that share a bucket
-/// only cost each other a search of the timeline.
-///
-/// A frame is noted here before its epoch is published with release ordering, which is what lets
-/// these loads be relaxed.
-pub(crate) struct TouchTable {
-    keys: Box<[AtomicU64]>,
-    sources: Box<[AtomicU64]>,
-    /// Nothing is known of the frames up to this epoch.
-    since: AtomicU64,
-}
-
-impl TouchTable {
-    const KEYS: usize = 1 << 15;
-    const SOURCES: usize = 1 << 8;
-
-    pub fn new() -> TouchTable {
-        let zeros = |count| (0..count).map(|_| AtomicU64::new(0)).collect();
-        TouchTable { keys: zeros(Self::KEYS), sources: zeros(Self::SOURCES), since: 0.into() }
-    }
-
-    fn bucket(&self, source: SourceId, hash: Option<KeyHash>) -> &AtomicU64 {
-        match hash {
-            Some(_) => &self.keys[fingerprint(source, hash) as usize % Self::KEYS],
-            None => &self.sources[source.0 as usize % Self::SOURCES],
-        }
-    }
-
-    pub fn note(&self, frame: &Frame) {
-        for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {
-            self.bucket(notice.source(), notice.hash()).store(frame.epoch.0, Relaxed);
-        }
-    }
-
-    pub fn skip_to(&self, epoch: Epoch) {
-        self.since.store(epoch.0, Relaxed);
-    }
-
-    /// No epoch after this one has touched the key.
-    pub fn last(&self, source: SourceId, hash: KeyHash) -> Epoch {
-        let cells = [self.bucket(source, Some(hash)), self.bucket(source, None), &self.since];
-        Epoch(cells.into_iter().fold(0, |last, cell| last.max(cell.load(Relaxed))))
-    }
 }
 
 /// A frame, ready to be searched.

@@ -31,6 +31,7 @@ mod link;
 pub mod memory;
 mod message;
 pub mod metrics;
+mod onward;
 mod peers;
 mod planted;
 pub mod shared_bytes;

@@ -31,6 +31,8 @@ pub(crate) enum Kind {
     Refused,
     /// The handler did not answer.
     Abandoned,
+    /// A request that [goes by way of a third node](crate::onward).
+    Onward,
 }
 
 #[derive(Clone)]
@@ -44,8 +46,14 @@ pub(crate) struct Frame {
 impl Frame {
     /// Takes the first frame off `input`, if it is all there.
     pub fn take(input: &mut BytesMut) -> std::io::Result<Option<Frame>> {
-        const KINDS: [Kind; 5] =
-            [Kind::Message, Kind::Request, Kind::Response, Kind::Refused, Kind::Abandoned];
+        const KINDS: [Kind; 6] = [
+            Kind::Message,
+            Kind::Request,
+            Kind::Response,
+            Kind::Refused,
+            Kind::Abandoned,
+            Kind::Onward,
+        ];
         let Some(mut header) = input.get(..HEADER_BYTES) else { return Ok(None) };
         let length = header.get_u32_le() as usize;
         let kind = KINDS.get(usize::from(header.get_u8())).filter(|_| length <= MAX_FRAME_BYTES);
@@ -135,14 +143,15 @@ impl Link {
 
     pub fn call(
         &self,
+        kind: Kind,
         tag: u32,
-        body: &impl Serialize,
+        body: impl FnOnce(&mut Vec<u8>),
         deadline: Instant,
     ) -> Option<oneshot::Receiver<Answer>> {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
-        let (id, body) = (state.next_id, |queue: &mut Vec<u8>| encode(body, queue));
-        if state.calls.len() >= MAX_PENDING_CALLS || !state.push(Kind::Request, tag, id, body) {
+        let id = state.next_id;
+        if state.calls.len() >= MAX_PENDING_CALLS || !state.push(kind, tag, id, body) {
             return None;
         }
         state.next_id += 1;

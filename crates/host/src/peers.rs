@@ -19,6 +19,7 @@ use tokio::time::{Instant, Timeout};
 
 use crate::link::{Answer, Frame, Kind, Link, encode};
 use crate::message::tag_of;
+use crate::onward::{Casual, Label};
 use crate::{Address, CallError, Counter, Host, Lane, Message, Metrics, Request, shared_bytes};
 
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
@@ -26,7 +27,7 @@ const LANES: usize = Lane::Bulk as usize + 1;
 
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;
 type OnRequest<R> = Arc<dyn Fn(&Address, R, Responder<R>) + Send + Sync>;
-type OnFrame = Box<dyn Fn(&Arc<Link>, Frame) -> postcard::Result<()> + Send + Sync>;
+type OnFrame = Box<dyn Fn(&Address, &Arc<Link>, Frame) -> postcard::Result<()> + Send + Sync>;
 type Decoder = fn(Bytes) -> bool;
 type Delivery = Box<dyn FnOnce() + Send>;
 
@@ -45,11 +46,13 @@ pub(crate) struct Peers {
     /// By tag, and whether for requests.
     handlers: RwLock<FxHashMap<(u32, bool), Arc<Handler>>>,
     links: [RwLock<FxHashMap<Address, Arc<Link>>>; LANES],
+    pub casual: Casual,
     to_self: mpsc::Sender<Delivery>,
     cluster: AtomicU64,
     stopped: AtomicBool,
     sent: Counter,
     dropped: Counter,
+    dials: Counter,
     reply_bytes: Counter,
 }
 
@@ -60,6 +63,8 @@ impl Peers {
         let peers = Peers {
             handlers: RwLock::default(),
             links: Default::default(),
+            casual: Casual::default(),
+            dials: metrics.counter("tributary_peer_dials_total", "Connections opened to peers."),
             to_self,
             cluster: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
@@ -112,25 +117,15 @@ impl Peers {
         handlers.get(&(const { tag_of::<M>() }, request))?.typed.downcast_ref().cloned()
     }
 
-    /// Acts on a frame that arrived on `link`.
-    pub fn receive(&self, link: &Arc<Link>, frame: Frame) {
-        let request = match frame.kind {
-            Kind::Response => {
-                self.reply_bytes.add(frame.body.len() as u64);
-                return link.complete(frame.id, Ok(frame.body));
-            }
-            Kind::Refused => return link.complete(frame.id, Err(CallError::NotDelivered)),
-            Kind::Abandoned => return link.complete(frame.id, Err(CallError::Lost)),
-            Kind::Request => true,
-            Kind::Message => false,
-        };
-        let id = frame.id;
+    /// Gives a message or a request of `from`'s to its handler. Any answer goes back on `link`.
+    pub fn handle(&self, from: &Address, link: &Arc<Link>, frame: Frame) {
+        let (request, id) = (frame.kind == Kind::Request, frame.id);
         let handler = self.handlers.read().get(&(frame.tag, request)).cloned();
         if let Some(handler) = handler {
             handler.received.increment();
             handler.received_bytes.add(frame.body.len() as u64);
-            let Err(error) = (handler.on_frame)(link, frame) else { return };
-            tracing::warn!(peer = %link.peer, name = handler.name, %error, "undecodable message");
+            let Err(error) = (handler.on_frame)(from, link, frame) else { return };
+            tracing::warn!(peer = %from, name = handler.name, %error, "undecodable message");
         }
         if request {
             link.send(Kind::Refused, 0, id, &());
@@ -165,12 +160,30 @@ impl Peers {
         }
     }
 
-    fn count(&self, sent: bool) {
+    pub fn count(&self, sent: bool) {
         if sent { self.sent.increment() } else { self.dropped.increment() }
     }
 }
 
+pub(crate) fn deadline(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(Duration::from_secs(u32::MAX.into()))
+}
+
 impl Host {
+    /// Acts on a frame that arrived on `link`.
+    pub(crate) fn receive(&self, link: &Arc<Link>, frame: Frame) {
+        match frame.kind {
+            Kind::Response => {
+                self.0.peers.reply_bytes.add(frame.body.len() as u64);
+                link.complete(frame.id, Ok(frame.body));
+            }
+            Kind::Refused => link.complete(frame.id, Err(CallError::NotDelivered)),
+            Kind::Abandoned => link.complete(frame.id, Err(CallError::Lost)),
+            Kind::Request | Kind::Message => self.0.peers.handle(&link.peer, link, frame),
+            Kind::Onward => self.take_onward(link, frame),
+        }
+    }
+
     /// From now on, refuses peers that belong to a cluster with another id. Must not be zero.
     pub fn set_cluster_id(&self, id: u64) {
         self.0.peers.cluster.store(id, Ordering::Relaxed);
@@ -197,8 +210,8 @@ impl Host {
     pub fn on_message<M: Message>(&self, handler: impl Fn(&Address, M) + Send + Sync + 'static) {
         let typed: OnMessage<M> = Arc::new(handler);
         let handler = typed.clone();
-        let on_frame: OnFrame = Box::new(move |link, frame| {
-            handler(&link.peer, shared_bytes::decode(frame.body)?);
+        let on_frame: OnFrame = Box::new(move |from, _, frame| {
+            handler(from, shared_bytes::decode(frame.body)?);
             Ok(())
         });
         self.0.peers.register::<M, ()>(self.metrics(), false, on_frame, typed);
@@ -212,9 +225,9 @@ impl Host {
     ) {
         let typed: OnRequest<R> = Arc::new(handler);
         let handler = typed.clone();
-        let on_frame: OnFrame = Box::new(move |link, frame| {
+        let on_frame: OnFrame = Box::new(move |from, link, frame| {
             let request = shared_bytes::decode(frame.body)?;
-            handler(&link.peer, request, Responder(Some(Caller::Remote(link.clone(), frame.id))));
+            handler(from, request, Responder(Some(Caller::Remote(link.clone(), frame.id))));
             Ok(())
         });
         self.0.peers.register::<R, R::Response>(self.metrics(), true, on_frame, typed);
@@ -264,11 +277,38 @@ impl Host {
         if to == self.address() {
             return Call(self.call_self(request, timeout).unwrap_or(Waiting::NotDelivered));
         }
-        let deadline = Instant::now() + timeout.min(Duration::from_secs(u32::MAX.into()));
-        let link = self.link(to, request.lane());
-        let answer = link.and_then(|link| link.call(const { tag_of::<R>() }, &request, deadline));
+        let (tag, lane) = (const { tag_of::<R>() }, request.lane());
+        let link = self.open_link(to, lane);
+        if link.is_none()
+            && let Some(via) = self.0.peers.casual.route(to, lane)
+        {
+            return self.call_via(&via, to, request, timeout);
+        }
+        let body = |queue: &mut Vec<u8>| encode(&request, queue);
+        let link = link.or_else(|| self.link(to, lane));
+        let answer = link.and_then(|link| link.call(Kind::Request, tag, body, deadline(timeout)));
         self.0.peers.count(answer.is_some());
-        Call(answer.map_or(Waiting::NotDelivered, Waiting::Remote))
+        Call(answer.map_or(Waiting::NotDelivered, |answer| Waiting::Remote(answer, None)))
+    }
+
+    fn call_via<R: Request>(
+        &self,
+        via: &Address,
+        to: &Address,
+        request: R,
+        timeout: Duration,
+    ) -> Call<R> {
+        let (tag, lane) = (const { tag_of::<R>() }, request.lane());
+        let label = Label { from: self.address().clone(), next: Some((to.clone(), timeout)) };
+        let body = |queue: &mut Vec<u8>| encode(&(label, request), queue);
+        let link = self.link(via, lane);
+        let answer = link.and_then(|link| link.call(Kind::Onward, tag, body, deadline(timeout)));
+        self.0.peers.count(answer.is_some());
+        let Some(answer) = answer else {
+            self.0.peers.casual.failed(to.clone(), lane);
+            return Call(Waiting::NotDelivered);
+        };
+        Call(Waiting::Remote(answer, Some(Box::new((self.clone(), to.clone(), lane)))))
     }
 
     fn call_self<R: Request>(&self, request: R, timeout: Duration) -> Option<Waiting<R>> {
@@ -280,17 +320,22 @@ impl Host {
         Some(Waiting::Local(Box::pin(tokio::time::timeout(timeout, receiver))))
     }
 
-    fn link(&self, to: &Address, lane: Lane) -> Option<Arc<Link>> {
-        let links = &self.0.peers.links[lane as usize];
-        if let Some(link) = links.read().get(to) {
-            return Some(link.clone());
+    fn open_link(&self, to: &Address, lane: Lane) -> Option<Arc<Link>> {
+        self.0.peers.links[lane as usize].read().get(to).cloned()
+    }
+
+    pub(crate) fn link(&self, to: &Address, lane: Lane) -> Option<Arc<Link>> {
+        if let Some(link) = self.open_link(to, lane) {
+            return Some(link);
         }
+        let links = &self.0.peers.links[lane as usize];
         if self.0.peers.stopped.load(Ordering::Relaxed) {
             return None;
         }
         let new = Arc::new(Link::new(to.clone(), lane));
         let link = links.write().entry(to.clone()).or_insert_with(|| new.clone()).clone();
         if Arc::ptr_eq(&link, &new) {
+            self.0.peers.dials.increment();
             self.0.transport.connect(self, new);
         }
         Some(link)
@@ -330,7 +375,8 @@ pub struct Call<R: Request>(Waiting<R>);
 enum Waiting<R: Request> {
     NotDelivered,
     Local(Pin<Box<Timeout<oneshot::Receiver<R::Response>>>>),
-    Remote(oneshot::Receiver<Answer>),
+    /// With whom to tell, and of which peer and lane, if it went by way of a third node and fails.
+    Remote(oneshot::Receiver<Answer>, Option<Box<(Host, Address, Lane)>>),
 }
 
 impl<R: Request> Future for Call<R> {
@@ -343,9 +389,14 @@ impl<R: Request> Future for Call<R> {
                 Ok(answer) => answer.map_err(|_| CallError::Lost),
                 Err(_) => Err(CallError::TimedOut),
             },
-            Waiting::Remote(answer) => ready!(Pin::new(answer).poll(context))
-                .unwrap_or(Err(CallError::Lost))
-                .and_then(|body| shared_bytes::decode(body).map_err(|_| CallError::Lost)),
+            Waiting::Remote(answer, onward) => {
+                let answer = ready!(Pin::new(answer).poll(context)).unwrap_or(Err(CallError::Lost));
+                if let Some(onward) = onward.take().filter(|_| answer.is_err()) {
+                    let (host, to, lane) = *onward;
+                    host.0.peers.casual.failed(to, lane);
+                }
+                answer.and_then(|body| shared_bytes::decode(body).map_err(|_| CallError::Lost))
+            }
         })
     }
 }

@@ -1,4 +1,5 @@
-//! The production host: real threads, and one TCP connection per peer and lane, made on demand.
+//! The production host: real threads, and one TCP connection per peer and lane, made on demand, at a
+//! bounded rate, and closed when idle.
 //!
 //! A connection that stops making progress is given up rather than left to TCP's exponential
 //! backoff, so traffic resumes within a fraction of a second of a cut healing. The handshake and
@@ -6,7 +7,7 @@
 //! read from a peer before it has shown its certificate.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -14,13 +15,14 @@ use bytes::BytesMut;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
 use crate::link::{Frame, Link};
@@ -36,6 +38,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 /// How long calls fail without another attempt after a connection could not be made.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(50);
+/// A cold node wants hundreds of connections at once, and with TLS each costs both ends a
+/// millisecond. Beyond a burst, they are opened this far apart, but for the `Control` lane's.
+const DIAL_SPACING: Duration = Duration::from_millis(2);
+const DIAL_BURST: u32 = 128;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to say who they are. More wait in the kernel, and take no descriptor.
 const MAX_HANDSHAKES: usize = 1024;
@@ -67,7 +73,14 @@ pub fn serve_with(
     let tls = secrets.map(|secrets| secrets.to_peers.clone());
     let host = Host::new(
         address,
-        Tcp { runtime: Handle::current(), workers, source, tls, last_act: Box::new(last_act) },
+        Tcp {
+            runtime: Handle::current(),
+            workers,
+            source,
+            tls,
+            dials: Dials::default(),
+            last_act: Box::new(last_act),
+        },
     );
     host.spawn(accept(host.clone(), listener, secrets.map(|secrets| secrets.for_peers.clone())));
     Ok(host)
@@ -82,6 +95,7 @@ pub fn client(tls: Option<PeerClient>) -> Host {
             workers: None,
             source: None,
             tls,
+            dials: Dials::default(),
             last_act: Box::new(|| {}),
         },
     )
@@ -107,12 +121,28 @@ struct Tcp {
     workers: Option<&'static Workers>,
     source: Option<IpAddr>,
     tls: Option<PeerClient>,
+    dials: Dials,
     last_act: Box<dyn Fn() + Send + Sync>,
+}
+
+/// When the dials so far would have ended, had each taken its spacing.
+#[derive(Default)]
+struct Dials(Mutex<Option<Instant>>);
+
+impl Dials {
+    /// When one more may begin, unless that is now.
+    fn book(&self) -> Option<Instant> {
+        let (mut booked, now) = (self.0.lock(), Instant::now());
+        let end = booked.map_or(now, |it| it.max(now)) + DIAL_SPACING;
+        *booked = Some(end);
+        (end > now + DIAL_BURST * DIAL_SPACING).then(|| end - DIAL_BURST * DIAL_SPACING)
+    }
 }
 
 impl Transport for Tcp {
     fn connect(&self, host: &Host, link: Arc<Link>) {
-        host.spawn(dial(host.clone(), link, self.source, self.tls.clone()));
+        let turn = (link.lane != Lane::Control).then(|| self.dials.book()).flatten();
+        host.spawn(dial(host.clone(), link, turn, self.source, self.tls.clone()));
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
@@ -267,9 +297,18 @@ async fn greet(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-async fn dial(host: Host, link: Arc<Link>, source: Option<IpAddr>, tls: Option<PeerClient>) {
+async fn dial(
+    host: Host,
+    link: Arc<Link>,
+    turn: Option<Instant>,
+    source: Option<IpAddr>,
+    tls: Option<PeerClient>,
+) {
     let mut connected = false;
     let connection = async {
+        if let Some(turn) = turn {
+            sleep_until(turn).await;
+        }
         let stream = timeout(CONNECT_TIMEOUT, connect(&link.peer, source)).await??;
         let (stream, hello) = greet(&host, link.lane, stream, tls.as_ref()).await?;
         check_cluster(&host, &hello)?;
@@ -339,10 +378,21 @@ async fn connect(peer: &Address, source: Option<IpAddr>) -> io::Result<TcpStream
 
 async fn attempt(target: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
     let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if let Some(ip) = source {
+    // Binding takes a port of that address for this connection alone, so a few hundred nodes on
+    // one address would run out. Connecting unbound shares ports among different targets.
+    if let Some(ip) = source.filter(|ip| usual_source(target).ok() != Some(*ip)) {
         socket.bind(SocketAddr::new(ip, 0))?;
     }
     socket.connect(target).await
+}
+
+/// The address from which the system would reach `target` by itself. Nothing is sent.
+fn usual_source(target: SocketAddr) -> io::Result<IpAddr> {
+    let any =
+        if target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let probe = UdpSocket::bind(SocketAddr::new(any, 0))?;
+    probe.connect(target)?;
+    Ok(probe.local_addr()?.ip())
 }
 
 /// Moves frames both ways until the connection ends.
@@ -381,7 +431,7 @@ async fn read_frames(
         // This node may have joined a cluster since the handshake.
         check_cluster(host, hello)?;
         while let Some(frame) = Frame::take(&mut input)? {
-            host.0.peers.receive(link, frame);
+            host.receive(link, frame);
         }
     }
 }

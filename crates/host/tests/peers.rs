@@ -91,6 +91,29 @@ async fn cuts_and_pauses_end() {
     assert_eq!(queued.await, Ok(echo(2)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_casual_call_goes_by_a_third_node_until_it_is_frequent_or_fails() {
+    let network = Network::new(1);
+    let [a, via, b, c, d] = ["a", "via", "b", "c", "d"].map(|name| network.start(name));
+    let dials = || a.metrics().total("tributary_peer_dials_total");
+    a.route_casual_calls(|_| Some("via".into()));
+    for peer in [&b, &c] {
+        peer.on_request(|from, _: Echo, responder| responder.reply(echo(from)));
+    }
+    let call = |to: &Host| a.call(to.address(), echo(""), PATIENCE);
+    for peer in [&b, &c] {
+        assert_eq!(call(peer).await, Ok(echo("a")));
+    }
+    assert_eq!((call(&d).await, dials()), (Err(CallError::NotDelivered), 1.0));
+    for _ in 0..100 {
+        assert_eq!(call(&b).await, Ok(echo("a")));
+    }
+    assert_eq!(dials(), 2.0);
+    network.pause(via.address());
+    assert_eq!(call(&c).await, Err(CallError::TimedOut));
+    assert_eq!(call(&c).await, Ok(echo("a")));
+}
+
 fn arrivals(seed: u64) -> Vec<Echo> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {

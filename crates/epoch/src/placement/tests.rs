@@ -227,6 +227,19 @@ fn heavy_shards_get_nodes_of_their_own() {
 }
 
 #[test]
+fn a_hot_key_that_moves_on_every_few_reports_moves_no_replica() {
+    let (mut membership, mut growth) = (founded(40, 1, 40), Growth::default());
+    elect(&mut membership);
+    let load = |operations| Load { bytes: 1 << 30, operations };
+    report(&mut growth, &membership, |_| load(1500));
+    for turn in 0..120 {
+        let hot = ShardId(1 + crate::membership::mix(turn / 3) as u32 % 40);
+        report(&mut growth, &membership, |id| load(if id == hot { 12_000 } else { 1500 }));
+        assert_eq!(plan(&membership, &BTreeSet::new(), &growth.weights(&membership)), []);
+    }
+}
+
+#[test]
 fn a_node_that_goes_down_hands_over_only_its_own_keys() {
     for nodes in [3, 9, 40] {
         let before = founded(nodes, 1, 1);

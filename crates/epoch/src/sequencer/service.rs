@@ -22,8 +22,9 @@ use crate::node::Node;
 use crate::relay::messages::{Parcel, Roll};
 use crate::state::State;
 use crate::timeline::Page;
-use crate::{ClusterTime, Config, Epoch};
+use crate::{ClusterTime, Config, Epoch, NodeId};
 
+const COPIES_BY_EACH: u32 = 8;
 const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A follower passes it to its leader, so a caller needs a link to any one voter.
@@ -40,6 +41,8 @@ pub(crate) struct Reply {
     pub leader: Address,
     pub term: u64,
     pub now: ClusterTime,
+    /// Where a node that has joined should first ask for its state.
+    pub donor: Option<Address>,
 }
 
 impl Message for Ask {
@@ -217,6 +220,7 @@ impl Sequencer {
                 let (leader, now) = (self.host.address().clone(), leader.clock(Instant::now()));
                 return responder.reply(Some(Reply {
                     answer: Answer::Unnamed,
+                    donor: None,
                     leader,
                     term: 0,
                     now,
@@ -300,13 +304,19 @@ impl Sequencer {
                 continue;
             };
             match group.propose_in_term(term, &command).await {
-                Ok(applied) => self.publish(applied, callers, term, command.now),
+                Ok(applied) => self.publish(applied, &command, callers, term),
                 Err(_) => sleep_until(next_review).await,
             }
         }
     }
 
-    fn publish(&self, applied: Applied, callers: Vec<Responder<Ask>>, term: u64, now: ClusterTime) {
+    fn publish(
+        &self,
+        applied: Applied,
+        command: &Command,
+        callers: Vec<Responder<Ask>>,
+        term: u64,
+    ) {
         if let Some(frame) = applied.frame {
             for member in frame.admitted() {
                 self.with_leader(|leader, _| leader.note_joined(member, Instant::now()));
@@ -315,8 +325,20 @@ impl Sequencer {
                 node.publish(frame);
             }
         }
-        for (caller, answer) in callers.into_iter().zip(applied.answers) {
-            caller.reply(Some(Reply { answer, leader: self.host.address().clone(), term, now }));
+        let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
+        for ((caller, answer), request) in answered {
+            let (leader, donor) = (self.host.address().clone(), self.donor(request));
+            caller.reply(Some(Reply { answer, leader, term, now: command.now, donor }));
         }
+    }
+
+    /// The state grows with the cluster, and all of a new cluster's nodes want it at once. So most
+    /// get it from one with a lower id, and none hands out more than a few dozen copies.
+    fn donor(&self, request: &Request) -> Option<Address> {
+        let Request::Join { address, .. } = request else { return None };
+        let membership = self.ledger.lock().state().membership.clone();
+        let donor = NodeId(membership.node_at(address)?.id.0 / COPIES_BY_EACH);
+        let is_fit = donor.0 >= COPIES_BY_EACH && membership.is_live(donor);
+        membership.address(donor).filter(|_| is_fit).cloned()
     }
 }

@@ -95,7 +95,7 @@ impl End {
 
     async fn receive(&self) {
         while let Some(frame) = self.inbox.next().await {
-            self.host.0.peers.receive(&self.link, frame);
+            self.host.receive(&self.link, frame);
         }
     }
 
@@ -117,8 +117,11 @@ impl End {
             while let Some(frame) = Frame::take(&mut frames).expect("we framed these ourselves") {
                 let lost = self.network.fraction() < conditions.loss;
                 let twice = self.network.fraction() < conditions.duplication;
-                let copies =
-                    if lost { 0 } else { 1 + u8::from(twice && frame.kind != Kind::Request) };
+                let copies = if lost {
+                    0
+                } else {
+                    1 + u8::from(twice && !matches!(frame.kind, Kind::Request | Kind::Onward))
+                };
                 for _ in 0..copies {
                     let delay =
                         conditions.delay + conditions.jitter.mul_f64(self.network.fraction());

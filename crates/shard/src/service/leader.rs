@@ -10,7 +10,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -117,7 +116,6 @@ impl<'a> Leader<'a> {
         let _renewing = Task(self.context.host.spawn(renew_lapsed(self.context.clone())));
         let mut schema = self.context.cluster.watch_schema();
         let mut membership = self.context.cluster.watch_membership();
-        self.context.lookups.store(0, Relaxed);
         let mut arrived = Vec::new();
         let mut alarm = pin!(sleep_until(Instant::now()));
         loop {
@@ -275,9 +273,8 @@ impl<'a> Leader<'a> {
     }
 
     fn weigh(&mut self) {
-        let Context { host, reader, lookups, .. } = self.context;
-        let operations = std::mem::take(&mut self.ops) + lookups.swap(0, Relaxed);
-        let operations = operations / TRIM_INTERVAL.as_secs();
+        let Context { host, reader, .. } = self.context;
+        let operations = std::mem::take(&mut self.ops) / TRIM_INTERVAL.as_secs();
         let (reader, report) = (reader.clone(), self.reporter.weighs(reader.status().extent.last));
         // The size comes from the files' indexes, which may be on the disk.
         let waiting = host.clone();

@@ -12,7 +12,6 @@ mod renew;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -47,8 +46,6 @@ pub(crate) struct Service {
 
 struct Replica {
     reader: Reader,
-    /// Keys looked up since the last report of the load.
-    lookups: Arc<AtomicU64>,
     status: watch::Receiver<Status>,
     inbox: mpsc::Sender<Job>,
     _supervisor: Task,
@@ -155,7 +152,6 @@ struct Context {
     shard: ShardInfo,
     group: Group<ShardMachine>,
     reader: Reader,
-    lookups: Arc<AtomicU64>,
 }
 
 impl ShardHost for Hosting {
@@ -163,8 +159,7 @@ impl ShardHost for Hosting {
 
     fn open(&mut self, shard: &ShardInfo, how: Opening) -> Group<ShardMachine> {
         let Service { host, cluster, .. } = &*self.service;
-        let (hashes, lookups) =
-            (*shard.hashes.start()..=how.last_hash, Arc::<AtomicU64>::default());
+        let hashes = *shard.hashes.start()..=how.last_hash;
         let machine = ShardMachine::new(shard.id.group(), hashes, self.store.clone());
         let reader = machine.reader();
         let group = self.replicas.open_from(shard.id.group(), &how.founders, how.floor.0, machine);
@@ -175,12 +170,10 @@ impl ShardHost for Hosting {
             shard: shard.clone(),
             group: group.clone(),
             reader: reader.clone(),
-            lookups: lookups.clone(),
         };
         let (inbox, jobs) = mpsc::channel(INBOX);
         let _supervisor = Task(host.spawn(supervise(context, jobs)));
-        let replica =
-            Arc::new(Replica { reader, lookups, status: group.watch(), inbox, _supervisor });
+        let replica = Arc::new(Replica { reader, status: group.watch(), inbox, _supervisor });
         self.amend(|replicas| replicas.insert(shard.id, replica));
         group
     }

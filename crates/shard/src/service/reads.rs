@@ -7,7 +7,6 @@
 //! answer hits never wait for the disk.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -101,7 +100,6 @@ impl Service {
         let replica = replicas.get(&shard)?;
         let found = without_waiting(|| read(&replica.reader))??;
         self.counters.lookups(lane).add(keys as u64);
-        replica.lookups.fetch_add(keys as u64, Relaxed);
         Some(found)
     }
 
@@ -124,9 +122,6 @@ impl Service {
             failure => Unanswered::Failed(failure),
         })?;
         self.counters.count(question, lane);
-        if let Question::Lookup { ranges, .. } | Question::Index { ranges, .. } = question {
-            replica.lookups.fetch_add(ranges.len() as u64, Relaxed);
-        }
         Ok(answer)
     }
 

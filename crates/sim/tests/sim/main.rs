@@ -1,6 +1,7 @@
 //! Whole clusters in memory: seeded runs under faults, and scripts for the traps of partial state.
 
 mod costs;
+mod crowds;
 mod growth;
 mod hazards;
 mod losses;

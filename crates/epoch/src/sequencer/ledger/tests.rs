@@ -6,7 +6,8 @@ use tributary_schema::KeyHash;
 use tributary_store::{MemoryStore, Store};
 
 use super::*;
-use crate::timeline::{Indexed, Timeline, Touch, TouchTable};
+use crate::timeline::{Indexed, Timeline, Touch};
+use crate::touched::TouchTable;
 use crate::{Notice, Outcome, Prepare, Report, Transaction, TransactionId, Vote, placement};
 
 const SHARDS: usize = 3;
@@ -97,7 +98,7 @@ impl Model {
             store: MemoryStore::new(),
             ledger: Ledger::default(),
             timeline: Timeline::new(State::default()),
-            touched: TouchTable::new(),
+            touched: TouchTable::new(Epoch(0), 0, Instant::now()),
             logs: Default::default(),
             next: Command { requests: vec![found], ..Command::default() },
             frames: Vec::new(),
@@ -173,7 +174,7 @@ impl Model {
                 assert!(first || !decision.committed, "a decided transaction never commits");
                 self.outcomes.entry(decision.transaction).or_insert(decision.outcome(frame.epoch));
             }
-            self.touched.note(&frame);
+            self.touched.note(&frame, Instant::now());
             self.timeline.push(Indexed::new(frame.clone(), Instant::now()));
             self.timeline.trim(frame.epoch, usize::MAX);
             self.frames.push(frame);

@@ -1,0 +1,116 @@
+//! Calls by way of a third node, so that a large cluster does not connect every pair.
+//!
+//! A call is *casual* if there is no link for it yet, and few like it have been made lately. A pair
+//! that talks often gets a link of its own, and so does one whose go-between has failed it. The
+//! `Control` lane is always direct.
+//!
+//! Invariant: the caller and the handler see what they would have seen over a direct link: the
+//! caller's address, a request that is handled at most once, and errors that mean the same.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::link::{Frame, Kind, Link, encode};
+use crate::{Address, CallError, Host, Lane};
+
+/// This many calls within the window earn a link.
+const FREQUENT: u32 = 16;
+const WINDOW: Duration = Duration::from_secs(2);
+
+type Router = Box<dyn Fn(&Address) -> Option<Address> + Send + Sync>;
+
+/// Precedes the request in a frame of the kind `Onward`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub from: Address,
+    /// Where it is to go next, and for how long the caller waits. `None` once it has arrived.
+    pub next: Option<(Address, Duration)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Casual {
+    router: OnceLock<Router>,
+    /// Since when calls have been counted, and how many.
+    calls: Mutex<(Option<Instant>, Counts)>,
+}
+
+type Counts = FxHashMap<(Address, Lane), u32>;
+
+impl Casual {
+    /// The go-between for a call that has no link, unless it should get one.
+    pub fn route(&self, to: &Address, lane: Lane) -> Option<Address> {
+        let via = self.router.get().filter(|_| lane != Lane::Control)?(to)?;
+        let (since, counts) = &mut *self.calls.lock();
+        if since.is_none_or(|since| since.elapsed() > WINDOW) {
+            *since = Some(Instant::now());
+            counts.retain(|_, count| *count >= FREQUENT);
+        }
+        let count = counts.entry((to.clone(), lane)).or_default();
+        *count += 1;
+        if *count < FREQUENT {
+            return Some(via);
+        }
+        counts.remove(&(to.clone(), lane));
+        None
+    }
+
+    /// The go-between may be at fault, so the next call gets a link.
+    pub fn failed(&self, to: Address, lane: Lane) {
+        self.calls.lock().1.insert((to, lane), FREQUENT);
+    }
+}
+
+impl Label {
+    pub fn split(body: &Bytes) -> Option<(Label, Bytes)> {
+        let (label, request) = postcard::take_from_bytes(body).ok()?;
+        Some((label, body.slice_ref(request)))
+    }
+}
+
+impl Host {
+    /// From now on, a casual call goes by way of the node that `router` names, if it names one.
+    pub fn route_casual_calls(
+        &self,
+        router: impl Fn(&Address) -> Option<Address> + Send + Sync + 'static,
+    ) {
+        _ = self.0.peers.casual.router.set(Box::new(router));
+    }
+
+    /// Acts on a frame of the kind `Onward`.
+    pub(crate) fn take_onward(&self, link: &Arc<Link>, frame: Frame) {
+        let Some((Label { from, next }, body)) = Label::split(&frame.body) else {
+            link.send(Kind::Refused, 0, frame.id, &());
+            return;
+        };
+        let Some((to, timeout)) = next else {
+            return self.0.peers.handle(&from, link, Frame { kind: Kind::Request, body, ..frame });
+        };
+        let labelled = |queue: &mut Vec<u8>| {
+            encode(&Label { from, next: None }, queue);
+            queue.extend_from_slice(&body);
+        };
+        let (onward, deadline) = (self.link(&to, link.lane), crate::peers::deadline(timeout));
+        let answer = onward.and_then(|it| it.call(Kind::Onward, frame.tag, labelled, deadline));
+        self.0.peers.count(answer.is_some());
+        let (link, id) = (link.clone(), frame.id);
+        self.spawn(async move {
+            let answer = match answer {
+                Some(answer) => answer.await.unwrap_or(Err(CallError::Lost)),
+                None => Err(CallError::NotDelivered),
+            };
+            match answer {
+                Ok(body) => link.send_with(Kind::Response, 0, id, |it| it.extend_from_slice(&body)),
+                Err(CallError::NotDelivered) => link.send(Kind::Refused, 0, id, &()),
+                Err(CallError::Lost) => link.send(Kind::Abandoned, 0, id, &()),
+                // The caller's own time has run out by now.
+                Err(CallError::TimedOut) => false,
+            };
+        });
+    }
+}

@@ -1,0 +1,45 @@
+# Connections, the balancer, and other things that grew with the cluster
+
+## Connections
+
+A node had a connection to each peer, for each lane that it used, in each direction. Every node writes to every shard, asks
+every owner, and reads from a third of the others to build an index. On 1,000 nodes that is millions of sockets, each used once
+in many seconds. One machine with 125 nodes had 218,000.
+
+The options (reasoned):
+
+- **One connection for each pair**, with the lanes and both directions on it. That saves a factor of up to eight, and is still
+  quadratic. A snapshot or a large reply would also stand in front of Raft's heartbeats, and one task would read all that a peer
+  sends, which a cluster of three would feel. Not built.
+- **Close the least recently used.** Traffic that is spread evenly would then pay for a handshake on most calls.
+- **Chosen: above 128 nodes, a casual call goes by way of a third node** (`host/src/onward.rs`, `epoch/src/grid.rs`). Ids form a
+  square, and the call goes along a row and then a column. A node then has about 2√*n* peers on a lane: 62 of 1,000. A pair that
+  makes 16 calls in 2 s gets a link of its own, so a pod's members and a busy cluster's nodes pay no extra hop. So does a pair whose
+  go-between has failed it. The price is two more messages and one more hop for a casual call.
+
+Building an index on 100 simulated nodes opened 33 connections from each, and opens 17 by way of the grid. We had expected 99
+before: a node reads from a cover of the shards, and not from every leader. On 1,000 nodes that would be 333 against 62 (reasoned).
+
+A connection that is idle for a minute closes, as before. Beyond a burst of 128, new ones are opened 2 ms apart, except for Raft's
+and the tree's. A socket used to be bound to the node's address before it connected, which takes a port for that connection alone, so
+200 nodes on one address ran out. It is now bound only if the system would pick another address.
+
+## The first node's memory
+
+On 1,000 nodes, the one that `init` ran on had 363 MiB against the median's 62. It led the sequencer, and so encoded the cluster's
+state for each of the others at once. The state itself grows with the cluster, so this is quadratic. Node *i* now gets its state from
+node *i*/8, and only the first 63 get it from the leader.
+
+## The balancer
+
+Under a steady load on 40 servers it copied 60 MB of replicas a second. A shard's weight counted the keys looked up on its leader.
+Those follow hot keys and each reader's choice of replica, so every move changed the weights that had caused it. The weight is now
+the shard's size and its *writes*, averaged over about 80 s instead of 20. Reads no longer split a shard either. A test moves a key
+with eight times a shard's usual writes to another shard every 30 s, and expects no move.
+
+## The table of touched keys
+
+A lookup asks this table whether a key has changed since an epoch, and searches the timeline if it may have. It had 32,768 buckets.
+At 180,000 changed keys a second, three quarters of idle keys would seem to have changed in the last quarter of a second (reasoned).
+A large fixed table would cost every lookup of a small cluster a miss in the processor's cache. So it now doubles and halves with the
+rate of writes, up to 8 MiB, and its test has under 6% at that rate.
