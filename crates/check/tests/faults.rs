@@ -148,6 +148,7 @@ catches! {
     catches_a_double_count: "delta-applied-twice" under "none" breaks "Prefix",
     catches_a_fill_that_races_a_write: "fill-not-rolled-forward" under "none" breaks "Heals",
     catches_a_parked_result_that_forgets: "parked-changes-lost" under "none" breaks "Prefix",
+    catches_a_mirror_that_goes_stale: "mirror-goes-stale" under "none" breaks "Prefix",
     catches_an_old_disk_that_votes: "recovery-skipped" under "old-disk-lagging" breaks "Durable",
     catches_a_forgotten_session: "session-ignored" under "none" breaks "OwnWrites",
     catches_stale_caches: "maintenance-delayed" under "none" breaks "Fresh",

@@ -30,10 +30,12 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A mirror passes over the changes of some epochs.
+    MirrorGoesStale,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 10] = [
+    pub const ALL: [Bug; 11] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -44,6 +46,7 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::MirrorGoesStale,
     ];
 }
 
@@ -60,6 +63,7 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::MirrorGoesStale => "mirror-goes-stale",
         })
     }
 }

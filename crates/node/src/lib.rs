@@ -4,13 +4,14 @@
 //! the simulator pass in their counterparts in memory, and get the same node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_dashboard::Dashboard;
 use tributary_epoch::{Cluster, Refusal};
 use tributary_gateway::Gateway;
 use tributary_host::Host;
 use tributary_replica::{Log, Replicas};
-use tributary_shard::Shards;
+use tributary_shard::{MirrorConfig, Shards};
 use tributary_store::{BucketCache, Store};
 use tributary_view::Views;
 
@@ -20,8 +21,11 @@ pub struct Config {
     pub cache_memory: usize,
     /// See [`tributary_view::Config`].
     pub eager_results: usize,
-    /// How much of the store is kept in memory as whole buckets, in bytes.
-    pub bucket_cache: usize,
+    /// The memory that serves lookups, in bytes. Mirrors take what they need of it, and the rest
+    /// caches whole buckets of the store.
+    pub lookup_memory: usize,
+    /// See [`MirrorConfig`].
+    pub survey_every: Duration,
     pub cluster: tributary_epoch::Config,
     pub replicas: tributary_replica::Options,
     pub gateway: tributary_gateway::Config,
@@ -32,7 +36,8 @@ impl Default for Config {
         Config {
             cache_memory: 256 << 20,
             eager_results: 24,
-            bucket_cache: 256 << 10,
+            lookup_memory: 256 << 10,
+            survey_every: MirrorConfig::default().survey_every,
             cluster: Default::default(),
             replicas: Default::default(),
             gateway: Default::default(),
@@ -60,12 +65,15 @@ impl Node {
         log: Arc<dyn Log>,
         config: Config,
     ) -> Result<Node, Refusal> {
-        let store: Arc<dyn Store> = Arc::new(BucketCache::new(store, config.bucket_cache));
+        let store: Arc<dyn Store> = Arc::new(BucketCache::new(store, config.lookup_memory));
         let replicas = Replicas::start(host.clone(), store.clone(), log, config.replicas);
         let joining =
             Cluster::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
         let cluster = joining.joined().await?;
-        let shards = Shards::start(host.clone(), cluster.clone(), store, replicas.clone());
+        // The cache's own table takes an eighth, and it must keep some room for what is not mirrored.
+        let memory = config.lookup_memory / 16 * 13;
+        let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
+        let shards = Shards::start(host.clone(), cluster.clone(), store, replicas.clone(), mirrors);
         let views = tributary_view::Config {
             budget: config.cache_memory,
             eager_results: config.eager_results,

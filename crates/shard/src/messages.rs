@@ -2,6 +2,7 @@
 //!
 //! Every message may be repeated: reads change nothing, and a write or prepare carries an id.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use tributary_host::{self as host, Address};
 use tributary_schema::{Definition, SourceId, Window};
 
 use crate::{
-    KeyChanges, KeyRange, Labelled, Lane, Locks, Page, Prepare, ReadFailure, Request, Selection,
-    Target, WriteResult,
+    Extract, KeyChanges, KeyRange, Labelled, Lane, Locks, Page, Prepare, ReadFailure, Request,
+    Selection, Target, WriteResult,
 };
 
 /// A question that any replica of a shard can answer.
@@ -36,6 +37,13 @@ pub(crate) enum Question {
         moment: Moment,
         from: Option<Bytes>,
     },
+    /// An index has no `moment`, and counts as behind if its label is before `floor`.
+    Extract {
+        source: SourceId,
+        moment: Option<Moment>,
+        floor: Epoch,
+        hashes: RangeInclusive<u32>,
+    },
     Changes {
         span: Span,
         selection: Selection,
@@ -53,7 +61,9 @@ impl Question {
     pub fn is_bulky(&self) -> bool {
         matches!(
             self,
-            Question::Scan { .. } | Question::Changes { selection: Selection::Hashes { .. }, .. }
+            Question::Scan { .. }
+                | Question::Extract { .. }
+                | Question::Changes { selection: Selection::Hashes { .. }, .. }
         )
     }
 }
@@ -63,6 +73,7 @@ pub(crate) enum Answer {
     Lookup(Vec<Window>),
     Index(Labelled),
     Scan(Page),
+    Extract(Epoch, Extract),
     Changes(Vec<KeyChanges>),
     Fence { applied: Position, visible: Position },
 }

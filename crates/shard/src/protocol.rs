@@ -304,6 +304,16 @@ pub struct Labelled {
     pub windows: Vec<Window>,
 }
 
+/// Every key of a source whose shard hash lies between the first that was asked for and `through`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extract {
+    /// Each with its entries, or with the first of them.
+    pub keys: Vec<(Blob, Window)>,
+    pub through: u32,
+    /// The one hash has too many keys to list.
+    pub is_crowded: bool,
+}
+
 /// Some of a shard's rows, in no useful order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Page {

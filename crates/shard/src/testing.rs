@@ -13,7 +13,7 @@ use tributary_replica::{MemoryLog, Options, Replicas};
 use tributary_schema::Catalog;
 use tributary_store::MemoryStore;
 
-use crate::Shards;
+use crate::{MirrorConfig, Shards};
 
 /// What to start.
 #[derive(Clone, Debug)]
@@ -27,12 +27,13 @@ pub struct Setup {
     pub options: Options,
     /// One read of the store in so many needs the disk, or none if it is zero.
     pub cold_one_in: u64,
+    pub mirrors: MirrorConfig,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        let (config, options) = (Config::default(), Options::default());
-        Self { seed: 0, nodes: 3, shards: 4, replicas: 3, config, options, cold_one_in: 0 }
+        let (config, options, mirrors) = Default::default();
+        Self { seed: 0, nodes: 3, shards: 4, replicas: 3, config, options, cold_one_in: 0, mirrors }
     }
 }
 
@@ -133,7 +134,8 @@ impl TestCluster {
                 Cluster::start(host.clone(), store.clone(), replicas.clone(), setup.config);
             let cluster =
                 joining.expect("the disk is sound").joined().await.expect("it is welcome");
-            let shards = Shards::start(host.clone(), cluster.clone(), store, replicas);
+            let shards =
+                Shards::start(host.clone(), cluster.clone(), store, replicas, setup.mirrors);
             joined.send_replace(Some(TestNode { host, cluster, shards }));
         });
         slot

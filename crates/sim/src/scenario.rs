@@ -139,5 +139,8 @@ fn draw_layout(dice: &mut Dice) -> Layout {
     let shards = dice.pick(&[1, 2, 3, 4, 4, 7]);
     config.eager_results = [0, 1, config.eager_results][(nodes + shards) % 3];
     config.cluster.inline_bytes = [config.cluster.inline_bytes, 2048][(nodes + shards) % 2];
+    // From no room for mirrors, through slices of them and gaps, to all of them whole.
+    config.lookup_memory = [256 << 10, 0, 256 << 10, 2 << 10, 6 << 10][(nodes + 2 * shards) % 5];
+    config.survey_every = Duration::from_millis(100);
     Layout { nodes, shards, replicas, zones: dice.pick(&[1, 1, 3]), per_host: 1, config, bug: None }
 }

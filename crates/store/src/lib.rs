@@ -92,6 +92,9 @@ pub trait Store: Reader {
     /// batch that is being written.
     fn for_lookups(&self) -> &dyn Reader;
 
+    /// From now on, leaves this much of the memory of [`Store::for_lookups`] to something else.
+    fn lend_cache(&self, _bytes: usize) {}
+
     /// The store as it is now, for as long as the result is kept. Cheap.
     fn snapshot(&self) -> Arc<dyn Reader>;
 

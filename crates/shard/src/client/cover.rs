@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tributary_epoch::{Membership, NodeId, NodeState, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Client, Shards};
+use super::Client;
 
 #[derive(Default)]
 pub(super) struct Covers(ArcSwapOption<Cover>);
@@ -64,7 +64,8 @@ impl Cover {
         self.chosen.get(&shard) == Some(&node)
     }
 
-    fn calls_for(&self, keys: usize) -> f32 {
+    /// How many other nodes a lookup of this many keys calls, on average.
+    pub fn calls_for(&self, keys: usize) -> f32 {
         self.peers * (1.0 - (1.0 - self.share).powi(keys.try_into().unwrap_or(i32::MAX)))
     }
 }
@@ -78,13 +79,6 @@ impl Client {
             self.covers.0.store(Some(cover.clone()));
             cover
         })
-    }
-}
-
-impl Shards {
-    /// How many other nodes a lookup of this many keys calls, on average.
-    pub fn calls_for(&self, keys: usize) -> f32 {
-        self.0.cover().calls_for(keys)
     }
 }
 

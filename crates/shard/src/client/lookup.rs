@@ -2,7 +2,8 @@
 //!
 //! A table or summary is read at the epoch by the key's shard. A scattered source is read at the
 //! epoch by every shard, and the windows are merged. An index answers at its own label, and the
-//! window is rolled from there to the epoch, in either direction, with the changes in between.
+//! window is rolled from there to the epoch, in either direction, with the changes in between. So
+//! is a mirror's, which is asked first if there is one.
 //!
 //! Invariant: at every step, a window holds exactly the entries of its range up to its boundary.
 //! Rolling may leave it short, and it is then extended from that boundary.
@@ -19,6 +20,7 @@ use tributary_schema::{
 };
 use tributary_value::key;
 
+use super::mirror::{Mirror, Probed};
 use super::{Client, Lane, ReadError, Shards, Trail};
 use crate::machine::{Bucket, Sheet};
 use crate::messages::{Answer, Question};
@@ -162,7 +164,9 @@ impl Lookup<'_> {
             Placement::Table if self.definition.key.is_empty() => {
                 self.scatter(ranges).boxed().await
             }
-            Placement::Table | Placement::Summary | Placement::Index => self.route(ranges).await,
+            Placement::Table | Placement::Summary | Placement::Index => {
+                self.read_keys(ranges).await
+            }
         }
     }
 
@@ -189,6 +193,57 @@ impl Lookup<'_> {
         let retained = self.client.cluster.horizon(shard).epoch;
         let recent = Epoch(self.epoch.0.saturating_sub(MAX_ROLL)).max(retained);
         Ok(Some((source, built.ok_or(ReadError::Gone)?.max(recent))))
+    }
+
+    /// Asks mirrors if the source has any, and otherwise the shards.
+    async fn read_keys(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
+        if let Target::Source(source) = self.target {
+            if ranges.len() > 1 && self.lane != Lane::Uncached {
+                self.client.mirrors.note_demand(source, ranges.len() as u64);
+            }
+            if let Some(mirror) = self.client.mirrors.of(source)
+                && let Some(windows) = self.read_mirrors(source, &mirror, ranges).await?
+            {
+                return Ok(windows);
+            }
+        }
+        self.route(ranges).await
+    }
+
+    /// `None` if what the mirrors gave could not be brought to the epoch.
+    async fn read_mirrors(
+        &self,
+        source: SourceId,
+        mirror: &Mirror,
+        ranges: &[KeyRange],
+    ) -> Result<Option<Vec<Window>>, ReadError> {
+        let Self { client, epoch, lane, .. } = *self;
+        let mut probed = client.probe(mirror, epoch, ranges, lane);
+        if !probed.open.is_empty() {
+            Box::pin(client.probe_pod((source, mirror), epoch, ranges, lane, &mut probed)).await;
+        }
+        let Probed { mut windows, elsewhen: mut stale, open } = probed;
+        // The frames after a source was dropped are silent about it, whatever changed.
+        if !stale.is_empty() && !client.cluster.schema().sources.contains_key(&source) {
+            return Err(ReadError::Gone);
+        }
+        stale.retain(|(slot, label)| self.may_differ(source, &ranges[*slot], *label));
+        if !stale.is_empty() && Box::pin(self.roll(&stale, ranges, &mut windows)).await.is_err() {
+            return Ok(None);
+        }
+        if !open.is_empty() {
+            let rest: Vec<_> = open.iter().map(|slot| ranges[*slot].clone()).collect();
+            for (slot, window) in open.into_iter().zip(Box::pin(self.route(&rest)).await?) {
+                windows[slot] = window;
+            }
+        }
+        Ok(Some(windows))
+    }
+
+    /// Whether a key may have changed between `label` and the epoch. Nearly always, it has not.
+    fn may_differ(&self, source: SourceId, range: &KeyRange, label: Epoch) -> bool {
+        let (after, through) = (label.min(self.epoch), label.max(self.epoch));
+        !self.client.cluster.is_untouched(source, KeyHash::of(source, &range.key), after, through)
     }
 
     /// Asks each key's own shard.
@@ -252,7 +307,6 @@ impl Lookup<'_> {
         Ok(())
     }
 
-    /// Notes the keys that may have changed between `label` and the epoch. Nearly always, none has.
     fn note_stale(
         &self,
         group: &[Home],
@@ -261,13 +315,9 @@ impl Lookup<'_> {
         stale: &mut Vec<Stale>,
     ) {
         let (&Target::Source(source), false) = (&self.target, label == self.epoch) else { return };
-        let (after, through) = (label.min(self.epoch), label.max(self.epoch));
-        for &(_, slot) in group {
-            let hash = KeyHash::of(source, &ranges[slot].key);
-            if !self.client.cluster.is_untouched(source, hash, after, through) {
-                stale.push((slot, label));
-            }
-        }
+        let slots = group.iter().map(|(_, slot)| *slot);
+        let differing = slots.filter(|slot| self.may_differ(source, &ranges[*slot], label));
+        stale.extend(differing.map(|slot| (slot, label)));
     }
 
     /// Sorted, so that each shard's form one *group*. The store gets ready for them meanwhile.

@@ -1,6 +1,7 @@
 //! [`Shards`], through which everything above reads and writes the durable half.
 //!
-//! Reads go through [`fetch`], which finds a replica that can answer. [`lookup`] turns answers into
+//! Reads go to a [`mirror`], or through [`fetch`], which finds a replica that can answer.
+//! [`lookup`] turns answers into
 //! windows that are exact at one epoch, and [`changes`] turns notices into deltas. Writes go through
 //! [`route`], which finds a leader: by way of an [`outbox`] if they stay on one shard, and otherwise
 //! as a [`transaction`].
@@ -15,6 +16,7 @@ mod fetch;
 mod gather;
 mod health;
 mod lookup;
+mod mirror;
 mod outbox;
 mod planted;
 mod route;
@@ -34,6 +36,7 @@ use tributary_store::Store;
 pub(crate) use self::changes::Trail;
 pub use self::error::{ReadError, WriteError};
 pub use self::health::Health;
+pub use self::mirror::MirrorConfig;
 pub use self::scan::Scan;
 pub use self::write::{Commit, Written};
 use crate::service::{self, Admission, Service};
@@ -62,6 +65,7 @@ struct Client {
     store: Arc<dyn Store>,
     covers: cover::Covers,
     health: Health,
+    mirrors: mirror::Mirrors,
     gatherings: gather::Gatherings,
     outboxes: outbox::Outboxes,
     writes: Counter,
@@ -71,7 +75,13 @@ struct Client {
 
 impl Shards {
     /// Also starts serving the replicas that the placement gives to this node.
-    pub fn start(host: Host, cluster: Cluster, store: Arc<dyn Store>, replicas: Replicas) -> Self {
+    pub fn start(
+        host: Host,
+        cluster: Cluster,
+        store: Arc<dyn Store>,
+        replicas: Replicas,
+        mirrors: MirrorConfig,
+    ) -> Self {
         let service = Service::start(host.clone(), cluster.clone());
         let metrics = host.metrics();
         let shards = Shards(Arc::new(Client {
@@ -79,6 +89,7 @@ impl Shards {
             store: store.clone(),
             covers: cover::Covers::default(),
             health: Health::default(),
+            mirrors: mirror::Mirrors::new(mirrors, store.clone(), metrics),
             gatherings: gather::Gatherings::default(),
             outboxes: outbox::Outboxes::new(host.random()),
             writes: metrics.counter("tributary_writes_total", "Writes that this node committed."),
@@ -94,6 +105,7 @@ impl Shards {
             host,
         }));
         shards.gather_for_peers();
+        shards.start_mirrors();
         crate::snapshot::serve(shards.0.host.clone(), cluster.clone(), shards.clone());
         cluster.host_shards(service::Hosting { service, shards: shards.clone(), store, replicas });
         shards

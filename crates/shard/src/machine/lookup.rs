@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Blob, Entry, SourceId, Window};
+use tributary_schema::{Blob, Change, Definition, Entry, SourceId, Window};
 use tributary_store::{Order, PREFIX_LEN};
 use tributary_value::key;
 
@@ -20,7 +20,7 @@ use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
 use super::shape::{Scratch, Shape};
 use super::undo::Undo;
-use crate::{KeyRange, ReadFailure};
+use crate::{KeyChanges, KeyRange, ReadFailure};
 
 /// A run ends after this many stored rows or bytes, however few of them passed the filter.
 const RUN_ROWS: usize = 4096;
@@ -87,7 +87,7 @@ impl<'a> AsOf<'a> {
         })
     }
 
-    fn window(
+    pub fn window(
         &self,
         shape: &Shape,
         range: &KeyRange,
@@ -187,7 +187,7 @@ impl<'a> AsOf<'a> {
     }
 
     /// The start of `run`: about `limit` entries, and a boundary past `run.after` if there is one.
-    fn read(
+    pub fn read(
         &self,
         shape: &Shape,
         run: &Run,
@@ -281,12 +281,8 @@ impl<'a> AsOf<'a> {
     ) -> Answer<()> {
         for prepared in self.prepared() {
             if let Shape::Stored(source) = shape {
-                let key = &run.prefix[PREFIX_LEN..];
-                let keys = prepared.changes.iter();
-                let keys = keys.filter(|it| it.source == source.id && it.key == key);
-                let changes =
-                    keys.flat_map(|it| &it.changes).filter(|it| run.includes(&(&it.place).into()));
-                changes.for_each(|change| window.apply(&source.definition, change));
+                let keys = prepared.changes.iter().filter(|it| it.source == source.id);
+                keys.for_each(|changes| redo_key(window, &source.definition, run, changes));
                 continue;
             }
             let start = prepared.rows.partition_point(|(key, _)| key[..] < run.prefix[..]);
@@ -296,6 +292,22 @@ impl<'a> AsOf<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// Applies those of a key's changes that fall in the run, which is of one key or of a whole space.
+fn redo_key(window: &mut Window, definition: &Definition, run: &Run, changed: &KeyChanges) {
+    let start = match run.prefix.get(PREFIX_LEN..) {
+        Some(key) if changed.key == key => Vec::new(),
+        Some(_) => return,
+        None => [&key::shard_hash_encoded(&changed.key).to_be_bytes(), &changed.key[..]].concat(),
+    };
+    for change in &changed.changes {
+        let change =
+            Change { place: [&start, &change.place[..]].concat().into(), ..change.clone() };
+        if run.includes(&(&change.place).into()) {
+            window.apply(definition, &change);
+        }
     }
 }
 

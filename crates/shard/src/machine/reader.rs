@@ -313,7 +313,7 @@ impl Reader {
         answer
     }
 
-    fn as_of(&self, moment: &Moment) -> Answer<AsOf<'_>> {
+    pub(super) fn as_of(&self, moment: &Moment) -> Answer<AsOf<'_>> {
         Ok(AsOf::new(&self.0, &self.0.undo, moment.position, self.prepares(&moment.committed)?))
     }
 
@@ -361,7 +361,7 @@ pub(super) fn check_whole(moment: &Moment, status: &Status) -> Answer<()> {
     if moment.position < status.extent.since { Err(ReadFailure::TooOld) } else { Ok(()) }
 }
 
-fn known(id: SourceId, status: &Status) -> Answer<&Source> {
+pub(super) fn known(id: SourceId, status: &Status) -> Answer<&Source> {
     match status.catalog.sources.get(&id) {
         Some(source) => Ok(source),
         None if id.0 > status.catalog.last_id => Err(ReadFailure::Behind),
@@ -369,7 +369,7 @@ fn known(id: SourceId, status: &Status) -> Answer<&Source> {
     }
 }
 
-fn shape_at(id: SourceId, position: Position, status: &Status) -> Answer<Shape<'_>> {
+pub(super) fn shape_at(id: SourceId, position: Position, status: &Status) -> Answer<Shape<'_>> {
     let source = known(id, status)?;
     match (source.definition.placement, &status.sources[&id].stage) {
         (_, Stage::Lapsed) => Err(ReadFailure::Behind),

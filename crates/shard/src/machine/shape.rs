@@ -100,12 +100,13 @@ pub struct Scratch {
 
 /// Lets the long rows of a lookup share a few allocations.
 #[derive(Default)]
-struct Arena(BytesMut);
+pub struct Arena(BytesMut);
 
 impl Arena {
     const CHUNK: usize = 2048;
 
-    fn keep(&mut self, bytes: &[u8]) -> Blob {
+    #[inline]
+    pub fn keep(&mut self, bytes: &[u8]) -> Blob {
         Blob::inline_or(bytes, || {
             if self.0.capacity() < bytes.len() {
                 self.0 = BytesMut::with_capacity(bytes.len().max(Self::CHUNK));

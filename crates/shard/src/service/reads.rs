@@ -64,7 +64,7 @@ impl ReadCounters {
             }
             Question::Scan { .. } => lookups.increment(),
             Question::Changes { .. } => self.pulls.increment(),
-            Question::Fence { .. } => {}
+            Question::Extract { .. } | Question::Fence { .. } => {}
         }
     }
 }
@@ -72,6 +72,15 @@ impl ReadCounters {
 impl Service {
     pub fn replica_count(&self) -> usize {
         self.replicas.load().len()
+    }
+
+    pub fn has_replica(&self, shard: ShardId) -> bool {
+        self.replicas.load().contains_key(&shard)
+    }
+
+    /// For keys that something here other than a replica looked up.
+    pub fn count_lookups(&self, lane: Lane, keys: usize) {
+        self.counters.lookups(lane).add(keys as u64);
     }
 
     /// Answers on the calling thread, if a replica here can without waiting.
@@ -215,6 +224,12 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
         },
         Question::Scan { definition, moment, from } => {
             reader.scan(definition, moment, from.as_ref(), PAGE_ROWS).map(Answer::Scan)
+        }
+        Question::Extract { source, moment, floor, hashes } => {
+            match reader.extract(*source, moment.as_ref(), hashes)? {
+                (label, _) if label < *floor => Err(ReadFailure::Behind),
+                (label, extract) => Ok(Answer::Extract(label, extract)),
+            }
         }
         Question::Changes { span, selection } => {
             reader.changes(span, selection).map(Answer::Changes)

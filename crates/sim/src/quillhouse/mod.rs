@@ -81,7 +81,7 @@ impl Setting {
         let results: u64 = Query::ALL.map(|query| model.wire_size(query)).iter().sum();
         let mut layout = Layout { nodes: self.nodes, shards: self.nodes, ..Layout::default() };
         layout.config.cache_memory = (results as f64 * VIEW_SHARE) as usize / self.nodes;
-        layout.config.bucket_cache = self.storage_cache;
+        layout.config.lookup_memory = self.storage_cache;
         layout.config.cluster.inline_bytes = 2048;
         layout
     }

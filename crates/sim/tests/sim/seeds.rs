@@ -47,6 +47,11 @@ fn a_fill_that_is_not_rolled_forward_is_caught() {
 }
 
 #[test]
+fn a_mirror_that_goes_stale_is_caught() {
+    assert_caught(Bug::MirrorGoesStale, &["a wrong answer"]);
+}
+
+#[test]
 fn a_delta_that_is_applied_twice_is_caught() {
     assert_caught(Bug::DeltaAppliedTwice, &["a wrong answer"]);
 }

@@ -177,6 +177,10 @@ impl Store for BucketCache {
         &self.0
     }
 
+    fn lend_cache(&self, bytes: usize) {
+        self.0.buckets.lend(bytes);
+    }
+
     fn snapshot(&self) -> Arc<dyn Reader> {
         self.0.store.snapshot()
     }

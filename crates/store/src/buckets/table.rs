@@ -28,6 +28,7 @@ pub struct Table {
     sets: Box<[Lines]>,
     capacity: usize,
     used: AtomicUsize,
+    lent: AtomicUsize,
     hand: AtomicUsize,
 }
 
@@ -93,8 +94,15 @@ impl Table {
             sets: std::iter::repeat_with(Lines::default).take(sets).collect(),
             capacity: bytes - bytes / SETS_ONE_IN,
             used: AtomicUsize::new(0),
+            lent: AtomicUsize::new(0),
             hand: AtomicUsize::new(0),
         }
+    }
+
+    /// Takes this much off the budget, in place of what was taken before.
+    pub fn lend(&self, bytes: usize) {
+        self.lent.store(bytes, Relaxed);
+        self.make_room();
     }
 
     fn index(&self, key: u64) -> usize {
@@ -181,7 +189,7 @@ impl Table {
     fn make_room(&self) {
         const MOST_SETS: usize = 256;
         for _ in 0..MOST_SETS {
-            if self.used.load(Relaxed) <= self.capacity {
+            if self.used.load(Relaxed) <= self.capacity.saturating_sub(self.lent.load(Relaxed)) {
                 return;
             }
             let mut set = self.sets[self.hand.fetch_add(1, Relaxed) % self.sets.len()].0.write();

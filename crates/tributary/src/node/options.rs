@@ -146,9 +146,9 @@ impl Options {
     }
 
     pub(super) fn config(&self, secrets: Option<Arc<NodeSecrets>>) -> Config {
-        let bucket_cache = self.storage_cache.0 - self.block_cache();
+        let lookup_memory = self.storage_cache.0 - self.block_cache();
         let mut config =
-            Config { cache_memory: self.cache_memory.0, bucket_cache, ..Config::default() };
+            Config { cache_memory: self.cache_memory.0, lookup_memory, ..Config::default() };
         config.cluster.join = self.join.clone();
         config.cluster.zone = self.zone.clone().unwrap_or_default();
         config.cluster.rebuild_after = Duration::from_secs(self.rebuild_after);

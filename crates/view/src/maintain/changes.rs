@@ -179,7 +179,7 @@ impl Upqueries {
         source: &Arc<Source>,
         ranges: &[KeyRange],
     ) -> SqlResult<Vec<Window>> {
-        if self.shards.calls_for(ranges.len()) == 0.0 {
+        if self.shards.calls_for(source.id, ranges.len()) == 0.0 {
             return Ok(self.shards.lookup(source, self.epoch, ranges, Lane::Maintenance).await?);
         }
         let make = |(_, ranges): &(SourceId, Vec<KeyRange>)| {

@@ -50,7 +50,7 @@ impl Upqueries<'_> {
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
-        let is_local = || self.shards.calls_for(ranges.len()) == 0.0;
+        let is_local = || self.shards.calls_for(source.id, ranges.len()) == 0.0;
         let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
@@ -80,7 +80,7 @@ impl Upstream for Upqueries<'_> {
         if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
             self.cache.upqueries[at].add(ranges.len() as u64);
         }
-        *self.calls.lock() += self.shards.calls_for(ranges.len());
+        *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
         Ok(windows)
     }
 

@@ -1,0 +1,215 @@
+//! Keeping one mirror current from the frames, and having its gaps filled.
+//!
+//! Invariant: the feeder is its copy's only writer, and moves the label only together with all the
+//! changes up to it. What it cannot learn in time becomes a gap.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep_until, timeout};
+use tributary_epoch::{Advance, Epoch, Notice};
+use tributary_host::Bug;
+use tributary_schema::Source;
+
+use super::copy::{Copy, Edits, News, Size};
+use super::plan::{BLOCK_BYTES, Layout};
+use super::seed::{Seed, Seeder};
+use crate::{KeyChanges, Selection, Shards};
+
+/// Meanwhile the label stands still, and lookups have further to roll.
+const PULL_PATIENCE: Duration = Duration::from_millis(200);
+/// One seed takes a thread for well under a millisecond.
+const SEED_BLOCKS: usize = (64 << 10) / BLOCK_BYTES;
+/// Enough to hide the round trips.
+const SEEDS_AT_ONCE: usize = 4;
+/// A feeder that is behind lets other tasks run after this many frames.
+const FRAMES_AT_ONCE: u64 = 8;
+
+pub struct Feeder {
+    shards: Shards,
+    source: Arc<Source>,
+    layout: Layout,
+    copy: Arc<RwLock<Copy>>,
+    /// What the node's total has been told of the copy.
+    accounted: Size,
+}
+
+impl Feeder {
+    pub fn new(
+        shards: Shards,
+        source: Arc<Source>,
+        layout: Layout,
+        copy: Arc<RwLock<Copy>>,
+    ) -> Self {
+        Self { shards, source, layout, copy, accounted: Size::default() }
+    }
+
+    /// Ends when the source is dropped.
+    pub async fn run(mut self) -> Option<()> {
+        let shards = self.shards.clone();
+        let seeder = Seeder::new(shards.clone(), self.source.clone(), self.layout);
+        let mut seeds = FuturesUnordered::new();
+        // Where a pass over the gaps has got to. Between two passes there is a rest.
+        let (mut next, mut rested) = (Some(0), Instant::now());
+        loop {
+            self.account();
+            while let Some(from) = next.filter(|_| seeds.len() < SEEDS_AT_ONCE) {
+                let gap = self.next_gap(from);
+                next = gap.as_ref().map(|gap| gap.end);
+                seeds.extend(gap.map(|gap| seeder.seed(gap)));
+                rested = Instant::now() + shards.0.mirrors.config.survey_every;
+            }
+            let (label, has_gaps) = (self.extent().0, self.accounted.missing > 0);
+            tokio::select! {
+                biased;
+                Some(seed) = seeds.next() => if let Some(seed) = seed {
+                    self.plant(seed).await?;
+                },
+                () = shards.0.cluster.wait_epoch(label.next()) => self.advance().await?,
+                () = sleep_until(rested), if has_gaps && next.is_none() && seeds.is_empty() => {
+                    next = Some(0);
+                }
+            }
+        }
+    }
+
+    fn next_gap(&self, from: usize) -> Option<Range<usize>> {
+        let (mirrors, copy) = (&self.shards.0.mirrors, self.copy.read());
+        // The last of the room is left for what is there to grow into.
+        let has_room = mirrors.room() > mirrors.config.memory / 64;
+        (copy.size().missing > 0 && has_room).then(|| copy.gap(from, SEED_BLOCKS))?
+    }
+
+    fn account(&mut self) {
+        let size = self.copy.read().size();
+        self.shards.0.mirrors.account(std::mem::replace(&mut self.accounted, size), size);
+    }
+
+    /// Moves the label towards the newest epoch. `None` if the source is gone.
+    async fn advance(&self) -> Option<()> {
+        let (cluster, (label, numbers)) = (&self.shards.0.cluster, self.extent());
+        let through = cluster.newest().min(Epoch(label.0 + FRAMES_AT_ONCE));
+        self.check_source()?;
+        let hashes = self.layout.hashes_of(&numbers);
+        let news = self.news(&hashes, label, through).await;
+        if news.lost.contains(&hashes) {
+            // Nothing is left to keep, so there is nothing to catch up with.
+            let empty = Copy::new(self.layout, numbers, cluster.newest());
+            let old = std::mem::replace(&mut *self.copy.write(), empty);
+            self.shards.0.host.blocking(move || drop(old)).await;
+        } else {
+            let edits = self.edits(&self.copy.read(), &news);
+            self.commit(edits, through);
+        }
+        if through < cluster.newest() {
+            tokio::task::yield_now().await;
+        }
+        Some(())
+    }
+
+    /// A dropped source sends no notices. This proves that it was there at every epoch that the
+    /// caller has read, since the schema is always at least as new.
+    fn check_source(&self) -> Option<()> {
+        self.shards.0.cluster.schema().sources.get(&self.source.id).map(drop)
+    }
+
+    fn extent(&self) -> (Epoch, Range<usize>) {
+        let copy = self.copy.read();
+        (copy.label, copy.numbers())
+    }
+
+    fn edits(&self, copy: &Copy, news: &News) -> Edits {
+        let mirrors = &self.shards.0.mirrors;
+        let edits = copy.edits_for(&self.source.definition, news, mirrors.room());
+        mirrors.meters.corrupt.add(edits.corrupt);
+        edits
+    }
+
+    fn commit(&self, mut edits: Edits, label: Epoch) {
+        let mut copy = self.copy.write();
+        copy.swap(&mut edits);
+        copy.label = label;
+    }
+
+    /// Brings a seed and the copy to one epoch, and then makes it part of the copy.
+    async fn plant(&self, Seed { mut blocks, parts }: Seed) -> Option<()> {
+        let latest = parts.iter().map(|(_, label)| *label).max().unwrap_or_default();
+        if self.shards.0.reach(latest).await.is_err() {
+            return Some(());
+        }
+        while self.extent().0 < latest {
+            self.advance().await?;
+        }
+        let label = self.extent().0;
+        self.check_source()?;
+        for (hashes, exact_at) in parts {
+            let news = self.news(&hashes, exact_at, label).await;
+            blocks.swap(&mut self.edits(&blocks, &news));
+        }
+        if blocks.size().bytes <= self.shards.0.mirrors.room() {
+            self.commit(blocks.into_edits(), label);
+        }
+        Some(())
+    }
+
+    /// What the epochs in `(after, through]` changed of the keys with these hashes.
+    async fn news(&self, hashes: &RangeInclusive<u32>, after: Epoch, through: Epoch) -> News {
+        let frames = (after.0 + 1..=through.0).map(|it| self.shards.0.cluster.frame(Epoch(it)));
+        let Ok(frames) = frames.collect::<Result<Vec<_>, _>>() else {
+            return News { changes: Vec::new(), lost: vec![hashes.clone()] };
+        };
+        let concerns = |notice: &Notice| {
+            notice.source() == self.source.id
+                && notice.hash().is_none_or(|hash| hashes.contains(&hash.shard_hash()))
+        };
+        let advances = frames.iter().flat_map(|frame| &frame.advances);
+        let advances: Vec<_> = advances.map(|it| (it, it.notices.riders(concerns))).collect();
+        let bare = advances.iter().filter(|(_, riders)| riders.is_none());
+        let pulls: Vec<_> = bare.map(|(it, _)| self.pull(it, hashes, &concerns)).collect();
+        let (mut pulled, mut news) = (join_all(pulls).await.into_iter(), News::default());
+        for (_, riders) in advances {
+            match riders.map_or_else(|| pulled.next().expect("one pull for each"), Ok) {
+                Ok(changes) => news.changes.extend(changes),
+                Err(lost) => news.lost.extend(lost),
+            }
+        }
+        if self.shards.0.host.has_bug(Bug::MirrorGoesStale) && through.0.is_multiple_of(4) {
+            news.changes.clear();
+        }
+        news
+    }
+
+    /// Fails with the hashes whose changes are unknown.
+    async fn pull(
+        &self,
+        advance: &Advance,
+        hashes: &RangeInclusive<u32>,
+        concerns: &impl Fn(&Notice) -> bool,
+    ) -> Result<Vec<KeyChanges>, Vec<RangeInclusive<u32>>> {
+        let (source, notices) = (self.source.id, advance.notices.iter().filter(|it| concerns(it)));
+        let keys: Option<Vec<_>> = notices.map(|it| Some((source, it.hash()?))).collect();
+        let (lost, selection) = match keys {
+            Some(keys) => (
+                keys.iter().map(|(_, hash)| hash.shard_hash()..=hash.shard_hash()).collect(),
+                Selection::Named { hashes: keys, sources: Vec::new() },
+            ),
+            None => (
+                vec![hashes.clone()],
+                Selection::Hashes { sources: vec![source], range: hashes.clone() },
+            ),
+        };
+        let pulled = timeout(PULL_PATIENCE, self.shards.changes(&advance.span, selection)).await;
+        pulled.ok().and_then(Result::ok).ok_or(lost)
+    }
+}
+
+impl Drop for Feeder {
+    fn drop(&mut self) {
+        self.shards.0.mirrors.account(self.accounted, Size::default());
+    }
+}

@@ -1,0 +1,152 @@
+//! Mirrors: copies of sources in memory, so that a fill's many small lookups need not leave the node.
+//!
+//! A feed looks up some 125 keys: each author's posts, names and counts. Hashing scatters them, so
+//! in a large cluster each would be a call of its own. But such sources are narrow, and every node
+//! hears their changes anyway. So each node keeps a copy, or if that is too large a *slice* of one,
+//! and a *pod* of neighbours has all the slices between them.
+//!
+//! ```text
+//!  lookups ──(demand)──> survey ──> plan: which sources, in how many slices
+//!     │                               │
+//!   probe ──> copy <── feed <── frames│     pod: who has which slice
+//!     │         ^── seed <── another mirror, or the shards
+//!     └──> the shards, for whatever a mirror does not have
+//! ```
+//!
+//! Invariant: every block of a mirror is exact at the mirror's *label*, or is not there. A lookup
+//! rolls from that epoch to its own, as it does for an index. Nobody waits for a mirror, and it has
+//! no log and no vote, so whatever is in doubt is thrown away and seeded again.
+
+mod block;
+mod copy;
+mod feed;
+mod plan;
+mod pod;
+mod probe;
+mod seed;
+mod survey;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tributary_host::{Counter, Gauge, Metrics};
+use tributary_schema::SourceId;
+use tributary_store::Store;
+
+use self::copy::Copy;
+use self::plan::Layout;
+use self::pod::Pod;
+pub(super) use self::probe::Probed;
+use super::Shards;
+
+#[derive(Clone, Copy, Debug)]
+pub struct MirrorConfig {
+    /// The most that mirrors may borrow of the store's memory for lookups, in bytes.
+    pub memory: usize,
+    /// How often a node says what it has been looking up, and learns what to mirror.
+    pub survey_every: Duration,
+}
+
+impl Default for MirrorConfig {
+    fn default() -> Self {
+        Self { memory: 0, survey_every: Duration::from_secs(1) }
+    }
+}
+
+/// This node's slice of one source, and where the other slices are.
+pub(super) struct Mirror {
+    layout: Layout,
+    pod: Pod,
+    copy: Arc<RwLock<Copy>>,
+}
+
+/// All of one node's mirrors.
+pub(super) struct Mirrors {
+    config: MirrorConfig,
+    held: ArcSwap<FxHashMap<SourceId, Arc<Mirror>>>,
+    /// Keys that were looked up together with others, here or further down the survey's tree, and
+    /// have yet to be reported.
+    demand: RwLock<FxHashMap<SourceId, AtomicU64>>,
+    bytes: AtomicUsize,
+    /// It gives up as much of its cache as the mirrors take.
+    store: Arc<dyn Store>,
+    meters: Meters,
+}
+
+struct Meters {
+    bytes: Gauge,
+    missing: Gauge,
+    lookups: Counter,
+    corrupt: Counter,
+}
+
+impl Mirrors {
+    pub fn new(config: MirrorConfig, store: Arc<dyn Store>, metrics: &Metrics) -> Self {
+        let meters = Meters {
+            bytes: metrics.gauge("tributary_mirror_bytes", "Storage cache held by mirrors."),
+            missing: metrics
+                .gauge("tributary_mirror_missing_blocks", "Blocks that mirrors have yet to get."),
+            lookups: metrics
+                .counter("tributary_mirror_lookups_total", "Key lookups that mirrors answered."),
+            corrupt: metrics.counter(
+                "tributary_mirror_corrupt_total",
+                "Blocks of mirrors that were found to be wrong, and thrown away.",
+            ),
+        };
+        let (held, demand, bytes) = Default::default();
+        Self { config, held, demand, bytes, store, meters }
+    }
+
+    pub fn of(&self, source: SourceId) -> Option<Arc<Mirror>> {
+        self.held.load().get(&source).cloned()
+    }
+
+    pub fn note_demand(&self, source: SourceId, keys: u64) {
+        if let Some(count) = self.demand.read().get(&source) {
+            count.fetch_add(keys, Relaxed);
+            return;
+        }
+        self.demand.write().entry(source).or_default().fetch_add(keys, Relaxed);
+    }
+
+    /// How many more bytes the mirrors may take.
+    fn room(&self) -> usize {
+        self.config.memory.saturating_sub(self.bytes.load(Relaxed))
+    }
+
+    /// Accounts for a copy that has gone from one [`Copy::size`] to another.
+    fn account(&self, before: copy::Size, after: copy::Size) {
+        if before != after {
+            let growth = after.bytes.wrapping_sub(before.bytes);
+            let bytes = self.bytes.fetch_add(growth, Relaxed).wrapping_add(growth);
+            self.store.lend_cache(bytes);
+            self.meters.bytes.set(bytes as f64);
+            self.meters.missing.add(after.missing as f64 - before.missing as f64);
+        }
+    }
+}
+
+impl Shards {
+    pub(super) fn start_mirrors(&self) {
+        self.answer_probes();
+        self.answer_seeders();
+        self.start_surveys();
+    }
+
+    /// How many other nodes a lookup of this many keys calls, on average.
+    pub fn calls_for(&self, source: SourceId, keys: usize) -> f32 {
+        let without = || self.0.cover().calls_for(keys);
+        match self.0.mirrors.held.load().get(&source) {
+            Some(mirror) if mirror.copy.read().is_mostly_there() => match mirror.layout.slices {
+                1 => 0.0,
+                _ => mirror.layout.calls_for(keys).min(without()),
+            },
+            _ => without(),
+        }
+    }
+}

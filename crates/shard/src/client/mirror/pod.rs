@@ -1,0 +1,106 @@
+//! Who mirrors which slice of a source. It does no I/O.
+//!
+//! The nodes of a zone stand in a line, by id, and take the slices in turn. Each run of as many
+//! nodes as there are slices is a *pod*. Zones too small for a pod share one line.
+//!
+//! Nodes that are down keep their places, so that a failure moves nobody's slice. Two nodes that
+//! disagree about any of this only cost each other a call.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use tributary_epoch::{Member, Membership, NodeId};
+
+/// How many mirrors are seeded from one.
+const FAN_OUT: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pod {
+    pub own: usize,
+    /// For each slice, its holder in this pod and then a stand-in from another.
+    holders: Vec<SmallVec<[NodeId; 2]>>,
+    /// Whom to seed from, unless it is to be the shards. Following these never leads in a circle.
+    pub donor: Option<NodeId>,
+}
+
+impl Pod {
+    /// `None` if `me` is no longer a member.
+    pub fn new(membership: &Membership, me: NodeId, slices: usize) -> Option<Pod> {
+        let mut zones = BTreeMap::<&str, usize>::new();
+        membership.nodes().for_each(|node| *zones.entry(&node.zone).or_default() += 1);
+        // Were every zone a line of its own, each would be seeded from the shards.
+        let line_of = |node| Self::line_of(node, &zones, slices.max(FAN_OUT));
+        let ours = line_of(membership.node(me)?);
+        let line: Vec<_> =
+            membership.nodes().filter(|it| line_of(it) == ours).map(|it| it.id).collect();
+        let rank = line.binary_search(&me).ok()?;
+        let (pod, own) = (rank / slices, rank % slices);
+        let holders = |slice: usize| -> SmallVec<_> {
+            // The last pod may lack some slices, and borrows those from the one before.
+            let pods = (line.len() + slices - 1 - slice) / slices;
+            let near = pod.min(pods.saturating_sub(1));
+            // Each member has another stand-in, so that a dead node's load is spread.
+            let other = (pods > 1).then(|| (near + 1 + own % (pods - 1)) % pods);
+            let pods = [near].into_iter().chain(other);
+            pods.filter_map(|pod| line.get(pod * slices + slice).copied()).collect()
+        };
+        let donor = pod.checked_sub(1).map(|before| line[before / FAN_OUT * slices + own]);
+        Some(Pod { own, holders: (0..slices).map(holders).collect(), donor })
+    }
+
+    fn line_of<'a>(
+        node: &'a Member,
+        zones: &BTreeMap<&str, usize>,
+        least: usize,
+    ) -> Option<&'a str> {
+        (zones[&*node.zone] >= least).then_some(&node.zone)
+    }
+
+    pub fn holders(&self, slice: usize) -> &[NodeId] {
+        &self.holders[slice]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tributary_epoch::{Amendment, NodeState};
+
+    use super::*;
+
+    fn membership(nodes: u32, zones: u32) -> Membership {
+        let mut membership = Membership::default();
+        for id in (1..=nodes).map(NodeId) {
+            let (address, zone) = (format!("n:{}", id.0).into(), format!("z{}", id.0 % zones));
+            let member = Member { id, address, zone, state: NodeState::Up, draining: false };
+            membership.amend(&Amendment::Member(member));
+        }
+        membership
+    }
+
+    #[test]
+    fn a_pod_has_every_slice_in_its_zone_and_no_node_serves_many_others() {
+        for (nodes, zones, slices) in [(400, 1, 12), (100, 3, 12), (40, 40, 3), (9, 2, 1)] {
+            let membership = membership(nodes, zones);
+            let pod = |id| Pod::new(&membership, id, slices).unwrap();
+            let (mut callers, mut seeded) = (BTreeMap::<_, BTreeSet<_>>::new(), 0);
+            for me in membership.nodes() {
+                let ours = pod(me.id);
+                for slice in 0..slices {
+                    for holder in ours.holders(slice) {
+                        assert_eq!(pod(*holder).own, slice);
+                        assert!(
+                            zones == nodes || membership.node(*holder).unwrap().zone == me.zone
+                        );
+                    }
+                    callers.entry(ours.holders(slice)[0]).or_default().insert(me.id);
+                }
+                assert!(ours.donor.is_none_or(|it| it < me.id && pod(it).own == ours.own));
+                seeded += usize::from(ours.donor.is_none());
+            }
+            assert!(callers.values().all(|callers| callers.len() < 2 * slices));
+            assert!(seeded <= slices * 3);
+        }
+    }
+}

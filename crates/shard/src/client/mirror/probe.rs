@@ -1,0 +1,190 @@
+//! Reading mirrors: this node's own, and for other slices its pod's.
+//!
+//! Invariant: whatever a mirror answers comes with its label, and whatever none answers promptly is
+//! left for the shards.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout};
+use tributary_epoch::Epoch;
+use tributary_host::{self as host, Address, Responder};
+use tributary_schema::{SourceId, Window};
+use tributary_value::key;
+
+use super::Mirror;
+use super::copy::{Edits, Unanswered};
+use crate::client::Client;
+use crate::{KeyRange, Lane, Shards};
+
+/// A mirror that is further from the epoch than this would cost more to roll than it saves.
+const MOST_ROLLED: u64 = 256;
+
+#[derive(Serialize, Deserialize)]
+struct Probe {
+    source: SourceId,
+    epoch: Epoch,
+    ranges: Vec<KeyRange>,
+    lane: Lane,
+}
+
+impl host::Message for Probe {
+    const NAME: &str = "mirror.probe";
+    const LANE: host::Lane = host::Lane::Reads;
+}
+
+impl host::Request for Probe {
+    /// The label, the windows, and the positions of those that are not answers.
+    type Response = Option<(Epoch, Vec<Window>, Vec<usize>)>;
+}
+
+/// What mirrors have made of some ranges.
+pub struct Probed {
+    pub windows: Vec<Window>,
+    /// The positions of the windows that were filled in at another epoch, each with its label.
+    pub elsewhen: Vec<(usize, Epoch)>,
+    /// And of those that were not filled in.
+    pub open: SmallVec<[usize; 8]>,
+}
+
+impl Client {
+    /// Asks this node's own slice.
+    pub(in crate::client) fn probe(
+        &self,
+        mirror: &Mirror,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+        lane: Lane,
+    ) -> Probed {
+        let mut windows: Vec<_> = ranges.iter().map(|_| Window::default()).collect();
+        let (label, open) = self.read_copy(mirror, epoch, ranges, &mut windows, lane);
+        let answered = (0..ranges.len()).filter(|slot| open.binary_search(slot).is_err());
+        let elsewhen =
+            if label == epoch { Vec::new() } else { answered.map(|it| (it, label)).collect() };
+        Probed { windows, elsewhen, open }
+    }
+
+    /// Returns the label, and the positions of the windows that it did not fill in, in order.
+    fn read_copy(
+        &self,
+        mirror: &Mirror,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+        windows: &mut [Window],
+        lane: Lane,
+    ) -> (Epoch, SmallVec<[usize; 8]>) {
+        let hashes: SmallVec<[u32; 64]> = ranges.iter().map(hash_of).collect();
+        let copy = mirror.copy.read();
+        let label = copy.label;
+        if label.0.abs_diff(epoch.0) > MOST_ROLLED {
+            return (label, (0..ranges.len()).collect());
+        }
+        let Unanswered { slots, corrupt } = copy.look_up(ranges, &hashes, windows);
+        drop(copy);
+        if !corrupt.is_empty() {
+            // The feeder may put back one that it is just editing, but only if it found that sound.
+            let blocks = corrupt.into_iter().map(|number| (number, None)).collect();
+            let mut edits = Edits { blocks, corrupt: 0 };
+            self.mirrors.meters.corrupt.add(edits.blocks.len() as u64);
+            mirror.copy.write().swap(&mut edits);
+        }
+        let answered = ranges.len() - slots.len();
+        self.mirrors.meters.lookups.add(answered as u64);
+        self.service.count_lookups(lane, answered);
+        (label, slots)
+    }
+
+    /// Asks the holders of other slices for what is still open.
+    pub(in crate::client) async fn probe_pod(
+        &self,
+        (source, mirror): (SourceId, &Mirror),
+        epoch: Epoch,
+        ranges: &[KeyRange],
+        lane: Lane,
+        probed: &mut Probed,
+    ) {
+        let mut slices = BTreeMap::<usize, Vec<usize>>::new();
+        for slot in std::mem::take(&mut probed.open) {
+            slices.entry(mirror.layout.slice_of(hash_of(&ranges[slot]))).or_default().push(slot);
+        }
+        let ask = async |(slice, slots): (&usize, &Vec<usize>)| {
+            let holder = self.holder(mirror, *slice, slots.iter().map(|slot| &ranges[*slot]))?;
+            let ranges = slots.iter().map(|slot| ranges[*slot].clone()).collect();
+            let reply = self.call_holder(&holder, Probe { source, epoch, ranges, lane }).await?;
+            (reply.1.len() == slots.len()).then_some(reply)
+        };
+        let mut asking = Vec::with_capacity(slices.len());
+        for slice in &slices {
+            asking.push(ask(slice));
+        }
+        for (slots, reply) in slices.values().zip(join_all(asking).await) {
+            let Some((label, windows, open)) = reply else {
+                probed.open.extend_from_slice(slots);
+                continue;
+            };
+            for (at, (slot, window)) in slots.iter().zip(windows).enumerate() {
+                if open.binary_search(&at).is_ok() {
+                    probed.open.push(*slot);
+                } else {
+                    probed.windows[*slot] = window;
+                    probed.elsewhen.extend((label != epoch).then_some((*slot, label)));
+                }
+            }
+        }
+    }
+
+    /// Whom to ask for some ranges of a slice. Nobody, if replicas here have them all.
+    fn holder<'a>(
+        &self,
+        mirror: &Mirror,
+        slice: usize,
+        mut ranges: impl Iterator<Item = &'a KeyRange>,
+    ) -> Option<Address> {
+        let membership = self.cluster.membership();
+        let is_here = |range| self.service.has_replica(membership.shard_of(hash_of(range)));
+        if slice == mirror.pod.own || ranges.all(is_here) {
+            return None;
+        }
+        let holders = mirror.pod.holders(slice).iter().filter(|it| membership.is_live(**it));
+        let mut holders = holders.filter_map(|holder| membership.address(*holder));
+        holders.find(|holder| !self.health.is_suspect(holder)).cloned()
+    }
+
+    async fn call_holder(
+        &self,
+        holder: &Address,
+        probe: Probe,
+    ) -> <Probe as host::Request>::Response {
+        let (sent, patience) = (Instant::now(), self.health.patience());
+        match timeout(patience, self.host.call(holder, probe, 2 * patience)).await {
+            Ok(Ok(reply)) => {
+                self.health.answered(sent.elapsed());
+                return reply;
+            }
+            Ok(Err(_)) => self.health.failed(holder),
+            Err(_) => self.health.was_late(holder),
+        }
+        None
+    }
+}
+
+fn hash_of(range: &KeyRange) -> u32 {
+    key::shard_hash_encoded(&range.key)
+}
+
+impl Shards {
+    /// A probe costs less than the task that it would take to put it off.
+    pub(super) fn answer_probes(&self) {
+        let shards = self.clone();
+        self.0.host.on_request(move |_, probe: Probe, responder: Responder<Probe>| {
+            let Probe { source, epoch, ranges, lane } = probe;
+            responder.reply(shards.0.mirrors.of(source).map(|mirror| {
+                let mut windows = vec![Window::default(); ranges.len()];
+                let (label, open) = shards.0.read_copy(&mirror, epoch, &ranges, &mut windows, lane);
+                (label, windows, open.to_vec())
+            }));
+        });
+    }
+}

@@ -1,0 +1,190 @@
+//! Getting the blocks that a mirror lacks: from another mirror if there is one, or from the shards.
+//!
+//! Mirrors seed each other down a tree. So a source is read from disk once and not once for each
+//! node, and no node has to connect to every shard.
+//!
+//! Invariant: each part of a seed is exact at an epoch of its own, from which the feeder rolls it.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tributary_epoch::Epoch;
+use tributary_host::{self as host, Address, Responder};
+use tributary_schema::{Placement, Source, SourceId};
+use tributary_value::key;
+
+use super::block::{Block, Builder};
+use super::copy::{Copy, Edits};
+use super::plan::Layout;
+use crate::client::Client;
+use crate::messages::{Answer, Question};
+use crate::{Extract, Lane, Shards};
+
+/// About what a seed takes of a thread.
+const REST: Duration = Duration::from_millis(1);
+const CALL_PATIENCE: Duration = Duration::from_secs(2);
+/// For how many surveys a donor is waited for. It may hear of the plan that much later.
+const DONOR_PATIENCE: u32 = 8;
+/// And for how many one that did not deliver is left alone.
+const DONOR_REST: u32 = 30;
+/// A seed that takes more reads of the shards than this was planned for a far smaller source.
+const MOST_PARTS: usize = 1024;
+
+pub struct Seed {
+    pub blocks: Copy,
+    /// The hashes of each part, and the epoch at which it is exact.
+    pub parts: Vec<(RangeInclusive<u32>, Epoch)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Share {
+    source: SourceId,
+    layout: Layout,
+    numbers: Range<usize>,
+}
+
+impl host::Message for Share {
+    const NAME: &str = "seed.share";
+    const LANE: host::Lane = host::Lane::Bulk;
+}
+
+impl host::Request for Share {
+    /// All of the blocks and their label, or nothing.
+    type Response = Option<(Epoch, Vec<Bytes>)>;
+}
+
+pub struct Seeder {
+    shards: Shards,
+    source: Arc<Source>,
+    layout: Layout,
+    donor_rests_until: Mutex<Instant>,
+}
+
+impl Seeder {
+    pub fn new(shards: Shards, source: Arc<Source>, layout: Layout) -> Self {
+        Self { shards, source, layout, donor_rests_until: Instant::now().into() }
+    }
+
+    /// Rests afterwards, which leaves the threads and links to others.
+    pub async fn seed(&self, numbers: Range<usize>) -> Option<Seed> {
+        let seed = match self.ask_donor(&numbers).await {
+            Some(seed) => Some(seed),
+            None => self.read_shards(numbers).await,
+        };
+        sleep(REST).await;
+        seed
+    }
+
+    fn donor(&self) -> Option<Address> {
+        let Client { mirrors, cluster, health, .. } = &*self.shards.0;
+        let (donor, membership) = (mirrors.of(self.source.id)?.pod.donor?, cluster.membership());
+        let is_ready =
+            membership.is_live(donor) && Instant::now() >= *self.donor_rests_until.lock();
+        membership.address(donor).filter(|it| is_ready && !health.needs_detour(it)).cloned()
+    }
+
+    async fn ask_donor(&self, numbers: &Range<usize>) -> Option<Seed> {
+        let (client, source, layout) = (&self.shards.0, self.source.id, self.layout);
+        let every = client.mirrors.config.survey_every;
+        let deadline = Instant::now() + DONOR_PATIENCE * every;
+        while Instant::now() < deadline {
+            let share = Share { source, layout, numbers: numbers.clone() };
+            match client.host.call(&self.donor()?, share, CALL_PATIENCE).await {
+                Ok(Some((label, blocks))) if blocks.len() == numbers.len() => {
+                    let blocks = numbers.clone().zip(blocks.iter().map(|it| Block::from(&it[..])));
+                    let parts = vec![(layout.hashes_of(numbers), label)];
+                    return Some(self.assemble(numbers, blocks, parts));
+                }
+                Ok(_) => sleep(every / 16).await,
+                Err(_) => break,
+            }
+        }
+        *self.donor_rests_until.lock() = Instant::now() + DONOR_REST * every;
+        None
+    }
+
+    async fn read_shards(&self, numbers: Range<usize>) -> Option<Seed> {
+        let (first, last) = self.layout.hashes_of(&numbers).into_inner();
+        let mut builders: BTreeMap<_, _> =
+            numbers.clone().map(|number| (number, Some(Builder::default()))).collect();
+        let (mut parts, mut next) = (Vec::new(), Some(first));
+        while let Some(from) = next.filter(|_| parts.len() < MOST_PARTS) {
+            let (label, extract) = self.shards.0.extract(&self.source, from..=last).await?;
+            if extract.is_crowded {
+                *builders.get_mut(&self.layout.block_of(from))? = None;
+            }
+            for (key, window) in &extract.keys {
+                let number = self.layout.block_of(key::shard_hash_encoded(key));
+                builders.get_mut(&number)?.iter_mut().for_each(|it| it.add(key, window));
+            }
+            parts.push((from..=extract.through, label));
+            next = (extract.through < last).then(|| extract.through + 1);
+        }
+        let finish = |it: Option<Builder>| it.filter(|_| next.is_none()).map(Builder::finish);
+        let blocks =
+            builders.into_iter().map(|(number, it)| (number, finish(it).unwrap_or_default()));
+        Some(self.assemble(&numbers, blocks, parts))
+    }
+
+    fn assemble(
+        &self,
+        numbers: &Range<usize>,
+        blocks: impl Iterator<Item = (usize, Block)>,
+        parts: Vec<(RangeInclusive<u32>, Epoch)>,
+    ) -> Seed {
+        let blocks = blocks.map(|(number, block)| (number, Some(block))).collect();
+        let mut copy = Copy::new(self.layout, numbers.clone(), Epoch::default());
+        copy.swap(&mut Edits { blocks, corrupt: 0 });
+        Seed { blocks: copy, parts }
+    }
+}
+
+impl Client {
+    /// The keys of the first of `hashes` and of some after it, with the epoch at which they are exact.
+    pub(super) async fn extract(
+        &self,
+        source: &Source,
+        hashes: RangeInclusive<u32>,
+    ) -> Option<(Epoch, Extract)> {
+        let published = self.cluster.schema().sources.get(&source.id)?.published?;
+        let epoch = self.cluster.settled().max(published);
+        let (shard, hashes) = {
+            let membership = self.cluster.membership();
+            let shard = membership.shard(membership.shard_of(*hashes.start()))?;
+            (shard.id, *hashes.start()..=*hashes.end().min(shard.hashes.end()))
+        };
+        let moment = match source.definition.placement {
+            Placement::Index => None,
+            _ => Some(self.moment(shard, epoch).ok()?),
+        };
+        // The feeder must still have the frames from an index's label on.
+        let floor = self.cluster.schema().sources.get(&source.id)?.backfilled?;
+        let floor = floor.max(self.cluster.oldest());
+        let question =
+            Question::Extract { source: source.id, moment, floor, hashes: hashes.clone() };
+        match self.fetch([(shard, question)], Lane::Uncached).await.ok()?.pop()? {
+            Answer::Extract(label, it) if hashes.contains(&it.through) => Some((label, it)),
+            _ => None,
+        }
+    }
+}
+
+impl Shards {
+    pub(super) fn answer_seeders(&self) {
+        let shards = self.clone();
+        self.0.host.on_request(move |_, share: Share, responder: Responder<Share>| {
+            let mirror = shards.0.mirrors.of(share.source).filter(|it| it.layout == share.layout);
+            responder.reply(mirror.and_then(|mirror| {
+                let copy = mirror.copy.read();
+                let block = |number| Some(Bytes::copy_from_slice(copy.block(number)?));
+                Some((copy.label, share.numbers.map(block).collect::<Option<_>>()?))
+            }));
+        });
+    }
+}

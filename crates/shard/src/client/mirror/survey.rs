@@ -1,0 +1,256 @@
+//! Agreeing on what to mirror.
+//!
+//! The live nodes form a tree by id. Each tells its parent what it and those below it have been
+//! looking up, and gets the plan in return. The root makes the plan. So no node hears from more than
+//! a few others, and none of this needs the sequencer.
+//!
+//! Invariant: a node that cannot reach its parent keeps the plan that it has. One with an old plan,
+//! or none, is only slower.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tributary_epoch::Epoch;
+use tributary_host::{self as host, AbortHandle, Address, Responder};
+use tributary_schema::{Source, SourceId};
+
+use super::Mirror;
+use super::block::Builder;
+use super::copy::{Copy, weight};
+use super::feed::Feeder;
+use super::plan::{Fleet, Layout, Plan, Usage};
+use super::pod::Pod;
+use crate::Shards;
+
+const CHILDREN: usize = 8;
+/// More levels than any cluster's tree has, with some to spare.
+const DEPTH: u64 = 8;
+/// Lookups are remembered for about this many surveys, so that a lull drops no mirror.
+const LOOKUP_MEMORY: f64 = 64.0;
+/// Changes for fewer, so that a bulk load soon does.
+const CHANGE_MEMORY: f64 = 4.0;
+/// Below this many lookups a second, a source is forgotten.
+const FORGOTTEN: f64 = 0.001;
+/// The size of a source that is not mirrored is measured again after this many surveys.
+const SAMPLE_EVERY: u64 = 64;
+/// What a notice for a whole source counts as: the least number of keys that causes one.
+const BULK_KEYS: f64 = 1024.0;
+/// The usual length of a batch, by which calls are priced.
+const BATCH: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Demand {
+    keys: Vec<(SourceId, u64)>,
+    /// For a parent that has restarted, lest it take everyone's mirrors away.
+    plan: Option<Arc<Plan>>,
+}
+
+impl host::Message for Demand {
+    const NAME: &str = "seed.survey";
+    const LANE: host::Lane = host::Lane::Data;
+}
+
+impl host::Request for Demand {
+    /// `None` from a node that has only just started.
+    type Response = Option<Arc<Plan>>;
+}
+
+struct Surveyor {
+    shards: Shards,
+    plan: Arc<Mutex<Option<Arc<Plan>>>>,
+    feeders: BTreeMap<SourceId, AbortHandle>,
+    /// Empty but at the root.
+    usages: BTreeMap<SourceId, Usage>,
+    /// How many surveys this node has made as the root, and after how many it may change the plan.
+    rounds: u64,
+    first_decision: u64,
+    /// When the last survey was.
+    last: (Instant, Epoch),
+}
+
+impl Shards {
+    pub(super) fn start_surveys(&self) {
+        let plan = Arc::<Mutex<Option<Arc<Plan>>>>::default();
+        let (shards, known) = (self.clone(), plan.clone());
+        self.0.host.on_request(move |_, Demand { keys, plan }, responder: Responder<Demand>| {
+            keys.into_iter().for_each(|(id, keys)| shards.0.mirrors.note_demand(id, keys));
+            let mut known = known.lock();
+            *known = known.take().or(plan);
+            responder.reply(known.clone());
+        });
+        let (feeders, usages, rounds, first_decision) = Default::default();
+        let last = (Instant::now(), self.0.cluster.newest());
+        self.0.host.spawn(
+            Surveyor { shards: self.clone(), plan, feeders, usages, rounds, first_decision, last }
+                .run(),
+        );
+    }
+}
+
+impl Surveyor {
+    async fn run(mut self) {
+        let shards = self.shards.clone();
+        loop {
+            sleep(shards.0.mirrors.config.survey_every).await;
+            if !shards.0.cluster.catalog().sources.is_empty()
+                && let Some(plan) = self.survey().await
+            {
+                *self.plan.lock() = Some(plan);
+            }
+            let plan = self.plan.lock().clone();
+            self.follow(&plan.unwrap_or_default());
+        }
+    }
+
+    async fn survey(&mut self) -> Option<Arc<Plan>> {
+        let client = self.shards.0.clone();
+        let demand = std::mem::take(&mut *client.mirrors.demand.write());
+        let demand: BTreeMap<_, _> =
+            demand.into_iter().map(|(id, it)| (id, it.into_inner())).collect();
+        let Some(parent) = self.parent() else { return self.decide(demand).await.map(Arc::new) };
+        (self.usages, self.rounds) = Default::default();
+        self.last = (Instant::now(), client.cluster.newest());
+        let patience = client.mirrors.config.survey_every;
+        let demand = Demand { keys: demand.into_iter().collect(), plan: self.plan.lock().clone() };
+        client.host.call(&parent, demand, patience).await.ok()?
+    }
+
+    fn parent(&self) -> Option<Address> {
+        let (cluster, membership) = (&self.shards.0.cluster, self.shards.0.cluster.membership());
+        let live = membership.live_nodes();
+        let rank = live.partition_point(|node| *node < cluster.node_id());
+        membership.address(live[rank.checked_sub(1)? / CHILDREN]).cloned()
+    }
+
+    async fn decide(&mut self, demand: BTreeMap<SourceId, u64>) -> Option<Plan> {
+        let current = self.plan.lock().clone().unwrap_or_default();
+        let is_inherited = current.keys().any(|id| !self.usages.contains_key(id));
+        if self.rounds == 0 || is_inherited && self.rounds < self.first_decision {
+            // A new root has yet to hear from the bottom of the tree.
+            self.first_decision = self.rounds + if is_inherited { DEPTH } else { 2 };
+        }
+        self.measure_rates(&demand, &current);
+        self.measure_sizes().await;
+        self.rounds += 1;
+        if self.rounds <= self.first_decision {
+            return None;
+        }
+        let (client, membership) = (&self.shards.0, self.shards.0.cluster.membership());
+        let nodes = membership.nodes().len();
+        let fleet = Fleet {
+            nodes,
+            most_slices: nodes / membership.replication_factor().max(1),
+            calls_each: f64::from(client.cover().calls_for(BATCH)) / BATCH as f64,
+            memory: client.mirrors.config.memory.max(1),
+        };
+        let catalog = client.cluster.catalog();
+        let measured =
+            self.usages.iter().filter(|(id, it)| it.bytes > 0 && catalog.sources.contains_key(id));
+        Some(fleet.plan(&measured.map(|(id, usage)| (*id, *usage)).collect(), &current))
+    }
+
+    fn measure_rates(&mut self, demand: &BTreeMap<SourceId, u64>, current: &Plan) {
+        let cluster = &self.shards.0.cluster;
+        let (then, after) = std::mem::replace(&mut self.last, (Instant::now(), cluster.newest()));
+        let seconds = then.elapsed().as_secs_f64();
+        let mut changes = BTreeMap::<SourceId, f64>::new();
+        demand.keys().chain(current.keys()).for_each(|id| _ = self.usages.entry(*id).or_default());
+        let epochs = (after.0 + 1..=self.last.1.0).filter(|_| !self.usages.is_empty());
+        for frame in epochs.filter_map(|epoch| cluster.frame(Epoch(epoch)).ok()) {
+            for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {
+                let keys = if notice.hash().is_some() { 1.0 } else { BULK_KEYS };
+                *changes.entry(notice.source()).or_default() += keys;
+            }
+        }
+        let catalog = cluster.catalog();
+        self.usages.retain(|id, usage| {
+            let lookups = demand.get(id).map_or(0.0, |keys| *keys as f64 / seconds);
+            // Rising at once lets a cold cluster get its mirrors when it needs them most.
+            usage.lookups = lookups.max(usage.lookups * (1.0 - 1.0 / LOOKUP_MEMORY));
+            usage.changes +=
+                (changes.get(id).unwrap_or(&0.0) / seconds - usage.changes) / CHANGE_MEMORY;
+            catalog.sources.contains_key(id) && usage.lookups > FORGOTTEN
+                || current.contains_key(id)
+        });
+    }
+
+    async fn measure_sizes(&mut self) {
+        let (client, catalog) = (self.shards.0.clone(), self.shards.0.cluster.catalog());
+        for (id, usage) in &mut self.usages {
+            let is_due =
+                usage.bytes == 0 || (self.rounds + u64::from(id.0)).is_multiple_of(SAMPLE_EVERY);
+            let bytes = match (client.mirrors.of(*id), catalog.sources.get(id)) {
+                (Some(mirror), _) if !is_due || mirror.copy.read().is_mostly_there() => {
+                    mirror.copy.read().estimate()
+                }
+                (_, Some(source)) if is_due => sample(&self.shards, source).await,
+                _ => None,
+            };
+            usage.bytes = bytes.unwrap_or(usage.bytes);
+        }
+    }
+
+    /// Starts and stops mirrors to match the plan, and brings their pods up to date.
+    fn follow(&mut self, plan: &Plan) {
+        let shards = self.shards.clone();
+        let (mirrors, cluster) = (&shards.0.mirrors, &shards.0.cluster);
+        let (membership, schema) = (cluster.membership(), cluster.schema());
+        let (mut held, mut feeders) = (FxHashMap::default(), BTreeMap::new());
+        for (id, layout) in plan.iter().filter(|(_, it)| it.may_fit(mirrors.config.memory)) {
+            let source =
+                schema.catalog.sources.get(id).filter(|_| schema.published(&[*id]).is_some());
+            let pod = Pod::new(&membership, cluster.node_id(), layout.slices);
+            let Some((source, pod)) = source.zip(pod) else { continue };
+            let old = mirrors.of(*id).filter(|it| (it.layout, it.pod.own) == (*layout, pod.own));
+            let (copy, feeder) =
+                match old.and_then(|it| Some((it.copy.clone(), self.feeders.remove(id)?))) {
+                    Some(running) => running,
+                    None => self.start(source, *layout, pod.own),
+                };
+            held.insert(*id, Arc::new(Mirror { layout: *layout, pod, copy }));
+            feeders.insert(*id, feeder);
+        }
+        let (old, stopped) =
+            (mirrors.held.swap(Arc::new(held)), std::mem::replace(&mut self.feeders, feeders));
+        stopped.values().for_each(AbortHandle::abort);
+        if !stopped.is_empty() {
+            // Freeing a million blocks must not fall to whichever reader lets go of them last.
+            let (host, every) = (shards.0.host.clone(), mirrors.config.survey_every);
+            shards.0.host.spawn(async move {
+                sleep(every).await;
+                host.blocking(move || drop(old)).await;
+            });
+        }
+    }
+
+    fn start(
+        &self,
+        source: &Arc<Source>,
+        layout: Layout,
+        slice: usize,
+    ) -> (Arc<RwLock<Copy>>, AbortHandle) {
+        let copy = Copy::new(layout, layout.blocks_of(slice), self.shards.0.cluster.newest());
+        let copy = Arc::new(RwLock::new(copy));
+        let feeder = Feeder::new(self.shards.clone(), source.clone(), layout, copy.clone());
+        (copy, self.shards.0.host.spawn(async move { _ = feeder.run().await }))
+    }
+}
+
+/// What a mirror of the whole source would take, judging by a few thousand of its rows.
+async fn sample(shards: &Shards, source: &Source) -> Option<usize> {
+    const PLACES: u32 = 4;
+    let (mut bytes, mut hashes) = (0, 0.0);
+    for first in (0..PLACES).map(|place| place * (u32::MAX / PLACES + 1)) {
+        let (_, extract) = shards.0.extract(source, first..=u32::MAX).await?;
+        let mut builder = Builder::default();
+        extract.keys.iter().for_each(|(key, window)| builder.add(key, window));
+        bytes += builder.len();
+        hashes += f64::from(extract.through - first) + 1.0;
+    }
+    // Each block also has a pointer and a checksum.
+    Some((weight(bytes + bytes / 16) as f64 * 2f64.powi(32) / hashes) as usize)
+}
