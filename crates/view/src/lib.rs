@@ -83,6 +83,8 @@ pub struct Published {
     published: Epoch,
     /// How many fields each row of a page has.
     width: usize,
+    /// The argument that names the shard where its fills start.
+    start: Option<usize>,
     fill_cost: FillCost,
     upkeep: Upkeep,
     hits: Counter,
@@ -99,6 +101,7 @@ impl Published {
         Self {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
+            start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
             hits,

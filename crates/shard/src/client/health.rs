@@ -58,10 +58,14 @@ impl Health {
         self.usual_micros.store(sum / SMOOTHING, Relaxed);
     }
 
-    /// The peer outlasted [`patience`](Self::patience). One stall costs it only a moment's calls,
+    /// The peer outlasted [`patience`](Self::patience), which counts as a usual wait too, or that
+    /// could never grow past a network that has become slower. One stall costs it only a moment's calls,
     /// but each time that it is late again as soon as it is asked, it is left alone for longer.
     pub fn was_late(&self, peer: &Address) {
         let (now, patience) = (Instant::now(), self.patience());
+        if !self.is_suspect(peer) {
+            self.answered(patience);
+        }
         self.amend(peer, |record| {
             if now >= record.suspect_until {
                 let is_repeat = now - record.suspect_until <= record.penalty + 2 * patience;

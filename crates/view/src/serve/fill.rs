@@ -108,7 +108,7 @@ impl Views {
         let fresh = self.freshness_for(request, epoch);
         loop {
             if epoch > self.0.residents.done() && self.0.residents.contains(key) {
-                self.0.inbox.wait_done(epoch).await;
+                self.is_done_soon(epoch).await;
             }
             if let Some(parked) = self.0.residents.parked(key)
                 && let Some((epoch, page)) = Box::pin(self.0.inbox.wake(parked, fresh)).await

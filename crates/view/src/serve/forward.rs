@@ -1,5 +1,8 @@
 //! Asking a key's owner, and answering for the keys that this node owns.
 //!
+//! A slow key must not be filled by every gateway that wants it, and a slow node must not hold up
+//! anyone. So an owner that needs time says so at once, and is asked again with more patience.
+//!
 //! Invariant: a reader that an owner fails, by silence or refusal, fills the key itself.
 
 use std::pin::pin;
@@ -10,17 +13,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flights, Role};
-use tributary_host::{Address, Counter, Lane, Message, Metrics, Responder};
+use tributary_host::{Address, CallError, Counter, Lane, Message, Metrics, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlResult, SqlState, row};
 
 use super::Answer;
-use super::handover::Handover;
+use super::owners::{Handover, Home};
 use crate::policy::POPULAR;
 use crate::resident::Key;
 use crate::{At, Formats, Request, Served, Views};
 
-/// After this long, a reader stops waiting for the owner and fills the key itself.
+/// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// The owner carries on with the fill for this long.
 const LONGEST_FILL: Duration = Duration::from_secs(2);
@@ -33,6 +36,17 @@ struct Ask {
     args: Vec<u8>,
     formats: Formats,
     at: At,
+    /// The owner answers within this, if only to say that it is [`Busy`](Outcome::Busy).
+    within: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Outcome {
+    Answered(SqlResult<Reply>),
+    /// It goes on filling the key.
+    Busy,
+    /// The caller must fill the key itself.
+    Declined,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,8 +65,7 @@ impl Message for Ask {
 }
 
 impl tributary_host::Request for Ask {
-    /// `None` tells the caller to fill the key itself.
-    type Response = Option<SqlResult<Reply>>;
+    type Response = Outcome;
 }
 
 pub struct Forwarding {
@@ -110,7 +123,7 @@ impl Views {
         };
         // The first flight may have left before this read began, but the second cannot have.
         for _ in 0..if reads >= POPULAR { 2 } else { 0 } {
-            let owner = self.other_owner(key)?;
+            let owner = self.other_owner(request, key)?;
             match self.0.forwarding.flights.join(key) {
                 Role::Follower(follower) => {
                     if let Some((_, reply)) = follower.wait(suits).await {
@@ -125,13 +138,13 @@ impl Views {
                 }
             }
         }
-        self.call(&self.other_owner(key)?, request, key, epoch).await
+        self.call(&self.other_owner(request, key)?, request, key, epoch).await
     }
 
     /// The key's owner, if that is another node and is answering.
-    fn other_owner(&self, key: &Key) -> Option<Address> {
+    fn other_owner(&self, request: &Request, key: &Key) -> Option<Address> {
         let membership = self.0.cluster.membership();
-        let owner = self.0.forwarding.handover.owner(&membership, key.hash)?;
+        let owner = self.0.forwarding.handover.owner(&membership, Home::of(request, key))?;
         let address = membership.address(owner).filter(|_| owner != self.0.cluster.node_id())?;
         (!self.0.shards.health().is_suspect(address)).then(|| address.clone())
     }
@@ -147,16 +160,26 @@ impl Views {
         let epoch = epoch.max(self.0.cluster.settled());
         let at =
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
-        let ask = Ask { cache, args: key.args.to_vec(), formats, at };
-        let (health, sent) = (self.0.shards.health(), Instant::now());
-        let reply = self.0.host.call(owner, ask, PATIENCE).await;
-        let reply = reply.inspect_err(|_| health.failed(owner)).ok().flatten();
-        match &reply {
-            Some(Ok(Reply { was_resident: true, .. })) => health.answered(sent.elapsed()),
-            Some(_) => {}
-            None => self.0.forwarding.unanswered.increment(),
+        let health = self.0.shards.health();
+        for patience in [health.patience(), PATIENCE] {
+            let ask = Ask { cache, args: key.args.to_vec(), formats, at, within: patience / 2 };
+            let sent = Instant::now();
+            match self.0.host.call(owner, ask, patience).await {
+                Ok(Outcome::Answered(reply)) => {
+                    if reply.as_ref().is_ok_and(|reply| reply.was_resident) {
+                        health.answered(sent.elapsed());
+                    }
+                    return Some(reply);
+                }
+                Ok(Outcome::Busy) => continue,
+                Ok(Outcome::Declined) => {}
+                Err(CallError::TimedOut) => health.was_late(owner),
+                Err(CallError::NotDelivered | CallError::Lost) => health.failed(owner),
+            }
+            break;
         }
-        reply
+        self.0.forwarding.unanswered.increment();
+        None
     }
 
     pub(crate) fn answer_peers(&self) {
@@ -167,16 +190,19 @@ impl Views {
     fn answer_peer(&self, ask: Ask, responder: Responder<Ask>) {
         let cache = self.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
         let Some((cache, args)) = cache.filter(|(c, args)| c.accepts(args)) else {
-            return responder.reply(None);
+            return responder.reply(Outcome::Declined);
         };
-        let Ask { formats, at, .. } = ask;
+        let Ask { formats, at, within, .. } = ask;
         let request = Request { cache: &cache, args: &args, formats, at };
         let (key, epoch) = (Key::new(&cache, &args), self.epoch_for(&request));
         let (mut out, as_of) = (BytesMut::new(), self.freshness_for(&request, epoch));
         if let Some(served) = self.0.residents.read(&request, &key, epoch, &mut out) {
             return responder.reply(reply(Ok(Answer { served, was_resident: true }), as_of, out));
         }
-        self.0.policy.record(key.hash);
+        // A caller that asks again has been counted.
+        if within < PATIENCE / 2 {
+            self.0.policy.record(key.hash);
+        }
         let views = self.clone();
         self.0.host.spawn(async move {
             let request = Request { cache: &cache, args: &args, formats, at };
@@ -184,9 +210,8 @@ impl Views {
                 let answer = views.read_here(&request, &key, epoch, &mut out).await;
                 reply(answer, as_of, out)
             });
-            // Declining in time tells the caller that only this key is slow, and not this node.
-            let Ok(reply) = timeout(PATIENCE * 3 / 4, &mut reading).await else {
-                responder.reply(None);
+            let Ok(reply) = timeout(within, &mut reading).await else {
+                responder.reply(Outcome::Busy);
                 // Were the fill dropped, a slow key would never be resident at its owner.
                 return drop(timeout(LONGEST_FILL, reading).await);
             };
@@ -196,10 +221,12 @@ impl Views {
 }
 
 /// A refusal may be this node's alone, if it is cut off or overloaded, so the caller tries too.
-fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut) -> Option<SqlResult<Reply>> {
+fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut) -> Outcome {
     match answer {
-        Err(error) => (error.state != SqlState::REFUSED).then_some(Err(error)),
-        Ok(Answer { served, was_resident }) => (rows.len() <= MOST_BYTES)
-            .then(|| Ok(Reply { served, as_of, was_resident, rows: rows.freeze() })),
+        Err(error) if error.state != SqlState::REFUSED => Outcome::Answered(Err(error)),
+        Ok(Answer { served, was_resident }) if rows.len() <= MOST_BYTES => {
+            Outcome::Answered(Ok(Reply { served, as_of, was_resident, rows: rows.freeze() }))
+        }
+        _ => Outcome::Declined,
     }
 }

@@ -6,10 +6,11 @@
 mod budget;
 mod fill;
 mod forward;
-mod handover;
 mod list;
+mod owners;
 
 use bytes::BytesMut;
+use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_value::SqlResult;
 
@@ -17,6 +18,7 @@ pub use self::budget::FillBudget;
 pub use self::fill::{FillFlight, Fills};
 pub use self::forward::Forwarding;
 pub use self::list::parts;
+pub use self::owners::start_of;
 use crate::resident::Key;
 use crate::{At, Request, Served, Views};
 
@@ -51,7 +53,7 @@ impl Views {
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
         let key = Key::new(request.cache, request.args);
-        if self.0.residents.contains(&key) {
+        if self.0.residents.contains(&key) && self.is_done_soon(epoch).await {
             return self.read_here(request, &key, epoch, out).await;
         }
         let reads = self.0.policy.record(key.hash);
@@ -59,6 +61,17 @@ impl Views {
             Some(answer) => answer,
             None => self.read_here(request, &key, epoch, out).await,
         }
+    }
+
+    /// Whether resident results show `epoch`, after a wait no longer than asking another node takes.
+    /// An epoch that has settled without this node is not waited for at all.
+    async fn is_done_soon(&self, epoch: Epoch) -> bool {
+        let done = self.0.residents.done();
+        if epoch <= done || self.0.cluster.settled() > done {
+            return epoch <= done;
+        }
+        let patience = self.0.shards.health().patience();
+        Box::pin(timeout(patience, self.0.inbox.wait_done(epoch))).await.is_ok()
     }
 
     /// The earliest epoch at which a request may be answered.

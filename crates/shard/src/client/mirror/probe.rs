@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_host::{self as host, Address, Responder};
+use tributary_host::{self as host, Address, CallError, Responder};
 use tributary_schema::{SourceId, Window};
 use tributary_value::key;
 
@@ -158,13 +158,13 @@ impl Client {
         probe: Probe,
     ) -> <Probe as host::Request>::Response {
         let (sent, patience) = (Instant::now(), self.health.patience());
-        match timeout(patience, self.host.call(holder, probe, 2 * patience)).await {
-            Ok(Ok(reply)) => {
+        match self.host.call(holder, probe, patience).await {
+            Ok(reply) => {
                 self.health.answered(sent.elapsed());
                 return reply;
             }
-            Ok(Err(_)) => self.health.failed(holder),
-            Err(_) => self.health.was_late(holder),
+            Err(CallError::TimedOut) => self.health.was_late(holder),
+            Err(CallError::NotDelivered | CallError::Lost) => self.health.failed(holder),
         }
         None
     }

@@ -1,0 +1,180 @@
+//! Which node owns a key of a cache.
+//!
+//! If a key's fill starts at one shard, such as the user's follows, its owner is a replica of that
+//! shard. The rest of the fill is in mirrors, so a miss makes one call outside its gateway's pod.
+//! Other keys are hashed over the whole cluster. So are those of a node that is down, since the few
+//! that share its shards have enough to do.
+//!
+//! A node that has just come up is cold, and those that stood in for it are warm. Sending it all of
+//! its keys at once would make each of them miss in the same second, so it gets a few at a time.
+//! One that is still recovering gets none. Its replicas cannot answer, and it is busy.
+//!
+//! Every node works this out by itself, since two that disagree about an owner only cost a fill.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use tokio::time::Instant;
+use tributary_epoch::{Membership, NodeId, NodeState};
+use tributary_schema::{Cache, Operator, Placement, Plan, Scan};
+use tributary_value::{Expr, Value, key};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::resident::Key;
+use crate::{Request, Views};
+
+const RAMP: Duration = Duration::from_secs(10);
+
+/// What decides a key's owner.
+#[derive(Clone, Copy)]
+pub struct Home {
+    hash: u64,
+    /// The shard hash at which its fill starts.
+    start: Option<u32>,
+}
+
+impl Home {
+    pub fn of(request: &Request, key: &Key) -> Self {
+        let start = request.cache.start.map(|param| match &request.args[param] {
+            Value::Array(elements) if elements.len() == 1 => key::shard_hash(&elements[0]),
+            value => key::shard_hash(value),
+        });
+        Self { hash: key.hash, start }
+    }
+
+    fn owner(self, membership: &Membership) -> Option<NodeId> {
+        let shard = self.start.and_then(|hash| membership.shard(membership.shard_of(hash)));
+        let replicas = shard.into_iter().flat_map(|shard| &shard.replication.replicas);
+        let draw = |node: &&NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), self.hash);
+        let replica = replicas.max_by_key(draw).copied().filter(|node| membership.is_live(*node));
+        replica.or_else(|| membership.owner(self.hash))
+    }
+}
+
+/// The argument that names the shard where a cache's fills start, if nothing else tells its keys
+/// apart. Otherwise a few values, such as tenants, might put all of its results on a few nodes.
+pub fn start_of(cache: &Cache) -> Option<usize> {
+    let Plan { body, ranking, decorations, list, .. } = &cache.plan;
+    let bounds = [&ranking.limit, &ranking.offset];
+    let is_bound = |param: &usize| bounds.contains(&&Some(Expr::Param(*param)));
+    let mut params = (0..cache.query.params.len()).filter(|param| !is_bound(param));
+    let param = params.next().filter(|_| params.next().is_none())?;
+    let scan = first_scan(body).or(decorations.first())?;
+    let is_keyed = *list == Some(param) || scan.key.first() == Some(&Expr::Param(param));
+    (is_keyed && scan.source.definition.placement != Placement::Scattered).then_some(param)
+}
+
+fn first_scan(operator: &Operator) -> Option<&Scan> {
+    match operator {
+        Operator::Scan(scan) => Some(scan),
+        Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => None,
+        Operator::Join(join) => first_scan(&join.left).or_else(|| first_scan(&join.right)),
+        Operator::Union { inputs } => inputs.iter().find_map(first_scan),
+        Operator::Map { input, .. }
+        | Operator::Aggregate { input, .. }
+        | Operator::First { input, .. }
+        | Operator::Top { input, .. } => first_scan(input),
+    }
+}
+
+/// The membership from before the latest node came up, and when that was.
+#[derive(Default)]
+pub struct Handover(ArcSwapOption<(Arc<Membership>, Instant)>);
+
+impl Handover {
+    pub fn owner(&self, membership: &Membership, home: Home) -> Option<NodeId> {
+        let owner = home.owner(membership).filter(|node| is_up(membership, *node));
+        let stand_in = self.0.load().as_deref().and_then(|(before, since)| {
+            let share = f64::from((home.hash >> 24) as u16) / f64::from(u16::MAX);
+            let has_moved = owner.is_some() && since.elapsed() >= RAMP.mul_f64(share);
+            if has_moved { None } else { home.owner(before) }
+        });
+        stand_in.filter(|node| is_up(membership, *node)).or(owner)
+    }
+}
+
+fn is_up(membership: &Membership, node: NodeId) -> bool {
+    membership.node(node).is_some_and(|member| member.state == NodeState::Up)
+}
+
+fn is_any_recovering(membership: &Membership) -> bool {
+    membership.live_nodes().iter().any(|node| !is_up(membership, *node))
+}
+
+impl Views {
+    pub(crate) async fn hand_over_keys(self) {
+        let Handover(ramp) = &self.0.forwarding.handover;
+        let mut memberships = self.0.cluster.watch_membership();
+        let mut before = memberships.borrow_and_update().clone();
+        loop {
+            let since = ramp.load().as_deref().map(|(_, since)| *since);
+            let end = since.unwrap_or_else(Instant::now) + RAMP;
+            let may_end = since.is_some() && !is_any_recovering(&before);
+            tokio::select! {
+                biased;
+                changed = memberships.changed() => if changed.is_err() { return },
+                () = tokio::time::sleep_until(end), if may_end => ramp.store(None),
+            }
+            let now = memberships.borrow_and_update().clone();
+            let is_new = |node: &NodeId| {
+                !before.is_live(*node) || is_up(&now, *node) && !is_up(&before, *node)
+            };
+            if now.live_nodes().iter().any(is_new) {
+                // Those who stood in during a recovery go on doing so.
+                let earlier = ramp.load_full().filter(|_| is_any_recovering(&before));
+                let stand_ins = earlier.map_or(before, |ramp| ramp.0.clone());
+                ramp.store(Some(Arc::new((stand_ins, Instant::now()))));
+            }
+            before = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_epoch::{Amendment, Member};
+
+    use super::*;
+
+    fn membership(nodes: u32) -> Membership {
+        let mut membership = Membership::default();
+        for id in (1..=nodes).map(NodeId) {
+            let (address, zone) = (format!("n:{}", id.0).into(), String::new());
+            let member = Member { id, address, zone, state: NodeState::Up, draining: false };
+            membership.amend(&Amendment::Member(member));
+        }
+        membership
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_recovering_node_gets_no_keys_however_long_it_takes() {
+        let (before, mut now) = (Arc::new(membership(2)), membership(3));
+        now.amend(&Amendment::State(NodeId(3), NodeState::Recovering));
+        let handover = Handover(ArcSwapOption::from_pointee((before.clone(), Instant::now())));
+        tokio::time::advance(2 * RAMP).await;
+        for hash in (0..100_u64).map(|key| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes())) {
+            assert_eq!(handover.owner(&now, Home { hash, start: None }), before.owner(hash));
+            assert_ne!(
+                Handover::default().owner(&now, Home { hash, start: None }),
+                Some(NodeId(3))
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_node_gets_its_third_of_the_keys_evenly_over_the_ramp() {
+        let (before, now) = (Arc::new(membership(2)), membership(3));
+        let handover = Handover(ArcSwapOption::from_pointee((before, Instant::now())));
+        for expected in [0, 500, 1000, 1000] {
+            let hashes = (0..3000_u64).map(|key| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()));
+            let owned = hashes
+                .filter(|hash| {
+                    handover.owner(&now, Home { hash: *hash, start: None }) == Some(NodeId(3))
+                })
+                .count();
+            assert!(owned.abs_diff(expected) < 120, "{owned} keys, not about {expected}");
+            tokio::time::advance(RAMP / 2).await;
+        }
+    }
+}
