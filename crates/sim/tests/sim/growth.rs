@@ -15,5 +15,5 @@ async fn a_request_on_forty_nodes_costs_no_more_calls_and_bytes_than_it_did() {
         seed: 1,
     };
     let costs = setting.run().await.unwrap();
-    assert!(costs.calls() < 3.0 && costs.bytes() < 3500.0, "{costs}");
+    assert!(costs.calls() < 0.85 && costs.bytes() < 2300.0, "{costs}");
 }
