@@ -30,7 +30,6 @@ const LONGEST_SUSPICION: Duration = Duration::from_secs(1);
 /// A broken link is not news that anyone else brings, so it is remembered for longer.
 const DETOUR: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Health {
     /// Only those that have something held against them.
     peers: RwLock<FxHashMap<Address, Record>>,
@@ -42,6 +41,14 @@ struct Record {
     /// How long it was last suspected for.
     penalty: Duration,
     detour_until: Instant,
+}
+
+impl Default for Health {
+    /// Until it has learned better, it is as patient as it ever gets.
+    fn default() -> Self {
+        let usual_micros = AtomicU64::new((MOST_PATIENCE / SLACK).as_micros() as u64);
+        Self { peers: RwLock::default(), usual_micros }
+    }
 }
 
 impl Health {
@@ -119,6 +126,7 @@ mod tests {
     async fn share_asked(is_late: impl Fn(u32) -> bool) -> f64 {
         let (health, peer, mut asked) = (Health::default(), Address::new("a:1"), 0);
         for millisecond in 0..10_000 {
+            health.answered(Duration::from_millis(1));
             asked += u32::from(!health.is_suspect(&peer));
             if !health.is_suspect(&peer) && is_late(millisecond) {
                 health.was_late(&peer);
@@ -131,6 +139,6 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_peer_is_seldom_asked_and_one_that_stalls_now_and_then_nearly_always() {
         assert!(share_asked(|_| true).await < 0.01);
-        assert!(share_asked(|millisecond| millisecond % 200 == 0).await > 0.9);
+        assert!(share_asked(|millisecond| millisecond % 200 == 199).await > 0.9);
     }
 }
