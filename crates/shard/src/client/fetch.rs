@@ -268,7 +268,8 @@ impl Client {
             let member = membership.node(node);
             let state = member.map(|member| member.state);
             let order = (node.0 ^ me.0).wrapping_mul(0x9e37_79b9);
-            let suspect = member.is_some_and(|member| self.health.is_suspect(&member.address));
+            let suspect = membership.is_slow(node)
+                || member.is_some_and(|member| self.health.is_suspect(&member.address));
             let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
             (health, node != me, !cover.prefers(inquiry.shard, node), order)
         })

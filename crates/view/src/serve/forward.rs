@@ -162,7 +162,13 @@ impl Views {
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
         let health = self.0.shards.health();
         for (patience, share) in [(health.patience(), 0.25), (PATIENCE, 0.75)] {
-            let ask = Ask { cache, args: key.args.to_vec(), formats, at, within: patience.mul_f64(share) };
+            let ask = Ask {
+                cache,
+                args: key.args.to_vec(),
+                formats,
+                at,
+                within: patience.mul_f64(share),
+            };
             let sent = Instant::now();
             match self.0.host.call(owner, ask, patience).await {
                 Ok(Outcome::Answered(reply)) => {

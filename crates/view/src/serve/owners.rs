@@ -2,7 +2,7 @@
 //!
 //! If a key's fill starts at one shard, such as the user's follows, its owner is a replica of that
 //! shard. The rest of the fill is in mirrors, so a miss makes one call outside its gateway's pod.
-//! Other keys are hashed over the whole cluster. So are those of a node that is down, since the few
+//! Other keys are hashed over the whole cluster. So are those of a node that is down or slow, since the few
 //! that share its shards have enough to do.
 //!
 //! A node that has just come up is cold, and those that stood in for it are warm. Sending it all of
@@ -24,6 +24,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::resident::Key;
 use crate::{Request, Views};
 
+/// If this many in a row are slow, a key has no owner.
+const STAND_INS: u64 = 3;
 const RAMP: Duration = Duration::from_secs(10);
 
 /// What decides a key's owner.
@@ -47,8 +49,9 @@ impl Home {
         let shard = self.start.and_then(|hash| membership.shard(membership.shard_of(hash)));
         let replicas = shard.into_iter().flat_map(|shard| &shard.replication.replicas);
         let draw = |node: &&NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), self.hash);
-        let replica = replicas.max_by_key(draw).copied().filter(|node| membership.is_live(*node));
-        replica.or_else(|| membership.owner(self.hash))
+        let stand_ins = (0..STAND_INS).filter_map(|turn| membership.owner(self.hash ^ turn));
+        let mut candidates = replicas.max_by_key(draw).copied().into_iter().chain(stand_ins);
+        candidates.find(|node| membership.is_live(*node) && !membership.is_slow(*node))
     }
 }
 

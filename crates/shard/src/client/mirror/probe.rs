@@ -147,7 +147,11 @@ impl Client {
         if slice == mirror.pod.own || ranges.all(is_here) {
             return None;
         }
-        let holders = mirror.pod.holders(slice).iter().filter(|it| membership.is_live(**it));
+        let holders = mirror
+            .pod
+            .holders(slice)
+            .iter()
+            .filter(|it| membership.is_live(**it) && !membership.is_slow(**it));
         let mut holders = holders.filter_map(|holder| membership.address(*holder));
         holders.find(|holder| !self.health.is_suspect(holder)).cloned()
     }
