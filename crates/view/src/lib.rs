@@ -25,7 +25,7 @@ mod stats;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use bytes::BytesMut;
 use rustc_hash::FxBuildHasher;
@@ -72,6 +72,8 @@ struct Inner {
     fills: Fills,
     fill_budget: serve::FillBudget,
     forwarding: Forwarding,
+    /// The done epoch at which a reader last gave up waiting for the maintainer.
+    stuck_at: AtomicU64,
 }
 
 /// A published cache. Keep it with the prepared statement.
@@ -185,6 +187,7 @@ impl Views {
             fills: Fills::default(),
             fill_budget: Default::default(),
             forwarding: Forwarding::new(metrics),
+            stuck_at: AtomicU64::new(u64::MAX),
             host,
             cluster,
             shards,

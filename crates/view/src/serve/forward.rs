@@ -171,12 +171,15 @@ impl Views {
             };
             let sent = Instant::now();
             match self.0.host.call(owner, ask, patience).await {
-                Ok(Outcome::Answered(reply)) => {
-                    if reply.as_ref().is_ok_and(|reply| reply.was_resident) {
+                Ok(Outcome::Answered(Ok(mut reply))) => {
+                    // The second time, it may be resident only because of the first.
+                    reply.was_resident &= patience < PATIENCE;
+                    if reply.was_resident {
                         health.answered(sent.elapsed());
                     }
-                    return Some(reply);
+                    return Some(Ok(reply));
                 }
+                Ok(Outcome::Answered(error)) => return Some(error),
                 Ok(Outcome::Busy) => continue,
                 Ok(Outcome::Declined) => {}
                 Err(CallError::TimedOut) => health.was_late(owner),

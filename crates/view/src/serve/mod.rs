@@ -9,6 +9,8 @@ mod forward;
 mod list;
 mod owners;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::BytesMut;
 use tokio::time::timeout;
 use tributary_epoch::Epoch;
@@ -64,14 +66,18 @@ impl Views {
     }
 
     /// Whether resident results show `epoch`, after a wait no longer than asking another node takes.
-    /// An epoch that has settled without this node is not waited for at all.
+    /// Once one reader has waited in vain, no other does until the maintainer has moved on.
     async fn is_done_soon(&self, epoch: Epoch) -> bool {
-        let done = self.0.residents.done();
-        if epoch <= done || self.0.cluster.settled() > done {
+        let (done, stuck_at) = (self.0.residents.done(), &self.0.stuck_at);
+        if epoch <= done || stuck_at.load(Relaxed) == done.0 {
             return epoch <= done;
         }
         let patience = self.0.shards.health().patience();
-        Box::pin(timeout(patience, self.0.inbox.wait_done(epoch))).await.is_ok()
+        let is_done = Box::pin(timeout(patience, self.0.inbox.wait_done(epoch))).await.is_ok();
+        if !is_done && self.0.cluster.newest() > done {
+            stuck_at.store(done.0, Relaxed);
+        }
+        is_done
     }
 
     /// The earliest epoch at which a request may be answered.
