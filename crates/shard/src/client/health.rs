@@ -14,8 +14,11 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use tributary_host::Address;
+use tributary_host::{Address, CallError, Lane, Message, Request, Responder};
+
+use super::{Client, Shards};
 
 /// The usual wait is a moving average of about this many calls.
 const SMOOTHING: u64 = 32;
@@ -68,7 +71,7 @@ impl Health {
     /// The peer outlasted [`patience`](Self::patience), which counts as a usual wait too, or that
     /// could never grow past a network that has become slower. One stall costs it only a moment's calls,
     /// but each time that it is late again as soon as it is asked, it is left alone for longer.
-    pub fn was_late(&self, peer: &Address) {
+    pub(super) fn was_late(&self, peer: &Address) {
         let (now, patience) = (Instant::now(), self.patience());
         if !self.is_suspect(peer) {
             self.answered(patience);
@@ -113,6 +116,48 @@ impl Health {
         }
         let clean = Record { suspect_until: now, penalty: Duration::ZERO, detour_until: now };
         change(peers.entry(peer.clone()).or_insert(clean));
+    }
+}
+
+/// A call that costs its peer nothing, on the lane where reads wait.
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+impl Message for Ping {
+    const NAME: &str = "shard.ping";
+    const LANE: Lane = Lane::Reads;
+}
+
+impl Request for Ping {
+    type Response = ();
+}
+
+impl Shards {
+    pub(super) fn answer_pings(&self) {
+        self.0.host.on_request(|_, Ping, responder: Responder<Ping>| responder.reply(()));
+    }
+
+    /// Whether a peer answers as promptly as others do.
+    pub async fn is_alert(&self, peer: &Address) -> bool {
+        self.0.call_promptly(peer, Ping).await.is_some()
+    }
+}
+
+impl Client {
+    /// Makes a call that takes the peer next to no work, and holds it against the peer if that is late.
+    pub(super) async fn call_promptly<R: Request>(
+        &self,
+        peer: &Address,
+        request: R,
+    ) -> Option<R::Response> {
+        let (health, sent) = (&self.health, Instant::now());
+        let response = self.host.call(peer, request, health.patience()).await;
+        match response {
+            Ok(_) => health.answered(sent.elapsed()),
+            Err(CallError::TimedOut) => health.was_late(peer),
+            Err(CallError::NotDelivered | CallError::Lost) => health.failed(peer),
+        }
+        response.ok()
     }
 }
 

@@ -105,6 +105,7 @@ impl Shards {
             host,
         }));
         shards.gather_for_peers();
+        shards.answer_pings();
         shards.start_mirrors();
         crate::snapshot::serve(shards.0.host.clone(), cluster.clone(), shards.clone());
         cluster.host_shards(service::Hosting { service, shards: shards.clone(), store, replicas });

@@ -22,7 +22,7 @@ const ZIPF: f64 = 1.15;
 /// The share of all distinct results that view memory has room for.
 const VIEW_SHARE: f64 = 0.1;
 /// The messages that reads and the upkeep of their results cause, by the start of their names.
-const FOR_READS: [&str; 4] = ["view.read", "shard.read", "shard.gather", "mirror."];
+const FOR_READS: [&str; 5] = ["view.read", "shard.read", "shard.gather", "shard.ping", "mirror."];
 
 /// One run.
 #[derive(Clone, Debug, clap::Args)]

@@ -1,19 +1,20 @@
 //! Asking a key's owner, and answering for the keys that this node owns.
 //!
 //! A slow key must not be filled by every gateway that wants it, and a slow node must not hold up
-//! anyone. So an owner that needs time says so at once, and is asked again with more patience.
+//! anyone. So when an answer is late, the owner is pinged, and is waited for only if it is alert.
 //!
 //! Invariant: a reader that an owner fails, by silence or refusal, fills the key itself.
 
+use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flights, Role};
-use tributary_host::{Address, CallError, Counter, Lane, Message, Metrics, Responder};
+use tributary_host::{Address, Counter, Lane, Message, Metrics, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlResult, SqlState, row};
 
@@ -36,17 +37,6 @@ struct Ask {
     args: Vec<u8>,
     formats: Formats,
     at: At,
-    /// The owner answers within this, if only to say that it is [`Busy`](Outcome::Busy).
-    within: Duration,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Outcome {
-    Answered(SqlResult<Reply>),
-    /// It goes on filling the key.
-    Busy,
-    /// The caller must fill the key itself.
-    Declined,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,7 +55,8 @@ impl Message for Ask {
 }
 
 impl tributary_host::Request for Ask {
-    type Response = Outcome;
+    /// `None` tells the caller to fill the key itself.
+    type Response = Option<SqlResult<Reply>>;
 }
 
 pub struct Forwarding {
@@ -160,35 +151,27 @@ impl Views {
         let epoch = epoch.max(self.0.cluster.settled());
         let at =
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
-        let health = self.0.shards.health();
-        for (patience, share) in [(health.patience(), 0.25), (PATIENCE, 0.75)] {
-            let ask = Ask {
-                cache,
-                args: key.args.to_vec(),
-                formats,
-                at,
-                within: patience.mul_f64(share),
-            };
-            let sent = Instant::now();
-            match self.0.host.call(owner, ask, patience).await {
-                Ok(Outcome::Answered(Ok(mut reply))) => {
-                    // The second time, it may be resident only because of the first.
-                    reply.was_resident &= patience < PATIENCE;
-                    if reply.was_resident {
-                        health.answered(sent.elapsed());
-                    }
-                    return Some(Ok(reply));
-                }
-                Ok(Outcome::Answered(error)) => return Some(error),
-                Ok(Outcome::Busy) => continue,
-                Ok(Outcome::Declined) => {}
-                Err(CallError::TimedOut) => health.was_late(owner),
-                Err(CallError::NotDelivered | CallError::Lost) => health.failed(owner),
+        let ask = Ask { cache, args: key.args.to_vec(), formats, at };
+        let (health, sent) = (self.0.shards.health(), Instant::now());
+        let stalled = async {
+            sleep(health.patience()).await;
+            if Box::pin(self.0.shards.is_alert(owner)).await {
+                pending::<()>().await;
             }
-            break;
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.0.host.call(owner, ask, PATIENCE) => {
+                reply.inspect_err(|_| health.failed(owner)).ok().flatten()
+            }
+            () = stalled => None,
+        };
+        match &reply {
+            Some(Ok(Reply { was_resident: true, .. })) => health.answered(sent.elapsed()),
+            Some(_) => {}
+            None => self.0.forwarding.unanswered.increment(),
         }
-        self.0.forwarding.unanswered.increment();
-        None
+        reply
     }
 
     pub(crate) fn answer_peers(&self) {
@@ -199,19 +182,16 @@ impl Views {
     fn answer_peer(&self, ask: Ask, responder: Responder<Ask>) {
         let cache = self.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
         let Some((cache, args)) = cache.filter(|(c, args)| c.accepts(args)) else {
-            return responder.reply(Outcome::Declined);
+            return responder.reply(None);
         };
-        let Ask { formats, at, within, .. } = ask;
+        let Ask { formats, at, .. } = ask;
         let request = Request { cache: &cache, args: &args, formats, at };
         let (key, epoch) = (Key::new(&cache, &args), self.epoch_for(&request));
         let (mut out, as_of) = (BytesMut::new(), self.freshness_for(&request, epoch));
         if let Some(served) = self.0.residents.read(&request, &key, epoch, &mut out) {
             return responder.reply(reply(Ok(Answer { served, was_resident: true }), as_of, out));
         }
-        // A caller that asks again has been counted.
-        if within < PATIENCE / 2 {
-            self.0.policy.record(key.hash);
-        }
+        self.0.policy.record(key.hash);
         let views = self.clone();
         self.0.host.spawn(async move {
             let request = Request { cache: &cache, args: &args, formats, at };
@@ -219,8 +199,9 @@ impl Views {
                 let answer = views.read_here(&request, &key, epoch, &mut out).await;
                 reply(answer, as_of, out)
             });
-            let Ok(reply) = timeout(within, &mut reading).await else {
-                responder.reply(Outcome::Busy);
+            // Declining in time tells the caller that only this key is slow, and not this node.
+            let Ok(reply) = timeout(PATIENCE * 3 / 4, &mut reading).await else {
+                responder.reply(None);
                 // Were the fill dropped, a slow key would never be resident at its owner.
                 return drop(timeout(LONGEST_FILL, reading).await);
             };
@@ -230,12 +211,10 @@ impl Views {
 }
 
 /// A refusal may be this node's alone, if it is cut off or overloaded, so the caller tries too.
-fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut) -> Outcome {
+fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut) -> Option<SqlResult<Reply>> {
     match answer {
-        Err(error) if error.state != SqlState::REFUSED => Outcome::Answered(Err(error)),
-        Ok(Answer { served, was_resident }) if rows.len() <= MOST_BYTES => {
-            Outcome::Answered(Ok(Reply { served, as_of, was_resident, rows: rows.freeze() }))
-        }
-        _ => Outcome::Declined,
+        Err(error) => (error.state != SqlState::REFUSED).then_some(Err(error)),
+        Ok(Answer { served, was_resident }) => (rows.len() <= MOST_BYTES)
+            .then(|| Ok(Reply { served, as_of, was_resident, rows: rows.freeze() })),
     }
 }

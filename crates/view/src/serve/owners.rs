@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use tokio::time::Instant;
-use tributary_epoch::{Membership, NodeId, NodeState};
+use tributary_epoch::{Amendment, Membership, NodeId, NodeState};
 use tributary_schema::{Cache, Operator, Placement, Plan, Scan};
 use tributary_value::{Expr, Value, key};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -110,6 +110,9 @@ impl Views {
         let Handover(ramp) = &self.0.forwarding.handover;
         let mut memberships = self.0.cluster.watch_membership();
         let mut before = memberships.borrow_and_update().clone();
+        // The others remember a time without this node, and it must agree with them.
+        let absence = Amendment::State(self.0.cluster.node_id(), NodeState::Down);
+        Arc::make_mut(&mut before).amend(&absence);
         loop {
             let since = ramp.load().as_deref().map(|(_, since)| *since);
             let end = since.unwrap_or_else(Instant::now) + RAMP;
@@ -123,7 +126,8 @@ impl Views {
             let is_new = |node: &NodeId| {
                 !before.is_live(*node) || is_up(&now, *node) && !is_up(&before, *node)
             };
-            if now.live_nodes().iter().any(is_new) {
+            let has_caches = !self.0.cluster.catalog().caches.is_empty();
+            if has_caches && now.live_nodes().iter().any(is_new) {
                 // Those who stood in during a recovery go on doing so.
                 let earlier = ramp.load_full().filter(|_| is_any_recovering(&before));
                 let stand_ins = earlier.map_or(before, |ramp| ramp.0.clone());
@@ -136,7 +140,7 @@ impl Views {
 
 #[cfg(test)]
 mod tests {
-    use tributary_epoch::{Amendment, Member};
+    use tributary_epoch::Member;
 
     use super::*;
 

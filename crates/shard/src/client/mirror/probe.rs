@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_host::{self as host, Address, CallError, Responder};
+use tributary_host::{self as host, Address, Responder};
 use tributary_schema::{SourceId, Window};
 use tributary_value::key;
 
@@ -112,7 +111,8 @@ impl Client {
         let ask = async |(slice, slots): (&usize, &Vec<usize>)| {
             let holder = self.holder(mirror, *slice, slots.iter().map(|slot| &ranges[*slot]))?;
             let ranges = slots.iter().map(|slot| ranges[*slot].clone()).collect();
-            let reply = self.call_holder(&holder, Probe { source, epoch, ranges, lane }).await?;
+            let reply =
+                self.call_promptly(&holder, Probe { source, epoch, ranges, lane }).await??;
             (reply.1.len() == slots.len()).then_some(reply)
         };
         let mut asking = Vec::with_capacity(slices.len());
@@ -154,23 +154,6 @@ impl Client {
             .filter(|it| membership.is_live(**it) && !membership.is_slow(**it));
         let mut holders = holders.filter_map(|holder| membership.address(*holder));
         holders.find(|holder| !self.health.is_suspect(holder)).cloned()
-    }
-
-    async fn call_holder(
-        &self,
-        holder: &Address,
-        probe: Probe,
-    ) -> <Probe as host::Request>::Response {
-        let (sent, patience) = (Instant::now(), self.health.patience());
-        match self.host.call(holder, probe, patience).await {
-            Ok(reply) => {
-                self.health.answered(sent.elapsed());
-                return reply;
-            }
-            Err(CallError::TimedOut) => self.health.was_late(holder),
-            Err(CallError::NotDelivered | CallError::Lost) => self.health.failed(holder),
-        }
-        None
     }
 }
 
