@@ -53,7 +53,8 @@ impl<'a> Sources<'a> {
         let conditions = Conditions::sort(stored, if is_tally_itself { &groups } else { &own });
         let ranged =
             range_order(&conditions.residual, if is_tally_itself { &groups } else { &own });
-        let wanted = conditions.complete_order(stored, order.unwrap_or(&ranged));
+        let wanted = conditions
+            .complete_order(stored, order.filter(|order| !order.is_empty()).unwrap_or(&ranged));
 
         let (definition, layout) = if is_tally_itself {
             (self.tally(&stored.base, &conditions, &wanted), stored.base.vars.clone())
@@ -70,7 +71,9 @@ impl<'a> Sources<'a> {
         };
         let (least, greatest) = (bound(Comparison::Ge), bound(Comparison::Le));
         let source = self.intern(definition);
-        let scan = Scan { source, key, least, greatest, windowed: order.is_some() };
+        // A lookup of one row has no order to take a window of.
+        let windowed = order.is_some() && !wanted.is_empty();
+        let scan = Scan { source, key, least, greatest, windowed };
         Access { scan, layout, residual: conditions.residual }
     }
 

@@ -5,7 +5,7 @@
 //! of a join, one side is thus probed from the other.
 
 use tributary_schema::{Matching, SortKey};
-use tributary_value::Expr;
+use tributary_value::{Comparison, Expr};
 
 use crate::logic::*;
 use crate::spelling::{has_spellings, may_see_spelling};
@@ -22,8 +22,8 @@ pub struct Step {
 
 /// `known` is the environment. `order` is given if only the first rows by it are wanted.
 pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec<Step> {
-    tighten_outer_joins(&mut block);
-    let leader = order.and_then(|order| find_leader(&mut block, order));
+    let leader =
+        order.filter(|order| !order.is_empty()).and_then(|order| find_leader(&mut block, order));
     let leads = |item: &Item| item.stored().is_some_and(|s| Some(s.base.witness()) == leader);
     let (all, mut steps) = (block.vars(), Vec::<Step>::new());
     while !block.items.is_empty() {
@@ -45,6 +45,7 @@ pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec
             item.on = std::mem::take(&mut filter);
         }
         push_conditions(&mut item, known);
+        push_comparisons(&mut item, &joined, steps.iter().all(|it| it.item.is_at_most_one_row()));
         if steps.is_empty() {
             filter = std::mem::take(&mut item.on);
         }
@@ -52,6 +53,13 @@ pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec
     }
     if steps.is_empty() {
         steps.push(Step { filter: block.conditions, ..unit() });
+    }
+    // In no particular order, the rows to read only a few of are the first that may be many.
+    if order.is_some_and(<[SortKey]>::is_empty) {
+        let stored = steps.iter_mut().filter(|it| it.item.is_inner() && it.item.stored().is_some());
+        if let Some(leader) = stored.min_by_key(|it| it.item.is_at_most_one_row()) {
+            leader.leads = true;
+        }
     }
     steps
 }
@@ -63,7 +71,7 @@ fn unit() -> Step {
 
 /// A left join whose padding a condition rejects is an inner join, and may come first. Its own
 /// conditions may then do the same to an earlier one.
-fn tighten_outer_joins(block: &mut Block) {
+pub fn tighten_outer_joins(block: &mut Block) {
     for item in block.items.iter_mut().rev().filter(|item| item.matching == Matching::Left) {
         let own = item.vars();
         let is_own = |side: &Expr| matches!(side, Expr::Column(var) if own.contains(var));
@@ -130,6 +138,30 @@ pub fn push_conditions(item: &mut Item, known: &Vars) {
             item.on.push(condition.clone());
         }
     }
+}
+
+/// Moves into a stored relation what compares it with the `joined` rows, where a lookup for each of
+/// those reads less than one for them all: if there is only one, or for a range that is closed or
+/// lies within a key that they give.
+fn push_comparisons(item: &mut Item, joined: &Vars, is_one_row: bool) {
+    let (own, is_lookup) =
+        (item.vars(), item.is_at_most_one_row() && item.matching != Matching::Scalar);
+    let Relation::Stored(stored) = &mut item.relation else { return };
+    let is_keyed = !mentions(&stored.conditions).is_disjoint(joined);
+    let is_lower = |comparison| matches!(comparison, Comparison::Gt | Comparison::Ge);
+    let range = |condition| {
+        let (comparison, inside, _) = bound(condition, &own)?;
+        (comparison != Comparison::Ne && inside.is_total())
+            .then_some((inside, is_lower(comparison)))
+    };
+    let on = item.on.clone();
+    let ranges: Vec<_> = on.iter().map(range).collect();
+    let mut moves = ranges.iter().map(|range| {
+        let is_narrow =
+            |(inside, is_lower): (_, bool)| is_keyed || ranges.contains(&Some((inside, !is_lower)));
+        !is_lookup && (is_one_row || range.is_some_and(is_narrow))
+    });
+    stored.conditions.extend(item.on.extract_if(.., |_| moves.next() == Some(true)));
 }
 
 fn push(relation: &mut Relation, condition: &Expr) -> bool {

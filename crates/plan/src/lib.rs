@@ -15,14 +15,17 @@
 
 mod access;
 mod arrange;
+mod attempt;
 mod explain;
 mod footprint;
 mod logic;
 mod lower;
+mod regroup;
 mod spelling;
 mod split;
 mod stages;
 mod summarise;
+mod tally;
 mod translate;
 
 use std::sync::Arc;

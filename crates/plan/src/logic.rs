@@ -5,10 +5,10 @@
 //! means the same wherever it is moved to, and a correlated subquery is just a relation that
 //! mentions a variable it does not define.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tributary_schema::{Aggregate, Matching, Ranking, SortKey, TableId};
-use tributary_value::{Comparison, Direction, Expr};
+use tributary_value::{Comparison, Direction, Expr, Value};
 
 pub type Var = usize;
 pub type Vars = BTreeSet<Var>;
@@ -99,6 +99,8 @@ pub struct Base {
     pub key: Vec<Var>,
     /// Those of `vars` that may hold two [spellings](crate::spelling) of one value.
     pub spelled: Vars,
+    /// The scales of those that are numerics with few enough digits to be summed as integers.
+    pub scales: BTreeMap<Var, u8>,
     /// Whether `key` starts with the table's shard key.
     pub colocated: bool,
 }
@@ -157,6 +159,20 @@ impl Item {
         self.matching == Matching::Inner
     }
 
+    /// Whether it adds at most one row for each row that it is joined to, whatever is stored.
+    pub fn is_at_most_one_row(&self) -> bool {
+        match &self.relation {
+            _ if self.matching == Matching::Scalar => true,
+            Relation::Stored(it) => it.is_unique_under(&[&self.on[..], &it.conditions].concat()),
+            Relation::Derived { form, .. } => match form {
+                Form::Top(top) => top.ranking.limit == Some(Expr::Const(Value::Int(1))),
+                Form::Aggregate { input, .. } => input.columns.is_empty(),
+                Form::Values(rows) => rows.len() == 1,
+                _ => false,
+            },
+        }
+    }
+
     pub fn stored(&self) -> Option<&Stored> {
         if let Relation::Stored(stored) = &self.relation { Some(stored) } else { None }
     }
@@ -190,6 +206,18 @@ impl Block {
     pub fn absorb(&mut self, other: Block) {
         self.items.extend(other.items);
         self.conditions.extend(other.conditions);
+    }
+
+    /// Removes the items that pass `may_go` and that neither `needed` nor anything else reads.
+    pub fn drop_unread(&mut self, needed: &Vars, may_go: impl Fn(&Item) -> bool) {
+        for index in (0..self.items.len()).rev() {
+            if may_go(&self.items[index]) && needed.is_disjoint(&self.items[index].vars()) {
+                let item = self.items.remove(index);
+                if !self.mentions().is_disjoint(&item.vars()) {
+                    self.items.insert(index, item);
+                }
+            }
+        }
     }
 
     /// Its only item, if that is an inner one.
@@ -295,6 +323,12 @@ pub fn bound<'a>(condition: &'a Expr, own: &Vars) -> Option<(Comparison, &'a Exp
 pub fn binding<'a>(condition: &'a Expr, own: &Vars) -> Option<(&'a Expr, &'a Expr)> {
     let (comparison, inside, outside) = bound(condition, own)?;
     (comparison == Comparison::Eq).then_some((inside, outside))
+}
+
+/// What over `own` the condition looks for in a list from outside.
+pub fn listed<'a>(condition: &'a Expr, own: &Vars) -> Option<&'a Expr> {
+    let Expr::Any(Comparison::Eq, value, array) = condition else { return None };
+    (is_over(value, own) && array.columns().is_disjoint(own)).then_some(value)
 }
 
 /// `expr` with each of `vars` replaced by the matching one of `values`.

@@ -1,11 +1,12 @@
 //! Builds operators from blocks. Variables become positions here, in a row or in the environment,
 //! and each row is cut down to the columns that something downstream reads.
 
-use tributary_schema::{Aggregate, Join, Operator, Plan, Ranking, Scan, SortKey};
+use tributary_schema::{Aggregate, Join, Matching, Operator, Plan, Ranking, Scan, SortKey};
 use tributary_value::{Comparison, Expr};
 
 use crate::access::{Conditions, Sources};
-use crate::arrange::{Step, arrange, push_conditions};
+use crate::arrange::{Step, arrange, push_conditions, tighten_outer_joins};
+use crate::attempt::storable_order;
 use crate::logic::*;
 use crate::split::{expand_lists, limit_branches, split_alternatives};
 
@@ -15,9 +16,10 @@ pub fn lower(sources: &mut Sources, ranked: Ranked, arguments: usize) -> Plan {
     let whole = Ranking { order, ..ranking.clone() };
     let env: Vec<Var> = (0..arguments).collect();
     let list = (whole == Ranking::default()).then(|| find_list(&block, &columns, &env)).flatten();
-    let decorations = peel_decorations(&mut block, &whole.order, &env);
     let shown = mentions(&columns);
     let mut needed = &shown | &mentions(sorted_by(&whole.order));
+    block.drop_unread(&needed, changes_no_rows);
+    let decorations = peel_decorations(&mut block, &whole.order, &env);
     needed.extend(decorations.iter().flat_map(|stored| mentions(&stored.conditions)));
 
     // Translation numbered its variables from the other end.
@@ -33,6 +35,10 @@ pub fn lower(sources: &mut Sources, ranked: Ranked, arguments: usize) -> Plan {
     let decorations = decorations.iter().map(&mut decorate).collect();
     let outputs = columns.iter().map(|column| resolve(column, &layout, &env)).collect();
     Plan { body: body.operator, ranking, decorations, outputs, list }
+}
+
+fn changes_no_rows(item: &Item) -> bool {
+    item.matching == Matching::Left && item.is_at_most_one_row()
 }
 
 /// An argument that is read by one `= ANY` among the block's conditions, and nowhere else.
@@ -105,11 +111,14 @@ impl Lowering<'_, '_> {
         window: Option<&Ranking>,
     ) -> Lowered {
         let known = env.iter().copied().collect();
+        block.drop_unread(needed, changes_no_rows);
+        tighten_outer_joins(&mut block);
         split_alternatives(&mut block, &known);
         if let Some(ranking) = window {
             limit_branches(&mut block, ranking, &mut self.names);
         }
-        let order = window.map(|ranking| &ranking.order[..]);
+        let order = window.map(|ranking| storable_order(&ranking.order));
+        let order = order.as_deref();
         expand_lists(&mut block, &known, &mut self.names);
         let steps = arrange(block, &known, order);
         let live = live_after_each(&steps, needed);

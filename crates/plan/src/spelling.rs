@@ -28,7 +28,7 @@ pub fn has_spellings(expr: &Expr, block: &Block) -> bool {
         Expr::Case { arms, otherwise } => arms.iter().any(|(_, then)| of(then)) || of(otherwise),
         Expr::Compare(..) | Expr::Any(..) | Expr::IsNull(_) => false,
         Expr::And(_) | Expr::Or(_) | Expr::Not(_) => false,
-        Expr::Call(Function::Math(_, ty), _) => ty.has_spellings(-1),
+        Expr::Call(Function::Math(_, ty) | Function::Attempt(_, ty), _) => ty.has_spellings(-1),
         Expr::Call(Function::IsDistinct | Function::Print(_) | Function::Spelling, _) => false,
         Expr::Call(Function::Text(_) | Function::Pattern(_), _) => false,
         Expr::Call(Function::NullIf | Function::Greatest | Function::Least, args)

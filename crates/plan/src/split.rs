@@ -3,7 +3,9 @@
 use tributary_schema::{Matching, Ranking};
 use tributary_value::{Comparison, Expr};
 
+use crate::attempt::sum_of_counts;
 use crate::logic::*;
+use crate::stages::int;
 
 /// Each branch repeats the terms before it.
 const MOST_BRANCHES: usize = 8;
@@ -73,15 +75,25 @@ pub fn limit_branches(block: &mut Block, ranking: &Ranking, names: &mut Names) {
         let mut moved = block.conditions.iter().chain(sorted_by(&ranking.order));
         moved.all(|expr| is_manageable(&substitute(expr, vars, &branch.columns)))
     };
-    if ranking.offset.is_some() || !branches.iter().all(can_enter) {
+    if !branches.iter().all(can_enter) {
         return;
     }
     let conditions = std::mem::take(&mut block.conditions);
+    let limit = match ranking.offset.clone() {
+        None => ranking.limit.clone(),
+        Some(offset) => {
+            ranking.limit.clone().map(|it| sum_of_counts(it, Expr::Coalesce(vec![offset, int(0)])))
+        }
+    };
     for branch in branches {
         let mut select = std::mem::take(branch);
         let inside = |expr: &Expr| substitute(expr, vars, &select.columns);
         select.block.conditions.extend(conditions.iter().map(inside));
-        let ranking = Ranking { order: map_order(&ranking.order, inside), ..ranking.clone() };
+        let ranking = Ranking {
+            order: map_order(&ranking.order, inside),
+            limit: limit.clone(),
+            offset: None,
+        };
         let (vars, form) = (names.fresh(vars.len()), Form::Top(Ranked::new(select, ranking)));
         branch.columns = columns_of(&vars);
         branch.block = Block::of(Relation::Derived { vars, form });

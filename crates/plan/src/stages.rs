@@ -9,17 +9,18 @@ use crate::logic::*;
 
 /// What to compute for each part. None if some aggregate cannot be put together from parts.
 pub fn partials(aggregates: &[Aggregate]) -> Option<Vec<Aggregate>> {
-    use AggregateFunction::{Avg, Count, Max, Min, Sum};
+    use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
     let mut partials = Vec::new();
     for aggregate in aggregates {
         let with = |function| Aggregate { function, ..aggregate.clone() };
-        let is_integer = aggregate.argument_type.is_integer();
+        let is_exact =
+            aggregate.argument_type.is_integer() || aggregate.argument_type == Type::Numeric;
         match aggregate.function {
-            Min | Max => partials.push(aggregate.clone()),
+            Min | Max | BoolAnd | BoolOr => partials.push(aggregate.clone()),
             _ if aggregate.distinct => return None,
             Count => partials.push(aggregate.clone()),
-            Sum if is_integer => partials.push(aggregate.clone()),
-            Avg if is_integer => partials.extend([with(Sum), with(Count)]),
+            Sum if is_exact => partials.push(aggregate.clone()),
+            Avg if is_exact => partials.extend([with(Sum), with(Count)]),
             _ => return None,
         }
     }
@@ -45,13 +46,14 @@ pub fn combine(
     let mut finish = |aggregate: &Aggregate| {
         use AggregateFunction::{Avg, Count, Sum};
         // As a sum of `integer`s, a sum of counts is a `bigint`.
-        let summed = if aggregate.argument_type == Type::Int8 { Type::Numeric } else { Type::Int4 };
+        let is_narrow = matches!(aggregate.argument_type, Type::Int2 | Type::Int4);
+        let summed = if is_narrow { Type::Int4 } else { Type::Numeric };
         match &aggregate.function {
             Count => Expr::Coalesce(vec![merge(Sum, Type::Int4), int(0)]),
             Sum => merge(Sum, summed),
             Avg => {
                 let (sum, count) = (merge(Sum, summed), merge(Sum, Type::Int4));
-                unless_empty(count.clone(), quotient(sum, count))
+                unless_empty(count.clone(), quotient(sum, summed, count))
             }
             extreme => merge(extreme.clone(), aggregate.argument_type),
         }
@@ -71,11 +73,23 @@ pub fn numeric(integer: Expr) -> Expr {
         .expect("integers cast to numeric")
 }
 
-/// The average of `count` integers.
-pub fn quotient(sum: Expr, count: Expr) -> Expr {
+pub fn count_all() -> Aggregate {
+    Aggregate {
+        function: AggregateFunction::Count,
+        argument: int(1),
+        argument_type: Type::Int4,
+        distinct: false,
+        filter: None,
+        order: Vec::new(),
+    }
+}
+
+/// The average of `count` values of type `summed`, from their `sum`.
+pub fn quotient(sum: Expr, summed: Type, count: Expr) -> Expr {
+    let sum = if matches!(summed, Type::Int2 | Type::Int4) { numeric(sum) } else { sum };
     resolve::operator("/", Some(Type::Numeric), Type::Numeric)
         .expect("numerics can be divided")
-        .build(vec![numeric(sum), numeric(count)])
+        .build(vec![sum, numeric(count)])
 }
 
 /// A sum or an average of no values is null.

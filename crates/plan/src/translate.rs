@@ -15,6 +15,7 @@ use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Value};
 use crate::logic::*;
 use crate::stages::int;
 use crate::summarise::summarise;
+use crate::tally::table_of;
 
 /// Ordering a block's joins takes cubic time, and every node holds every plan. A view or a `WITH`
 /// query counts each time it is named.
@@ -165,7 +166,10 @@ impl Translator<'_> {
         let spelled = vars.iter().zip(&table.columns);
         let spelled = spelled.filter(|(_, column)| column.ty.has_spellings(column.modifier));
         let spelled = spelled.map(|(var, _)| *var).collect();
-        let base = Base { table: id, tally: None, vars, key, spelled, colocated: true };
+        let scales = vars.iter().zip(&table.columns);
+        let scales =
+            scales.filter_map(|(var, it)| Some((*var, it.ty.fixed_scale(it.modifier)?))).collect();
+        let base = Base { table: id, tally: None, vars, key, spelled, scales, colocated: true };
         Select { block: Block::of(Relation::Stored(Stored::of(base))), columns }
     }
 
@@ -188,7 +192,7 @@ impl Translator<'_> {
 
     fn filter(&mut self, input: &Rel, condition: &Expr) -> SqlResult<Ranked> {
         let mut input = self.unlimited(input)?;
-        let conditions = self.bind(condition, &input.select.columns)?.into_conjuncts();
+        let conditions = as_filter(self.bind(condition, &input.select.columns)?).into_conjuncts();
         input.select.block.conditions.extend(conditions);
         if !self.has_arguments(&input.select.block.conditions) {
             self.drive_from_subqueries(&mut input.select.block);
@@ -243,10 +247,31 @@ impl Translator<'_> {
         columns.extend(select.columns.into_iter().chain(sorted_by(&order).cloned()));
         let width = columns.len();
         let input = Select { block: select.block, columns };
-        let mut first =
-            self.derive(width, Form::First { input, groups: on.len(), order: order.clone() });
+        let mut first = self.first_of_each_listed(&input, on.len(), &order).unwrap_or_else(|| {
+            self.derive(width, Form::First { input, groups: on.len(), order: order.clone() })
+        });
         first.columns.drain(..on.len());
         Ok(ordered_by_tail(first, &order))
+    }
+
+    /// `DISTINCT ON (x) … WHERE x = ANY($1)` is `LIMIT 1` for each element.
+    fn first_of_each_listed(
+        &mut self,
+        input: &Select,
+        groups: usize,
+        order: &[SortKey],
+    ) -> Option<Select> {
+        let ([group], own) = (&input.columns[..groups], input.block.vars()) else { return None };
+        let at = input.block.conditions.iter().position(|it| listed(it, &own) == Some(group))?;
+        let array = input.block.conditions[at].children()[1].clone();
+        let (mut each, mut select) =
+            (self.derive(1, Form::Unnest { array, distinct: true }), input.clone());
+        select.block.conditions[at] =
+            Expr::compare(Comparison::Eq, group.clone(), each.columns.remove(0));
+        let ranking = Ranking { order: order.to_vec(), limit: Some(ONE), offset: None };
+        let first = self.derive(input.columns.len(), Form::Top(Ranked::new(select, ranking)));
+        each.block.absorb(first.block);
+        Some(Select { block: each.block, columns: first.columns })
     }
 
     fn join(
@@ -261,7 +286,8 @@ impl Translator<'_> {
         let right =
             if lateral { self.correlated(right, &left.columns)? } else { self.unlimited(right)? };
         // Each left row's own list stays together and in order.
-        let is_listed = lateral && !is_at_most_one_row(&right.select.block);
+        let is_listed =
+            lateral && !right.select.block.single().is_some_and(Item::is_at_most_one_row);
         let listed = if is_listed { right.whole_order() } else { Vec::new() };
         if !listed.is_empty() {
             ties.extend(primary_order(&left.block));
@@ -304,7 +330,19 @@ impl Translator<'_> {
     }
 
     fn exists(&mut self, block: &mut Block, query: Block) -> Expr {
-        let stored = query.single().and_then(Item::stored);
+        let Some(mut ways) = ways_to_be_in(&query, block) else {
+            return self.probe(block, query, true);
+        };
+        if ways.len() == 1 {
+            return self.probe(block, ways.remove(0).0, true);
+        }
+        let test = |(way, guard)| Expr::all([guard, self.probe(block, way, false)]);
+        Expr::Or(ways.into_iter().map(test).collect())
+    }
+
+    /// Whether `query` has a row. Its variables may become the block's only if it `is_alone`.
+    fn probe(&mut self, block: &mut Block, query: Block, is_alone: bool) -> Expr {
+        let stored = query.single().and_then(Item::stored).filter(|_| is_alone);
         let probe = match stored.filter(|stored| stored.is_unique_under(&query.conditions)) {
             Some(stored) => Select { columns: columns_of(&[stored.base.witness()]), block: query },
             None => {
@@ -372,11 +410,38 @@ fn is_one_row(block: &Block) -> bool {
     block.conditions.is_empty() && block.items.iter().all(adds_no_rows)
 }
 
-fn is_at_most_one_row(block: &Block) -> bool {
-    block.single().is_some_and(|item| match &item.relation {
-        Relation::Derived { form: Form::Top(top), .. } => top.ranking.limit == Some(ONE),
-        _ => false,
-    })
+/// Where only rows for which it is true are wanted, an `IN` need not tell null from false.
+fn as_filter(condition: Expr) -> Expr {
+    match condition {
+        Expr::And(terms) => Expr::And(terms.into_iter().map(as_filter).collect()),
+        Expr::Or(terms) => Expr::Or(terms.into_iter().map(as_filter).collect()),
+        Expr::Case { mut arms, otherwise }
+            if *otherwise == Expr::FALSE
+                && arms.iter().map(|arm| &arm.1).eq([&Expr::TRUE, &Expr::NULL]) =>
+        {
+            arms.swap_remove(0).0
+        }
+        other => other,
+    }
+}
+
+/// `NOT IN` asks for a row that is equal *or undecided*, which no key finds. These are the three
+/// ways to have one, each with a condition on the row of `outer`, less those that keys rule out.
+fn ways_to_be_in(query: &Block, outer: &Block) -> Option<Vec<(Block, Expr)>> {
+    let (own, mut rest) = (query.single()?.stored().map(|_| query.vars())?, query.clone());
+    let Expr::Coalesce(options) = rest.conditions.pop()? else { return None };
+    let [test, otherwise] = &options[..] else { return None };
+    let (inside, outside) = binding(test, &own).filter(|_| *otherwise == Expr::TRUE)?;
+    let may_be_null = |expr: &Expr, block: &Block| {
+        let mut tables = block.items.iter().filter(|it| it.is_inner()).filter_map(table_of);
+        !tables.any(|table| columns_of(&table.key).contains(expr))
+    };
+    let with =
+        |more: Expr| Block { conditions: [&rest.conditions[..], &[more]].concat(), ..rest.clone() };
+    let mut ways = vec![(with(test.clone()), Expr::TRUE)];
+    ways.extend(may_be_null(inside, query).then(|| (with(is_null(inside.clone())), Expr::TRUE)));
+    ways.extend(may_be_null(outside, outer).then(|| (rest.clone(), is_null(outside.clone()))));
+    Some(ways)
 }
 
 fn is_existence_test(top: &Ranked) -> bool {

@@ -1,4 +1,4 @@
-//! The plans of `plans.sql`, against those recorded in `plans.out`.
+//! The plans of each `.sql` file here, against those recorded in its `.out`.
 //!
 //! `RECORD=1 cargo test -p tributary-plan` records them again. Read the diff before keeping it.
 
@@ -9,9 +9,19 @@ use tributary_sql::{Statement, apply_ddl, bind, parse};
 
 #[test]
 fn plans_are_as_recorded() {
+    compare("plans");
+}
+
+#[test]
+fn other_applications_plans_are_as_recorded() {
+    compare("applications");
+}
+
+fn compare(file: &str) {
+    let path = |ending| format!("{}/tests/{file}.{ending}", env!("CARGO_MANIFEST_DIR"));
     let mut catalog = Catalog::default();
     let mut output = String::new();
-    for parsed in parse(include_str!("plans.sql")).unwrap() {
+    for parsed in parse(&std::fs::read_to_string(path("sql")).unwrap()).unwrap() {
         match bind(&parsed, &catalog, &[]).unwrap() {
             Statement::Ddl(ddl) => catalog = apply_ddl(&catalog, &ddl).unwrap().catalog,
             Statement::CreateCache { name, sql, query, .. } => {
@@ -23,7 +33,7 @@ fn plans_are_as_recorded() {
             other => panic!("unexpected {other:?}"),
         }
     }
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/plans.out");
+    let path = &path("out");
     if std::env::var_os("RECORD").is_some() {
         std::fs::write(path, &output).unwrap();
     }

@@ -28,7 +28,7 @@ pub use datetime::zone::{Zone, ZoneOp};
 pub use error::{SqlError, SqlResult, SqlState};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
-pub use function::{Function, PatternOp, TextOp};
+pub use function::{Function, MathOp, PatternOp, TextOp};
 pub use meter::Meter;
 pub use numeric::Numeric;
 pub use sum::Sum;

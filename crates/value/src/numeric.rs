@@ -190,6 +190,11 @@ impl Numeric {
         )))
     }
 
+    /// Its digits without the point, if they fit.
+    pub(crate) fn units(&self) -> Option<i64> {
+        self.0.as_bigint_and_scale().0.to_i64()
+    }
+
     /// The nearest integer, if it fits.
     pub(crate) fn to_int(&self) -> Option<i64> {
         self.0.with_scale_round(0, RoundingMode::HalfUp).to_i64()

@@ -165,6 +165,14 @@ impl Type {
         }
     }
 
+    /// The scale of a `numeric` that `modifier` keeps to what a `bigint` can count, such as money.
+    pub fn fixed_scale(self, modifier: i32) -> Option<u8> {
+        let (precision, scale) = precision_and_scale(modifier.max(0));
+        u8::try_from(scale)
+            .ok()
+            .filter(|_| self == Type::Numeric && modifier >= 0 && precision <= 18)
+    }
+
     /// The modifier for the numbers in `varchar(10)` or `numeric(8, 2)`; -1 for none.
     pub fn modifier(self, args: &[i32]) -> SqlResult<i32> {
         let invalid =

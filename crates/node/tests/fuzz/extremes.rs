@@ -69,6 +69,10 @@ const EDGE_QUERIES: &[&str] = &[
     "SELECT id FROM (SELECT id, 6 / n AS r FROM e WHERE n <> 0) s WHERE r = 2 ORDER BY r, id LIMIT 2",
     "SELECT id FROM e WHERE k = 1 ORDER BY 6 / n, id LIMIT 9223372036854775807 OFFSET 1",
     "SELECT (SELECT id FROM e WHERE n = 0)",
+    "SELECT id FROM e ORDER BY n + id, k, id LIMIT 1",
+    "SELECT id FROM e WHERE k = 1 ORDER BY 6 / n DESC, id LIMIT 1",
+    "SELECT sum(n + id), count(n * 2) FILTER (WHERE k = 2) FROM e",
+    "SELECT id FROM e WHERE k = 1 OR n = 3 ORDER BY id, k LIMIT 9223372036854775807 OFFSET 1",
 ];
 const EDGE_WRITES: &[&str] = &[
     "INSERT INTO e VALUES (1, 1, 9223372036854775807, 'NaN', 'infinity')",

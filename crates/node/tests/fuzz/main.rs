@@ -9,6 +9,7 @@
 
 mod client;
 mod corners;
+mod cost;
 mod dice;
 mod expressions;
 mod extremes;
@@ -23,7 +24,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tributary_testkit::Postgres;
 
-use run::{Counts, Difference, check};
+use run::{Counts, Difference, Passed, check};
 use script::Script;
 
 const MOST_FAILURES: usize = 8;
@@ -40,13 +41,15 @@ fn random_caches_agree_with_postgres() {
     let postgres = Postgres::start();
     let (next, failures) = (AtomicU64::new(first), AtomicUsize::new(0));
     let totals = Mutex::new(Counts::new());
+    let all_costs = Mutex::new(Vec::new());
     let work = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in seeds.take_while(|seed| *seed < end && failures.load(Relaxed) < MOST_FAILURES) {
-            let Some(counts) = try_seed(seed, postgres.port()) else {
+            let Some(Passed { counts, costs }) = try_seed(seed, postgres.port()) else {
                 failures.fetch_add(1, Relaxed);
                 continue;
             };
+            all_costs.lock().unwrap().extend(costs);
             let mut totals = totals.lock().unwrap();
             counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
             if (seed - first) % 100 == 99 {
@@ -56,7 +59,7 @@ fn random_caches_agree_with_postgres() {
     };
     std::thread::scope(|scope| (0..setting("FUZZ_JOBS", 4)).for_each(|_| _ = scope.spawn(work)));
     let totals = totals.into_inner().unwrap();
-    println!("seeds {first}..{end}: {totals:?}");
+    println!("seeds {first}..{end}: {totals:?}\n{}", cost::report(all_costs.into_inner().unwrap()));
     assert_eq!(failures.into_inner(), 0, "replay one with FUZZ_SEED=<seed> FUZZ_QUERIES=1");
     // One script alone may have had too little memory to keep anything.
     if end - first >= 20 {
@@ -70,7 +73,7 @@ fn random_caches_agree_with_postgres() {
 }
 
 /// Prints a reproduction if the seed fails.
-fn try_seed(seed: u64, postgres: u16) -> Option<Counts> {
+fn try_seed(seed: u64, postgres: u16) -> Option<Passed> {
     let run = |script: &Script| check(script, postgres, &format!("seed{seed}"));
     let script = Script::generate(seed);
     let report = |difference: Box<Difference>| {
@@ -84,7 +87,7 @@ fn try_seed(seed: u64, postgres: u16) -> Option<Counts> {
 fn shrink(
     mut script: Script,
     mut difference: Difference,
-    run: &impl Fn(&Script) -> Result<Counts, Box<Difference>>,
+    run: &impl Fn(&Script) -> Result<Passed, Box<Difference>>,
 ) -> (Script, Difference) {
     script.steps.truncate(difference.step + 1);
     let mut attempt = |script: &mut Script, keep: &dyn Fn(usize, &script::Step) -> bool| {

@@ -9,7 +9,7 @@ use crate::queries::{Body, Generator, Relation};
 impl Generator<'_> {
     pub fn page(&mut self) -> Body {
         let parent = self.table();
-        let key = parent.key.clone().expect("a table has a key");
+        let mut key = parent.key.clone().expect("a table has a key");
         let (mut from, mut scope) = (parent.sql.clone(), parent.columns.clone());
         let mut columns = vec![self.dice.pick(&scope)];
         for _ in 0..self.dice.below(4) {
@@ -37,11 +37,22 @@ impl Generator<'_> {
         if self.dice.percent(35) {
             let (child, join) = (self.table(), self.dice.pick(&["LEFT JOIN", "JOIN"]));
             from += &format!(" {join} {} ON {}", child.sql, self.belongs(&child, &parent));
+            let mut children = vec![child];
+            if self.dice.percent(30) {
+                let (next, join) =
+                    (self.table(), self.dice.pick(&["LEFT JOIN", "LEFT JOIN", "JOIN"]));
+                let above = if self.dice.percent(50) { &parent } else { &children[0] };
+                from += &format!(" {join} {} ON {}", next.sql, self.belongs(&next, above));
+                children.push(next);
+            }
             columns.retain(|column| !column.sql.contains("SELECT"));
             columns = columns.into_iter().map(Term::pickable).collect();
+            if self.dice.percent(25) {
+                key = columns.clone();
+            }
             let groups: Vec<_> = key.iter().chain(&columns).map(|term| term.sql.clone()).collect();
             group_by = format!(" GROUP BY {}", groups.join(", "));
-            columns.push(Term::new(self.total(&child), Kind::Int));
+            columns.extend(children.iter().map(|child| Term::new(self.total(child), Kind::Int)));
         }
         let search =
             if self.dice.percent(70) { self.search(&parent.columns) } else { "true".into() };
@@ -85,11 +96,16 @@ impl Generator<'_> {
         if self.dice.percent(20) {
             tests.push(self.condition(&child.columns, 0));
         }
+        if self.dice.percent(15) {
+            let [own, other] = [child, parent].map(|it| self.column(&it.columns, Kind::Int).sql);
+            tests.push(format!("{own} {} {other}", self.dice.pick(&["<", ">=", "<>"])));
+        }
         tests.join(" AND ")
     }
 
     fn total(&mut self, child: &Relation) -> String {
-        match self.dice.below(5) {
+        match self.dice.below(6) {
+            5 => format!("count(DISTINCT {})", self.dice.pick(&child.columns).sql),
             0 => format!("count({})", child.columns[0].sql),
             1 => {
                 format!("coalesce(sum({}), 0)::bigint", self.column(&child.columns, Kind::Int).sql)

@@ -15,6 +15,7 @@ use tributary_replica::MemoryLog;
 use tributary_store::MemoryStore;
 
 use crate::client::{Client, Reply};
+use crate::cost::Cost;
 use crate::script::{Role, Script, Step};
 
 /// In simulated time, so only a statement that is stuck can take this long.
@@ -32,6 +33,11 @@ pub const PLAN_FEATURES: [(&str, &str); 5] = [
 /// What was done, by name.
 pub type Counts = BTreeMap<&'static str, usize>;
 
+pub struct Passed {
+    pub counts: Counts,
+    pub costs: Vec<Cost>,
+}
+
 pub struct Difference {
     pub step: usize,
     pub expected: String,
@@ -39,7 +45,7 @@ pub struct Difference {
 }
 
 /// `schema` is a name that no other run on that PostgreSQL is using.
-pub fn check(script: &Script, postgres: u16, schema: &str) -> Result<Counts, Box<Difference>> {
+pub fn check(script: &Script, postgres: u16, schema: &str) -> Result<Passed, Box<Difference>> {
     let real_time = Builder::new_current_thread().enable_io().build().unwrap();
     let expected = real_time.block_on(ask_postgres(script, postgres, schema)).unwrap();
     let simulated = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
@@ -102,7 +108,7 @@ impl Cluster {
         &mut self,
         script: &Script,
         expected: Vec<Reply>,
-    ) -> Result<Counts, Box<Difference>> {
+    ) -> Result<Passed, Box<Difference>> {
         let mut counts = Counts::new();
         let mut count = |name, amount| *counts.entry(name).or_default() += amount;
         // PostgreSQL cannot run every full join.
@@ -113,7 +119,8 @@ impl Cluster {
                 .is_some_and(|(_, message)| message.starts_with("FULL JOIN is only"))
         });
         let refused: BTreeSet<_> = refused.filter_map(|(step, _)| step.query).collect();
-        let mut compared = BTreeSet::new();
+        let mut costs = BTreeMap::<_, Cost>::new();
+        let mut changed_rows = 0;
         for (index, (step, mut expected)) in script.steps.iter().zip(expected).enumerate() {
             if step.query.is_some_and(|query| refused.contains(&query)) {
                 continue;
@@ -122,6 +129,10 @@ impl Cluster {
                 let [hits, misses] = self.hits_and_misses(cache).await;
                 count("hits", hits);
                 count("misses", misses);
+                let cost = costs.entry(step.query).or_default();
+                [cost.keys, cost.bytes, cost.upkeep_steps] =
+                    self.keys_bytes_and_upkeep(cache).await;
+                cost.changed_rows = changed_rows - cost.changed_rows;
             }
             let mut got = self.run(step).await;
             if !agrees(step, &mut expected, &mut got) {
@@ -129,7 +140,11 @@ impl Cluster {
                 return Err(Box::new(Difference { step: index, expected, got }));
             }
             if let Role::Read { .. } = step.role {
-                compared.insert(step.query);
+                let first = || Cost { sql: step.sql.clone(), changed_rows, ..Cost::default() };
+                let cost = costs.entry(step.query).or_insert_with(first);
+                cost.reads += 1;
+                cost.answer_bytes +=
+                    got.rows.iter().flatten().flatten().map(Vec::len).sum::<usize>();
                 count("reads", 1);
                 count("reads with rows", usize::from(!got.rows.is_empty()));
             }
@@ -139,10 +154,13 @@ impl Cluster {
                     count(name, usize::from(plan.contains(sign)));
                 }
             }
+            let written =
+                got.tags.iter().filter_map(|tag| tag.rsplit(' ').next()?.parse::<usize>().ok());
+            changed_rows += written.filter(|_| step.role == Role::Change).sum::<usize>();
             count("changes", usize::from(step.role == Role::Change && got.error.is_none()));
         }
-        count("queries", compared.len());
-        Ok(counts)
+        count("queries", costs.len());
+        Ok(Passed { counts, costs: costs.into_values().collect() })
     }
 
     pub async fn run(&mut self, step: &Step) -> Reply {
@@ -164,6 +182,13 @@ impl Cluster {
             self.informed.clear();
         }
         self.clients[step.node].run(step).await
+    }
+
+    async fn keys_bytes_and_upkeep(&mut self, cache: &str) -> [usize; 3] {
+        let columns = "keys, bytes, (upkeep_ms * 1e6)::bigint";
+        let sql = format!("SELECT {columns} FROM tributary.caches WHERE name = '{cache}'");
+        let reply = self.clients[0].simple(&sql).await.unwrap_or_default();
+        [0, 1, 2].map(|column| reply.text(0, column).parse().unwrap_or(0))
     }
 
     async fn hits_and_misses(&mut self, cache: &str) -> [usize; 2] {

@@ -50,6 +50,10 @@ pub enum Function {
     Zone(crate::ZoneOp),
     /// A value's row encoding, as bytes, which tell `5` from `5.00`. Only planners call it.
     Spelling,
+    /// Arithmetic on integers or floats that gives null where it would fail. Likewise.
+    Attempt(MathOp, Type),
+    /// A numeric's digits without its point, as a `bigint`, or null if they do not fit. Likewise.
+    Units,
 }
 
 impl Function {
@@ -58,6 +62,7 @@ impl Function {
         match self {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => true,
             Function::Subscript | Function::Spelling => true,
+            Function::Attempt(..) | Function::Units => true,
             Function::Print(ty) => ty.element().is_none(),
             Function::Math(op, ty) => op.is_total(ty, args),
             Function::Text(op) => op.is_total(),
@@ -79,7 +84,7 @@ impl Function {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => {
                 (0, 1)
             }
-            Function::Math(..) => (8, 8),
+            Function::Math(..) | Function::Attempt(..) | Function::Units => (8, 8),
             Function::Text(op) => (50, op.steps_per_byte()),
             Function::Pattern(_) | Function::Json(_) => (50, 2),
             Function::Print(_) | Function::Array(_) => (100, 8),
@@ -127,6 +132,8 @@ impl Function {
             (Function::Spelling, [value]) => Ok(Value::Bytes(crate::row::encode([value]).into())),
             (Function::Print(ty), [value]) => Ok(wire::to_text(value, ty).into()),
             (Function::Math(op, ty), _) => op.call(ty, args),
+            (Function::Attempt(op, ty), _) => Ok(op.call(ty, args).unwrap_or_default()),
+            (Function::Units, [Value::Numeric(number)]) => Ok(number.units().into()),
             (Function::Text(op), _) => op.call(args),
             (Function::Pattern(op), _) => op.call(args),
             (Function::Time(op), _) => op.call(args),

@@ -183,7 +183,7 @@ impl Maintainer {
         work
     }
 
-    /// A cell takes the step's changes. A key without one is looked up, since only pages have its row.
+    /// A cell takes the step's changes. A total without one is looked up, since only pages have it.
     fn step_cells<'a>(
         &self,
         step: Step,
@@ -205,6 +205,11 @@ impl Maintainer {
                     && cell.is_none_or(|cell| *cell.key == **key);
             match (catalog.sources.get(&source).filter(|_| is_one_key), cell) {
                 (None, _) => updates.push((*hash, None)),
+                // Only a tally's changes are amounts. Any other carries the whole row.
+                (Some(source), None) if source.definition.tally.is_none() => {
+                    let last = all.iter().rev().find_map(|(_, it)| it.changes.last());
+                    updates.extend(last.map(|it| (*hash, Some((key.clone(), it.new.clone())))));
+                }
                 (Some(_), None) => unknown.entry(source).or_default().push((*hash, key.clone())),
                 (Some(source), Some(cell)) => {
                     let mut new =
