@@ -26,8 +26,10 @@ impl Ports {
     }
 }
 
+/// `TEST_SERVER` names another build to test, such as a release one.
 pub fn tributary(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tributary"));
+    let program = std::env::var_os("TEST_SERVER");
+    let mut command = Command::new(program.unwrap_or(env!("CARGO_BIN_EXE_tributary").into()));
     command.args(arguments.split_whitespace());
     command
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod commands;
 mod drivers;
 mod follow;
+mod hostile;
 mod majorities;
 mod operations;
 mod pooled;
