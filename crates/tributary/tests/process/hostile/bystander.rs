@@ -46,6 +46,9 @@ pub fn repeat(port: u16, sql: &str, period: Duration, is_over: &AtomicBool) -> W
         let replies = client.query(sql);
         waits.sent.push(sent.elapsed());
         waits.due.push(due.elapsed());
+        if sent.elapsed() > super::MOST_P99 {
+            super::trace(sent, format_args!("bystander {sql}"));
+        }
         waits.errors.extend(replies.iter().find(|reply| reply.starts_with('E')).cloned());
         if replies.is_empty() || is_over.load(Ordering::Relaxed) {
             return waits;

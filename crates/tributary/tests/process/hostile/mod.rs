@@ -10,8 +10,8 @@ mod statements;
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,14 @@ const MOST_P99: Duration = Duration::from_millis(50);
 
 fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
     std::env::var(format!("HOSTILE_{name}")).ok()?.parse().ok()
+}
+
+/// With `HOSTILE_TRACE`, says when something began and how long it took.
+fn trace(began: Instant, what: std::fmt::Arguments) {
+    static FIRST: OnceLock<Instant> = OnceLock::new();
+    if setting::<u8>("TRACE").is_some() {
+        println!("{:.3?} +{:.3?} {what}", began - *FIRST.get_or_init(|| began), began.elapsed());
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -146,7 +154,10 @@ impl Run {
         let scale = if self.length.is_some() { 1.0 } else { 0.6 };
         let mut generator = Generator { rng, client, scale };
         let only: String = setting("FAMILY").unwrap_or_default();
-        let families: Vec<_> = FAMILIES.iter().filter(|(name, _)| name.contains(&only)).collect();
+        let families: Vec<_> = FAMILIES
+            .iter()
+            .filter(|(name, _)| only.split(',').any(|it| name.contains(it)))
+            .collect();
         for turn in (client..).step_by(clients) {
             let family = match self.length {
                 None if turn < 2 * families.len() => turn % families.len(),
@@ -193,14 +204,8 @@ impl Run {
             outcomes
         });
         let sql = attack.bytes[..attack.bytes.len().min(900)].escape_ascii();
-        let (at, took) = (began - self.started, began.elapsed());
-        if setting::<u8>("TRACE").is_some() {
-            println!(
-                "{at:.2?} +{took:.2?} {} {ending:?} {patience:.2?} {outcomes:?} {} {sql}",
-                attack.family,
-                attack.bytes.len()
-            );
-        }
+        let (family, took, bytes) = (attack.family, began.elapsed(), attack.bytes.len());
+        trace(began, format_args!("{family} {ending:?} {patience:.2?} {outcomes:?} {bytes} {sql}"));
         assert!(!outcomes.contains(&"stuck".into()), "{ending:?}, and no answer to {sql}");
         let mut tallies = self.tallies.lock().unwrap();
         let tally = tallies.entry(attack.family).or_default();
