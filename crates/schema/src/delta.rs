@@ -32,7 +32,7 @@ pub struct Definitions {
     pub sources: Edits<SourceId, Arc<Source>>,
     pub caches: Edits<CacheId, Arc<Cache>>,
     pub sequences: Edits<SequenceId, Arc<Sequence>>,
-    views: Edits<String, Arc<View>>,
+    pub views: Edits<String, Arc<View>>,
     roles: Edits<String, Role>,
     declarations: Splice,
     /// The members that come or go.

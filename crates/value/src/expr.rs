@@ -244,6 +244,22 @@ impl Expr {
         self.children().into_iter().try_fold(own, |sum, child| Some(sum + child.total_cost()?))
     }
 
+    /// Whether it could cost far more than a few passes over the row. This is a guess from its form,
+    /// for choosing where to evaluate it; only the [`meter`](crate::meter) is a bound.
+    pub fn may_be_costly(&self) -> bool {
+        const MANY_NODES: usize = 256;
+        let (mut nodes, mut has_costly_part) = (0, false);
+        self.visit(&mut |node| {
+            nodes += 1;
+            has_costly_part |= match node {
+                Expr::Call(function, args) => function.may_be_costly(args),
+                Expr::Array(elements) => elements.len() > 8,
+                _ => false,
+            } && !node.is_row_independent();
+        });
+        has_costly_part || nodes > MANY_NODES && !self.is_row_independent()
+    }
+
     /// About how many bytes it takes once it is encoded.
     pub fn weight(&self) -> usize {
         let mut weight = 0;

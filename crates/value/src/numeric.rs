@@ -238,7 +238,9 @@ impl FromStr for Numeric {
         let units: BigInt = digits.parse().map_err(|_| invalid())?;
         let units = if signed.starts_with('-') { -units } else { units };
         let number = Self::new(BigDecimal::new(units, scale), scale)?;
-        meter::count(meter::STEPS_PER_BYTE * number.weight() as u64);
+        // A long one is made by raising ten to a power, and its digits are counted by another.
+        let weight = number.weight() as u64;
+        meter::count(weight * if weight < 1000 { meter::STEPS_PER_BYTE } else { 12 });
         Ok(number)
     }
 }

@@ -51,6 +51,7 @@ impl Session {
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
         self.stop_clock();
+        let change = move |catalog: &Catalog| super::bounds::apply(catalog, &change);
         match self.block {
             Some(_) => self.alter_privately(change).await,
             None => self.alter_now(change).await,

@@ -6,6 +6,7 @@
 //! Everything between two calls of [`Session::commit_implicit`], outside `BEGIN`, is one write.
 
 mod block;
+mod bounds;
 mod catalog;
 mod copy;
 mod cursors;

@@ -79,7 +79,8 @@ impl RowWrite {
         let is_key =
             |term: &Expr| key.clone().any(|(c, v)| fixed_value(*c, term).as_ref() == Some(v));
         let filter = conjoin(self.filter.iter().flat_map(conjuncts).filter(|term| !is_key(term)));
-        (possible && self.answers_late()).then_some(Direct { filter })
+        let is_cheap = !filter.as_ref().is_some_and(Expr::may_be_costly);
+        (possible && is_cheap && self.answers_late()).then_some(Direct { filter })
     }
 
     fn ops(&self, direct: &Direct, params: &[Value], statement: &Statement) -> SqlResult<Ops> {
@@ -110,11 +111,13 @@ impl RowWrite {
     }
 }
 
-/// Whether a shard can evaluate `expr` once it is resolved: no ambient call reads the row.
+/// Whether a shard can evaluate `expr` once it is resolved: no ambient call reads the row. All of a
+/// shard's writes wait meanwhile, so one that may be costly is first tried in a draft.
 pub(super) fn is_portable(expr: &Expr) -> bool {
-    !expr.contains(&|node| {
-        matches!(node, Expr::Call(Function::Ambient(_), _)) && !node.is_row_independent()
-    })
+    !expr.may_be_costly()
+        && !expr.contains(&|node| {
+            matches!(node, Expr::Call(Function::Ambient(_), _)) && !node.is_row_independent()
+        })
 }
 
 pub(super) fn resolve_set(

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use tributary_schema::{Action, Arbiter, OnConflict, Rel, Table, TableId, Upsert};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb, check_constraints, duplicate};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, key};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, key, meter, row};
 
 use super::direct::{on_duplicate, resolve_set};
 use super::{Affected, Kind, PreparedWrite, RowWrite, Size, delete_all, with_claims};
@@ -25,6 +25,7 @@ use crate::tables::{Edit, Overlaid, encoded_key, guard};
 const FETCH_ROWS: usize = 2048;
 /// A statement that changes more rows than this would seldom find them all unchanged at once.
 const FEW_ROWS: usize = 64;
+const COSTLY_STEPS: u64 = 1 << 17;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Assurance {
@@ -85,8 +86,9 @@ impl PreparedWrite {
                 return Ok(Draft { ops, edits, ..Draft::default() });
             }
         };
-        let (known, draft) = Default::default();
-        let mut writer = Writer { write, params, statement, tables, assurance, known, draft };
+        let (known, draft, waiting) = Default::default();
+        let mut writer =
+            Writer { write, params, statement, tables, assurance, known, draft, waiting };
         match &write.action {
             Action::Insert { rows, on_conflict } => {
                 let rows = writer.read(rows).await?;
@@ -109,6 +111,8 @@ struct Writer<'a> {
     /// The rows that it has fetched or written, by encoded key.
     known: BTreeMap<(TableId, Vec<u8>), Option<Row>>,
     draft: Draft,
+    /// The bytes of the rows that are moving to other keys, and are not yet in the draft.
+    waiting: usize,
 }
 
 /// An update or a delete of one row.
@@ -149,7 +153,7 @@ impl<'a> Writer<'a> {
 
     /// Between rows.
     async fn pace(&self) -> SqlResult<()> {
-        self.draft.size().plus(Size::default())?;
+        self.draft.size().plus(Size { ops: 0, bytes: self.waiting })?;
         self.statement.pace(4).await
     }
 
@@ -268,12 +272,15 @@ impl<'a> Writer<'a> {
         let filter = filter.transpose()?;
         if rows.is_empty() {
             let key = self.write.named_key(self.params, self.statement)?;
-            self.draft.ops.extend(key.map(|key| guard(table, key, filter, 0)));
-            return Ok(());
+            let Some(key) = key else { return Ok(()) };
+            return self.guard_unmatched(key, filter).await;
         }
-        // Each op checks the filter again, unless that means repeating a long list for each row.
-        let filter = filter
-            .map(|filter| if rows.len() > 1 { abridge(filter) } else { (filter, BTreeSet::new()) });
+        // Each op checks the filter again, unless that means repeating a long list for each row, or
+        // costly work while the shard's other writes wait.
+        let filter = filter.map(|filter| match rows.len() > 1 || filter.may_be_costly() {
+            true => abridge(filter),
+            false => (filter, BTreeSet::new()),
+        });
         let is_whole = filter.as_ref().is_some_and(|(_, pinned)| pinned.is_empty());
         let optional = is_whole && rows.len() > FEW_ROWS && !self.is_guarded();
         let width = table.columns.len();
@@ -291,17 +298,38 @@ impl<'a> Writer<'a> {
             self.pace().await?;
         }
         // Every key is given up before any is taken, so rows may trade places.
+        self.waiting = 0;
         self.admit(arrivals).await
+    }
+
+    /// Guards that the row with this key, if there is one, still fails `filter`.
+    async fn guard_unmatched(&mut self, key: Row, filter: Option<Expr>) -> SqlResult<()> {
+        let table = self.table();
+        let Some(costly) = filter.as_ref().filter(|filter| filter.may_be_costly()) else {
+            self.draft.ops.push(guard(table, key, filter, 0));
+            return Ok(());
+        };
+        let row = fetch(self.tables, table, &[key::encode(&key)]).await?.pop().flatten();
+        self.tables.take_guards();
+        self.draft.ops.push(match row {
+            Some(row) => guard(table, key, conjoin(pins(&row, costly.columns())), 1),
+            None => guard(table, key, None, 0),
+        });
+        Ok(())
     }
 
     /// Adds the ops of `change`, but for the inserts, which are left in `arrivals`.
     fn change(&mut self, change: Change, arrivals: &mut Vec<Arrival<'a>>) -> SqlResult<()> {
         let (table, target) = (self.table(), &self.write.target);
         let Change { old, filter, set, optional } = change;
+        let started = meter::taken();
         let new = set.as_ref().map(|set| self.assign(&old, set)).transpose()?;
+        let size = row_size(&old) + new.as_deref().map_or(0, row_size);
+        // Sending both rows is then less work for the shard than evaluating it again.
+        let was_costly = meter::taken() - started > COSTLY_STEPS + 16 * size as u64;
         let (key, encoded) = (pick(&old, &table.key), encoded_key(table, &old));
         let moves = new.as_ref().is_some_and(|new| pick(new, &table.key) != key);
-        let portable = set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
+        let portable = !was_costly && set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
         let filter = filter.filter(|_| !moves && portable && self.assurance != Assurance::Exact);
         self.lock(&encoded, new.as_ref() != Some(&old));
 
@@ -326,6 +354,7 @@ impl<'a> Writer<'a> {
             (None, _, Some(row)) if moves => {
                 self.draft.ops.push(op(Verb::Swap { key, old: Some(old.clone()), new: None }));
                 self.edit(table, encoded, None, false);
+                self.waiting += row_size(&row);
                 arrivals.push(Arrival { table, row });
             }
             (None, _, new) => {
@@ -342,9 +371,11 @@ impl<'a> Writer<'a> {
     }
 
     fn assign(&self, old: &Row, set: &[(usize, Expr)]) -> SqlResult<Row> {
-        let mut new = old.clone();
+        let (mut new, mut weight) = (old.clone(), 0);
         for (column, expr) in set {
             new[*column] = self.statement.eval(expr, old, &Scope::default())?;
+            weight += new[*column].weight();
+            row::check_length(weight)?;
         }
         check_constraints(self.table(), &new)?;
         Ok(new)
@@ -498,6 +529,7 @@ impl<'a> Writer<'a> {
         }
         let mut arrivals = Vec::new();
         self.change(change, &mut arrivals)?;
+        self.waiting = 0;
 
         let moved = arrivals.iter().find(|arrival| arrival.table.id == table.id);
         let new = moved.map_or(old, |arrival| arrival.row.clone());
@@ -519,7 +551,7 @@ fn upserted(old: &Row, excluded: &Row, upsert: Upsert) -> Change {
     }
 }
 
-/// The short terms of `filter`, and the columns that the others read.
+/// The short and cheap terms of `filter`, and the columns that the others read.
 fn abridge(filter: Expr) -> (Expr, BTreeSet<usize>) {
     const LONG: usize = 256;
     let weight = |term: &Expr| {
@@ -527,8 +559,10 @@ fn abridge(filter: Expr) -> (Expr, BTreeSet<usize>) {
         term.visit(&mut |node| bytes += 16 + node.as_const().map_or(0, Value::heap_size));
         bytes
     };
-    let (short, long): (Vec<_>, Vec<_>) =
-        filter.into_conjuncts().into_iter().partition(|term| weight(term) < LONG);
+    let (short, long): (Vec<_>, Vec<_>) = filter
+        .into_conjuncts()
+        .into_iter()
+        .partition(|term| weight(term) < LONG && !term.may_be_costly());
     (Expr::all(short), long.iter().flat_map(Expr::columns).collect())
 }
 

@@ -104,14 +104,19 @@ impl Size {
     }
 
     pub fn of(ops: &[Op]) -> Size {
+        // A value that ops share is sent once for each.
+        let of_rows = |row: &Option<Row>| row.as_deref().map_or(0, row_size);
+        let of_filter = |filter: &Option<Expr>| filter.as_ref().map_or(0, Expr::weight);
+        let of_set = |set: &[(usize, Expr)]| set.iter().map(|(_, it)| it.weight()).sum::<usize>();
         let bytes = |op: &Op| match &op.verb {
-            Verb::Insert { row, .. }
-            | Verb::Swap { old: Some(row), .. }
-            | Verb::Put { row: Some(row), .. } => row_size(row),
-            Verb::Update { set, .. } => {
-                set.iter().filter_map(|(_, expr)| expr.as_const()).map(Value::heap_size).sum()
+            Verb::Insert { row, on_duplicate: OnDuplicate::Update(upsert) } => {
+                row_size(row) + of_set(&upsert.set) + of_filter(&upsert.condition)
             }
-            _ => 0,
+            Verb::Insert { row, .. } => row_size(row),
+            Verb::Swap { old, new, .. } => of_rows(old).max(of_rows(new)),
+            Verb::Put { row, .. } => of_rows(row),
+            Verb::Update { set, filter, .. } => of_set(set) + of_filter(filter),
+            Verb::Delete { filter, .. } | Verb::Read { filter, .. } => of_filter(filter),
         };
         Size { ops: ops.len(), bytes: ops.iter().map(bytes).sum() }
     }

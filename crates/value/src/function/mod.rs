@@ -75,6 +75,19 @@ impl Function {
         }
     }
 
+    /// Whether it can take or make far more than its arguments weigh.
+    pub(crate) fn may_be_costly(self, args: &[Expr]) -> bool {
+        use TextOp::{PadEnd, PadStart, Repeat, Replace, Translate};
+        match self {
+            Function::Text(op) => matches!(op, Repeat | PadStart | PadEnd | Replace | Translate),
+            Function::Pattern(PatternOp::Like | PatternOp::LikeAnyCase) => !self.is_total(args),
+            Function::Array(op) => matches!(op, ArrayOp::Split | ArrayOp::Join | ArrayOp::Series),
+            Function::Math(op, Type::Numeric) => matches!(op, MathOp::Power | MathOp::Sqrt),
+            Function::Pattern(_) | Function::Template(_) | Function::Json(JsonOp::Contains) => true,
+            _ => false,
+        }
+    }
+
     /// The steps that it takes for each call, and for each byte of its arguments. One that can take
     /// longer than that counts the rest itself.
     fn price(self) -> (u64, u64) {
