@@ -2,6 +2,7 @@
 
 mod abuse;
 mod bench;
+mod budgets;
 mod cluster;
 mod commands;
 mod drivers;
