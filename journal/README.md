@@ -22,7 +22,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
-- [Overload](overload.md), and [what readers wait for when a node dies](failover.md)
+- [Overload](overload.md), [a budget for every evaluation](budgets.md), and [what readers wait for when a node dies](failover.md)
 
 **Speed**
 

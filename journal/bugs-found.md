@@ -176,3 +176,15 @@ Each entry says what went wrong, what found it, and the fix.
   fixed for `SERIALIZABLE` alone, the only level that had a random test.
 - **No large table could be copied out** (`COPY TO`; an independent review). [The fix](export.md). *Why it was missed:*
   the simulator's and the history check's tables are far below the limit, and they get data out only through backups.
+- **One pattern killed every replica that was asked, or kept a worker after its client had left** (expressions; an
+  independent review). [The fix](budgets.md). *Why it was missed:* in the simulator computing takes no time and memory is not
+  counted, so an expression that runs for an hour looks instant. The history check uses real time, but sends only its own
+  few friendly statements. The byte fuzzer finds what panics, and had no reason to build a costly pattern and a long text together.
+- **One read of a cache exhausted a node's memory** (fills; the same review). A fill counted the bytes that it read, and a
+  join can make the product of two small inputs. *Why it was missed:* the query tester's tables have tens of rows, so that
+  its oracle is quick, and the product of those is small. It compares answers, and not their cost.
+- **Hits, `FETCH` and `RETURNING` skipped the bound on unsent results** (gateway; the same review), as did a query of many
+  statements. The bound was checked by two of the paths that make rows, and not where bytes are sent. *Why it was missed:* every
+  simulated and checked client reads its replies at once, and the one test of a deaf client had small results.
+- **A column's default of megabytes stalled every write for seconds** (DDL; the [hostile-statement fuzzer](../docs/limits.md#the-hostile-statement-fuzzer)).
+  It went into the catalog, and so through every log. *Why it was missed:* every test's definitions were small.

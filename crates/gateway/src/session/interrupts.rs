@@ -51,6 +51,10 @@ impl Canceller {
         if self.hang_up.get().is_some_and(HangUp::has_happened) {
             return Err(SqlError::new(SqlState::CONNECTION_FAILURE, "the client has disconnected"));
         }
+        self.check_is_not_cancelled()
+    }
+
+    pub fn check_is_not_cancelled(&self) -> SqlResult<()> {
         if self.is_cancelled.load(Relaxed) { Err(cancelled()) } else { Ok(()) }
     }
 }

@@ -262,6 +262,8 @@ impl Protocol {
         while matches!(self.mode, Mode::Normal)
             && let Some(parsed) = self.script.as_mut().and_then(VecDeque::pop_front)
         {
+            // Each of a hundred thousand statements may be too short to look for itself.
+            self.session.canceller().check_is_not_cancelled()?;
             self.session.start_clock();
             self.session.limit_deferred().await?;
             let prepared = self.session.bind(Some(parsed), &[]).await?;
