@@ -47,6 +47,11 @@ would have raced the renewal, and got `40001`.
 
 A prepare only notes what would lapse. Otherwise a `TRUNCATE` that lost a conflict would have cost a rebuild of full tables.
 
+The first version counted a source's cost only after each row, and not at all in a backfill. But one row can be the bomb:
+a cache may sort by a thousand expressions over a text of 8 MiB. And a source's filter that ran out of steps counted as false,
+so the row was silently missing. Deriving now runs under a meter, any failure makes the source lapse, and a step of a backfill
+ends early by cost.
+
 What is left: a parent with over 32,000 children that changes all the time keeps its cache rebuilding. Planning that cache
 again without the attachment would cure it.
 

@@ -132,8 +132,14 @@ impl Session {
         let published = self.interrupts.cancellable(published).await.map_err(|cancelled| {
             cancelled.with_detail("It goes on being built, until it is dropped.")
         })?;
-        let dropped = |_| SqlError::refused("it was dropped while it was being built");
-        self.progress.raise(published.map_err(dropped)?);
+        // The statement has taken effect either way, so it must not say that it can be retried.
+        match published {
+            Ok(epoch) => self.progress.raise(epoch),
+            Err(_) => self.out.warning(
+                SqlState::WARNING,
+                "it is not ready: it was dropped, or started afresh, while it was being built",
+            ),
+        }
         Ok(())
     }
 

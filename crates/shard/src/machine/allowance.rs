@@ -22,15 +22,21 @@ pub(super) const ROW: usize = 128;
 /// About a second at most. That is enough to go through a million narrow rows.
 const RESERVE: u64 = 1 << 30;
 /// An op's own share: this much, and enough to copy the values that it carries a few times.
+/// Those of one write come to no more than the reserve.
 const SHARE_OF_OP: u64 = 16 << 10;
 const SHARE_OF_BYTE: u64 = 4 * STEPS_PER_BYTE;
 
 /// The most that deriving sources may cost in one entry: a few of them after the largest write.
-const DERIVING: u64 = 2 << 30;
+pub(super) const DERIVING: u64 = 2 << 30;
+/// Enough for a thousand narrow rows.
+const LEAST_DERIVING: u64 = 2 << 20;
+/// A step of a backfill ends early after this much, however few rows that was.
+pub(super) const FILLING_STEPS: u64 = 8 << 20;
 /// How many rows an entry may derive again because a row that is attached to them has changed,
 /// which takes some tens of milliseconds. Each such changed row adds a few.
 const FAN_OUT: usize = 32 << 10;
-const FAN_OUT_OF_ROW: usize = 16;
+const LEAST_FAN_OUT: usize = 1 << 10;
+pub(super) const FAN_OUT_OF_ROW: usize = 16;
 
 /// Counts a stored row that a write reads.
 pub(super) fn read_row(bytes: usize) -> SqlResult<()> {
@@ -55,8 +61,8 @@ impl Allowance {
         ops: &[Op],
         write: impl FnOnce() -> Result<WriteResult, E>,
     ) -> Result<WriteResult, E> {
-        let share: u64 =
-            ops.iter().map(|op| SHARE_OF_OP + SHARE_OF_BYTE * carried(op) as u64).sum();
+        let share = ops.iter().map(|op| SHARE_OF_OP + SHARE_OF_BYTE * carried(op) as u64);
+        let share = share.sum::<u64>().min(RESERVE);
         let mut meter = Meter::new(share + self.reserve);
         let mut result = meter.run(write)?;
         if meter.used() >= share + self.reserve
@@ -97,7 +103,8 @@ fn carried(op: &Op) -> usize {
 }
 
 /// What is left for deriving the sources. A write never fails on account of a cache, so a source
-/// that would take more [lapses](super::lapse) instead.
+/// that would take more [lapses](super::lapse) instead. Each is sure of a little, so that it does
+/// not lapse only because another table's was costly in the same entry.
 pub(super) struct Effort {
     steps: u64,
     fan_out: usize,
@@ -110,24 +117,12 @@ impl Default for Effort {
 }
 
 impl Effort {
-    /// For bytes that were handled, and steps of evaluation. Says whether there was that much.
-    #[must_use]
-    pub fn spend(&mut self, bytes: usize, steps: u64) -> bool {
-        let left = self.steps.checked_sub(bytes as u64 * STEPS_PER_BYTE + steps);
-        self.steps = left.unwrap_or(0);
-        left.is_some()
-    }
-
-    /// For each changed row that others are attached to.
-    pub fn begin_fan_out(&mut self) {
-        self.fan_out += FAN_OUT_OF_ROW;
-    }
-
-    /// For each of those others. Says whether there was room for it.
-    #[must_use]
-    pub fn fan_out(&mut self, bytes: usize) -> bool {
-        let fits = self.fan_out > 0;
-        self.fan_out = self.fan_out.saturating_sub(1);
-        fits && self.spend(bytes, 0)
+    /// Runs one source's part under a meter. `derive` counts down how many rows it may fan out to.
+    pub fn run<T>(&mut self, derive: impl FnOnce(&mut usize) -> T) -> T {
+        let mut meter = Meter::new(self.steps.max(LEAST_DERIVING));
+        self.fan_out = self.fan_out.max(LEAST_FAN_OUT);
+        let output = meter.run(|| derive(&mut self.fan_out));
+        self.steps = self.steps.saturating_sub(meter.used());
+        output
     }
 }

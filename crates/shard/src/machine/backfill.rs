@@ -16,8 +16,9 @@ use super::State;
 use super::apply::Applier;
 use super::derive::{Deriver, derivers, tallies};
 use super::edits::Edits;
-use super::layout::{Private, encode, just_after};
+use super::layout::{Layout, Private, encode, just_after};
 use super::status::{Progress, Stage};
+use crate::KeyChanges;
 
 /// A chunk of wide rows ends early.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -73,9 +74,11 @@ impl Applier<'_> {
         let Some((deriver, through)) = next else { return self.fill_half(most) };
 
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let (rows, stage) = chunk(&edits, deriver, through.as_ref(), most, self.position)?;
-        let id = deriver.source.id;
-        let changes = deriver.fill(rows, &self.shared.layout, &mut edits)?;
+        let (id, step) = (deriver.source.id, Step { through, most, at: self.position });
+        let Some((changes, stage)) = step.take(deriver, &self.shared.layout, &mut edits)? else {
+            self.lapse(&[id]);
+            return Ok(());
+        };
         if deriver.is_index() {
             self.record.changes.extend(changes);
             self.record.bulk.push(id);
@@ -118,28 +121,37 @@ impl Applier<'_> {
     }
 }
 
-/// The next base rows after `through`, and the stage that they take a source to.
-pub(super) fn chunk(
-    edits: &Edits,
-    deriver: &Deriver,
-    through: Option<&Bytes>,
-    most: usize,
-    at: Position,
-) -> Result<(Vec<(Bytes, Bytes)>, Stage)> {
-    let mut range = deriver.base.range.clone();
-    if let Some(through) = through {
-        range.start = just_after(through).into();
+/// One step of a backfill: at `most` the next so many base rows after `through`.
+pub(super) struct Step<'a> {
+    pub through: &'a Option<Bytes>,
+    pub most: usize,
+    pub at: Position,
+}
+
+impl Step<'_> {
+    /// Returns the changes, and the stage that they take the source to. `None` if it cannot go on.
+    pub fn take(
+        self,
+        deriver: &Deriver,
+        layout: &Layout,
+        edits: &mut Edits,
+    ) -> Result<Option<(Vec<KeyChanges>, Stage)>> {
+        let mut range = deriver.base.range.clone();
+        if let Some(through) = self.through {
+            range.start = just_after(through).into();
+        }
+        let (mut rows, mut bytes, mut full) = (Vec::new(), 0, false);
+        edits.scan_unedited(&range, |key, row| {
+            bytes += key.len() + row.len();
+            rows.push((key, row));
+            full = rows.len() >= self.most || bytes >= CHUNK_BYTES;
+            if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        let Some((filled, changes)) = deriver.fill(&rows, layout, edits)? else { return Ok(None) };
+        let stage = match rows[..filled].last().filter(|_| full || filled < rows.len()) {
+            Some((last, _)) => Stage::Filling { through: Some(last.clone()) },
+            None => Stage::Filled { at: self.at },
+        };
+        Ok(Some((changes, stage)))
     }
-    let (mut rows, mut bytes, mut full) = (Vec::new(), 0, false);
-    edits.scan_unedited(&range, |key, row| {
-        bytes += key.len() + row.len();
-        rows.push((key, row));
-        full = rows.len() >= most || bytes >= CHUNK_BYTES;
-        if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    })?;
-    let stage = match rows.last().filter(|_| full) {
-        Some((last, _)) => Stage::Filling { through: Some(last.clone()) },
-        None => Stage::Filled { at },
-    };
-    Ok((rows, stage))
 }

@@ -5,16 +5,18 @@
 //! the cost does not depend on how many rows it counts. A tally's own entries join the edits, where
 //! the sources that read it find them, so sources are derived in dependency order.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tributary_schema::{Amount, Catalog, Change, Definition, Input, Placement, Source};
 use tributary_store::{KeyRange, PREFIX_LEN, Result};
-use tributary_value::{Direction, Expr, Row, Value, key, meter, row};
+use tributary_value::{Direction, Expr, Meter, Row, Scope, SqlResult, Value, key, meter, row};
 
-use super::allowance::{Effort, ROW};
+use super::allowance::{DERIVING, FAN_OUT_OF_ROW, FILLING_STEPS, ROW};
 use super::edits::{Edit, Edits};
 use super::layout::{Bucket, Layout, corrupt};
 use super::ops::passes;
@@ -140,60 +142,72 @@ impl Deriver {
     }
 
     /// Brings the source up to date with the edits, as far as `stage` covers them. If that takes
-    /// more than the `effort` left, it changes nothing and returns `None`.
+    /// more than is left of the meter or of `fan_out`, it changes nothing and returns `None`.
     pub fn follow(
         &self,
         stage: &Stage,
         layout: &Layout,
         edits: &mut Edits,
-        effort: &mut Effort,
+        fan_out: &mut usize,
     ) -> Result<Option<Vec<KeyChanges>>> {
-        let Some(affected) = self.affected(stage, edits, effort)? else { return Ok(None) };
+        let Some(affected) = self.affected(stage, edits, fan_out)? else { return Ok(None) };
         if affected.is_empty() {
             return Ok(Some(Vec::new()));
         }
         let mut deltas = Deltas::new(&self.source.definition);
         let (mut attached, mut row) = (Vec::new(), Row::with_capacity(USUAL_WIDTH));
         for key in affected {
-            let (base, steps) = (edits.versions(&key)?, meter::taken());
+            let base = edits.versions(&key)?;
             self.attach(&key, edits, &mut attached)?;
-            row.clear();
-            if self.join(&base, &attached, |edit| &edit.old, &mut row)? {
-                deltas.add(&row, -1);
-            }
-            if base.is_change() {
-                row.clear();
-            }
-            if self.join(&base, &attached, |edit| &edit.new, &mut row)? {
-                deltas.add(&row, 1);
-            }
-            let read = base.bytes() + attached.iter().map(Edit::bytes).sum::<usize>();
-            let bytes = ROW + read / READ_DISCOUNT + std::mem::take(&mut deltas.made);
-            if !effort.spend(bytes, meter::taken() - steps) {
+            if self.revise(&base, &attached, &mut row, &mut deltas)?.is_err() {
                 return Ok(None);
             }
         }
         self.store(deltas, layout, edits).map(Some)
     }
 
-    /// Adds the entries of base rows that the source did not cover.
+    /// Adds the entries of the first of some base rows that the source did not cover, as many as
+    /// make one short step, and says how many. `None` if one row alone is too much for an entry.
     pub fn fill(
         &self,
-        rows: Vec<(Bytes, Bytes)>,
+        rows: &[(Bytes, Bytes)],
         layout: &Layout,
         edits: &mut Edits,
-    ) -> Result<Vec<KeyChanges>> {
-        let mut deltas = Deltas::new(&self.source.definition);
-        let (mut attached, mut row) = (Vec::new(), Row::new());
-        for (key, stored) in rows {
-            self.attach(&key, edits, &mut attached)?;
-            let base = Edit { old: None, new: Some(stored) };
-            row.clear();
-            if self.join(&base, &attached, |edit| &edit.new, &mut row)? {
-                deltas.add(&row, 1);
+    ) -> Result<Option<(usize, Vec<KeyChanges>)>> {
+        let (mut deltas, mut meter) = (Deltas::new(&self.source.definition), Meter::new(DERIVING));
+        let (mut attached, mut row, mut filled) = (Vec::new(), Row::new(), 0);
+        while let Some((key, stored)) = rows.get(filled).filter(|_| meter.used() < FILLING_STEPS) {
+            self.attach(key, edits, &mut attached)?;
+            let base = Edit { old: None, new: Some(stored.clone()) };
+            if meter.run(|| self.revise(&base, &attached, &mut row, &mut deltas))?.is_err() {
+                return Ok(None);
             }
+            filled += 1;
         }
-        self.store(deltas, layout, edits)
+        Ok(Some((filled, self.store(deltas, layout, edits)?)))
+    }
+
+    /// Takes away one base row's entry as it was, and adds it as it is. The inner error is the meter's.
+    fn revise(
+        &self,
+        base: &Edit,
+        attached: &[Edit],
+        row: &mut Row,
+        deltas: &mut Deltas,
+    ) -> Result<SqlResult<()>> {
+        let read = base.bytes() + attached.iter().map(Edit::bytes).sum::<usize>();
+        let mut fits = meter::make(ROW + read / READ_DISCOUNT);
+        row.clear();
+        if fits.is_ok() && self.join(base, attached, |edit| &edit.old, row)? {
+            fits = deltas.add(row, -1);
+        }
+        if base.is_change() {
+            row.clear();
+        }
+        if fits.is_ok() && self.join(base, attached, |edit| &edit.new, row)? {
+            fits = deltas.add(row, 1);
+        }
+        Ok(fits)
     }
 
     /// The keys of the covered base rows whose entries may have changed, unless they are too many.
@@ -201,7 +215,7 @@ impl Deriver {
         &self,
         stage: &Stage,
         edits: &Edits,
-        effort: &mut Effort,
+        fan_out: &mut usize,
     ) -> Result<Option<Vec<Bytes>>> {
         let edited = edits.changed_in(&self.base.range);
         let mut keys: Vec<Bytes> = edited.map(|(key, _)| key.clone()).collect();
@@ -212,11 +226,13 @@ impl Deriver {
                     keys.push(prefix.into());
                     continue;
                 }
-                effort.begin_fan_out();
+                *fan_out += FAN_OUT_OF_ROW;
                 let mut fits = true;
                 edits.scan_unedited(&KeyRange::prefix(&prefix), |key, row| {
                     let is_covered = stage.covers(&key);
-                    fits = !is_covered || effort.fan_out(key.len() + row.len());
+                    fits =
+                        !is_covered || *fan_out > 0 && meter::make(key.len() + row.len()).is_ok();
+                    *fan_out = fan_out.saturating_sub(1);
                     keys.push(key);
                     if fits && is_covered {
                         ControlFlow::Continue(())
@@ -308,8 +324,6 @@ struct Deltas<'a> {
     /// By key and then place, concatenated.
     places: BTreeMap<Bytes, Delta>,
     scratch: Vec<u8>,
-    /// The bytes of the entries that were computed.
-    made: usize,
 }
 
 #[derive(Default)]
@@ -322,48 +336,53 @@ struct Delta {
 
 impl<'a> Deltas<'a> {
     fn new(definition: &'a Definition) -> Self {
-        Self { definition, places: BTreeMap::new(), scratch: Vec::with_capacity(256), made: 0 }
+        Self { definition, places: BTreeMap::new(), scratch: Vec::with_capacity(256) }
     }
 
-    /// A row leaves if `sign` is -1.
-    fn add(&mut self, row: &[Value], sign: i128) {
+    /// A row leaves if `sign` is -1. After an error the deltas are of no use.
+    fn add(&mut self, row: &[Value], sign: i128) -> SqlResult<()> {
         let definition = self.definition;
-        let Some(key_bytes) = self.locate(row) else { return };
+        let Some(key_bytes) = self.locate(row)? else { return Ok(()) };
         let delta = match self.places.get_mut(&self.scratch[..]) {
             Some(delta) => delta,
             None => (self.places.entry(Bytes::copy_from_slice(&self.scratch)))
                 .or_insert(Delta { key_bytes, ..Delta::default() }),
         };
         let columns = &mut self.scratch;
-        self.made += columns.len();
         columns.clear();
-        definition.columns.iter().for_each(|expr| row::write(columns, &eval(expr, row)));
-        self.made += columns.len();
+        for expr in &definition.columns {
+            row::write(columns, &*eval(expr, row)?);
+        }
         match &definition.tally {
             Some(sums) => {
-                let sums = sums.iter().map(|sum| eval(sum, row));
-                delta.amount.add_row(|| columns.clone(), sums, sign);
+                let sums = sums.iter().map(|sum| eval(sum, row).map(Cow::into_owned));
+                let sums: SmallVec<[Value; 4]> = sums.collect::<SqlResult<_>>()?;
+                delta.amount.add_row(|| columns.clone(), sums.into_iter(), sign);
             }
             None if sign < 0 => delta.old = Some(Bytes::copy_from_slice(columns)),
             None => delta.new = Some(Bytes::copy_from_slice(columns)),
         }
+        Ok(())
     }
 
     /// Leaves the row's key and place in `scratch` and returns the key's length, if it has an entry.
-    fn locate(&mut self, row: &[Value]) -> Option<usize> {
-        if passes(self.definition.filter.as_ref(), row) != Ok(true) {
-            return None;
+    fn locate(&mut self, row: &[Value]) -> SqlResult<Option<usize>> {
+        if !passes(self.definition.filter.as_ref(), row)? {
+            return Ok(None);
         }
         self.scratch.clear();
         for expr in &self.definition.key {
-            let value = Some(eval(expr, row)).filter(|value| !value.is_null())?;
+            let value = eval(expr, row)?;
+            if value.is_null() {
+                return Ok(None);
+            }
             key::write(&mut self.scratch, &value, Direction::default());
         }
         let key_bytes = self.scratch.len();
         for sort in &self.definition.order {
-            key::write(&mut self.scratch, &eval(&sort.expr, row), sort.direction);
+            key::write(&mut self.scratch, &*eval(&sort.expr, row)?, sort.direction);
         }
-        Some(key_bytes)
+        Ok(Some(key_bytes))
     }
 
     fn finish(self, source: &Source) -> Vec<KeyChanges> {
@@ -386,8 +405,12 @@ impl<'a> Deltas<'a> {
     }
 }
 
-/// A source's expressions are total. Should one fail all the same, null is something on which
-/// every replica agrees, and the write goes ahead.
-fn eval(expr: &Expr, row: &[Value]) -> Value {
-    expr.eval_total(row)
+/// One value of an entry, with the cost of storing it. A source's expressions fail only by costing
+/// too much. Nothing may stand in for the value then, so the source lapses.
+fn eval<'r>(expr: &Expr, row: &'r [Value]) -> SqlResult<Cow<'r, Value>> {
+    let value = match expr {
+        Expr::Column(column) if *column < row.len() => Cow::Borrowed(&row[*column]),
+        _ => Cow::Owned(expr.eval(row, &Scope::default())?),
+    };
+    meter::make(value.weight()).map(|()| value)
 }

@@ -113,12 +113,16 @@ impl<'a> Edits<'a> {
         self.trail.push((key, earlier));
     }
 
-    /// Deletes every row of a table, in a time that does not depend on how many are stored.
-    pub fn wipe_tentatively(&mut self, wipe: Wipe) {
+    /// Deletes every row of a table, in a time that does not depend on how many are stored. Returns
+    /// how many edits it went through.
+    pub fn wipe_tentatively(&mut self, wipe: Wipe) -> usize {
+        let mut edited = 0;
         for (key, edit) in self.edits.range_mut::<[u8], _>(bounds(&wipe.range)) {
             self.trail.extend(edit.new.take().map(|row| (key.clone(), Some(Some(row)))));
+            edited += 1;
         }
         self.wiped.push(wipe);
+        edited
     }
 
     /// Whether `range` lies in a table that was wiped.

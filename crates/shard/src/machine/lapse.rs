@@ -47,7 +47,9 @@ impl Following<'_, '_> {
             || tallies(&source.definition).any(|tally| self.lapsed.contains(&tally));
         let changes = match has_lost_input {
             true => None,
-            false => deriver.follow(stage, layout, self.edits, self.effort)?,
+            false => {
+                self.effort.run(|fan_out| deriver.follow(stage, layout, self.edits, fan_out))?
+            }
         };
         self.lapsed.extend(changes.is_none().then_some(source.id));
         Ok(changes.unwrap_or_default())

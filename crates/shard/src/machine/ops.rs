@@ -190,8 +190,8 @@ impl Run<'_, '_> {
 
     fn wipe(&mut self) -> Step<()> {
         let table = self.table.id;
-        self.edits.wipe_tentatively(Wipe { table, range: self.layout.space(table.0) });
-        Ok(())
+        let edited = self.edits.wipe_tentatively(Wipe { table, range: self.layout.space(table.0) });
+        Ok(meter::make(edited * ROW / 4)?)
     }
 
     fn insert(&mut self, row: &Row, on_duplicate: &OnDuplicate) -> Step<()> {

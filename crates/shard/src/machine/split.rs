@@ -16,7 +16,7 @@ use tributary_schema::{Placement, SourceId};
 use tributary_store::{KeyRange, Result};
 
 use super::apply::Applier;
-use super::backfill::chunk;
+use super::backfill::Step;
 use super::derive::Deriver;
 use super::edits::{Edits, HotRows};
 use super::lapse::Following;
@@ -114,11 +114,14 @@ impl Applier<'_> {
         });
         let Some((Half { side, layout, deriver }, through)) = next else { return Ok(()) };
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let (rows, stage) = chunk(&edits, deriver, through.as_ref(), most, self.position)?;
-        deriver.fill(rows, layout, &mut edits)?;
+        let (id, step) = (deriver.source.id, Step { through, most, at: self.position });
+        let Some((_, stage)) = step.take(deriver, layout, &mut edits)? else {
+            self.lapse(&[id]);
+            return Ok(());
+        };
         let edits = edits.finish();
         let division = Arc::make_mut(status.division.as_mut().expect("halves come of a division"));
-        division.halves.entry(deriver.source.id).and_modify(|stages| stages[*side] = stage);
+        division.halves.entry(id).and_modify(|stages| stages[*side] = stage);
         self.batch.put(self.shared.layout.private(Private::Division), encode(division));
         // Nothing reads the copies at a moment before the split.
         self.keep(edits, None);

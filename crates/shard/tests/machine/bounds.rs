@@ -203,3 +203,41 @@ fn costly_writes_share_one_reserve_and_leave_ordinary_ones_alone() {
     assert_eq!(states, [limit, refused, refused, None]);
     assert_eq!(state(&replica.write(modest)), None);
 }
+
+/// Makes source 2 the rows of `notes` by id, in the `order` and with the `filter` given.
+fn add_copy(replica: &mut Replica, notes: &Table, order: usize, filter: Option<Expr>) {
+    let (order, placement) = (vec![ascending(1); order], Placement::Summary);
+    let copy = Definition { order, filter, placement, columns: columns([0]), ..rows_of(notes, 1) };
+    let catalog = Catalog { version: 2, ..catalog(std::slice::from_ref(notes), &[copy]) };
+    replica.commit(Command::Catalog(Arc::new(catalog)));
+}
+
+#[test]
+fn a_source_lapses_rather_than_build_a_huge_entry_or_leave_a_costly_row_out() {
+    let same = Expr::compare(Comparison::Eq, Expr::Column(1), Expr::Column(1));
+    for (order, filter) in [(1000, None), (0, Some(Expr::And(vec![same; 5000])))] {
+        let (mut replica, notes) = with_long_text();
+        add_copy(&mut replica, &notes, order, filter);
+        replica.commit(Command::Backfill { rows: 10 });
+        assert_eq!(lapsed(&replica), [SourceId(2)]);
+    }
+}
+
+#[test]
+fn a_backfill_of_large_entries_takes_short_steps() {
+    let notes = table(1, 1, 2);
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&notes), &[]));
+    let text = || vec![(1, Expr::Const("a".repeat(10_000).as_str().into()))];
+    let ops = (0..10).flat_map(|id| [insert(&notes, &[id, 0]), update(&notes, id, None, text())]);
+    replica.write(ops.collect()).unwrap();
+    add_copy(&mut replica, &notes, 100, None);
+    let mut steps = 0;
+    while replica.reader.status().is_backfilling() {
+        replica.commit(Command::Backfill { rows: 1000 });
+        steps += 1;
+    }
+    assert!(steps > 2);
+    let keys: Vec<_> = (0..10).map(|id| whole_key(&[id])).collect();
+    let found = replica.reader.lookup(&Target::Source(SourceId(2)), &moment(replica.last()), &keys);
+    assert!(found.unwrap().iter().all(|window| window.entries.len() == 1));
+}
