@@ -3,7 +3,7 @@
 //! A result's *score* is the work that it saves for each byte that it takes: how often it has been
 //! read of late, times what a read costs without it. A newcomer gets in only by beating the score
 //! of what would have to leave, so a scan of cold keys, or the keys of a node that died, cannot
-//! flush hotter ones.
+//! flush hotter ones. What its changes cost is taken off, at prices that are measured as it is stepped.
 //!
 //! Counts saturate, so the hottest keys are read without writing to shared memory, and all are
 //! halved from time to time. A key that was hot would outlast many halvings, so a result's count
@@ -57,6 +57,11 @@ impl Frequency {
 /// Time, counted in misses. It wraps, but only after every count has been halved away.
 #[derive(Clone, Copy)]
 pub struct Tick(pub u8);
+
+/// What a miss takes outside its fill, in microseconds.
+const AROUND_A_FILL: f32 = 16.0;
+/// The paces of machines, and of caches whose work is their lookups, differ by less than this.
+const USUAL_SPREAD: f32 = 4.0;
 
 const TICKS_TO_A_HALVING: usize = 32;
 
@@ -124,9 +129,12 @@ pub struct Policy {
     /// The bits of the score to beat. Zero while there is room.
     bar: AtomicU32,
     is_overloaded: AtomicBool,
+    pace: Pace,
 }
 
-/// What a read of a key costs if it is not resident here, in rough microseconds.
+/// What a read of a key costs if it is not resident here, in the microseconds of a typical machine.
+/// It is reckoned from counts, which unlike one fill's time do not depend on luck, and then
+/// [corrected](Policy::saving_of_fill) by what such fills have really taken here.
 #[derive(Clone, Copy, Debug)]
 pub struct Saving(f32);
 
@@ -135,7 +143,7 @@ impl Saving {
     pub fn of_fill(lookups: usize, bytes_read: usize) -> Self {
         // The first few lookups go to different shards, and find their code and data cold.
         let first = lookups.min(12) as f32;
-        Self(16.0 + 6.0 * first + 1.2 * lookups as f32 + bytes_read as f32 / 400.0)
+        Self(AROUND_A_FILL + 6.0 * first + 1.2 * lookups as f32 + bytes_read as f32 / 400.0)
     }
 
     /// For any other node, which would have to ask the owner.
@@ -143,13 +151,9 @@ impl Saving {
         Self(28.0 + reply_bytes as f32 / 1000.0)
     }
 
-    pub fn price(self) -> Price {
-        Price(self.0)
-    }
-
     /// What is left for each of so many `reads` after so many `steps` at a `price` each. A result
     /// that is not read is not stepped, so no more steps count than reads.
-    pub fn less_upkeep(self, reads: u8, steps: u8, price: Price) -> Self {
+    pub fn less_upkeep(self, reads: u8, steps: u8, price: Saving) -> Self {
         let share = (f32::from(steps) / f32::from(reads.max(1))).min(1.0);
         Self((self.0 - share * price.0).max(self.0 / 16.0))
     }
@@ -163,19 +167,51 @@ impl Saving {
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Price(pub f32);
 
-/// Runs `work`, and returns what it took while it was not waiting, also in the meter's steps. A
-/// simulation's clock stands still meanwhile, so there each step is taken for a nanosecond.
-pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Price, u64) {
-    let (mut work, mut time, mut steps) = (pin!(work), Duration::ZERO, 0);
+/// What some work took while it was not waiting.
+#[derive(Clone, Copy, Default)]
+pub struct Took {
+    time: Duration,
+    /// The meter's.
+    pub steps: u64,
+}
+
+impl Took {
+    /// None in a simulation, whose clock stands still while anything runs.
+    fn measured(self) -> Option<Price> {
+        (!self.time.is_zero()).then_some(Price(self.time.as_nanos() as f32 / 1000.0))
+    }
+
+    /// Without a clock, each step is taken for a nanosecond.
+    pub fn price(self) -> Price {
+        self.measured().unwrap_or(Price(self.steps as f32 / 1000.0))
+    }
+}
+
+pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Took) {
+    let (mut work, mut took) = (pin!(work), Took::default());
     let turn = |context: &mut Context| {
         let (started, taken) = (Instant::now(), meter::taken());
         let poll = work.as_mut().poll(context);
-        (time, steps) = (time + started.elapsed(), steps + (meter::taken() - taken));
+        took.time += started.elapsed();
+        took.steps += meter::taken() - taken;
         poll
     };
-    let output = poll_fn(turn).await;
-    let nanos = if time.is_zero() { steps as f32 } else { time.as_nanos() as f32 };
-    (output, Price(nanos / 1000.0), steps)
+    (poll_fn(turn).await, took)
+}
+
+/// How many microseconds this node really takes for each one that [`Saving::of_fill`] reckons.
+#[derive(Default)]
+struct Pace(Average);
+
+impl Pace {
+    fn get(&self) -> f32 {
+        Some(self.0.get()).filter(|pace| *pace > 0.0).unwrap_or(1.0)
+    }
+
+    /// No one fill moves it far, since any may have lost its core or found nothing in memory.
+    fn record(&self, pace: f32) {
+        self.0.record(pace.clamp(self.get() / 4.0, self.get() * 4.0));
+    }
 }
 
 /// What a cache's changes cost on this node.
@@ -207,6 +243,9 @@ impl Upkeep {
 pub struct FillCost {
     work: Average,
     calls: Average,
+    pace: Pace,
+    /// That pace, less what has been added to this cache's savings for it.
+    unit: Pace,
 }
 
 #[derive(Default)]
@@ -220,8 +259,13 @@ impl Average {
     fn record(&self, value: f32) {
         let average = self.get();
         let next = if average == 0.0 { value } else { average + (value - average) / 64.0 };
-        if (next - average).abs() > 0.01 {
-            self.0.store(next.to_bits(), Relaxed);
+        self.set(next);
+    }
+
+    /// Most fills leave the cache line alone.
+    fn set(&self, value: f32) {
+        if (value - self.get()).abs() > value / 1000.0 {
+            self.0.store(value.to_bits(), Relaxed);
         }
     }
 }
@@ -236,7 +280,15 @@ impl FillCost {
 
     /// What a fill takes, here and on the nodes that it calls.
     pub fn usual(&self) -> Duration {
-        Duration::from_secs_f32(self.in_hops() * Saving::of_hop(0).0 / 1e6)
+        Duration::from_secs_f32(self.price_of(Saving::of_hop(0)).0 * self.in_hops() / 1e6)
+    }
+
+    pub fn price_of(&self, saving: Saving) -> Price {
+        Price(saving.0 * self.unit.get())
+    }
+
+    pub fn as_saving(&self, price: Price) -> Saving {
+        Saving(price.0 / self.unit.get())
     }
 
     /// How many other nodes a fill calls.
@@ -259,8 +311,8 @@ impl Policy {
     pub fn new(budget: usize) -> Self {
         let counters = (budget / 128).clamp(1 << 10, 1 << 24);
         let sketch = std::iter::repeat_with(Frequency::default).take(counters).collect();
-        let (recorded, bar, is_overloaded) = Default::default();
-        Self { sketch, recorded, bar, is_overloaded }
+        let (recorded, bar, is_overloaded, pace) = Default::default();
+        Self { sketch, recorded, bar, is_overloaded, pace }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -316,6 +368,19 @@ impl Policy {
     pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
         let (bar, least) = (self.bar(), if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 });
         bar == 0.0 || reads >= least && saving.score(reads, bytes) >= bar
+    }
+
+    /// The work of a fill that was `reckoned` from its lookups and `took` so long. A cache whose fills
+    /// take far longer for their lookups than others do, as with a large join, saves that much more.
+    pub fn saving_of_fill(&self, cost: &FillCost, reckoned: Saving, took: Took) -> Saving {
+        if let Some(Price(measured)) = took.measured() {
+            let pace = (AROUND_A_FILL + measured) / reckoned.0;
+            cost.pace.record(pace);
+            self.pace.record(pace.min(USUAL_SPREAD));
+        }
+        let excess = (cost.pace.get() / self.pace.get() / USUAL_SPREAD).max(1.0);
+        cost.unit.0.set(cost.pace.get() / excess);
+        Saving(reckoned.0 * excess)
     }
 
     /// What a copy of another node's result would save, if one should be made here. A copy takes a

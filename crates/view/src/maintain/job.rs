@@ -68,9 +68,9 @@ impl Job {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
         let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
         let in_time = tokio::time::timeout(PATIENCE, self.update());
-        let (update, price, _) = timed(in_time).await;
+        let (update, took) = timed(in_time).await;
         let update = update.unwrap_or_else(|_| Err(SqlError::refused("a shard does not answer")));
-        Outcome { slot, resident, step, rows, price, is_typical, update }
+        Outcome { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
     async fn update(self) -> SqlResult<Update> {
@@ -92,10 +92,10 @@ impl Job {
             Ok(stepped)
         };
         let meter = Meter::new(if self.is_awaited { MOST_STEPS_IF_AWAITED } else { MOST_STEPS });
-        let (stepped, _, steps) = timed(meter.supervise(|_| Ok(()), stepping)).await;
+        let (stepped, took) = timed(meter.supervise(|_| Ok(()), stepping)).await;
         let stepped = stepped?;
         Ok(Update {
-            state: Resting::after_step(circuit, weight, steps),
+            state: Resting::after_step(circuit, weight, took.steps),
             reroutes: stepped.reroutes,
             // A page that ends as it began may have differed in between, so it gets a version all
             // the same, which moves a read inside the step up to its end.

@@ -83,13 +83,14 @@ impl Held {
         let put_off = self.parked.as_ref().map_or(0, |parked| parked.1.bytes());
         let size = self.size + put_off + self.slots as usize * WATCH_SIZE / 2;
         let reads = self.resident.reads.get(now);
-        self.saving.less_upkeep(reads, self.steps.get(), self.price_of_one()).score(reads, size)
+        let price = self.resident.cache.fill_cost.as_saving(self.price_of_one());
+        self.saving.less_upkeep(reads, self.steps.get(), price).score(reads, size)
     }
 
     /// Until it or another result of its cache has been stepped, a guess from what its fill took.
     fn price_of_one(&self) -> Price {
         let known = self.price.or(self.resident.cache.upkeep.typical());
-        known.unwrap_or(Price(self.saving.price().0 / ROWS_TO_A_STEP))
+        known.unwrap_or_else(|| Price(self.price_without().0 / ROWS_TO_A_STEP))
     }
 
     /// What a step for so many changed rows is expected to take.
@@ -100,7 +101,11 @@ impl Held {
 
     /// Whether a read would rather pay this than do without the result.
     pub fn is_worth(&self, price: Price) -> bool {
-        price <= self.saving.price()
+        price <= self.price_without()
+    }
+
+    fn price_without(&self) -> Price {
+        self.resident.cache.fill_cost.price_of(self.saving)
     }
 
     pub fn is_busy(&self) -> bool {

@@ -19,7 +19,7 @@ use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 use super::Answer;
 use crate::dataflow::{Circuit, Page, Upstream, count_read};
 use crate::maintain::{Candidate, Resting, least_size};
-use crate::policy::{POPULAR, Saving};
+use crate::policy::{POPULAR, Saving, timed};
 use crate::render::{Overrides, render};
 use crate::resident::Key;
 use crate::{CacheHandle, Request, Served, Views};
@@ -223,8 +223,10 @@ impl Views {
         let (lookups, bytes, calls) = Default::default();
         let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
         let opening = Circuit::open(&cache.definition.plan, args, &upqueries);
-        let (circuit, page) = self.0.fill_budget.run(opening).await?;
+        let (opened, took) = timed(self.0.fill_budget.run(opening)).await;
+        let (circuit, page) = opened?;
         let work = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
+        let work = self.0.policy.saving_of_fill(&cache.fill_cost, work, took);
         let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
         Ok(Evaluated { circuit, page: Arc::new(page), cost })
     }
