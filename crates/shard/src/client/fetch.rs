@@ -181,7 +181,9 @@ impl Search<'_> {
             // What is left of a shard without a majority is asked once, since it cannot catch up.
             let is_lost = !membership.is_available(inquiry.shard);
             let node = client.best_replica(&cover, inquiry);
-            let Some(node) = node.filter(|node| !is_lost || membership.is_live(*node)) else {
+            // Once the others have said why they cannot answer, one that is down is not worth a wait.
+            let may_be_down = !is_lost && inquiry.verdict.is_none();
+            let Some(node) = node.filter(|node| may_be_down || membership.is_live(*node)) else {
                 if let Some(error) = inquiry.verdict.take() {
                     return Err(error);
                 }
