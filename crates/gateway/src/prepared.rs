@@ -190,6 +190,8 @@ pub struct Statements(RwLock<Generations>);
 
 #[derive(Default)]
 struct Generations {
+    /// Of the catalog that they all are bound to.
+    version: u64,
     young: FxHashMap<u64, Entry>,
     young_bytes: usize,
     old: FxHashMap<u64, Entry>,
@@ -233,17 +235,26 @@ impl Statements {
         let entry =
             Entry { text: text.into(), declared: declared.into(), prepared: prepared.clone() };
         let mut generations = self.0.write();
+        let version = prepared.catalog.version;
+        if version < generations.version {
+            return;
+        }
+        // No statement of an older catalog will be asked for again.
+        let next = || Generations { version, ..Default::default() };
+        let _outdated =
+            (version > generations.version).then(|| std::mem::replace(&mut *generations, next()));
         generations.young.insert(hash, entry);
         generations.young_bytes += bytes;
         if generations.young.len() > GENERATION_STATEMENTS
             || generations.young_bytes > GENERATION_TEXT_BYTES
         {
             let old = std::mem::take(&mut generations.young);
-            let retired =
-                std::mem::replace(&mut *generations, Generations { old, ..Default::default() });
+            let retired = std::mem::replace(&mut *generations, Generations { old, ..next() });
             // Freeing thousands of plans should not hold up other connections.
             drop(generations);
             drop(retired);
+        } else {
+            drop(generations);
         }
     }
 }

@@ -123,6 +123,10 @@ enum Metric {
 }
 
 impl Metric {
+    fn is(&self, counter: &Counter) -> bool {
+        matches!(self, Metric::Counter(own) if Arc::ptr_eq(&own.0, &counter.0))
+    }
+
     fn kind(&self) -> &'static str {
         match self {
             Metric::Counter(_) => "counter",
@@ -152,6 +156,12 @@ type Name = (String, String);
 fn split_labels(name: &str) -> Name {
     let (family, labels) = name.split_at(name.find('{').unwrap_or(name.len()));
     (family.into(), labels.into())
+}
+
+fn bequeath(metrics: &BTreeMap<Name, (&'static str, Metric)>, (family, _): Name, gone: &Counter) {
+    if let Some((_, Metric::Counter(rest))) = metrics.get(&(family, String::new())) {
+        rest.add(gone.get());
+    }
 }
 
 impl Metrics {
@@ -187,6 +197,25 @@ impl Metrics {
         match self.register(name, help, Metric::Histogram(Histogram::default())) {
             Metric::Histogram(histogram) => histogram,
             _ => panic!("{name} is not a histogram"),
+        }
+    }
+
+    /// Shows `counter` under a labelled name, for something that may be replaced by a namesake. What
+    /// that name showed before goes to the family's unlabelled counter, so the total never falls.
+    pub fn enlist(&self, name: &str, help: &'static str, counter: &Counter) {
+        let (mut metrics, name) = (self.0.lock(), split_labels(name));
+        let old = metrics.insert(name.clone(), (help, Metric::Counter(counter.clone())));
+        if let Some((_, Metric::Counter(old))) = old.filter(|(_, old)| !old.is(counter)) {
+            bequeath(&metrics, name, &old);
+        }
+    }
+
+    /// Undoes [`Metrics::enlist`], unless the name has been given to another counter since.
+    pub fn retire(&self, name: &str, counter: &Counter) {
+        let (mut metrics, name) = (self.0.lock(), split_labels(name));
+        if metrics.get(&name).is_some_and(|(_, known)| known.is(counter)) {
+            metrics.remove(&name);
+            bequeath(&metrics, name, counter);
         }
     }
 

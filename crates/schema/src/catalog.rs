@@ -3,13 +3,13 @@
 //! Invariants: an id is never reused, and a column keeps its position for the life of its table.
 //! So a stored row or plan never has to be rewritten when a table is altered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tributary_value::{Expr, Type, Value};
 
-use crate::{Field, Input, Lease, LeaseId, Plan, Query, Role, Source, Texts, Upstream};
+use crate::{Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts, Upstream};
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
@@ -30,13 +30,13 @@ pub struct Catalog {
     pub version: u64,
     /// Ids of all kinds come from this one counter.
     pub last_id: u32,
-    pub tables: BTreeMap<TableId, Arc<Table>>,
-    pub sources: BTreeMap<SourceId, Arc<Source>>,
-    pub caches: BTreeMap<CacheId, Arc<Cache>>,
-    pub views: BTreeMap<String, Arc<View>>,
-    pub sequences: BTreeMap<SequenceId, Arc<Sequence>>,
-    pub roles: BTreeMap<String, Role>,
-    pub declarations: Vec<Declaration>,
+    pub tables: Map<TableId, Arc<Table>>,
+    pub sources: Map<SourceId, Arc<Source>>,
+    pub caches: Map<CacheId, Arc<Cache>>,
+    pub views: Map<String, Arc<View>>,
+    pub sequences: Map<SequenceId, Arc<Sequence>>,
+    pub roles: Map<String, Role>,
+    pub declarations: imbl::Vector<Declaration>,
     /// Constraints that bind new writes, but that older rows may still break. No read may rely on
     /// one: in particular, the claims of such a [`Unique`] are incomplete.
     pub unvalidated: BTreeSet<(TableId, Constraint)>,
@@ -47,10 +47,10 @@ pub struct Catalog {
     /// The first epoch at which the rows are as this catalog says: its constraints hold, and what
     /// its migrations wrote is there. Nothing that is bound to it may read at an earlier one.
     pub since: u64,
-    pub leases: BTreeMap<LeaseId, Arc<Lease>>,
+    pub leases: Map<LeaseId, Arc<Lease>>,
     /// For a table whose rows a migration wrote or copied, the revision that this gave it. A write
     /// that was drafted for an earlier one cannot be made to fit.
-    pub rewritten: BTreeMap<TableId, u32>,
+    pub rewritten: Map<TableId, u32>,
     /// The PostgreSQL that the tables are copies of, if they are not the cluster's own.
     pub upstream: Option<Arc<Upstream>>,
 }

@@ -1,20 +1,18 @@
 //! How one catalog differs from another, which is all that has to be sent or logged for DDL.
 //!
-//! Invariant: `Delta::between(old, new)` applied to `old` is `new`. What it leaves alone stays
-//! shared with `old`, so two versions cost little more memory than one, and compare by pointer.
+//! Invariant: `Delta::between(old, new)` applied to `old` is `new`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
+use crate::map::Edits;
 use crate::{
     Cache, CacheId, Catalog, Constraint, Declaration, DefaultText, IndexText, Lease, LeaseId, Role,
     Sequence, SequenceId, Source, SourceId, Table, TableId, Texts, Upstream, View,
 };
-
-/// The keys of a map whose values differ, in order, with the new value if there is one.
-pub type Edits<K, V> = Vec<(K, Option<V>)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
@@ -76,22 +74,22 @@ impl Delta {
         } = new;
         let Texts { defaults, constraints, indexes } = texts;
         let definitions = Definitions {
-            tables: edits(&old.tables, tables, same),
-            sources: edits(&old.sources, sources, same),
-            caches: edits(&old.caches, caches, same),
-            sequences: edits(&old.sequences, sequences, same),
-            views: edits(&old.views, views, same),
-            roles: edits(&old.roles, roles, PartialEq::eq),
+            tables: old.tables.edits(tables),
+            sources: old.sources.edits(sources),
+            caches: old.caches.edits(caches),
+            sequences: old.sequences.edits(sequences),
+            views: old.views.edits(views),
+            roles: old.roles.edits(roles),
             declarations: Splice::between(&old.declarations, declarations),
             unvalidated: old.unvalidated.symmetric_difference(unvalidated).cloned().collect(),
             provisional: old.provisional.symmetric_difference(provisional).cloned().collect(),
-            rewritten: edits(&old.rewritten, rewritten, PartialEq::eq),
-            defaults: edits(&old.texts.defaults, defaults, PartialEq::eq),
-            constraints: edits(&old.texts.constraints, constraints, PartialEq::eq),
-            indexes: edits(&old.texts.indexes, indexes, PartialEq::eq),
+            rewritten: old.rewritten.edits(rewritten),
+            defaults: old.texts.defaults.edits(defaults),
+            constraints: old.texts.constraints.edits(constraints),
+            indexes: old.texts.indexes.edits(indexes),
             upstream: (old.upstream != *upstream).then(|| upstream.clone()),
         };
-        let leases = edits(&old.leases, leases, same);
+        let leases = old.leases.edits(leases);
         Delta { version: *version, last_id: *last_id, since: *since, leases, definitions }
     }
 
@@ -99,22 +97,21 @@ impl Delta {
     pub fn apply(&self, catalog: &mut Catalog) {
         (catalog.version, catalog.last_id, catalog.since) =
             (self.version, self.last_id, self.since);
-        edit(&mut catalog.leases, &self.leases);
+        catalog.leases.edit(&self.leases);
         let changed = &self.definitions;
-        edit(&mut catalog.tables, &changed.tables);
-        edit(&mut catalog.sources, &changed.sources);
-        edit(&mut catalog.caches, &changed.caches);
-        edit(&mut catalog.sequences, &changed.sequences);
-        edit(&mut catalog.views, &changed.views);
-        edit(&mut catalog.roles, &changed.roles);
-        let Splice { start, removed, inserted } = &changed.declarations;
-        catalog.declarations.splice(*start..start + removed, inserted.iter().cloned());
+        catalog.tables.edit(&changed.tables);
+        catalog.sources.edit(&changed.sources);
+        catalog.caches.edit(&changed.caches);
+        catalog.sequences.edit(&changed.sequences);
+        catalog.views.edit(&changed.views);
+        catalog.roles.edit(&changed.roles);
+        changed.declarations.apply(&mut catalog.declarations);
         toggle(&mut catalog.unvalidated, &changed.unvalidated);
         toggle(&mut catalog.provisional, &changed.provisional);
-        edit(&mut catalog.rewritten, &changed.rewritten);
-        edit(&mut catalog.texts.defaults, &changed.defaults);
-        edit(&mut catalog.texts.constraints, &changed.constraints);
-        edit(&mut catalog.texts.indexes, &changed.indexes);
+        catalog.rewritten.edit(&changed.rewritten);
+        catalog.texts.defaults.edit(&changed.defaults);
+        catalog.texts.constraints.edit(&changed.constraints);
+        catalog.texts.indexes.edit(&changed.indexes);
         if let Some(upstream) = &changed.upstream {
             catalog.upstream = upstream.clone();
         }
@@ -133,45 +130,23 @@ impl Definitions {
 }
 
 impl Splice {
-    fn between(old: &[Declaration], new: &[Declaration]) -> Splice {
-        if old == new {
+    fn between(old: &Vector<Declaration>, new: &Vector<Declaration>) -> Splice {
+        let start = old.iter().zip(new).take_while(|(a, b)| a == b).count();
+        if start == old.len() && start == new.len() {
             return Splice::default();
         }
-        let start = old.iter().zip(new).take_while(|(a, b)| a == b).count();
-        let (old, new) = (&old[start..], &new[start..]);
+        let (old, new) = (old.skip(start), new.skip(start));
         let end = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
-        Splice { start, removed: old.len() - end, inserted: new[..new.len() - end].to_vec() }
+        let inserted = new.iter().take(new.len() - end).cloned().collect();
+        Splice { start, removed: old.len() - end, inserted }
     }
-}
 
-fn same<T: PartialEq>(a: &Arc<T>, b: &Arc<T>) -> bool {
-    Arc::ptr_eq(a, b) || a == b
-}
-
-fn edits<K: Ord + Clone, V: Clone>(
-    old: &BTreeMap<K, V>,
-    new: &BTreeMap<K, V>,
-    same: impl Fn(&V, &V) -> bool,
-) -> Edits<K, V> {
-    let (mut old, mut edits) = (old.iter().peekable(), Vec::new());
-    for (key, value) in new {
-        while let Some((gone, _)) = old.next_if(|(other, _)| *other < key) {
-            edits.push((gone.clone(), None));
+    fn apply(&self, declarations: &mut Vector<Declaration>) {
+        if *self != Splice::default() {
+            let rest = declarations.split_off(self.start).skip(self.removed);
+            declarations.extend(self.inserted.iter().cloned());
+            declarations.append(rest);
         }
-        if !old.next_if(|(other, _)| *other == key).is_some_and(|(_, was)| same(was, value)) {
-            edits.push((key.clone(), Some(value.clone())));
-        }
-    }
-    edits.extend(old.map(|(gone, _)| (gone.clone(), None)));
-    edits
-}
-
-fn edit<K: Ord + Clone, V: Clone>(map: &mut BTreeMap<K, V>, edits: &Edits<K, V>) {
-    for (key, value) in edits {
-        match value {
-            Some(value) => map.insert(key.clone(), value.clone()),
-            None => map.remove(key),
-        };
     }
 }
 

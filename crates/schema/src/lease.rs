@@ -37,12 +37,11 @@ impl Catalog {
         self.leases.iter().find(|(_, lease)| lease.locked.contains(&table)).map(|(id, _)| *id)
     }
 
-    /// This catalog as the shards have it.
-    pub fn for_shards(self: &Arc<Self>) -> Arc<Catalog> {
-        if self.leases.is_empty() {
-            return self.clone();
-        }
-        let mut catalog = Catalog::clone(self);
+    /// This catalog as the shards have it, which is only its tables and sources.
+    pub fn for_shards(&self) -> Catalog {
+        let (tables, sources) = (self.tables.clone(), self.sources.clone());
+        let Catalog { version, last_id, .. } = *self;
+        let mut catalog = Catalog { version, last_id, tables, sources, ..Catalog::default() };
         for lease in self.leases.values() {
             let locked = lease.locked.iter().filter_map(|id| self.tables.get(id));
             for table in locked.chain(lease.created.values()) {
@@ -50,6 +49,6 @@ impl Catalog {
                 catalog.tables.insert(table.id, Arc::new(leased));
             }
         }
-        Arc::new(catalog)
+        catalog
     }
 }

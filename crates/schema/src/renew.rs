@@ -34,9 +34,9 @@ impl Catalog {
     }
 
     fn redirect_indexes(&mut self, old: SourceId, new: SourceId) {
-        for table in self.tables.values_mut() {
+        for table in self.tables.clone().values() {
             if table.indexes.iter().any(|index| index.source == old) {
-                let indexes = Arc::make_mut(table).indexes.iter_mut();
+                let indexes = Arc::make_mut(&mut self.tables[&table.id]).indexes.iter_mut();
                 indexes.filter(|index| index.source == old).for_each(|index| index.source = new);
             }
         }

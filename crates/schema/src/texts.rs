@@ -2,21 +2,21 @@
 //!
 //! Invariant: no shard or view depends on anything here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tributary_value::Direction;
 
-use crate::TableId;
+use crate::{Map, TableId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Texts {
     /// By column. A `serial` or identity column has none.
-    pub defaults: BTreeMap<(TableId, usize), DefaultText>,
+    pub defaults: Map<(TableId, usize), DefaultText>,
     /// The condition of a `CHECK`, or what follows the columns that a foreign key refers to.
-    pub constraints: BTreeMap<(TableId, String), String>,
+    pub constraints: Map<(TableId, String), String>,
     /// All that `CREATE INDEX` made, by name, even those that were not built.
-    pub indexes: BTreeMap<String, IndexText>,
+    pub indexes: Map<String, IndexText>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

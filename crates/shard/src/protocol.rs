@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, Span, Split, Transaction, Unresolved};
 pub use tributary_schema::KeyChanges;
 use tributary_schema::{
-    Blob, Catalog, Definition, KeyHash, SourceId, Table, TableId, Upsert, Window,
+    Blob, Catalog, Definition, Delta, KeyHash, SourceId, Table, TableId, Upsert, Window,
 };
 use tributary_value::{Expr, Row, SqlError, Value, key};
 
@@ -209,6 +209,11 @@ pub enum Command {
     Resolve(Vec<Unresolved>),
     /// Ignored unless it is newer than the shard's. It drops what is gone and switches on new sources.
     Catalog(Arc<Catalog>),
+    /// The same in short. Ignored unless the shard's catalog has the version `after`.
+    Amend {
+        after: u64,
+        delta: Arc<Delta>,
+    },
     /// Takes the first unfinished backfill up to `rows` base rows further. Writes wait meanwhile,
     /// a few microseconds for each row.
     Backfill {

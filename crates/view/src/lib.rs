@@ -32,7 +32,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Counter, Host};
-use tributary_schema::{Cache, CacheId, Scan, SourceId};
+use tributary_schema::{Cache, CacheId, Catalog, Scan, SourceId};
 use tributary_shard::Shards;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, Value};
@@ -98,7 +98,7 @@ pub struct Published {
 }
 
 impl Published {
-    fn new(definition: Arc<Cache>, published: Epoch, [hits, misses]: [Counter; 2]) -> Self {
+    fn new(definition: Arc<Cache>, published: Epoch) -> Self {
         let plan = &definition.plan;
         Self {
             published,
@@ -106,13 +106,20 @@ impl Published {
             start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
-            hits,
-            misses,
+            hits: Counter::default(),
+            misses: Counter::default(),
             upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),
             keys: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
             definition,
         }
+    }
+
+    /// Each with its name and help among the metrics.
+    fn counters(&self) -> [(String, &'static str, &Counter); 2] {
+        [(HITS, &self.hits), (MISSES, &self.misses)].map(|((family, help), counter)| {
+            (format!("{family}{{cache={:?}}}", self.definition.name), help, counter)
+        })
     }
 
     fn accepts(&self, args: &[Value]) -> bool {
@@ -210,13 +217,23 @@ impl Views {
         }
         let schema = self.0.cluster.schema();
         let definition = schema.catalog.caches.get(&id)?.clone();
-        let counter = |(name, help): (&str, &'static str)| {
-            self.0.host.metrics().counter(&format!("{name}{{cache={:?}}}", definition.name), help)
-        };
-        let (published, counters) =
-            (schema.published(&definition.sources)?, [HITS, MISSES].map(counter));
-        let handle = Published::new(definition, published, counters);
-        Some(caches.get_or_insert(id, Arc::new(handle)).clone())
+        let published = schema.published(&definition.sources)?;
+        let handle = caches.get_or_insert(id, Arc::new(Published::new(definition, published)));
+        for (name, help, counter) in handle.counters() {
+            self.0.host.metrics().enlist(&name, help, counter);
+        }
+        Some(handle.clone())
+    }
+
+    /// Forgets the caches that `catalog` lacks, and their counts.
+    fn forget_dropped(&self, catalog: &Catalog) {
+        let caches = self.0.caches.pin();
+        for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(id)) {
+            for (name, _, counter) in cache.counters() {
+                self.0.host.metrics().retire(&name, counter);
+            }
+            caches.remove(id);
+        }
     }
 
     /// Appends the result if it is resident on this node. Otherwise, call [`Views::read`].

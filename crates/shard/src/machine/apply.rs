@@ -83,7 +83,8 @@ impl<'a> Applier<'a> {
     fn housekeep(&mut self, command: Command) -> Result<()> {
         match command {
             Command::Resolve(outcomes) => outcomes.iter().try_for_each(|it| self.resolve(it)),
-            Command::Catalog(catalog) => self.install(catalog),
+            Command::Catalog(catalog) => self.install(&catalog),
+            Command::Amend { after, delta } => self.amend(after, &delta),
             Command::Backfill { rows } => self.backfill(rows),
             Command::Ingest(ingests) => ingests.into_iter().try_for_each(|it| self.ingest(it)),
             Command::Trim { log, votes } => {

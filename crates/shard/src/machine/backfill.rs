@@ -1,4 +1,4 @@
-//! Taking a new catalog, and filling its new sources while writes go on.
+//! Filling new sources while writes go on.
 //!
 //! Invariant: a source accounts for exactly the base rows that its [`Stage`] covers. Writes
 //! maintain those and ignore the rest, which a later chunk reads as they then are. A source starts
@@ -8,52 +8,25 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_epoch::{Epoch, Position};
-use tributary_schema::{Catalog, Placement, SourceId};
+use tributary_epoch::Position;
+use tributary_schema::{Placement, SourceId};
 use tributary_store::{KeyRange, Order, Reader, Result};
 
 use super::State;
 use super::apply::Applier;
-use super::derive::{Deriver, derivers, tallies};
+use super::derive::{Deriver, tallies};
 use super::edits::Edits;
-use super::layout::{Layout, Private, encode, just_after};
-use super::status::{Progress, Stage};
+use super::layout::{Layout, just_after};
+use super::status::Stage;
 use crate::KeyChanges;
 
 /// A chunk of wide rows ends early.
 const CHUNK_BYTES: usize = 512 << 10;
 
 impl Applier<'_> {
-    pub(super) fn install(&mut self, catalog: Arc<Catalog>) -> Result<()> {
-        if catalog.version <= self.state.status.catalog.version {
-            return Ok(());
-        }
-        let layout = &self.shared.layout;
-        let old = std::mem::replace(&mut self.state.status.catalog, catalog.clone());
-        let tables = old.tables.keys().filter(|id| !catalog.tables.contains_key(id));
-        let sources = old.sources.keys().filter(|id| !catalog.sources.contains_key(id));
-        for dropped in tables.map(|id| id.0).chain(sources.map(|id| id.0)) {
-            self.shared.close();
-            self.batch.delete_range(layout.space(dropped));
-        }
-        self.batch.put(layout.private(Private::Catalog), encode(&catalog));
-        self.state.derivers = derivers(&catalog, layout);
-
-        let sources = self.sources_mut();
-        sources.retain(|id, _| catalog.sources.contains_key(id));
-        for id in catalog.sources.keys() {
-            let stage = Stage::Filling { through: None };
-            sources.entry(*id).or_insert(Progress { stage, label: Epoch(0), debts: Vec::new() });
-        }
-        self.lapse(&[]);
-        self.renew_division();
-        self.fill_instantly()
-    }
-
     /// Marks as filled the sources that have nothing to copy.
-    fn fill_instantly(&mut self) -> Result<()> {
-        for at in 0..self.state.derivers.len() {
-            let deriver = &self.state.derivers[at];
+    pub(super) fn fill_instantly(&mut self) -> Result<()> {
+        for deriver in self.state.derivers.in_order(self.state.status.unready.iter()) {
             let (id, definition) = (deriver.source.id, &deriver.source.definition);
             if !self.is_filling(id) || tallies(definition).any(|tally| self.is_filling(tally)) {
                 continue;
@@ -67,7 +40,8 @@ impl Applier<'_> {
 
     pub(super) fn backfill(&mut self, most: usize) -> Result<()> {
         let State { status, derivers, hot, .. } = &mut *self.state;
-        let next = derivers.iter().find_map(|it| match &status.sources[&it.source.id].stage {
+        let unready = derivers.in_order(status.unready.iter());
+        let next = unready.iter().find_map(|it| match &status.sources[&it.source.id].stage {
             Stage::Filling { through } => Some((it, through)),
             _ => None,
         });
@@ -94,10 +68,10 @@ impl Applier<'_> {
     pub(super) fn announce_backfills(&mut self) {
         let status = &self.state.status;
         let oldest = status.pending.keys().next();
-        let ready = status.sources.iter().filter(|(_, progress)| {
-            matches!(progress.stage, Stage::Filled { at } if oldest.is_none_or(|it| at < *it))
+        let ready = status.unready.iter().filter(|id| {
+            matches!(status.sources[id].stage, Stage::Filled { at } if oldest.is_none_or(|it| at < *it))
         });
-        for id in ready.map(|(id, _)| *id).collect::<Vec<_>>() {
+        for id in ready.copied().collect::<Vec<_>>() {
             self.set_stage(id, Stage::Ready { at: self.position });
             self.record.backfilled.push(id);
         }
@@ -108,6 +82,11 @@ impl Applier<'_> {
     }
 
     pub(super) fn set_stage(&mut self, source: SourceId, stage: Stage) {
+        let unready = Arc::make_mut(&mut self.state.status.unready);
+        match stage {
+            Stage::Ready { .. } => unready.remove(&source),
+            _ => unready.insert(source),
+        };
         self.sources_mut().get_mut(&source).expect("every source has its progress").stage = stage;
     }
 

@@ -47,24 +47,7 @@ pub(super) struct Relation {
     wanted: Vec<bool>,
 }
 
-/// Each source after the tallies that it reads.
-pub(super) fn derivers(catalog: &Catalog, layout: &Layout) -> Vec<Deriver> {
-    let mut waiting: Vec<&Arc<Source>> = catalog.sources.values().collect();
-    let (mut ordered, mut placed) = (Vec::new(), BTreeSet::new());
-    while let Some(next) = waiting
-        .iter()
-        .position(|source| tallies(&source.definition).all(|tally| placed.contains(&tally)))
-    {
-        let source = waiting.remove(next);
-        if let Some(deriver) = Deriver::new(source, catalog, layout) {
-            placed.insert(source.id);
-            ordered.push(deriver);
-        }
-    }
-    ordered
-}
-
-fn inputs(definition: &Definition) -> impl Iterator<Item = Input> {
+pub(super) fn inputs(definition: &Definition) -> impl Iterator<Item = Input> {
     let attached = definition.attachments.iter().map(|attachment| attachment.input);
     std::iter::once(definition.base).chain(attached)
 }

@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 use tributary_schema::TableId;
 use tributary_store::{KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, successor};
 
+use super::layout::space_of;
+
 /// The most that one generation of [`HotRows`] holds.
 const HOT_BYTES: usize = 1 << 20;
 
@@ -190,6 +192,16 @@ impl<'a> Edits<'a> {
             };
         }
         Ok(is_whole.then_some(rows))
+    }
+
+    /// The tables and sources that have an edit or are wiped.
+    pub fn spaces(&self) -> Vec<u32> {
+        let first_from = |space: u32| {
+            let range = (Bound::Included(&space.to_be_bytes()[..]), Bound::Unbounded);
+            self.edits.range::<[u8], _>(range).next().map(|(key, _)| space_of(key))
+        };
+        let edited = std::iter::successors(first_from(0), |last| first_from(last.checked_add(1)?));
+        edited.chain(self.wiped.iter().map(|wipe| wipe.table.0)).collect()
     }
 
     pub fn changed_in(&self, range: &KeyRange) -> impl Iterator<Item = (&Bytes, &Edit)> {

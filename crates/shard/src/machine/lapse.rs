@@ -12,10 +12,10 @@
 use tributary_schema::SourceId;
 use tributary_store::Result;
 
-use super::State;
 use super::allowance::Effort;
 use super::apply::Applier;
 use super::derive::{Deriver, tallies};
+use super::derivers::Derivers;
 use super::edits::Edits;
 use super::layout::Layout;
 use super::status::{Stage, Status};
@@ -58,12 +58,12 @@ impl Following<'_, '_> {
     /// Takes each source in turn whose stage is `wanted`, and hands its changes to `found`.
     pub fn follow_all(
         &mut self,
-        derivers: &[Deriver],
+        derivers: &Derivers,
         layout: &Layout,
         wanted: impl Fn(&Stage) -> bool,
         mut found: impl FnMut(&Deriver, &Stage, Vec<KeyChanges>),
     ) -> Result<()> {
-        for deriver in derivers {
+        for deriver in derivers.reading(self.edits.spaces()) {
             let stage = &self.status.sources[&deriver.source.id].stage;
             if wanted(stage) {
                 found(deriver, stage, self.follow(deriver, stage, layout)?);
@@ -77,9 +77,8 @@ impl Applier<'_> {
     /// Gives up these sources, and those that read one that has lapsed.
     pub(super) fn lapse(&mut self, sources: &[SourceId]) {
         let before = self.record.lapsed.len();
-        for at in 0..self.state.derivers.len() {
-            let State { status, derivers, .. } = &*self.state;
-            let source = &derivers[at].source;
+        for deriver in self.state.derivers.all() {
+            let (status, source) = (&self.state.status, &deriver.source);
             let has_lapsed = |id| status.sources[&id].stage == Stage::Lapsed;
             let is_lost =
                 sources.contains(&source.id) || tallies(&source.definition).any(has_lapsed);

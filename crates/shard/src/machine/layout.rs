@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_replica::GroupId;
-use tributary_schema::{Placement, Source};
+use tributary_schema::{Placement, Source, SourceId, TableId};
 use tributary_store::{Error, KeyRange, PREFIX_LEN, Reader, Result};
 use tributary_value::key;
 
@@ -51,7 +51,10 @@ impl Bucket {
 #[derive(Clone, Copy)]
 pub(super) enum Private {
     Header,
+    /// Its version and last id.
     Catalog,
+    Table(TableId),
+    Source(SourceId),
     Sources,
     Extent,
     Division,
@@ -91,6 +94,8 @@ impl Layout {
         let suffix = match piece {
             Private::Header => b"h".to_vec(),
             Private::Catalog => b"c".to_vec(),
+            Private::Table(id) => [&b"t"[..], &id.0.to_be_bytes()].concat(),
+            Private::Source(id) => [&b"o"[..], &id.0.to_be_bytes()].concat(),
             Private::Sources => b"s".to_vec(),
             Private::Extent => b"e".to_vec(),
             Private::Division => b"d".to_vec(),
@@ -109,6 +114,14 @@ impl Layout {
         piece: Private,
     ) -> Result<Option<T>> {
         from.get(&self.private(piece))?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub fn tables(&self) -> KeyRange {
+        KeyRange::prefix(&self.group.key(b"t"))
+    }
+
+    pub fn sources(&self) -> KeyRange {
+        KeyRange::prefix(&self.group.key(b"o"))
     }
 
     pub fn gateways(&self) -> KeyRange {

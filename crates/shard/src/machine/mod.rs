@@ -15,9 +15,11 @@ mod allowance;
 mod apply;
 mod backfill;
 mod derive;
+mod derivers;
 mod edits;
 mod extract;
 mod frozen;
+mod install;
 mod lapse;
 mod layout;
 mod log;
@@ -45,7 +47,7 @@ use tributary_replica::{EntryId, GroupId, Haste, Machine};
 use tributary_store::{Batch, KeyRange, Result, Store};
 
 use self::apply::Applier;
-use self::derive::{Deriver, derivers};
+use self::derivers::Derivers;
 use self::edits::HotRows;
 pub use self::frozen::Frozen;
 pub(crate) use self::layout::Bucket;
@@ -73,7 +75,7 @@ struct State {
     /// The size of all records ever logged.
     log_end: u64,
     requests: Requests,
-    derivers: Vec<Deriver>,
+    derivers: Derivers,
     halves: Halves,
     hot: HotRows,
     voters: Vec<Address>,
@@ -207,12 +209,16 @@ impl State {
             Extent { last: *layout.hashes().end(), home: layout.home(), ..Extent::default() };
         let extent = layout.load(store, Private::Extent)?.unwrap_or(whole);
         layout.set(extent.last, extent.home);
+        let sources: Arc<BTreeMap<_, Progress>> =
+            layout.load(store, Private::Sources)?.unwrap_or_default();
+        let unready = sources.iter().filter(|(_, it)| !matches!(it.stage, Stage::Ready { .. }));
         let status = Status {
             applied: Position(0),
             visible: header.visible,
-            catalog: layout.load(store, Private::Catalog)?.unwrap_or_default(),
+            catalog: Arc::new(install::load(store, layout)?),
             pending: Arc::new(pending),
-            sources: layout.load(store, Private::Sources)?.unwrap_or_default(),
+            unready: Arc::new(unready.map(|(id, _)| *id).collect()),
+            sources,
             log_floor: header.log_floor,
             log_bytes: header.log_bytes,
             votes_floor: header.votes_floor,
@@ -221,7 +227,7 @@ impl State {
             division: layout.load(store, Private::Division)?,
         };
         Ok(Self {
-            derivers: derivers(&status.catalog, layout),
+            derivers: Derivers::new(&status.catalog, layout),
             halves: Halves::new(&status, layout),
             status,
             log_end: header.log_end,

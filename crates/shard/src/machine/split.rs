@@ -12,17 +12,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tributary_epoch::{Birth, Split};
-use tributary_schema::{Placement, SourceId};
+use tributary_schema::{Catalog, Delta, Placement, SourceId};
 use tributary_store::{KeyRange, Result};
 
 use super::apply::Applier;
 use super::backfill::Step;
 use super::derive::Deriver;
+use super::derivers::Derivers;
 use super::edits::{Edits, HotRows};
 use super::lapse::Following;
 use super::layout::{Bucket, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
-use super::{Header, State};
+use super::{Header, State, install};
 
 /// What maintains the copies that [`Division::halves`] lists.
 #[derive(Default)]
@@ -140,7 +141,7 @@ impl Applier<'_> {
         let status = &mut state.status;
         let header = Header { visible: since, log_floor: since, ..Header::default() };
         self.batch.put(upper.private(Private::Header), encode(&header));
-        self.batch.put(upper.private(Private::Catalog), encode(&status.catalog));
+        install::save(&Delta::between(&Catalog::default(), &status.catalog), &upper, self.batch);
         self.batch.put(upper.private(Private::Sources), encode(&status.sources));
         self.batch.put(upper.private(Private::Extent), encode(&extent(&upper, Vec::new())));
 
@@ -155,7 +156,7 @@ impl Applier<'_> {
         self.batch.put(whole.private(Private::Extent), encode(&status.extent));
         self.batch.delete(whole.private(Private::Division));
         whole.set(status.extent.last, status.extent.home);
-        state.derivers = super::derivers(&status.catalog, whole);
+        state.derivers = Derivers::new(&status.catalog, whole);
         (state.halves, state.hot) = (Halves::default(), HotRows::default());
         state.offspring = Some(split.child.group());
         self.record.birth = Some(Birth { split, voters: state.voters.clone() });

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a published [`Status`] describes the store after a whole number of entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,6 +23,8 @@ pub struct Status {
     pub pending: Arc<BTreeMap<Position, Arc<Pending>>>,
     /// One for each source of the catalog.
     pub sources: Arc<BTreeMap<SourceId, Progress>>,
+    /// Those that are not [`Stage::Ready`], which is seldom any.
+    pub unready: Arc<BTreeSet<SourceId>>,
     /// The change log is gone through this position.
     pub log_floor: Position,
     pub log_bytes: u64,
@@ -94,7 +96,7 @@ impl Status {
     /// Whether [`Command::Backfill`](crate::Command::Backfill) has work to do.
     pub fn is_backfilling(&self) -> bool {
         let halves = self.division.iter().flat_map(|it| it.halves.values()).flatten();
-        self.sources.values().map(|progress| &progress.stage).chain(halves).any(Stage::is_filling)
+        self.unready.iter().map(|id| &self.sources[id].stage).chain(halves).any(Stage::is_filling)
     }
 
     /// The oldest prepare that locks `hash`, or any hash if that is `None`.

@@ -1,6 +1,6 @@
 //! Feeding a shard's indexes.
 //!
-//! The leader follows the timeline like any reader. For each index it collects the notices in the
+//! The leader follows the timeline like any reader. In one pass for all indexes, it collects the notices in the
 //! shard's hash range, pulls what does not ride inline, and logs the changes with the new label.
 //! Nobody waits for this, since a lookup rolls from the label, so batches are lazy.
 //!
@@ -13,8 +13,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
-use tributary_epoch::{Epoch, FetchError, Frame, Ingestion, Notice, ShardId, Span};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tributary_epoch::{
+    Advance, Epoch, FetchError, Frame, Ingestion, Notice, ShardId, SourceState, Span,
+};
 use tributary_host::watch;
 use tributary_schema::{KeyHash, Placement, SourceId};
 
@@ -55,10 +57,18 @@ struct Index {
     published: bool,
 }
 
-/// What some frames say about one index here.
+/// What some frames say about the indexes here that have got equally far.
 #[derive(Default)]
 struct Survey {
     through: Epoch,
+    /// Of the frames, and the notices of the index that has the most.
+    weight: usize,
+    findings: BTreeMap<SourceId, Findings>,
+}
+
+/// What they say about one index.
+#[derive(Default)]
+struct Findings {
     weight: usize,
     news: BTreeMap<ShardId, News>,
 }
@@ -81,47 +91,75 @@ struct Haul {
     news: Option<Debt>,
 }
 
+/// How long to wait before the next batch, of all the indexes and of those that are not published.
+#[derive(Clone, Copy)]
+struct Pauses {
+    published: Duration,
+    awaited: Duration,
+}
+
+impl Pauses {
+    const QUIET: Pauses = Pauses { published: QUIET_PAUSE, awaited: QUIET_PAUSE };
+}
+
 /// Frames or changes that an index needs are no longer kept anywhere.
 struct PastRetention;
 
 impl Ingester {
     pub async fn run(self) {
         let cluster = &self.context.cluster;
-        let mut schema = cluster.watch_schema();
+        let (mut schema, mut next_round) = (cluster.watch_schema(), Instant::now());
         loop {
-            let (settled, indexes) = (cluster.settled(), self.indexes());
-            self.report(&indexes);
+            // Between the rounds of all indexes come those of the few that someone is waiting for.
+            let (settled, is_round) = (cluster.settled(), Instant::now() >= next_round);
+            let indexes = self.indexes(is_round);
             let lagging = |index: &Index| index.start < settled || !index.progress.debts.is_empty();
-            if indexes.iter().any(lagging) {
-                let pause = self.ingest(&indexes, settled).await;
-                self.report(&self.indexes());
-                let slack = if pause == QUIET_PAUSE { QUIET_EPOCHS } else { 0 };
-                let pause = pause + slack * cluster.added_spacing();
-                tokio::select! {
-                    biased;
-                    () = sleep(pause) => {}
-                    _ = schema.changed() => {}
-                }
-            } else if cluster.catalog().sources.values().any(|it| is_index(it)) {
-                cluster.wait_settled(settled.next()).await;
-            } else if schema.changed().await.is_err() {
-                return;
+            let pause = match indexes.iter().any(lagging) {
+                true => Some(self.ingest(&indexes, settled).await),
+                false => None,
+            };
+            self.report(&self.indexes(is_round), is_round);
+            let slack = QUIET_EPOCHS * cluster.added_spacing();
+            let after = |pause| Instant::now() + pause + slack * u32::from(pause == QUIET_PAUSE);
+            let mut due = next_round;
+            if let Some(Pauses { published, awaited }) = pause {
+                next_round = if is_round { after(published) } else { next_round };
+                due = next_round.min(after(awaited));
+            }
+            // With nothing to do, a round is due as soon as there is an epoch for it.
+            let (is_idle, waits) = (is_round && pause.is_none(), !indexes.is_empty());
+            tokio::select! {
+                biased;
+                () = sleep_until(due), if !is_idle => {}
+                () = cluster.wait_settled(settled.next()), if pause.is_none() && waits => {}
+                () = sleep(EAGER_PAUSE), if self.is_behind() => {}
+                changed = schema.changed() => if changed.is_err() {
+                    return;
+                },
             }
         }
     }
 
-    fn indexes(&self) -> Vec<Index> {
+    /// Whether the shard has yet to log the newest catalog, which may have more indexes.
+    fn is_behind(&self) -> bool {
+        self.context.reader.status().catalog.version < self.context.cluster.catalog_version()
+    }
+
+    /// `all` of them, or those that are not published.
+    fn indexes(&self, all: bool) -> Vec<Index> {
         let (status, schema) = (self.context.reader.status(), self.context.cluster.schema());
-        let indexes = status.catalog.sources.values().filter(|source| is_index(source));
-        let index = |source| {
-            let (state, progress) = (schema.sources.get(&source)?, status.sources[&source].clone());
+        let index = |(&source, state): (&SourceId, &SourceState)| {
+            status.catalog.sources.get(&source).filter(|it| is_index(it))?;
+            let progress = status.sources[&source].clone();
             let (start, published) = (progress.label.max(state.added), state.published.is_some());
             Some(Index { source, progress, start, published })
         };
-        indexes.filter_map(|source| index(source.id)).collect()
+        let sources = schema.sources.iter();
+        sources.filter(|(_, state)| all || state.published.is_none()).filter_map(index).collect()
     }
 
-    fn report(&self, indexes: &[Index]) {
+    /// `indexes` are in order of id.
+    fn report(&self, indexes: &[Index], are_all: bool) {
         let ingestion = |Index { source, progress, start, .. }: &Index| {
             let debts = progress.debts.iter().map(|debt| Epoch(debt.epoch.0 - 1));
             Ingestion {
@@ -131,20 +169,37 @@ impl Ingester {
             }
         };
         let labels: Vec<_> = indexes.iter().map(ingestion).collect();
-        self.labels.send_if_modified(|known| std::mem::replace(known, labels.clone()) != labels);
+        self.labels.send_if_modified(|known| {
+            if are_all {
+                return std::mem::replace(known, labels.clone()) != labels;
+            }
+            let mut changed = false;
+            for label in labels {
+                match known.binary_search_by_key(&label.source, |it| it.source) {
+                    Ok(at) if known[at] == label => continue,
+                    Ok(at) => known[at] = label,
+                    Err(at) => known.insert(at, label),
+                }
+                changed = true;
+            }
+            changed
+        });
     }
 
     /// Logs one batch, and says how long to wait before the next.
-    async fn ingest(&self, indexes: &[Index], settled: Epoch) -> Duration {
-        let batches = join_all(indexes.iter().map(|index| self.batch(index, settled))).await;
-        let (mut ingests, mut pause) = (Vec::new(), QUIET_PAUSE);
-        for (index, batch) in indexes.iter().zip(batches) {
+    async fn ingest(&self, indexes: &[Index], settled: Epoch) -> Pauses {
+        let mut groups = BTreeMap::<Epoch, Vec<&Index>>::new();
+        indexes.iter().for_each(|index| groups.entry(index.start).or_default().push(index));
+        let batches = join_all(groups.values().map(|group| self.batches(group, settled))).await;
+        let (mut ingests, mut pauses) = (Vec::new(), Pauses::QUIET);
+        for (index, batch) in groups.values().flatten().zip(batches.into_iter().flatten()) {
             let Ok(ingest) = batch else {
                 self.rebuild(index).await;
                 continue;
             };
             let moved = ingest.through > index.start || !ingest.repaid.is_empty();
-            pause = pause.min(match () {
+            let pause = if index.published { &mut pauses.published } else { &mut pauses.awaited };
+            *pause = (*pause).min(match () {
                 () if moved && (ingest.through < settled || !ingest.repaid.is_empty()) => {
                     Duration::ZERO
                 }
@@ -155,13 +210,14 @@ impl Ingester {
             ingests.extend(moved.then_some(ingest));
         }
         if ingests.is_empty() {
-            return pause;
+            return pauses;
         }
         let before = self.context.reader.status();
         let logged = self.log(ingests).await;
         // The machine turns a batch down if the index owes too much already.
-        let taken = logged && self.context.reader.status().sources != before.sources;
-        if taken { pause } else { QUIET_PAUSE }
+        let (old, new) = (&before.sources, &self.context.reader.status().sources);
+        let taken = indexes.iter().any(|index| old.get(&index.source) != new.get(&index.source));
+        if logged && taken { pauses } else { Pauses::QUIET }
     }
 
     async fn log(&self, ingests: Vec<Ingest>) -> bool {
@@ -169,13 +225,16 @@ impl Ingester {
         proposal.await.is_ok()
     }
 
-    async fn batch(&self, index: &Index, settled: Epoch) -> Result<Ingest, PastRetention> {
-        let Survey { through, mut news, .. } = self.survey(index, settled).await?;
-        let creditors = index.progress.debts.iter().map(|debt| debt.span.shard);
-        let shards: BTreeSet<_> = creditors.chain(news.keys().copied()).collect();
-        let hauls = shards.into_iter().map(|shard| self.haul(index, shard, news.remove(&shard)));
-        let mut unpaid: Vec<Span> = Vec::new();
-        let mut ingest = Ingest {
+    /// One for each of `indexes`, which start at the same epoch and are in order of id.
+    async fn batches(
+        &self,
+        indexes: &[&Index],
+        settled: Epoch,
+    ) -> Vec<Result<Ingest, PastRetention>> {
+        let Ok(Survey { through, mut findings, .. }) = self.survey(indexes, settled).await else {
+            return indexes.iter().map(|_| Err(PastRetention)).collect();
+        };
+        let bare = |index: &Index| Ingest {
             source: index.source,
             after: index.progress.label,
             through,
@@ -183,6 +242,27 @@ impl Ingester {
             owed: Vec::new(),
             repaid: Vec::new(),
         };
+        // Most have only their labels to move.
+        let mut batches: Vec<_> = indexes.iter().map(|index| Ok(bare(index))).collect();
+        let busy = indexes.iter().zip(&mut batches).filter_map(|(index, batch)| {
+            let news = findings.remove(&index.source).unwrap_or_default().news;
+            let is_busy = !news.is_empty() || !index.progress.debts.is_empty();
+            is_busy.then_some(async move { *batch = self.batch(index, bare(index), news).await })
+        });
+        join_all(busy).await;
+        batches
+    }
+
+    async fn batch(
+        &self,
+        index: &Index,
+        mut ingest: Ingest,
+        mut news: BTreeMap<ShardId, News>,
+    ) -> Result<Ingest, PastRetention> {
+        let creditors = index.progress.debts.iter().map(|debt| debt.span.shard);
+        let shards: BTreeSet<_> = creditors.chain(news.keys().copied()).collect();
+        let hauls = shards.into_iter().map(|shard| self.haul(index, shard, news.remove(&shard)));
+        let mut unpaid: Vec<Span> = Vec::new();
         // In order of id, so ancestors come first.
         for haul in join_all(hauls).await {
             let Haul { shard, mut changes, mut repaid, mut owed, news } = haul?;
@@ -212,10 +292,14 @@ impl Ingester {
         *self.context.shard.hashes.start()..=self.context.reader.status().extent.last
     }
 
-    /// Reads frames from the index's label on, until they are enough for a batch or run out.
-    async fn survey(&self, index: &Index, settled: Epoch) -> Result<Survey, PastRetention> {
-        let mut survey = Survey { through: index.start, ..Survey::default() };
+    /// Reads frames from the indexes' label on, until they are enough for a batch or run out.
+    async fn survey(&self, indexes: &[&Index], settled: Epoch) -> Result<Survey, PastRetention> {
+        let mut survey = Survey { through: indexes[0].start, ..Survey::default() };
         let hashes = self.hashes();
+        let concerns = |notice: &Notice| {
+            indexes.binary_search_by_key(&notice.source(), |index| index.source).is_ok()
+                && notice.hash().is_none_or(|hash| hashes.contains(&hash.shard_hash()))
+        };
         while survey.through < settled && survey.weight < MAX_WEIGHT {
             let frames = self.context.cluster.frames(survey.through, settled);
             let frames = match timeout(FRAME_WAIT, frames).await {
@@ -225,7 +309,7 @@ impl Ingester {
             };
             for frame in frames {
                 if survey.weight < MAX_WEIGHT {
-                    survey.add(&frame, |notice| concerns(index.source, &hashes, notice));
+                    survey.add(&frame, concerns);
                 }
             }
         }
@@ -291,11 +375,6 @@ impl Ingester {
     }
 }
 
-fn concerns(source: SourceId, hashes: &RangeInclusive<u32>, notice: &Notice) -> bool {
-    notice.source() == source
-        && notice.hash().is_none_or(|hash| hashes.contains(&hash.shard_hash()))
-}
-
 fn is_index(source: &tributary_schema::Source) -> bool {
     source.definition.placement == Placement::Index
 }
@@ -305,23 +384,31 @@ impl Survey {
         self.through = frame.epoch;
         self.weight += 1;
         for advance in &frame.advances {
-            let notices: Vec<_> = advance.notices.iter().filter(|it| concerns(it)).collect();
-            if notices.is_empty() {
-                continue;
+            let sources =
+                advance.notices.iter().filter(|it| concerns(it)).map(|notice| notice.source());
+            for source in sources.collect::<BTreeSet<_>>() {
+                let findings = self.findings.entry(source).or_default();
+                findings.add(frame.epoch, advance, |it| it.source() == source && concerns(it));
+                self.weight = self.weight.max(findings.weight);
             }
-            let news = self.news.entry(advance.span.shard).or_insert_with(|| News {
-                first: frame.epoch,
-                trail: Trail::before(&advance.span),
-                keys: Some(BTreeSet::new()),
-            });
-            for hash in notices.iter().map(|notice| notice.hash()) {
-                self.weight += if hash.is_some() { 1 } else { BULK_WEIGHT };
-                match (hash, &mut news.keys) {
-                    (Some(hash), Some(keys)) if keys.len() < MAX_DEBT_KEYS => _ = keys.insert(hash),
-                    _ => news.keys = None,
-                }
-            }
-            news.trail.extend(advance, &concerns);
         }
+    }
+}
+
+impl Findings {
+    fn add(&mut self, epoch: Epoch, advance: &Advance, concerns: impl Fn(&Notice) -> bool) {
+        let news = self.news.entry(advance.span.shard).or_insert_with(|| News {
+            first: epoch,
+            trail: Trail::before(&advance.span),
+            keys: Some(BTreeSet::new()),
+        });
+        for hash in advance.notices.iter().filter(|it| concerns(it)).map(|notice| notice.hash()) {
+            self.weight += if hash.is_some() { 1 } else { BULK_WEIGHT };
+            match (hash, &mut news.keys) {
+                (Some(hash), Some(keys)) if keys.len() < MAX_DEBT_KEYS => _ = keys.insert(hash),
+                _ => news.keys = None,
+            }
+        }
+        news.trail.extend(advance, &concerns);
     }
 }

@@ -10,6 +10,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{ClusterTime, Ingestion, Load, Position, Reporter, Split};
 use tributary_host::watch;
 use tributary_replica::{Proposal, ProposeError};
+use tributary_schema::{Catalog, Delta};
 
 use super::ingest::Ingester;
 use super::queue::{Candidate, Job, Queue, Write};
@@ -44,8 +46,11 @@ const VOTE_MEMORY_MILLIS: u64 = 30_000;
 enum Purpose {
     Job(Job),
     Resolve(Vec<Position>),
-    Catalog,
-    Backfill { started: Instant },
+    /// With the version that it leads to.
+    Catalog(u64),
+    Backfill {
+        started: Instant,
+    },
     Trim,
     Split,
 }
@@ -58,8 +63,10 @@ pub(super) struct Leader<'a> {
     queue: Queue,
     /// The prepares whose outcomes are proposed, and not yet known to be applied.
     resolving: BTreeSet<Position>,
-    /// The newest version of the catalog that is logged or proposed.
-    catalog: u64,
+    /// The newest catalog that is logged or proposed.
+    catalog: Arc<Catalog>,
+    /// Whether a change has gone astray, so that the log may end with another catalog than that.
+    doubts_catalog: bool,
     /// When the next step may be proposed, or `None` while one is.
     next_backfill: Option<Instant>,
     /// Whether a job has come since the last step of a backfill.
@@ -86,7 +93,8 @@ impl<'a> Leader<'a> {
             proposals: VecDeque::new(),
             queue: Queue::default(),
             resolving: BTreeSet::new(),
-            catalog: context.reader.status().catalog.version,
+            catalog: context.reader.status().catalog.clone(),
+            doubts_catalog: false,
             next_backfill: Some(now),
             in_demand: false,
             next_trim: now + TRIM_INTERVAL,
@@ -149,12 +157,13 @@ impl<'a> Leader<'a> {
     }
 
     fn admit(&mut self, job: Job) {
-        if job.catalog() > self.catalog {
+        if job.catalog() > self.catalog.version {
             self.install_catalog();
         }
         if self.reporter.is_stalled() {
             job.decline(Declined::Stalled);
-        } else if job.catalog() > self.catalog || self.proposals.len() + self.queue.len() > MAX_JOBS
+        } else if job.catalog() > self.catalog.version
+            || self.proposals.len() + self.queue.len() > MAX_JOBS
         {
             job.decline(Declined::Busy);
         } else {
@@ -195,15 +204,18 @@ impl<'a> Leader<'a> {
                 prepares.iter().for_each(|prepare| _ = self.resolving.remove(prepare));
                 self.queue.prune(&self.context.reader.status());
             }
-            Purpose::Catalog if reply.is_err() => {
-                self.catalog = self.context.reader.status().catalog.version;
+            Purpose::Catalog(version) => {
+                let logged = self.context.reader.status().catalog.clone();
+                if logged.version < version {
+                    (self.catalog, self.doubts_catalog, self.remiss) = (logged, true, true);
+                }
             }
             Purpose::Backfill { started } => {
                 let pause = if reply.is_ok() { self.pause_after(started.elapsed()) } else { TICK };
                 self.next_backfill = Some(Instant::now() + pause);
             }
             Purpose::Split => self.splitting = false,
-            Purpose::Catalog | Purpose::Trim => {}
+            Purpose::Trim => {}
         }
         self.remiss |= reply.is_err();
     }
@@ -251,10 +263,18 @@ impl<'a> Leader<'a> {
 
     fn install_catalog(&mut self) {
         let catalog = self.context.cluster.catalog();
-        if catalog.version > self.catalog {
-            self.catalog = catalog.version;
-            self.propose(&Command::Catalog(catalog.for_shards()), Purpose::Catalog);
+        if catalog.version <= self.catalog.version {
+            return;
         }
+        let old = std::mem::replace(&mut self.catalog, Arc::new(catalog.for_shards()));
+        let command = match std::mem::take(&mut self.doubts_catalog) {
+            true => Command::Catalog(self.catalog.clone()),
+            false => {
+                let delta = Arc::new(Delta::between(&old, &self.catalog));
+                Command::Amend { after: old.version, delta }
+            }
+        };
+        self.propose(&command, Purpose::Catalog(catalog.version));
     }
 
     fn tick(&mut self) {

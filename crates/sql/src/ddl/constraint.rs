@@ -264,7 +264,7 @@ impl Editor {
     pub(super) fn add_unique(&mut self, id: TableId, name: String, columns: Vec<usize>) {
         let table = self.table(id).clone();
         if table.key.iter().all(|column| columns.contains(column)) {
-            return self.catalog.declarations.push(Declaration {
+            return self.catalog.declarations.push_back(Declaration {
                 table: id,
                 name,
                 columns,
@@ -318,7 +318,7 @@ impl Editor {
             .texts
             .constraints
             .insert((id, name.clone()), super::texts::foreign_key_options(constraint));
-        self.catalog.declarations.push(Declaration {
+        self.catalog.declarations.push_back(Declaration {
             table: id,
             name,
             columns,

@@ -86,9 +86,16 @@ impl Editor {
         let mut dependents = self.readers(&reads);
         self.catalog.caches.retain(|_, cache| !reads(&cache.query.rel));
         self.catalog.views.retain(|_, view| !reads(&view.query.rel));
-        let keys = self.catalog.declarations.extract_if(.., |known| refers(known));
+        let keys = self.catalog.declarations.iter().filter(|known| refers(known));
         dependents.extend(keys.map(|key| format!("constraint {}", key.name)));
+        self.remove_declarations(refers);
         dependents
+    }
+
+    pub(super) fn remove_declarations(&mut self, goes: impl Fn(&Declaration) -> bool) {
+        while let Some(at) = self.catalog.declarations.iter().position(&goes) {
+            self.catalog.declarations.remove(at);
+        }
     }
 
     fn drop_tables(&mut self, names: &[&str], cascade: bool) -> SqlResult<()> {
@@ -98,7 +105,7 @@ impl Editor {
             self.catalog
                 .tables
                 .retain(|id, _| *id != table.id && table.uniques.iter().all(|u| u.claims != *id));
-            self.catalog.declarations.retain(|known| known.table != table.id);
+            self.remove_declarations(|known| known.table == table.id);
             self.catalog.unvalidated.retain(|(id, _)| *id != table.id);
         }
         for table in tables {
@@ -117,8 +124,9 @@ impl Editor {
         let mut dropped: Vec<String> = names.iter().map(|name| (*name).to_owned()).collect();
         self.catalog.views.retain(|name, _| !dropped.contains(name));
         while let Some(name) = dropped.pop() {
-            let readers = self.catalog.views.extract_if(.., |_, view| view.views.contains(&name));
-            let readers: Vec<_> = readers.map(|(reader, _)| reader).collect();
+            let readers = self.catalog.views.values().filter(|view| view.views.contains(&name));
+            let readers: Vec<_> = readers.map(|reader| reader.name.clone()).collect();
+            self.catalog.views.retain(|name, _| !readers.contains(name));
             self.cascade(
                 &format!("view {name}"),
                 readers.iter().map(|reader| format!("view {reader}")).collect(),
@@ -192,7 +200,7 @@ impl Editor {
     }
 
     pub(super) fn remove_constraint(&mut self, id: TableId, name: &str) {
-        self.catalog.declarations.retain(|known| known.table != id || known.name != name);
+        self.remove_declarations(|known| known.table == id && known.name == name);
         self.catalog.unvalidated.remove(&(id, Constraint::Check(name.to_owned())));
         let table = self.revise(id);
         table.checks.retain(|check| check.name != name);
@@ -230,9 +238,7 @@ impl Editor {
         for name in checks.map(|check| &check.name).chain(uniques.map(|unique| &unique.name)) {
             self.remove_constraint(id, name);
         }
-        self.catalog
-            .declarations
-            .retain(|known| known.table != id || !known.columns.contains(&column));
+        self.remove_declarations(|known| known.table == id && known.columns.contains(&column));
         self.catalog.unvalidated.remove(&(id, Constraint::NotNull(column)));
         let revised = self.revise(id);
         revised.indexes.retain(|index| !index.columns.contains(&column));

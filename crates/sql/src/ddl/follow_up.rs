@@ -6,10 +6,9 @@
 //! Other DDL may run meanwhile. So the outcome is applied to whatever the catalog is by then, and
 //! touches only what this statement added.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_schema::{Catalog, Constraint, Declaration, DefaultText, Query, Table, TableId};
+use tributary_schema::{Catalog, Constraint, Declaration, DefaultText, Map, Query, Table, TableId};
 use tributary_value::SqlError;
 
 use super::Editor;
@@ -24,7 +23,7 @@ pub struct FollowUp {
     after: Arc<Table>,
     constraints: Vec<Constraint>,
     declarations: Vec<Declaration>,
-    defaults_before: BTreeMap<(TableId, usize), DefaultText>,
+    defaults_before: Map<(TableId, usize), DefaultText>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -37,12 +36,13 @@ pub enum Task {
 }
 
 impl Editor {
-    pub(super) fn follow_up(&mut self, original: &Catalog) -> Option<FollowUp> {
+    pub(super) fn follow_up(&mut self) -> Option<FollowUp> {
+        let original = &self.original;
         let id = self.pending.first()?.0;
         let (constraints, tasks): (Vec<_>, _) =
             self.pending.drain(..).map(|(_, constraint, task)| (constraint, task)).unzip();
-        let added =
-            self.catalog.declarations.iter().filter(|known| !original.declarations.contains(known));
+        let added = self.catalog.declarations_of(id);
+        let added = added.filter(|known| !original.declarations.contains(known));
         Some(FollowUp {
             tasks,
             before: original.tables[&id].clone(),
@@ -83,7 +83,7 @@ impl FollowUp {
         for name in checks.map(|check| &check.name).chain(uniques.map(|unique| &unique.name)) {
             editor.remove_constraint(id, name);
         }
-        editor.catalog.declarations.retain(|known| !self.declarations.contains(known));
+        editor.remove_declarations(|known| self.declarations.contains(known));
         for (index, new) in
             after.columns.iter().enumerate().filter(|(index, _)| !now.columns[*index].hidden)
         {

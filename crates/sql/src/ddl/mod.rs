@@ -121,13 +121,14 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
     if ddl.tag == "ALTER TABLE" {
         editor.keep_view_texts(catalog);
     }
-    let follow_up = editor.follow_up(catalog);
+    let follow_up = editor.follow_up();
     let notices = std::mem::take(&mut editor.notices);
     Ok(Applied { catalog: editor.finish(), notices, follow_up })
 }
 
 /// The next catalog, while one statement builds it.
 struct Editor {
+    original: Catalog,
     catalog: Catalog,
     now: Option<Value>,
     /// The session's. What the catalog keeps is bound in UTC all the same.
@@ -140,6 +141,7 @@ struct Editor {
 impl Editor {
     fn new(catalog: &Catalog) -> Editor {
         Editor {
+            original: catalog.clone(),
             catalog: catalog.clone(),
             now: None,
             zone: None,
@@ -148,10 +150,14 @@ impl Editor {
         }
     }
 
+    /// Removes what only served something that the statement has dropped.
     fn finish(mut self) -> Catalog {
-        self.forget_dropped();
-        self.catalog.drop_unused_sources();
-        self.catalog.rewritten.retain(|id, _| self.catalog.tables.contains_key(id));
+        let (old, new) = (&self.original, &self.catalog);
+        if old.tables.edits(&new.tables).iter().any(|(id, _)| old.tables.contains_key(id)) {
+            self.forget_dropped();
+            self.catalog.drop_unused_sources();
+            self.catalog.rewritten.retain(|id, _| self.catalog.tables.contains_key(id));
+        }
         self.catalog
     }
 

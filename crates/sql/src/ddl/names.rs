@@ -1,6 +1,6 @@
 //! Which names are taken, and the ones that PostgreSQL would choose for what is left unnamed.
 
-use tributary_schema::TableId;
+use tributary_schema::{Table, TableId};
 
 use super::Editor;
 use crate::parse::MAX_NAME;
@@ -30,10 +30,7 @@ impl Editor {
     }
 
     pub(super) fn has_constraint(&self, id: TableId, name: &str) -> bool {
-        let table = self.table(id);
-        table.key_name == name
-            || table.checks.iter().any(|check| check.name == name)
-            || table.uniques.iter().any(|unique| unique.name == name)
+        has_own_constraint(self.table(id), name)
             || self.catalog.declarations_of(id).any(|known| known.name == name)
     }
 
@@ -49,6 +46,13 @@ impl Editor {
             .find(|name| !self.is_relation(name) && !self.has_constraint(id, name))
             .expect("numbers do not run out")
     }
+}
+
+/// Apart from its declarations.
+pub(super) fn has_own_constraint(table: &Table, name: &str) -> bool {
+    table.key_name == name
+        || table.checks.iter().any(|check| check.name == name)
+        || table.uniques.iter().any(|unique| unique.name == name)
 }
 
 /// Shortens whichever of the first two parts is longer until the whole fits.

@@ -59,9 +59,10 @@ impl Editor {
                 }
             }
         }
-        for view in self.catalog.views.values_mut() {
+        for (name, view) in &self.catalog.views.clone() {
             if view.query.rel.any(&|rel| rel.expressions().into_iter().any(draws)) {
-                Arc::make_mut(view).query.rel.each_expression_mut(0, &mut |expr, _| renumber(expr));
+                let view = Arc::make_mut(&mut self.catalog.views[name]);
+                view.query.rel.each_expression_mut(0, &mut |expr, _| renumber(expr));
             }
         }
     }

@@ -1,9 +1,12 @@
 //! Keeps the catalog's [`Texts`](tributary_schema::Texts) in step with what they describe.
 
+use std::collections::BTreeSet;
+
 use tributary_schema::{IndexKey, TableId};
 use tributary_value::SqlResult;
 
 use super::Editor;
+use super::names::has_own_constraint;
 use crate::ast::pg;
 use crate::spelling::rename_column;
 
@@ -14,16 +17,20 @@ impl Editor {
         let column = |id: &TableId, column: usize| {
             tables.get(id).map(|table| &table.columns[column]).filter(|column| !column.hidden)
         };
+        let declared = self.catalog.declarations.iter().map(|known| (known.table, &*known.name));
+        let declared: BTreeSet<_> = declared.collect();
+        let has_constraint = |id: &TableId, name: &str| {
+            tables.get(id).is_some_and(|table| has_own_constraint(table, name))
+                || declared.contains(&(*id, name))
+        };
         texts
             .defaults
             .retain(|(id, at), _| column(id, *at).is_some_and(|column| column.default.is_some()));
-        texts
-            .constraints
-            .retain(|(id, name), _| tables.contains_key(id) && self.has_constraint(*id, name));
+        texts.constraints.retain(|(id, name), _| has_constraint(id, name));
         texts.indexes.retain(|name, index| {
             tables.contains_key(&index.table)
                 && index.reads.iter().all(|at| column(&index.table, *at).is_some())
-                && (!index.unique || self.has_constraint(index.table, name))
+                && (!index.unique || has_constraint(&index.table, name))
         });
         self.catalog.provisional.retain(|(id, at)| column(id, *at).is_some());
         self.catalog.texts = texts;
@@ -35,7 +42,9 @@ impl Editor {
                 rename_column(sql, old, new)?;
             }
         }
-        for index in self.catalog.texts.indexes.values_mut().filter(|index| index.table == id) {
+        let indexes = &mut self.catalog.texts.indexes;
+        for (name, _) in indexes.clone().iter().filter(|(_, index)| index.table == id) {
+            let index = &mut indexes[name];
             let expressions = index.parts.iter_mut().filter_map(|part| match &mut part.key {
                 IndexKey::Column(_) => None,
                 IndexKey::Expression(sql) => Some(sql),

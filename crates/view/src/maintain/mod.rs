@@ -323,7 +323,7 @@ impl Maintainer {
             let caches = &schema.catalog.caches;
             self.evict_where(|held| !caches.contains_key(&held.resident.cache.definition.id));
             self.ledger.forget_before(self.views.0.residents.done());
-            self.views.0.caches.pin().retain(|id, _| caches.contains_key(id));
+            self.views.forget_dropped(&schema.catalog);
         }
         self.schema = schema;
     }

@@ -1,0 +1,109 @@
+//! Taking the next catalog, at a cost that depends only on how it differs from the last.
+//!
+//! A shard's catalog has only tables and sources. Each is a record of its own in the store.
+//!
+//! Invariant: the status has a [`Progress`] for each source of the catalog, and the store has no
+//! rows of a table or source that is not in it.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use tributary_epoch::Epoch;
+use tributary_schema::{Catalog, Delta, Source, Table};
+use tributary_store::{Batch, KeyRange, Order, Reader, Result};
+
+use super::apply::Applier;
+use super::derive::tallies;
+use super::layout::{Layout, Private, decode, encode};
+use super::status::{Progress, Stage};
+
+pub(super) fn load(store: &dyn Reader, layout: &Layout) -> Result<Catalog> {
+    let mut catalog = Catalog::default();
+    (catalog.version, catalog.last_id) = layout.load(store, Private::Catalog)?.unwrap_or_default();
+    let tables = records::<Arc<Table>>(store, &layout.tables())?;
+    catalog.tables.extend(tables.into_iter().map(|table| (table.id, table)));
+    let sources = records::<Arc<Source>>(store, &layout.sources())?;
+    catalog.sources.extend(sources.into_iter().map(|source| (source.id, source)));
+    Ok(catalog)
+}
+
+fn records<T: DeserializeOwned>(store: &dyn Reader, range: &KeyRange) -> Result<Vec<T>> {
+    let mut records = Vec::new();
+    store.scan(&range.start, &range.end, Order::Forward, &mut |_, record| {
+        records.push(decode(record));
+        ControlFlow::Continue(())
+    })?;
+    records.into_iter().collect()
+}
+
+/// Makes the stored catalog the one that `delta` leads to.
+pub(super) fn save(delta: &Delta, layout: &Layout, batch: &mut Batch) {
+    batch.put(layout.private(Private::Catalog), encode(&(delta.version, delta.last_id)));
+    let (tables, sources) = (delta.definitions.tables.iter(), delta.definitions.sources.iter());
+    let tables = tables.map(|(id, it)| (Private::Table(*id), it.as_ref().map(encode)));
+    let sources = sources.map(|(id, it)| (Private::Source(*id), it.as_ref().map(encode)));
+    for (piece, record) in tables.chain(sources) {
+        match record {
+            Some(record) => batch.put(layout.private(piece), record),
+            None => batch.delete(layout.private(piece)),
+        }
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn install(&mut self, catalog: &Catalog) -> Result<()> {
+        let old = &self.state.status.catalog;
+        if catalog.version <= old.version {
+            return Ok(());
+        }
+        self.amend(old.version, &Delta::between(old, catalog))
+    }
+
+    pub(super) fn amend(&mut self, after: u64, delta: &Delta) -> Result<()> {
+        let (old, layout) = (self.state.status.catalog.clone(), &self.shared.layout);
+        if old.version != after {
+            return Ok(());
+        }
+        delta.apply(Arc::make_mut(&mut self.state.status.catalog));
+        save(delta, layout, self.batch);
+        let (tables, sources) = (&delta.definitions.tables, &delta.definitions.sources);
+        let dropped_tables = tables.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| id.0);
+        let dropped_sources = sources.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| id.0);
+        for dropped in dropped_tables.chain(dropped_sources) {
+            self.shared.close();
+            self.batch.delete_range(layout.space(dropped));
+        }
+        if sources.is_empty() {
+            return Ok(());
+        }
+        for (id, source) in sources {
+            self.state.derivers.remove(*id, &old);
+            match source {
+                Some(source) => self.add_source(source),
+                None => {
+                    self.sources_mut().remove(id);
+                    Arc::make_mut(&mut self.state.status.unready).remove(id);
+                }
+            }
+        }
+        let progress = &self.state.status.sources;
+        let mut added = sources.iter().filter_map(|(_, source)| source.as_ref());
+        let has_lapsed = |id| progress.get(&id).is_some_and(|it| it.stage == Stage::Lapsed);
+        if added.any(|source| tallies(&source.definition).any(has_lapsed)) {
+            self.lapse(&[]);
+        }
+        self.renew_division();
+        self.fill_instantly()
+    }
+
+    fn add_source(&mut self, source: &Arc<Source>) {
+        self.state.derivers.add(source, &self.state.status.catalog, &self.shared.layout);
+        if !self.state.status.sources.contains_key(&source.id) {
+            let stage = Stage::Filling { through: None };
+            self.sources_mut()
+                .insert(source.id, Progress { stage, label: Epoch(0), debts: Vec::new() });
+            Arc::make_mut(&mut self.state.status.unready).insert(source.id);
+        }
+    }
+}
