@@ -95,8 +95,11 @@ impl Prepared {
     }
 
     pub fn changes_catalog(&self) -> bool {
-        use Statement::{CreateCache, Ddl, DropCache, Role};
-        matches!(self.statement, Ddl(_) | Role(_) | CreateCache { .. } | DropCache { .. })
+        use Statement::{CreateCache, Ddl, DropCache, LockTables, Role};
+        matches!(
+            self.statement,
+            Ddl(_) | Role(_) | LockTables(_) | CreateCache { .. } | DropCache { .. }
+        )
     }
 
     pub fn fields(&self) -> &[Field] {

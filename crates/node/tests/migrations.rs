@@ -308,3 +308,43 @@ async fn a_commit_that_its_node_dies_in_happens_whole_or_not_at_all() {
     }
     assert_eq!(outcomes.len(), 2, "the kills came both before and after the commit");
 }
+
+#[tokio::test(start_paused = true)]
+async fn those_who_lock_a_table_take_turns_and_never_have_to_retry() {
+    let (_network, nodes) = start(9).await;
+    let turns = sessions::<6>(&nodes).map(|mut session| {
+        tokio::spawn(async move {
+            for _ in 0..3 {
+                let next = "INSERT INTO u SELECT max(id) + 1, 'n' FROM u";
+                run(&mut session, &format!("BEGIN; LOCK u; {next}; COMMIT")).await;
+            }
+        })
+    });
+    for turn in turns {
+        turn.await.unwrap();
+    }
+    let [mut session] = sessions(&nodes);
+    assert_eq!(run(&mut session, "SELECT count(*), max(id) FROM u").await, "20 20");
+}
+
+#[tokio::test(start_paused = true)]
+async fn ddl_and_eviction_have_no_statement_timeout_and_a_new_cache_no_counts() {
+    let (_network, nodes) = start(40).await;
+    let [mut hasty] = sessions(&nodes);
+    let mut reader = nodes[0].gateway.session();
+    let create = "CREATE CACHE named AS SELECT name FROM u WHERE id = $1";
+    run(&mut hasty, "SET statement_timeout = 1; CREATE UNIQUE INDEX ON u (name)").await;
+    run(&mut hasty, "BEGIN; ALTER TABLE u ADD CHECK (id > 0); COMMIT").await;
+    run(&mut hasty, &format!("{create}; EVICT CACHE named")).await;
+    for _ in 0..2 {
+        run(&mut reader, "SELECT name FROM u WHERE id = 1; SELECT name FROM u WHERE id = 1").await;
+        let shown = reader.execute("SHOW CACHES", &[]).await.unwrap();
+        let counts = shown.columns.iter().zip(&shown.rows[0]);
+        let reads = counts.filter(|(field, _)| matches!(&*field.name, "hits" | "misses"));
+        assert_eq!(reads.filter_map(|(_, count)| count.as_int()).sum::<i64>(), 2);
+        run(&mut hasty, &format!("DROP CACHE named; {create}")).await;
+    }
+    let metrics = nodes[0].host.metrics();
+    let total = |kind| metrics.total(&format!("tributary_cache_{kind}_total"));
+    assert_eq!(total("hits") + total("misses"), 4.0);
+}

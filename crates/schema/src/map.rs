@@ -17,6 +17,15 @@ pub type Edits<K, V> = Vec<(K, Option<V>)>;
 pub struct Map<K: Ord + Clone, V: Clone>(OrdMap<K, V>);
 
 impl<K: Ord + Clone, V: Clone> Map<K, V> {
+    pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> + ExactSizeIterator + Clone {
+        self.0.iter().map(|(_, value)| value)
+    }
+
+    /// Each value that it reaches stops being shared with other copies.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.0.iter_mut().map(|(_, value)| value)
+    }
+
     pub fn retain(&mut self, mut keep: impl FnMut(&K, &V) -> bool) {
         for (key, value) in &self.0.clone() {
             if !keep(key, value) {
@@ -87,5 +96,14 @@ impl<'a, K: Ord + Clone, V: Clone> IntoIterator for &'a Map<K, V> {
 
     fn into_iter(self) -> Self::IntoIter {
         self.0.iter()
+    }
+}
+
+impl<K: Ord + Clone, V: Clone> IntoIterator for Map<K, V> {
+    type Item = (K, V);
+    type IntoIter = <OrdMap<K, V> as IntoIterator>::IntoIter;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
     }
 }

@@ -1,8 +1,8 @@
 //! What a statement asks for, once its names and types are resolved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query};
+use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query, TableId};
 use tributary_value::{Expr, Type};
 
 use crate::{Arguments, Ddl, Parsed, RoleChange};
@@ -26,6 +26,8 @@ pub enum Statement {
     },
     /// `LOCK TABLE … IN ACCESS SHARE MODE`: the transaction's snapshot is to stay readable.
     HoldTables,
+    /// `LOCK TABLE` in a mode that keeps out writers.
+    LockTables(BTreeSet<TableId>),
     /// For [`apply_ddl`](crate::apply_ddl).
     Ddl(Ddl),
     Role(RoleChange),

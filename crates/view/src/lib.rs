@@ -228,7 +228,7 @@ impl Views {
     /// Forgets the caches that `catalog` lacks, and their counts.
     fn forget_dropped(&self, catalog: &Catalog) {
         let caches = self.0.caches.pin();
-        for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(id)) {
+        for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(*id)) {
             for (name, _, counter) in cache.counters() {
                 self.0.host.metrics().retire(&name, counter);
             }

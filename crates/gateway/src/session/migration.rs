@@ -23,6 +23,7 @@ use super::Session;
 use super::ddl::{MAX_ATTEMPTS, PATIENCE, contended};
 use super::settings::NO_TIMEOUT;
 use crate::leases::Tenancy;
+use crate::wire::Tag;
 
 /// Set in the version of a private catalog, and in no other.
 const PRIVATE: u64 = 1 << 63;
@@ -265,8 +266,18 @@ impl Session {
         self.lock_tables(&inputs).await
     }
 
+    /// `LOCK TABLE`.
+    pub(super) async fn run_lock(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<Tag> {
+        self.check_writable("LOCK TABLE")?;
+        if self.block.is_none() {
+            let message = "LOCK TABLE can only be used in transaction blocks";
+            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.lock_tables(tables).await.map(|()| Tag::plain("LOCK TABLE"))
+    }
+
     /// Keeps others from writing `tables` until the open block ends.
-    pub(super) async fn lock_tables(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<()> {
+    async fn lock_tables(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<()> {
         for _ in 0..MAX_ATTEMPTS {
             let migration = self.migrate()?;
             if !tables.iter().all(|id| migration.private.tables.contains_key(id)) {
@@ -383,7 +394,7 @@ impl Session {
             let next = migration.outcome(&transaction, epoch.0)?;
             let mut context = self.locals.context(&migration.private, epoch);
             let outcome = transaction.commit_with((current, &next), &mut context).await;
-            let sources = next.sources.keys().filter(|id| !current.sources.contains_key(id));
+            let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
             let committed = match self.acknowledge(outcome).await? {
                 Amended::Committed(epoch) => self.await_everywhere(epoch).await.map(|()| true)?,

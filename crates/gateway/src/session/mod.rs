@@ -248,6 +248,7 @@ impl Session {
             Statement::CopyFrom(copy) => return self.start_copy(copy, catalog).await,
             Statement::CopyTo { .. } => return self.start_export(call.prepared).await,
             Statement::HoldTables => self.hold_tables(catalog).await?,
+            Statement::LockTables(tables) => self.run_lock(tables).await?,
             Statement::Ddl(ddl) => self.run_ddl(ddl).await?,
             Statement::Role(change) => self.change_roles(change).await?,
             Statement::CreateCache { .. } => self.create_cache(call.prepared).await?,

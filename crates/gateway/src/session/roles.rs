@@ -38,6 +38,7 @@ fn needed(statement: &Statement) -> Access {
             Access::Admin
         }
         Mutation(_) | Truncate(..) | CopyFrom(_) | Select { locks: true, .. } => Access::ReadWrite,
+        LockTables(_) => Access::ReadWrite,
         Select { locks: false, .. } | CopyTo { .. } | HoldTables | Explain(_) => Access::ReadOnly,
         ShowCaches | ShowUncachedQueries | Show { .. } | Set { .. } | ResetAll => Access::ReadOnly,
         Transaction(_) | DiscardAll | Deallocate(_) | Nothing { .. } => Access::ReadOnly,

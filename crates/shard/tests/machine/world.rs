@@ -319,7 +319,14 @@ impl World {
                 table.revision += 1;
             }
             // Nothing reads the newest source.
-            1 => drop(self.catalog.sources.pop_last()),
+            1 => drop(
+                self.catalog
+                    .sources
+                    .keys()
+                    .next_back()
+                    .copied()
+                    .and_then(|last| self.catalog.sources.remove(&last)),
+            ),
             _ => (0..=self.generator.below(2)).for_each(|_| {
                 let definition = self.generator.definition(&self.catalog);
                 add_source(&mut self.catalog, definition);

@@ -133,11 +133,15 @@ impl Binder<'_> {
             }
             N::LockStmt(lock) => {
                 const ACCESS_SHARE: i32 = 1;
-                refuse(&[(lock.mode != ACCESS_SHARE, "LOCK in any mode but ACCESS SHARE")])?;
-                for relation in each!(RangeVar, lock.relations) {
-                    self.table(relation)?;
+                const SHARE: i32 = 5;
+                let tables = each!(RangeVar, lock.relations).map(|it| Ok(self.table(it)?.id));
+                let tables = tables.collect::<SqlResult<_>>()?;
+                match lock.mode {
+                    ACCESS_SHARE => Statement::HoldTables,
+                    SHARE.. if lock.nowait => return unsupported("LOCK with NOWAIT"),
+                    SHARE.. => Statement::LockTables(tables),
+                    _ => return unsupported("LOCK in a mode that lets others write"),
                 }
-                Statement::HoldTables
             }
             // Pools send this to reset a connection. There is never anything for it to undo.
             N::UnlistenStmt(_) => Statement::Nothing { tag: "UNLISTEN" },

@@ -74,7 +74,7 @@ impl Database {
     fn add_cache(&mut self, name: &str, sql: &str, query: &Query) {
         let Ok(Statement::Select { query: trivial, .. }) = self.bind("SELECT 1") else { panic!() };
         self.catalog = tributary_plan::create_cache(&self.catalog, name, sql, trivial).unwrap();
-        let cache = self.catalog.caches.iter_mut().map(|(_, cache)| cache).last().unwrap();
+        let cache = self.catalog.caches.values_mut().last().unwrap();
         Arc::make_mut(cache).query = query.clone();
     }
 

@@ -44,7 +44,7 @@ fn cache() -> CacheHandle {
         };
     }
     let definition = catalog.caches.values().next().unwrap().clone();
-    Arc::new(Published::new(definition, Epoch(0), Default::default()))
+    Arc::new(Published::new(definition, Epoch(0)))
 }
 
 struct Writer {
