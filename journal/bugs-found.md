@@ -190,3 +190,22 @@ Each entry says what went wrong, what found it, and the fix.
   It went into the catalog, and so through every log. *Why it was missed:* every test's definitions were small.
 - **A row whose filter cost too much was missing from a cache** (shard; found by reading, minutes after evaluation got a budget).
   A source's filter that failed counted as false. No generated query is costly enough to fail. The source now lapses.
+- **Ordinary migrations destroyed committed rows** (sessions; an independent review). DDL took effect at once and could
+  not see its transaction's writes, so "add, fill, drop" dropped the only copy. [The fix](migrations.md). *Why it was
+  missed:* the simulator and the history check ran DDL only as statements of their own, and nearly all of it was on caches.
+  The behaviour was documented as a difference from PostgreSQL, and nobody tried what that meant for a real migration.
+- **A buffered `TRUNCATE` left the claims of a newer `UNIQUE` behind** (transactions; the same review). Only statements that
+  compute rows noted which definition they had seen, so the `TRUNCATE` was carried over any change. *Why it was missed:*
+  the one test of DDL under a transaction had no `TRUNCATE`, and the history check audits claims but never truncates.
+- **A new unique index hid rows from older snapshots** (reads; the same review). Statements were bound to the newest
+  catalog and read at an older epoch. The same gap let a snapshot see a re-created table as empty, and let a node whose
+  settled epoch lagged use claims that were not there yet. *Why it was missed:* caches and plain indexes do know their first
+  epoch, and those are what the simulator creates under readers. The history check's snapshots never searched by a
+  column that became unique while they were open.
+- **A buffered write was silently dropped with its table, or kept a value in a dropped column** (transactions; found while
+  fixing those). Each was a fair serial order, and so passed for correct. But if the rows had been copied first, an
+  acknowledged write was lost. A test expected the second.
+- **Memory grew with the square of the schema, and DDL stalled writes** (the same review). [The fix](many-tables.md). *Why
+  it was missed:* both checks have about ten tables and caches, and simulated time does not pass while code runs.
+- **A new cache inherited a dropped one's counts** (the same review). Counters were found by name. No check compares them
+  with what it sent.
