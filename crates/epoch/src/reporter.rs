@@ -37,6 +37,7 @@ struct Outbox {
     next_repeat: Instant,
     indexes: Vec<Ingestion>,
     indexes_sent: (Vec<Ingestion>, Instant),
+    awaited_sent: (Vec<Ingestion>, Instant),
 }
 
 impl Outbox {
@@ -105,22 +106,26 @@ impl Line {
         force: bool,
         now: Instant,
     ) -> Option<Parcel> {
+        let all = &outbox.indexes;
+        let interval = if *all == outbox.indexes_sent.0 { LABEL_REPEAT } else { LABEL_INTERVAL };
+        if !all.is_empty() && (force || now >= outbox.indexes_sent.1 + interval) {
+            outbox.indexes_sent = (all.clone(), now);
+            return Some(Parcel::Ingested(self.shard, all.clone()));
+        }
+        // Those that are ready to be published go sooner, and without the others.
         let schema = node.schema.current.load();
-        let awaited = outbox.indexes.iter().any(|index| {
-            let state = schema.sources.get(&index.source).filter(|it| it.published.is_none());
-            state.and_then(|it| it.backfilled).is_some_and(|backfilled| backfilled <= index.label)
+        let unpublished = schema.sources.iter().filter(|(_, state)| state.published.is_none());
+        let ready = unpublished.filter_map(|(source, state)| {
+            let index = all.iter().rfind(|index| index.source == *source)?;
+            (state.backfilled? <= index.label).then_some(*index)
         });
-        let interval = match (awaited, outbox.indexes != outbox.indexes_sent.0) {
-            (true, true) => REPEAT_AFTER / 10,
-            (true, false) => REPEAT_AFTER,
-            (false, true) => LABEL_INTERVAL,
-            (false, false) => LABEL_REPEAT,
-        };
-        if outbox.indexes.is_empty() || !(force || now >= outbox.indexes_sent.1 + interval) {
+        let (ready, (sent, at)): (Vec<_>, _) = (ready.collect(), &outbox.awaited_sent);
+        let interval = if ready == *sent { REPEAT_AFTER } else { REPEAT_AFTER / 10 };
+        if ready.is_empty() || now < *at + interval {
             return None;
         }
-        outbox.indexes_sent = (outbox.indexes.clone(), now);
-        Some(Parcel::Ingested(self.shard, outbox.indexes.clone()))
+        outbox.awaited_sent = (ready.clone(), now);
+        Some(Parcel::Ingested(self.shard, ready))
     }
 }
 
@@ -143,6 +148,7 @@ impl Reporter {
             next_repeat: now,
             indexes: Vec::new(),
             indexes_sent: (Vec::new(), now),
+            awaited_sent: (Vec::new(), now),
         };
         let line = Arc::new(Line { shard, outbox: Mutex::new(outbox), changed: Notify::new() });
         node.add_line(shard, &line);

@@ -348,3 +348,14 @@ async fn ddl_and_eviction_have_no_statement_timeout_and_a_new_cache_no_counts() 
     let total = |kind| metrics.total(&format!("tributary_cache_{kind}_total"));
     assert_eq!(total("hits") + total("misses"), 4.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_catalogs_are_let_go() {
+    let (_network, nodes) = start(41).await;
+    let [mut session] = sessions(&nodes);
+    run(&mut session, "SELECT name FROM u; CREATE TABLE a (n int)").await;
+    let old = Arc::downgrade(&nodes[0].cluster.catalog());
+    run(&mut session, "SELECT n FROM a; CREATE TABLE b (n int); SELECT n FROM b").await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(old.upgrade().is_none());
+}

@@ -30,6 +30,7 @@ pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
 const BUSY_REPORTS: u32 = 4;
 /// How often placement is reconsidered for what shards weigh, and a split may start.
 const WEIGH_INTERVAL: Duration = Duration::from_secs(1);
+const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 /// Shards report in bursts, one for each beat of their replicas. While epochs have had several
 /// reports each, the first of a burst waits this share of the spacing for the rest.
 const GATHERING_SHARE: u32 = 4;
@@ -47,6 +48,8 @@ pub(super) struct Leader<Caller> {
     aborts: BTreeMap<TransactionId, Transaction>,
     requests: Vec<(Request, Caller)>,
     ingestion: BTreeMap<(SourceId, ShardId), Ingestion>,
+    /// When next to work out `needed` from that.
+    next_audit: Instant,
     /// The oldest epoch whose following frames an index needs.
     needed: Epoch,
     census: Census,
@@ -124,6 +127,7 @@ impl<Caller> Leader<Caller> {
             aborts: BTreeMap::new(),
             requests: Vec::new(),
             ingestion: BTreeMap::new(),
+            next_audit: now,
             needed: Epoch(0),
             census: Census {
                 heard: BTreeMap::new(),
@@ -241,7 +245,7 @@ impl<Caller> Leader<Caller> {
         if now >= self.next_review {
             self.next_review = now + HEARTBEAT;
             orders.amendments = self.review_membership(&state.membership, now);
-            orders.publish = self.review_indexes(state);
+            orders.publish = self.review_indexes(state, now);
             self.aborts.extend(ledger.orphans().map(|it| (it.id, it.clone())));
             overdue = ledger.any_expired(clock) || ledger.clock() + CLOCK_LEASE <= clock;
         }
@@ -331,22 +335,30 @@ impl<Caller> Leader<Caller> {
         amendments
     }
 
-    /// Returns the indexes to publish. A shard that has not been heard from in this term is taken
-    /// to need everything.
-    fn review_indexes(&mut self, state: &State) -> Vec<SourceId> {
-        self.ingestion.retain(|(source, _), _| state.schema.sources.contains_key(source));
-        self.needed = state.epoch;
-        let mut publish = Vec::new();
-        for (source, progress) in state.schema.indexes() {
-            let each = state.shards.keys().map(|shard| self.ingestion.get(&(source, *shard)));
-            let (label, needs) = each.fold((state.epoch, state.epoch), |(label, needs), shard| {
-                shard.map_or((Epoch(0), Epoch(0)), |it| (label.min(it.label), needs.min(it.needs)))
-            });
-            self.needed = self.needed.min(needs.max(progress.added));
-            if progress.published.is_none() && progress.backfilled.is_some_and(|at| at <= label) {
-                publish.push(source);
-            }
+    /// The least label and the least epoch needed, of an index's shards. A shard that has not been
+    /// heard from in this term is taken to need everything.
+    fn ingested(&self, source: SourceId, state: &State) -> (Epoch, Epoch) {
+        let each = state.shards.keys().map(|shard| self.ingestion.get(&(source, *shard)));
+        each.fold((state.epoch, state.epoch), |(label, needs), shard| {
+            shard.map_or((Epoch(0), Epoch(0)), |it| (label.min(it.label), needs.min(it.needs)))
+        })
+    }
+
+    /// Returns the indexes to publish.
+    fn review_indexes(&mut self, state: &State, now: Instant) -> Vec<SourceId> {
+        // This looks at every index on every shard, and shards tell of those only once a second.
+        if now >= self.next_audit {
+            self.next_audit = now + AUDIT_INTERVAL;
+            self.ingestion.retain(|(source, _), _| state.schema.sources.contains_key(source));
+            let needs =
+                state.schema.indexes().map(|(id, it)| self.ingested(id, state).1.max(it.added));
+            self.needed = needs.fold(state.epoch, Epoch::min);
         }
-        publish
+        let unpublished = state.schema.sources.iter().filter(|(_, it)| it.published.is_none());
+        let ready = unpublished.filter(|(id, it)| {
+            state.schema.is_index(**id)
+                && it.backfilled.is_some_and(|at| at <= self.ingested(**id, state).0)
+        });
+        ready.map(|(id, _)| *id).collect()
     }
 }

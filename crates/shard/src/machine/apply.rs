@@ -2,13 +2,12 @@
 //!
 //! Invariant: an entry's undo and record are in memory before its batch can reach the store.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tributary_epoch::{ClusterTime, Position, TransactionId};
-use tributary_schema::{Placement, SourceId};
+use tributary_schema::{Map, Placement, SourceId};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 
 use super::allowance::{Allowance, Effort};
@@ -35,7 +34,7 @@ pub(super) struct Applier<'a> {
     pub record: Record,
     pub allowance: Allowance,
     pub effort: Effort,
-    sources_changed: bool,
+    changed_sources: Vec<SourceId>,
 }
 
 impl<'a> Applier<'a> {
@@ -47,7 +46,16 @@ impl<'a> Applier<'a> {
     ) -> Self {
         let record = Record { position, offset: state.log_end, ..Record::default() };
         let (allowance, effort) = Default::default();
-        Self { shared, state, batch, position, record, allowance, effort, sources_changed: false }
+        Self {
+            shared,
+            state,
+            batch,
+            position,
+            record,
+            allowance,
+            effort,
+            changed_sources: Vec::new(),
+        }
     }
 
     pub fn run(mut self, commands: Vec<Command>) -> Result<Vec<Applied>> {
@@ -100,8 +108,8 @@ impl<'a> Applier<'a> {
     fn finish(mut self) {
         self.announce_backfills();
         let (layout, status) = (&self.shared.layout, &mut self.state.status);
-        if self.sources_changed {
-            self.batch.put(layout.private(Private::Sources), encode(&status.sources));
+        if !self.changed_sources.is_empty() {
+            self.state.patches.save((&status.sources, &self.changed_sources), layout, self.batch);
         }
         if self.record.is_empty() {
             return;
@@ -176,8 +184,9 @@ impl<'a> Applier<'a> {
         true
     }
 
-    pub fn sources_mut(&mut self) -> &mut BTreeMap<SourceId, Progress> {
-        self.sources_changed = true;
+    /// To change the entry of `source`, and no other.
+    pub fn sources_mut(&mut self, source: SourceId) -> &mut Map<SourceId, Progress> {
+        self.changed_sources.push(source);
         Arc::make_mut(&mut self.state.status.sources)
     }
 
@@ -195,13 +204,16 @@ impl<'a> Applier<'a> {
         {
             return Ok(());
         }
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), &mut self.state.hot);
-        for changes in ingest.changes.iter().filter(|it| it.source == source.id) {
-            derive::store(source, changes, &self.shared.layout, &mut edits)?;
+        if !ingest.changes.is_empty() {
+            let mut edits = Edits::new(self.batch.over(&*self.shared.store), &mut self.state.hot);
+            for changes in ingest.changes.iter().filter(|it| it.source == source.id) {
+                derive::store(source, changes, &self.shared.layout, &mut edits)?;
+            }
+            let edits = edits.finish();
+            self.keep(edits, Some(&self.shared.index_undo));
         }
-        let edits = edits.finish();
-        self.keep(edits, Some(&self.shared.index_undo));
-        let progress = self.sources_mut().get_mut(&ingest.source).expect("it was there above");
+        let progress =
+            self.sources_mut(ingest.source).get_mut(&ingest.source).expect("it was there above");
         progress.label = ingest.through;
         progress.debts.retain(|debt| !ingest.repaid.contains(&debt.span));
         progress.debts.extend(ingest.owed);

@@ -69,7 +69,7 @@ impl Applier<'_> {
         let status = &self.state.status;
         let oldest = status.pending.keys().next();
         let ready = status.unready.iter().filter(|id| {
-            matches!(status.sources[id].stage, Stage::Filled { at } if oldest.is_none_or(|it| at < *it))
+            matches!(status.sources[*id].stage, Stage::Filled { at } if oldest.is_none_or(|it| at < *it))
         });
         for id in ready.copied().collect::<Vec<_>>() {
             self.set_stage(id, Stage::Ready { at: self.position });
@@ -87,7 +87,8 @@ impl Applier<'_> {
             Stage::Ready { .. } => unready.remove(&source),
             _ => unready.insert(source),
         };
-        self.sources_mut().get_mut(&source).expect("every source has its progress").stage = stage;
+        self.sources_mut(source).get_mut(&source).expect("every source has its progress").stage =
+            stage;
     }
 
     fn is_vacant(&self, range: &KeyRange) -> Result<bool> {

@@ -19,16 +19,17 @@ use super::layout::{Layout, Private, decode, encode};
 use super::status::{Progress, Stage};
 
 pub(super) fn load(store: &dyn Reader, layout: &Layout) -> Result<Catalog> {
-    let mut catalog = Catalog::default();
-    (catalog.version, catalog.last_id) = layout.load(store, Private::Catalog)?.unwrap_or_default();
+    let Some((version, last_id)) = layout.load(store, Private::Catalog)? else {
+        return Ok(Catalog::default());
+    };
     let tables = records::<Arc<Table>>(store, &layout.tables())?;
-    catalog.tables.extend(tables.into_iter().map(|table| (table.id, table)));
     let sources = records::<Arc<Source>>(store, &layout.sources())?;
-    catalog.sources.extend(sources.into_iter().map(|source| (source.id, source)));
-    Ok(catalog)
+    let tables = tables.into_iter().map(|table| (table.id, table)).collect();
+    let sources = sources.into_iter().map(|source| (source.id, source)).collect();
+    Ok(Catalog { version, last_id, tables, sources, ..Catalog::default() })
 }
 
-fn records<T: DeserializeOwned>(store: &dyn Reader, range: &KeyRange) -> Result<Vec<T>> {
+pub(super) fn records<T: DeserializeOwned>(store: &dyn Reader, range: &KeyRange) -> Result<Vec<T>> {
     let mut records = Vec::new();
     store.scan(&range.start, &range.end, Order::Forward, &mut |_, record| {
         records.push(decode(record));
@@ -37,8 +38,14 @@ fn records<T: DeserializeOwned>(store: &dyn Reader, range: &KeyRange) -> Result<
     records.into_iter().collect()
 }
 
+/// For a shard that has none stored.
+pub(super) fn save_whole(catalog: &Catalog, layout: &Layout, batch: &mut Batch) {
+    let nothing = Catalog { tables: Default::default(), ..Catalog::default() };
+    save(&Delta::between(&nothing, catalog), layout, batch);
+}
+
 /// Makes the stored catalog the one that `delta` leads to.
-pub(super) fn save(delta: &Delta, layout: &Layout, batch: &mut Batch) {
+fn save(delta: &Delta, layout: &Layout, batch: &mut Batch) {
     batch.put(layout.private(Private::Catalog), encode(&(delta.version, delta.last_id)));
     let (tables, sources) = (delta.definitions.tables.iter(), delta.definitions.sources.iter());
     let tables = tables.map(|(id, it)| (Private::Table(*id), it.as_ref().map(encode)));
@@ -66,7 +73,10 @@ impl Applier<'_> {
             return Ok(());
         }
         delta.apply(Arc::make_mut(&mut self.state.status.catalog));
-        save(delta, layout, self.batch);
+        match after {
+            0 => save_whole(&self.state.status.catalog, layout, self.batch),
+            _ => save(delta, layout, self.batch),
+        }
         let (tables, sources) = (&delta.definitions.tables, &delta.definitions.sources);
         let dropped_tables = tables.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| id.0);
         let dropped_sources = sources.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| id.0);
@@ -82,7 +92,7 @@ impl Applier<'_> {
             match source {
                 Some(source) => self.add_source(source),
                 None => {
-                    self.sources_mut().remove(id);
+                    self.sources_mut(*id).remove(id);
                     Arc::make_mut(&mut self.state.status.unready).remove(id);
                 }
             }
@@ -101,7 +111,7 @@ impl Applier<'_> {
         self.state.derivers.add(source, &self.state.status.catalog, &self.shared.layout);
         if !self.state.status.sources.contains_key(&source.id) {
             let stage = Stage::Filling { through: None };
-            self.sources_mut()
+            self.sources_mut(source.id)
                 .insert(source.id, Progress { stage, label: Epoch(0), debts: Vec::new() });
             Arc::make_mut(&mut self.state.status.unready).insert(source.id);
         }

@@ -56,6 +56,7 @@ pub(super) enum Private {
     Table(TableId),
     Source(SourceId),
     Sources,
+    Patch(SourceId),
     Extent,
     Division,
     Gateway(u64),
@@ -97,6 +98,7 @@ impl Layout {
             Private::Table(id) => [&b"t"[..], &id.0.to_be_bytes()].concat(),
             Private::Source(id) => [&b"o"[..], &id.0.to_be_bytes()].concat(),
             Private::Sources => b"s".to_vec(),
+            Private::Patch(id) => [&b"p"[..], &id.0.to_be_bytes()].concat(),
             Private::Extent => b"e".to_vec(),
             Private::Division => b"d".to_vec(),
             Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
@@ -122,6 +124,10 @@ impl Layout {
 
     pub fn sources(&self) -> KeyRange {
         KeyRange::prefix(&self.group.key(b"o"))
+    }
+
+    pub fn patches(&self) -> KeyRange {
+        KeyRange::prefix(&self.group.key(b"p"))
     }
 
     pub fn gateways(&self) -> KeyRange {

@@ -25,6 +25,7 @@ mod layout;
 mod log;
 mod lookup;
 mod ops;
+mod progress;
 mod reader;
 mod report;
 mod requests;
@@ -55,6 +56,7 @@ use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
 pub(crate) use self::lookup::Sheet;
 pub use self::ops::{check_constraints, duplicate};
+use self::progress::Patches;
 pub use self::reader::Reader;
 use self::reader::Shared;
 use self::requests::Requests;
@@ -76,6 +78,7 @@ struct State {
     log_end: u64,
     requests: Requests,
     derivers: Derivers,
+    patches: Patches,
     halves: Halves,
     hot: HotRows,
     voters: Vec<Address>,
@@ -209,8 +212,7 @@ impl State {
             Extent { last: *layout.hashes().end(), home: layout.home(), ..Extent::default() };
         let extent = layout.load(store, Private::Extent)?.unwrap_or(whole);
         layout.set(extent.last, extent.home);
-        let sources: Arc<BTreeMap<_, Progress>> =
-            layout.load(store, Private::Sources)?.unwrap_or_default();
+        let (patches, sources) = Patches::load(store, layout)?;
         let unready = sources.iter().filter(|(_, it)| !matches!(it.stage, Stage::Ready { .. }));
         let status = Status {
             applied: Position(0),
@@ -218,7 +220,7 @@ impl State {
             catalog: Arc::new(install::load(store, layout)?),
             pending: Arc::new(pending),
             unready: Arc::new(unready.map(|(id, _)| *id).collect()),
-            sources,
+            sources: Arc::new(sources),
             log_floor: header.log_floor,
             log_bytes: header.log_bytes,
             votes_floor: header.votes_floor,
@@ -230,6 +232,7 @@ impl State {
             derivers: Derivers::new(&status.catalog, layout),
             halves: Halves::new(&status, layout),
             status,
+            patches,
             log_end: header.log_end,
             requests: Requests::load(store, layout, header.forgotten)?,
             ..Self::default()

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tributary_epoch::{Birth, Split};
-use tributary_schema::{Catalog, Delta, Placement, SourceId};
+use tributary_schema::{Placement, SourceId};
 use tributary_store::{KeyRange, Result};
 
 use super::apply::Applier;
@@ -141,7 +141,7 @@ impl Applier<'_> {
         let status = &mut state.status;
         let header = Header { visible: since, log_floor: since, ..Header::default() };
         self.batch.put(upper.private(Private::Header), encode(&header));
-        install::save(&Delta::between(&Catalog::default(), &status.catalog), &upper, self.batch);
+        install::save_whole(&status.catalog, &upper, self.batch);
         self.batch.put(upper.private(Private::Sources), encode(&status.sources));
         self.batch.put(upper.private(Private::Extent), encode(&extent(&upper, Vec::new())));
 

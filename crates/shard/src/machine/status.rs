@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction};
-use tributary_schema::{Catalog, SourceId};
+use tributary_schema::{Catalog, Map, SourceId};
 
 use crate::Debt;
 
@@ -22,7 +22,7 @@ pub struct Status {
     /// The prepares that await their outcome.
     pub pending: Arc<BTreeMap<Position, Arc<Pending>>>,
     /// One for each source of the catalog.
-    pub sources: Arc<BTreeMap<SourceId, Progress>>,
+    pub sources: Arc<Map<SourceId, Progress>>,
     /// Those that are not [`Stage::Ready`], which is seldom any.
     pub unready: Arc<BTreeSet<SourceId>>,
     /// The change log is gone through this position.

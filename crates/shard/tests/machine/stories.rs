@@ -268,3 +268,30 @@ fn a_pull_from_a_source_that_was_dropped_fails_rather_than_finds_nothing() {
     let selection = Selection::Named { hashes: Vec::new(), sources: vec![TALLY] };
     assert_eq!(replica.reader.changes(&span, &selection), Err(ReadFailure::Gone));
 }
+
+#[test]
+fn a_change_of_a_large_catalog_stores_only_itself_and_outlasts_a_restart() {
+    let (votes, mut current) = votes();
+    let mut replica = Replica::with(&current);
+    let mut amend = |replica: &mut Replica, change: &dyn Fn(&mut Catalog)| {
+        let mut next = Catalog { version: current.version + 1, ..current.clone() };
+        change(&mut next);
+        let (after, delta) = (current.version, Arc::new(Delta::between(&current, &next)));
+        let before = replica.snapshot();
+        // The second is out of date.
+        (0..2).for_each(|_| drop(replica.commit(Command::Amend { after, delta: delta.clone() })));
+        current = next;
+        let changed = replica.snapshot().into_iter().filter(|record| !before.contains(record));
+        changed.map(|(_, value)| value.len()).sum::<usize>()
+    };
+    let add = |catalog: &mut Catalog| _ = add_source(catalog, tally_of(&votes, &[1]));
+    amend(&mut replica, &|catalog| (0..500).for_each(|_| add(catalog)));
+    assert!(amend(&mut replica, &add) < 300);
+    assert!(amend(&mut replica, &|catalog| drop(catalog.sources.remove(&SourceId(9)))) < 300);
+    let before = replica.reader.status();
+    replica.restart();
+    let after = replica.reader.status();
+    assert_eq!((&after.catalog, &after.sources), (&Arc::new(current), &before.sources));
+    replica.write(vec![insert(&votes, &[7, 1, 5])]).unwrap();
+    assert!(tally(&replica, 7).is_some());
+}

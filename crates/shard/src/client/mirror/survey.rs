@@ -149,7 +149,7 @@ impl Surveyor {
         };
         let catalog = client.cluster.catalog();
         let measured =
-            self.usages.iter().filter(|(id, it)| it.bytes > 0 && catalog.sources.contains_key(id));
+            self.usages.iter().filter(|(id, it)| it.bytes > 0 && catalog.sources.contains_key(*id));
         Some(fleet.plan(&measured.map(|(id, usage)| (*id, *usage)).collect(), &current))
     }
 
