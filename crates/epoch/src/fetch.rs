@@ -17,7 +17,7 @@ use crate::timeline::Page;
 use crate::{Epoch, FetchError};
 
 pub(crate) const PAGE_WEIGHT: usize = 1 << 20;
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long the next peer is asked too, or one broken link would outlast every caller.
 const HEDGE: Duration = Duration::from_millis(100);
 /// A node that has joined must be on the roll soon after this.

@@ -9,7 +9,7 @@
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 use tributary_host::{Address, Host, Responder};
 use tributary_replica::{Evidence, Goal, Replicas};
@@ -24,6 +24,9 @@ use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::{Sequencer, ask};
 use crate::steward::Steward;
 use crate::{Cluster, Config, Refusal, admin, resume};
+
+/// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
+const ARCHIVE_READERS: usize = 2;
 
 /// A node that answers `init` and `status`, but has not yet heard from the sequencer.
 pub struct Joining(oneshot::Receiver<Result<Cluster, Refusal>>);
@@ -46,6 +49,7 @@ pub(crate) struct Boot {
     pub rebuff: Mutex<Option<String>>,
     pub replicas: Replicas,
     sequencer: Arc<Sequencer>,
+    archive_readers: Arc<Semaphore>,
 }
 
 impl Cluster {
@@ -69,6 +73,7 @@ impl Cluster {
             registry,
             sequencer,
             rebuff: Mutex::default(),
+            archive_readers: Arc::new(Semaphore::new(ARCHIVE_READERS)),
             host: host.clone(),
             config,
             replicas,
@@ -169,8 +174,13 @@ impl Boot {
         if let Some(page) = recent.filter(|page| !page.is_empty()) {
             return responder.reply(Some(page));
         }
-        let sequencer = self.sequencer.clone();
-        self.host.spawn(async move { responder.reply(sequencer.frames(after, PAGE_WEIGHT).await) });
+        let (sequencer, readers) = (self.sequencer.clone(), self.archive_readers.clone());
+        self.host.spawn(async move {
+            // Being busy is no answer at all, since `None` would say that the frames are gone.
+            if let Ok(_turn) = timeout(fetch::TIMEOUT, readers.acquire()).await {
+                responder.reply(sequencer.frames(after, PAGE_WEIGHT).await);
+            }
+        });
     }
 
     fn on_fetch_state(
