@@ -168,7 +168,13 @@ impl Lane<'_> {
 
     async fn inflict(&mut self, fault: Fault, target: usize, length: Duration) -> Verdict {
         match fault {
+            Fault::RestartAll if length >= FAILOVER && self.is_survivable(fault) => {
+                self.restart_all_but(target).await?;
+            }
             Fault::RestartAll => self.restart_all(length).await,
+            Fault::Pause if length.as_millis() % 2 == 1 && length >= FAILOVER => {
+                self.throttle(target, 2 * length).await;
+            }
             Fault::Amnesia => self.amnesia(target, length).await,
             Fault::Drain => self.drain(target).await,
             _ => {
@@ -258,6 +264,32 @@ impl Lane<'_> {
         for index in members.iter().cycle().skip(first).take(members.len()) {
             sleep(self.dice.millis(0..stagger)).await;
             self.world.repair(*index);
+        }
+    }
+
+    /// One machine does not come back from a power cut until the others have served without it.
+    /// Every node was up and no other fault is under way, so the operator's word is true.
+    async fn restart_all_but(&mut self, missing: usize) -> Verdict {
+        let mut members = self.fleet.members();
+        members.iter().for_each(|index| self.fleet.cut_power(*index));
+        members.retain(|index| *index != missing);
+        members.iter().for_each(|index| self.world.repair(*index));
+        sleep(self.dice.millis(50..1000)).await;
+        let outcome = self.fleet.resume_service(self.dice.pick(&members)).await?;
+        tracing::info!("resumed without {}: {outcome:?}", self.fleet.address(missing));
+        calm::check_without(self.world, missing, &mut self.dice).await?;
+        self.world.repair(missing);
+        Ok(())
+    }
+
+    /// The machine runs for a quarter of the time, for long enough to be called slow.
+    async fn throttle(&self, target: usize, length: Duration) {
+        let until = Instant::now() + length;
+        while Instant::now() < until {
+            self.fleet.pause(target);
+            sleep(Duration::from_millis(75)).await;
+            self.fleet.resume(target);
+            sleep(Duration::from_millis(25)).await;
         }
     }
 
