@@ -30,6 +30,15 @@ On 1,000 nodes, the one that `init` ran on had 363 MiB against the median's 62. 
 state for each of the others at once. The state itself grows with the cluster, so this is quadratic. Node *i* now gets its state from
 node *i*/8, and only the first 63 get it from the leader.
 
+That was our guess from reading, and it was only part of it. On 300 and 400 local processes *all five* voters were large, at up to three
+times the median, and the larger ones had more threads. Nodes that fall behind fetch old frames from the voters, and each such read took a
+blocking thread with megabytes of heap. At most two now run at once. **Neither change has been measured at that size**: the one try
+overloaded the machine.
+
+In the simulator, with 260 requests a second on each node and 23% of them writes, the sequencer's leader used twice the median's CPU on 60
+nodes, and less than that on 200. The busiest node used 2.4 and 13 times the median's. On 60 nodes it was an owner of hot keys, asked seven times
+as often as the median; view memory was tiny in those runs. Simulated messages cost no system calls, so relays look cheaper than they are.
+
 ## The balancer
 
 Under a steady load on 40 servers it copied 60 MB of replicas a second. A shard's weight counted the keys looked up on its leader.

@@ -46,6 +46,9 @@ nothing is slow. Simulated nodes take no time to compute, so this shows who wait
 
 No read at the slow node missed a write, before or after. Its own readers now pay what everyone's writers did.
 
+On six real processes on a busy machine, with one stopped for 75 ms in each 100, one client's writes had a p90 of 77 ms until that
+node was called slow, and 5 ms afterwards. None of 564 reads at that node missed the write before it.
+
 ## Limits
 
 At most one node in eight is called slow, and none in a cluster of fewer than five. It takes about three seconds to be noticed,
