@@ -209,3 +209,6 @@ Each entry says what went wrong, what found it, and the fix.
   it was missed:* both checks have about ten tables and caches, and simulated time does not pass while code runs.
 - **A new cache inherited a dropped one's counts** (the same review). Counters were found by name. No check compares them
   with what it sent.
+- **One cut link got two healthy nodes marked down** (relay tree; `epoch/tests/cluster/tree.rs`, once the tree followed zones).
+  Their relay found a new parent in time, but the roll then climbed one level for each heartbeat, and the tree had become a level
+  deeper. A roll that has grown is now passed up at once.

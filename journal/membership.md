@@ -31,6 +31,4 @@ waits to hear from all members.
   it: a single quick disk in the group hides it. A drained node that is switched off in that moment,
   just as all the others lose power, must still be started once more.
 
-## Not done
-
-There is no override that restarts a group while a member is missing. An empty node at its address does the same.
+[Recovery](recovery.md) says how a cluster of one grows, and how a group restarts while a member is missing.

@@ -18,6 +18,8 @@ are all that is left. So it fails only while starting and stopping.
 
 ## No override
 
+This was later reversed: see [a live majority](recovery.md#a-live-majority).
+
 **Problem.** With one of three nodes gone for good and a second restarted, the group waits for ever.
 
 The plan was a command that lets the restarted replica vote once its log is checked against the newest cut. That

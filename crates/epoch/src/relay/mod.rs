@@ -84,6 +84,8 @@ pub(crate) struct Relay {
     hold_parcels_until: Option<Instant>,
     /// The subtree's *done* and schema epoch, as last passed on.
     told: (Epoch, Option<Epoch>),
+    /// How many nodes were on its roll when that was last looked at.
+    enrolled: u32,
     next_heartbeat: Instant,
     next_probe: Instant,
     outputs: Vec<Output>,
@@ -109,6 +111,7 @@ impl Relay {
             parcels: Vec::new(),
             hold_parcels_until: None,
             told: (Epoch(0), None),
+            enrolled: 0,
             next_heartbeat: now,
             next_probe: now,
             outputs: Vec::new(),
@@ -431,11 +434,19 @@ impl Relay {
         roll
     }
 
+    /// A node that is back in touch is close to being marked down, and cannot wait for a heartbeat
+    /// at each level.
+    fn has_roll_grown(&mut self, now: Instant) -> bool {
+        let below = self.children.rolls().map(|roll| roll.standard.nodes());
+        let enrolled = if self.in_touch(now) { below.fold(1, u32::saturating_add) } else { 0 };
+        std::mem::replace(&mut self.enrolled, enrolled) < enrolled
+    }
+
     /// Passes on what has changed, or with `heartbeat` everything.
     fn pass_up(&mut self, heartbeat: bool, now: Instant) {
         let done = self.subtree_done(now);
         let schema = self.children.rolls().map(|roll| roll.schema).fold(self.schema, Epoch::min);
-        let call_roll = heartbeat || self.told.1 != Some(schema);
+        let call_roll = self.has_roll_grown(now) || heartbeat || self.told.1 != Some(schema);
         let roll = call_roll.then(|| self.roll(now));
         let progressed = done > self.told.0;
         self.told = (done.max(self.told.0), Some(schema));
