@@ -34,10 +34,16 @@ single runs of a debug build on a very busy machine, so trust the CPU time (of a
 | and in shards, with one pass for all indexes | 250 | 57 ms | 43 ms | 0.05 s | 134 MiB |
 | | 500 | 99 ms | 76 ms | 0.08 s | 169 MiB |
 | | 1,250 | 154 ms | 120 ms | 0.17 s | 234 MiB |
+| and storing and reporting only what moved, on a quieter machine | 250 | 37 ms | 19 ms | 0.03 s | 132 MiB |
+| | 1,250 | 40 ms | 15 ms | 0.03 s | 213 MiB |
+| | 2,000 | 53 ms | 18 ms | 0.03 s | 267 MiB |
 
-We had guessed that deltas in frames would be most of the cure. The first two rows show that they were not.
+We had guessed that deltas in frames would be most of the cure. The first two rows show that they were not. The last
+rows cannot be set against the others, since the machine's load fell by more than half, but their slope can.
 
 ## What still grows
 
-The cost is not flat. Four times a second, a busy shard moves the label of every index, and names are found by a scan.
-One label for all the indexes that are in step would remove the first. That is not built.
+The 2,000th pair takes about 1.4 times the CPU of the first. Names are found by a scan. And four times a second, every
+shard of a cluster that is being written moves the label of every index: with 2,000 of them, the three nodes spent 0.87 s
+of CPU a second beside the lone writer, against 0.40 s with none. One label for all the indexes that are in step would
+remove that. It is not built.

@@ -61,3 +61,5 @@ catalog, and a catalog names the first epoch that it describes (`Catalog::since`
 - Each statement that locks or creates a table costs one round through the sequencer, and each new lock a fence.
 
 The tests are in `node/tests/migrations.rs`. One kills a node at 24 moments of a commit.
+In one run on three real nodes, both migrations took turns on a table of 3,000 to 13,000 rows for about a minute, beside six writers and
+two readers, while a node was killed four times. 57 committed and one lost its connection. No acknowledged row was missing, and no read was wrong.

@@ -359,3 +359,17 @@ async fn old_catalogs_are_let_go() {
     sleep(Duration::from_secs(1)).await;
     assert!(old.upgrade().is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_started_afresh_while_it_is_built_is_no_failure() {
+    let (_network, nodes) = start(42).await;
+    let [mut session] = sessions(&nodes);
+    let creating = tokio::spawn(async move { run(&mut session, "CREATE INDEX ON u (name)").await });
+    let cluster = &nodes[1].cluster;
+    cluster.watch_schema().wait_for(|schema| !schema.sources.is_empty()).await.unwrap();
+    let catalog = cluster.catalog();
+    let sources: Vec<_> = catalog.sources.keys().copied().collect();
+    let renewed = catalog.with_sources_renewed(&sources).unwrap();
+    cluster.swap_catalog(catalog.version, renewed).await.unwrap();
+    creating.await.unwrap();
+}
