@@ -42,10 +42,9 @@ Two smaller decisions follow from it.
 
 ## What it costs
 
-- A step through a result takes time in proportion to its state, since it is unpacked and its keys
-  are listed again. That suits pages. A result with 100,000 rows of state and frequent changes is
-  slow, and if it misses the step's deadline it is evicted.
-- A celebrity's new thread does change every follower's feed, and each is stepped.
+- A step through a small result takes time in proportion to its state, since it is unpacked. That
+  suits pages. At first it was true of large ones too, which now [stay live](upkeep.md).
+- A celebrity's new thread does change every follower's feed, and each that is read is stepped.
 - An `IN` list is a union of keys only where the query has no order, limit or aggregate across the
   list. Otherwise the whole list is one key, and overlapping lists share nothing in memory.
 

@@ -30,6 +30,11 @@ reads that race with writes, and faults, which are the simulator's job; and addi
 in a script that has full joins, whose caches depend on every column. A query with a full join that
 PostgreSQL cannot run is skipped, and not counted.
 
+**Cost.** Each run reports a key's memory as a multiple of its answer, and the work for each changed row in the meter's
+steps, with the worst queries. Over 4,000 queries the memory was 1.4 answers at the median, 4 at p90 and 21 at p99, and the
+work 130, 1,300 and 6,100 steps. The worst by both were `DISTINCT ON` or `LIMIT` over joins with many rows on both sides. It
+only reports: with tables of at most 110 rows, no bar would tell a cliff from a constant.
+
 **What we learned.** Free generation gave a ranking by a total, the planner's most intricate plan, to 1
 query in 1,600. With `pages.rs`, which writes the shapes that applications do, it is about 1 in 40, and
 the test now counts such plans. The bugs are in [bugs-found.md](bugs-found.md).

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use tributary_epoch::Epoch;
@@ -26,8 +27,9 @@ pub type CaughtUp = (Epoch, Arc<Page>);
 pub struct Parking {
     is_marked: AtomicBool,
     is_wanted: AtomicBool,
-    /// Whether it is being caught up while epochs go on without it.
-    is_away: AtomicBool,
+    /// Zero unless it is being caught up while epochs go on without it. Then, in microseconds, how
+    /// long it is better to wait for that than to fill it.
+    worth_waiting: AtomicU64,
     is_evicted: AtomicBool,
     /// Spares most hits a look at `signals`.
     is_in_crowds: AtomicBool,
@@ -79,12 +81,13 @@ impl Parking {
         !self.is_wanted.swap(true, SeqCst)
     }
 
-    pub fn is_away(&self) -> bool {
-        self.is_away.load(SeqCst)
+    /// If a job is out for it, how long a reader should wait for that.
+    pub fn away(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.worth_waiting.load(SeqCst))).filter(|it| !it.is_zero())
     }
 
-    pub fn set_away(&self, is_away: bool) {
-        self.is_away.store(is_away, SeqCst);
+    pub fn set_away(&self, worth_waiting: Option<Duration>) {
+        self.worth_waiting.store(worth_waiting.map_or(0, |it| it.as_micros() as u64 + 1), SeqCst);
         self.is_wanted.store(false, SeqCst);
     }
 

@@ -73,6 +73,12 @@ impl Job {
         Outcome { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
+    pub fn give_up(self) -> Outcome {
+        let (slot, resident, step) = (self.slot, self.resident, self.step);
+        let update = Err(SqlError::refused("too many results are catching up"));
+        Outcome { slot, resident, step, rows: 0, price: Price(0.0), is_typical: false, update }
+    }
+
     async fn update(self) -> SqlResult<Update> {
         let (plan, old) = (
             &self.resident.cache.definition.plan,

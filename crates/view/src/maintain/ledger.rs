@@ -104,7 +104,8 @@ impl Held {
         price <= self.price_without()
     }
 
-    fn price_without(&self) -> Price {
+    /// What a read would take without it.
+    pub fn price_without(&self) -> Price {
         self.resident.cache.fill_cost.price_of(self.saving)
     }
 

@@ -52,9 +52,8 @@ const MOST_SAMPLES: usize = 4;
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 /// How long an offer waits for the next epoch, so as to share a step with it and with others.
 const GATHER: Duration = Duration::from_millis(3);
-/// How long a reader waits for the maintainer to see to a parked result, and then for its jobs.
+/// How long a reader waits for a parked result, beyond what its job in the background is worth.
 const WAKE_PATIENCE: Duration = Duration::from_millis(20);
-const JOB_PATIENCE: Duration = Duration::from_millis(500);
 /// A fill that ends more epochs behind than this is not worth rolling forward.
 const MOST_EPOCHS_BEHIND: u64 = 2000;
 
@@ -127,19 +126,20 @@ impl Inbox {
     /// If it stays parked but has reached the epoch `fresh`, returns its page as it was then.
     pub async fn wake(&self, parked: Arc<Resident>, fresh: Epoch) -> Option<CaughtUp> {
         let (parking, mut done) = (&parked.parking, self.done.subscribe());
-        let (mut since, last) = (Instant::now(), Instant::now() + JOB_PATIENCE);
+        let (started, mut for_job) = (Instant::now(), Duration::ZERO);
         while parking.is_parked() && !parking.is_evicted() {
             if let Some(caught_up) = parking.handed_out(fresh) {
                 return Some(caught_up);
             }
-            let is_away = parking.is_away();
-            if !is_away && parking.want() {
-                self.wanted.lock().insert(parked.key.hash);
-                self.is_wanted.notify_one();
+            match parking.away() {
+                Some(worth_waiting) => for_job = worth_waiting,
+                None if parking.want() => {
+                    self.wanted.lock().insert(parked.key.hash);
+                    self.is_wanted.notify_one();
+                }
+                None => {}
             }
-            let deadline = if is_away { last } else { last.min(since + WAKE_PATIENCE) };
-            timeout_at(deadline, done.changed()).await.ok()?.ok()?;
-            since = if is_away { Instant::now() } else { since };
+            timeout_at(started + WAKE_PATIENCE + for_job, done.changed()).await.ok()?.ok()?;
         }
         None
     }

@@ -70,6 +70,8 @@ impl Resting {
 
     pub fn size(&self) -> usize {
         match self {
+            // Its first change must not push out all the other results.
+            Self::Packed(bytes) if bytes.len() > ALWAYS_LIVE => bytes.len() * INFLATION,
             Self::Packed(bytes) => allocated(bytes.len()),
             Self::Live(live) => live.1.weighed + live.1.made_since,
         }

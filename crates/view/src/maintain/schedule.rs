@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_host::workers::go_last;
 use tributary_host::{Bug, Host};
@@ -36,8 +36,13 @@ const LEAST_SHARE: Price = Price(200.0);
 const FEW_PUT_OFF: usize = 64;
 /// With this many, it takes them in the background.
 const MOST_PUT_OFF: usize = 4096;
+/// A reader waits for a job in the background as long as this many fills would take, within limits.
+const FILLS_WAITED: f32 = 16.0;
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Background jobs at once, for each thread. A second can run while the first waits for a shard.
 const LANES: usize = 2;
+/// A result whose job has not begun after this long is evicted.
+const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
 /// Jobs that run elsewhere than in the maintainer's task.
 pub struct Elsewhere {
@@ -64,9 +69,9 @@ impl Elsewhere {
     fn run_in_background(&self, host: &Host, job: Job) {
         let (lanes, sender) = (self.lanes.clone(), self.sender.clone());
         host.spawn(async move {
-            let _lane = lanes.acquire().await;
+            let lane = timeout(LONGEST_QUEUE, lanes.acquire()).await;
             go_last().await;
-            _ = sender.send(job.run().await);
+            _ = sender.send(if lane.is_ok() { job.run().await } else { job.give_up() });
         });
     }
 }
@@ -193,7 +198,9 @@ impl Maintainer {
     /// Parks a result whose job will take it to `end`, so that later changes are kept for it.
     fn leave_behind(&mut self, slot: Slot, end: Epoch) {
         self.ledger.park(slot, end, Backlog::default());
-        self.ledger.results()[slot].resident.parking.set_away(true);
+        let held = &self.ledger.results()[slot];
+        let fills = Duration::from_micros((held.price_without().0 * FILLS_WAITED) as u64);
+        held.resident.parking.set_away(Some(fills.min(LONGEST_WAIT)));
     }
 
     /// Runs the jobs in so many `shares`, one of them on this thread.
@@ -235,7 +242,7 @@ impl Maintainer {
     /// Takes back a result whose job ended after its step, and has it rolled forward in this one.
     pub(super) fn take_back(&mut self, outcome: Outcome, step: Step, arrivals: &mut Arrivals) {
         let (slot, resident, own) = (outcome.slot, outcome.resident.clone(), outcome.step);
-        resident.parking.set_away(false);
+        resident.parking.set_away(None);
         let Some(mut update) = self.account_for(outcome) else { return };
         let page = update.page.get_or_insert_with(|| resident.history.latest().value.page.clone());
         let page = page.clone();
