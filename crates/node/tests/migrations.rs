@@ -373,3 +373,54 @@ async fn an_index_that_is_started_afresh_while_it_is_built_is_no_failure() {
     cluster.swap_catalog(catalog.version, renewed).await.unwrap();
     creating.await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_may_drop_a_table_that_a_cache_has_answered_from() {
+    let (_network, nodes) = start(30).await;
+    let [mut migrator, mut other] = sessions(&nodes);
+    let name = "SELECT name FROM u WHERE id = 1";
+    run(&mut migrator, &format!("CREATE CACHE names AS {name}")).await;
+    run(&mut migrator, &format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {name}")).await;
+    run(&mut migrator, "DROP TABLE u CASCADE; COMMIT").await;
+    assert_eq!(attempt(&mut other, name).await, Err(SqlState::UNDEFINED_TABLE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_timeout_ends_any_wait_for_a_locked_table() {
+    let (_network, nodes) = start(31).await;
+    let [mut migrator, mut other] = sessions(&nodes);
+    run(&mut migrator, "BEGIN; ALTER TABLE u ADD a int").await;
+    run(&mut other, "SET lock_timeout = 100").await;
+    for sql in ["DELETE FROM u", "DROP TABLE u", "BEGIN; ALTER TABLE u ADD b int"] {
+        let waited = timeout(Duration::from_secs(1), attempt(&mut other, sql)).await;
+        assert_eq!(waited, Ok(Err(SqlState::LOCK_NOT_AVAILABLE)), "{sql}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarting_an_identity_is_a_step_of_its_transaction() {
+    let (_network, nodes) = start(33).await;
+    let [mut migrator] = sessions(&nodes);
+    let (insert, restart) = ("INSERT INTO s DEFAULT VALUES", "TRUNCATE s RESTART IDENTITY");
+    run(&mut migrator, &format!("CREATE TABLE s (id serial PRIMARY KEY); {insert}")).await;
+    run(&mut migrator, &format!("BEGIN; {restart}; ROLLBACK; {insert}")).await;
+    assert_eq!(run(&mut migrator, "SELECT count(*) FROM s").await, "2");
+    run(&mut migrator, &format!("BEGIN; {restart}; {insert}")).await;
+    run(&mut migrator, &format!("SELECT setval('s_id_seq', 70); COMMIT; {insert}")).await;
+    assert_eq!(run(&mut migrator, "SELECT id FROM s ORDER BY id").await, "1, 71");
+    run(&mut migrator, &format!("BEGIN; {restart}; DROP TABLE s; COMMIT")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_keeps_its_time_and_its_modes() {
+    let (_network, nodes) = start(34).await;
+    let [mut session] = sessions(&nodes);
+    run(&mut session, "CREATE SEQUENCE q; BEGIN; SET default_transaction_read_only = on").await;
+    run(&mut session, "SET default_transaction_isolation = serializable").await;
+    assert_eq!(run(&mut session, "SHOW transaction_isolation").await, "read committed");
+    sleep(Duration::from_secs(1)).await;
+    run(&mut session, "ALTER TABLE u ADD at timestamptz DEFAULT now()").await;
+    assert_eq!(run(&mut session, "SELECT count(*) FROM u WHERE at = now()").await, "2");
+    let drawn = attempt(&mut session, "COMMIT; SELECT nextval('q')").await;
+    assert_eq!(drawn, Err(SqlState::READ_ONLY_SQL_TRANSACTION));
+}

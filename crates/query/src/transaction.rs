@@ -215,7 +215,7 @@ impl Transaction {
     }
 
     /// What `now()` is.
-    pub(crate) fn started(&self) -> Value {
+    pub fn started(&self) -> Value {
         self.started.clone()
     }
 

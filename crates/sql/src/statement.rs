@@ -17,7 +17,7 @@ pub enum Statement {
     },
     Mutation(Mutation),
     /// An unconditional delete for each table, to be run as one write, and the sequences that
-    /// `RESTART IDENTITY` restarts once that has committed, with their first values.
+    /// `RESTART IDENTITY` restarts, with their first values.
     Truncate(Vec<Mutation>, BTreeMap<String, i64>),
     CopyFrom(CopyFrom),
     CopyTo {

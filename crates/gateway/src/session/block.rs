@@ -4,7 +4,6 @@
 //!
 //! Invariant: only an explicit block outlives an error or a `ReadyForQuery`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::time::Instant;
@@ -30,30 +29,9 @@ pub struct Block {
     settings_before: Overrides,
     /// Each with the number of DDL statements before it.
     savepoints: Vec<(String, (Savepoint, usize), Overrides)>,
-    /// The sequences to restart at commit, and how many of the savepoints came before that was asked.
-    restarts: Option<(BTreeMap<String, i64>, usize)>,
 }
 
 impl Block {
-    pub fn restart_at_commit(&mut self, sequences: BTreeMap<String, i64>) {
-        self.restarts = Some((sequences, self.savepoints.len()));
-    }
-
-    /// A later row would take a number from before the restart.
-    pub fn check_no_restart(&self) -> SqlResult<()> {
-        match self.restarts {
-            Some(_) => {
-                Err(SqlError::unsupported("a write after RESTART IDENTITY in the same transaction"))
-            }
-            None => Ok(()),
-        }
-    }
-
-    fn release(&mut self, position: usize) {
-        self.savepoints.truncate(position);
-        self.restarts.iter_mut().for_each(|(_, earlier)| *earlier = position.min(*earlier));
-    }
-
     fn find(&self, name: &str) -> SqlResult<usize> {
         self.savepoints.iter().rposition(|savepoint| savepoint.0 == name).ok_or_else(|| {
             let message = format!("savepoint \"{name}\" does not exist");
@@ -99,7 +77,6 @@ impl Session {
                 failed: false,
                 settings_before: settings.overrides(),
                 savepoints: Vec::new(),
-                restarts: None,
             })
         })
     }
@@ -165,12 +142,7 @@ impl Session {
             Ok(()) => self.locals.settings.end_transaction(),
             Err(_) => self.locals.settings.restore(block.settings_before),
         }
-        let (Ok(()), Some((sequences, _))) = (&result, block.restarts) else { return result };
-        Box::pin(self.restart_sequences(sequences)).await.map_err(|error| {
-            let message =
-                "the tables were emptied, but their sequences may not have been restarted";
-            SqlError::new(SqlState::OUTCOME_UNKNOWN, message).with_detail(error.message)
-        })
+        result
     }
 
     async fn commit(
@@ -216,7 +188,7 @@ impl Session {
             Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
             Control::Release(name) => {
                 let block = explicit(&mut self.block, "RELEASE SAVEPOINT")?;
-                block.release(block.find(name)?);
+                block.savepoints.truncate(block.find(name)?);
                 "RELEASE"
             }
             Control::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
@@ -243,7 +215,20 @@ impl Session {
         self.record_modes(modes, [settings::ISOLATION, settings::READ_ONLY], true)
     }
 
+    /// Before a default changes, which is only for later transactions.
+    pub(super) fn keep_modes(&mut self) -> SqlResult<()> {
+        if self.block.is_none() {
+            return Ok(());
+        }
+        let settings = &mut self.locals.settings;
+        [settings::ISOLATION, settings::READ_ONLY].into_iter().try_for_each(|name| {
+            let value = settings.get(name).map(str::to_owned);
+            settings.set(name, value.as_deref(), true)
+        })
+    }
+
     fn set_default_modes(&mut self, modes: &Modes) -> SqlResult<()> {
+        self.keep_modes()?;
         self.record_modes(modes, [settings::DEFAULT_ISOLATION, settings::DEFAULT_READ_ONLY], false)
     }
 
@@ -272,7 +257,6 @@ impl Session {
         let block = explicit(&mut self.block, "ROLLBACK TO SAVEPOINT")?;
         let position = block.find(name)?;
         block.savepoints.truncate(position + 1);
-        block.restarts.take_if(|(_, earlier)| position < *earlier);
         let (_, (savepoint, steps), settings) = &block.savepoints[position];
         block.transaction.rollback_to(*savepoint);
         block.migration.iter_mut().try_for_each(|migration| migration.roll_back_to(*steps))?;

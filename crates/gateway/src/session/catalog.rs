@@ -12,9 +12,10 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::Catalog;
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::settings::NO_TIMEOUT;
 
 const OUTDATED: &str = "the catalog changed while the statement was starting";
 
@@ -89,8 +90,13 @@ impl Session {
             return Ok(());
         }
         let mut schema = self.shared.cluster.watch_schema();
-        let freed = Box::pin(async { drop(schema.wait_for(|it| is_free(&it.catalog)).await) });
-        self.interrupts.guard(deadline, freed).await.map_err(|error| {
+        let patience = self.locals.settings.lock_timeout().unwrap_or(2 * NO_TIMEOUT);
+        let freed = Box::pin(async {
+            let freed = tokio::time::timeout(patience, schema.wait_for(|it| is_free(&it.catalog)));
+            let message = "canceling statement due to lock timeout";
+            freed.await.map(drop).map_err(|_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message))
+        });
+        self.interrupts.guard(deadline, freed).await.flatten().map_err(|error| {
             error.with_detail("A table is locked by an open transaction that has run DDL.")
         })
     }

@@ -40,7 +40,6 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Done> {
         self.check_writable("COPY FROM")?;
-        self.block.iter().try_for_each(|block| block.check_no_restart())?;
         if self.block.is_none() {
             let is_locked = |catalog: &Catalog| catalog.lessee(copy.table).is_some();
             self.await_unlocked(self.locals.deadline, is_locked).await?;

@@ -43,6 +43,14 @@ fn new_indexes(old: &Catalog, new: &Catalog) -> Vec<SourceId> {
     indexes.map(|index| index.source).filter(|source| !old.sources.contains_key(source)).collect()
 }
 
+/// The change that gives each of these sequences its next value.
+pub fn restart(sequences: BTreeMap<String, i64>) -> impl Fn(&Catalog) -> SqlResult<(Catalog, ())> {
+    let restart = |catalog: Catalog, (name, next): (&String, &i64)| {
+        tributary_sql::restart_sequence(&catalog, name, *next)
+    };
+    move |catalog| Ok((sequences.iter().try_fold(catalog.clone(), restart)?, ()))
+}
+
 impl Session {
     /// Has the catalog become what `change` makes of it, now or when the open block commits, and
     /// passes on what else it returns.
@@ -147,7 +155,10 @@ impl Session {
         self.check_writable(ddl.tag())?;
         self.stop_clock();
         let now = Expr::Call(Function::Ambient(AmbientCall::Now), Vec::new());
-        let ddl = ddl.at(self.constants(&[now], &self.catalog()).await?.remove(0));
+        let ddl = ddl.at(match &self.block {
+            Some(block) => block.transaction.started(),
+            None => self.constants(&[now], &self.catalog()).await?.remove(0),
+        });
         let (tag, is_private) = (Tag::plain(ddl.tag()), self.block.is_some());
         let apply = move |catalog: &Catalog| {
             let mut applied = tributary_sql::apply_ddl(catalog, &ddl)?;
@@ -215,17 +226,12 @@ impl Session {
         self.catch_up().await
     }
 
-    /// Gives each of these sequences its next value.
+    /// For `setval`.
     pub(super) async fn restart_sequences(
         &mut self,
         restarts: BTreeMap<String, i64>,
     ) -> SqlResult<()> {
-        self.check_writable("setval()")?;
-        let restart = |catalog: Catalog, (name, next): (&String, &i64)| {
-            tributary_sql::restart_sequence(&catalog, name, *next)
-        };
-        let change =
-            move |catalog: &Catalog| Ok((restarts.iter().try_fold(catalog.clone(), restart)?, ()));
+        let change = restart(restarts);
         // As in PostgreSQL it is not rolled back, unless the transaction has a catalog of its own.
         match self.own_catalog() {
             Some(_) => self.alter(change).await?,

@@ -151,6 +151,21 @@ impl Session {
         self.locals.settings.timeout().saturating_sub(left)
     }
 
+    /// Ends, with the reason, once a client that says nothing is to lose its connection. That also
+    /// frees the tables that its transaction has locked.
+    pub(crate) fn idled_out(&self) -> impl Future<Output = SqlError> + use<> {
+        let (state, timeout) = match self.in_block() {
+            true => (SqlState::IDLE_IN_TRANSACTION_TIMEOUT, "idle-in-transaction"),
+            false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+        };
+        let limit = self.locals.settings.idle_timeout(self.in_block());
+        async move {
+            let Some(limit) = limit else { return std::future::pending().await };
+            Box::pin(tokio::time::sleep(limit)).await;
+            SqlError::new(state, format!("terminating connection due to {timeout} timeout"))
+        }
+    }
+
     /// Whether nothing has to be waited for before a statement is bound or read.
     pub(crate) fn is_at_rest(&self) -> bool {
         !self.has_deferred()

@@ -133,7 +133,7 @@ const DEFINITIONS: &[Definition] = {
         reported("TimeZone", "UTC", TimeZone),
         quiet(ISOLATION, "read committed", IsolationLevel),
         quiet(READ_ONLY, "off", Boolean),
-        quiet("transaction_timeout", "0", Time),
+        quiet("transaction_timeout", "0", Only(&["0", "0ms", "0s"])),
         quiet("work_mem", "4MB", Anything),
         quiet("xmloption", "content", Anything),
     ]
@@ -246,6 +246,8 @@ pub struct Settings {
     pub canceller: Arc<super::Canceller>,
     // Worked out on each change, since every statement needs them.
     timeout: Duration,
+    /// Outside a transaction, and in one.
+    idle_timeouts: [Option<Duration>; 2],
     waits_until_visible: bool,
     read_only: bool,
     isolation: Isolation,
@@ -264,6 +266,7 @@ impl Default for Settings {
             login: None,
             canceller: Arc::default(),
             timeout: NO_TIMEOUT,
+            idle_timeouts: [None; 2],
             waits_until_visible: true,
             read_only: false,
             isolation: Isolation::default(),
@@ -301,6 +304,19 @@ impl Settings {
 
     pub fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    pub fn lock_timeout(&self) -> Option<Duration> {
+        self.limit("lock_timeout")
+    }
+
+    pub fn idle_timeout(&self, in_transaction: bool) -> Option<Duration> {
+        self.idle_timeouts[usize::from(in_transaction)]
+    }
+
+    /// A setting that is a time, unless it is zero.
+    fn limit(&self, name: &str) -> Option<Duration> {
+        self.get(name).and_then(parse_millis).filter(|it| *it > 0).map(Duration::from_millis)
     }
 
     pub fn waits_until_visible(&self) -> bool {
@@ -362,9 +378,9 @@ impl Settings {
     }
 
     fn refresh(&mut self) {
-        let millis =
-            self.get("statement_timeout").and_then(parse_millis).filter(|millis| *millis > 0);
-        self.timeout = millis.map_or(NO_TIMEOUT, Duration::from_millis);
+        self.timeout = self.limit("statement_timeout").unwrap_or(NO_TIMEOUT);
+        self.idle_timeouts = ["idle_session_timeout", "idle_in_transaction_session_timeout"]
+            .map(|it| self.limit(it));
         // Even `off` waits for a majority: no setting may lose an acknowledged write.
         self.waits_until_visible = !matches!(self.get("synchronous_commit"), Some("local" | "off"));
         self.read_only = self.get(READ_ONLY) == Some("on");
@@ -399,7 +415,12 @@ impl Environment for Settings {
     }
 
     fn check_may_move_sequences(&self) -> SqlResult<()> {
-        self.login.as_ref().map_or(Ok(()), |login| login.require(Access::ReadWrite))
+        self.login.as_ref().map_or(Ok(()), |login| login.require(Access::ReadWrite))?;
+        if self.read_only {
+            let message = "cannot move a sequence in a read-only transaction";
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
     }
 
     fn settings(&self) -> Vec<Row> {
@@ -490,6 +511,9 @@ impl Session {
             _ => {
                 if local {
                     self.open_block();
+                }
+                if matches!(name, DEFAULT_ISOLATION | DEFAULT_READ_ONLY) {
+                    self.keep_modes()?;
                 }
                 self.locals.settings.set(name, value, local)?;
             }

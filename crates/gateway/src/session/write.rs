@@ -22,6 +22,7 @@ use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Value, Zone};
 
 use super::catalog::is_outdated;
+use super::ddl::restart;
 use super::{Call, Session};
 use crate::prepared::Prepared;
 use crate::wire::{Output, Tag};
@@ -151,7 +152,7 @@ impl Session {
     }
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
-        self.open_block().check_no_restart()?;
+        self.open_block();
         let mut rebound = None;
         let epoch = loop {
             let prepared = rebound.as_deref().unwrap_or(prepared);
@@ -176,10 +177,12 @@ impl Session {
 
     pub(super) async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
         self.check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
-        let affected = self.buffer(call.prepared, call.params).await?;
         if let Some(sequences) = restarts(call.prepared) {
-            self.open_block().restart_at_commit(sequences.clone());
+            self.open_block();
+            Box::pin(self.alter(restart(sequences.clone()))).await?;
+            self.start_clock();
         }
+        let affected = self.buffer(call.prepared, call.params).await?;
         let start = self.out.0.len();
         self.out.rows(&affected.rows, call.prepared.fields(), call.formats);
         self.localize(start, call);

@@ -154,6 +154,9 @@ async fn converse(
                         biased;
                         () = shared.connections.closing() => return Ok(()),
                         received = receive(stream, &mut input) => received?,
+                        error = protocol.session.idled_out(), if protocol.is_idle() => {
+                            return Err(error.into());
+                        }
                     }
                     spare::take(&mut protocol.session.out.0);
                 }

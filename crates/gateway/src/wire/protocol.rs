@@ -88,6 +88,11 @@ impl Protocol {
         if self.session.has_deferred() { &[] } else { &self.session.out.0 }
     }
 
+    /// Whether the client is between statements.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.mode, Mode::Normal) && !self.session.has_deferred()
+    }
+
     pub fn has_finished_reply(&self) -> bool {
         self.finished_reply
     }

@@ -194,7 +194,9 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> Outcome<Amended> {
         let (epoch, stored) = (context.epoch, current.for_shards());
-        let ops = match self.final_ops(&stored, context).await {
+        // What a cache answered is read again as it was then, before any of its DDL.
+        let before = &mut Context { catalog: current, session: context.session, ..*context };
+        let ops = match self.final_ops(&stored, before).await {
             Ok(ops) if ops.is_empty() => return Outcome::at(epoch, Ok(Amended::Needless)),
             Ok(ops) => ops,
             Err(error) => return Outcome::at(epoch, Err(error)),

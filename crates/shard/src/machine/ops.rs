@@ -284,6 +284,8 @@ impl Run<'_, '_> {
         let mut row = Vec::with_capacity(self.table.columns.len());
         row::decode_into(&stored, &mut row).map_err(corrupt)?;
         let added = self.table.columns.iter().skip(row.len());
+        // These count as if they were stored, since a reply holds a copy for each row.
+        meter::make(added.clone().map(|column| column.missing.weight()).sum())?;
         row.extend(added.map(|column| column.missing.clone()));
         Ok(Found { key, stored, row })
     }

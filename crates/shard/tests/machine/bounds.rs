@@ -241,3 +241,16 @@ fn a_backfill_of_large_entries_takes_short_steps() {
     let found = replica.reader.lookup(&Target::Source(SourceId(2)), &moment(replica.last()), &keys);
     assert!(found.unwrap().iter().all(|window| window.entries.len() == 1));
 }
+
+#[test]
+fn what_an_added_column_gives_older_rows_counts_as_read() {
+    let mut votes = table(1, 2, 2);
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&votes), &[]));
+    replica.write((0..1000).map(|user| insert(&votes, &[7, user])).collect()).unwrap();
+    votes.columns.push(column(2, false, "a".repeat(MIB).as_str().into()));
+    let widened = catalog(std::slice::from_ref(&votes), &[]);
+    replica.commit(Command::Catalog(Arc::new(Catalog { version: 2, ..widened })));
+    let delete = Op::new(&votes, Verb::Delete { key: ints(&[7]), filter: None });
+    let result = replica.write(vec![Op { returning: true, ..delete }]);
+    assert_eq!(state(&result), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}

@@ -131,3 +131,15 @@ fn mangled_messages_never_stop_a_node() {
         assert_serving(&mut bystander);
     }
 }
+
+#[test]
+fn an_idle_client_that_asked_for_it_loses_its_connection_and_its_locks() {
+    let cluster = Cluster::start(1);
+    let (mut idle, mut migrator) = (start(&cluster), start(&cluster));
+    migrator.query("SET idle_in_transaction_session_timeout = 50; CREATE TABLE t (id int)");
+    idle.query("SET idle_session_timeout = 50");
+    assert_eq!(idle.read_through("Z"), ["E FATAL 57P05"]);
+    assert_eq!(migrator.query("BEGIN; DROP TABLE t").last().unwrap(), "Z T");
+    assert_eq!(migrator.read_through("Z"), ["E FATAL 25P03"]);
+    assert_eq!(start(&cluster).query("ALTER TABLE t ADD n int"), ["C ALTER TABLE.", "Z I"]);
+}
