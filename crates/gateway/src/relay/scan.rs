@@ -251,7 +251,6 @@ struct Words<'a> {
     into: bool,
     isolates: bool,
     calls_unknown: bool,
-    sets_config: bool,
     has_params: bool,
     asks_tributary: bool,
 }
@@ -262,20 +261,25 @@ fn is_harmless(word: &[u8]) -> bool {
     WORDS.contains(word)
 }
 
+/// Whether these end in the table that an `INSERT` fills, which its columns may follow.
+fn is_target([first, _, third, _]: [Token; 4]) -> bool {
+    third.is("into") || first.is("into") && third == Token::Mark(b'.')
+}
+
 impl<'a> Words<'a> {
     fn read(tokens: impl Iterator<Item = Token<'a>>) -> Words<'a> {
         let (mut words, mut buffer) = (Words::default(), [0; LONGEST_WORD]);
-        let mut before = [Token::Value; 2];
+        let mut before = [Token::Value; 4];
         for token in tokens {
             if let Some(slot) = words.first.get_mut(words.count) {
                 *slot = token;
             }
             words.count += 1;
-            match (before[1], token) {
-                (Token::Word(_) | Token::Quoted(_), Token::Mark(b'(')) => {
-                    words.calls_unknown |= !is_harmless(before[1].lower(&mut buffer));
+            match (before[3], token) {
+                (Token::Word(_) | Token::Quoted(_), Token::Mark(b'(')) if !is_target(before) => {
+                    words.calls_unknown |= !is_harmless(before[3].lower(&mut buffer));
                 }
-                (Token::Mark(b'.'), Token::Word(name)) if before[0].is("tributary") => {
+                (Token::Mark(b'.'), Token::Word(name)) if before[2].is("tributary") => {
                     let name = String::from_utf8_lossy(name).to_ascii_lowercase();
                     words.asks_tributary |= SystemRelation::named("tributary", &name).is_some();
                 }
@@ -283,7 +287,7 @@ impl<'a> Words<'a> {
                 (_, Token::Param) => words.has_params = true,
                 _ => {}
             }
-            before = [before[1], token];
+            before = [before[1], before[2], before[3], token];
         }
         words
     }
@@ -294,7 +298,7 @@ impl<'a> Words<'a> {
             b"insert" | b"update" | b"delete" | b"merge" => self.writes = true,
             b"into" => self.into = true,
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
-            b"set_config" => self.sets_config = true,
+            b"execute" => self.calls_unknown = true,
             b"tributary_shard_of" => self.asks_tributary = true,
             _ => {}
         }
@@ -320,7 +324,7 @@ impl<'a> Words<'a> {
             b"explain" | b"declare" => of(Kind::Other, self.of_query()),
             b"insert" | b"update" | b"delete" | b"merge" | b"copy" => of(
                 Kind::Other,
-                Effects { reads: true, writes: true, alters_session: self.sets_config, ..none },
+                Effects { reads: true, writes: true, alters_session: self.calls_unknown, ..none },
             ),
             b"begin" | b"start" => of(self.opening(), Effects { isolates: self.isolates, ..none }),
             b"commit" if second.is("prepared") => Traits::UNKNOWN,
@@ -430,6 +434,9 @@ mod tests {
             ("with gone as (delete from t returning 1) select * from gone", "Select rw"),
             ("select * into temp t from u", "Select rwds"),
             ("insert into t (a) values (1)", "Other rw"),
+            ("insert into s.t (a) values (1) on conflict (a) do nothing", "Other rw"),
+            ("insert into t values (enter_tenant(7))", "Other rws"),
+            ("explain analyze execute p", "Other rws"),
             ("begin read only", "Begin(\"BEGIN\") "),
             ("begin isolation level repeatable read", "Other i"),
             ("commit and chain", "Other c"),
