@@ -212,3 +212,24 @@ Each entry says what went wrong, what found it, and the fix.
 - **One cut link got two healthy nodes marked down** (relay tree; `epoch/tests/cluster/tree.rs`, once the tree followed zones).
   Their relay found a new parent in time, but the roll then climbed one level for each heartbeat, and the tree had become a level
   deeper. A roll that has grown is now passed up at once.
+- **One `UPDATE` or `CREATE CACHE` exhausted every replica's memory** (shard; an independent review, on real processes, while the
+  author was fixing the same). A step of a backfill was bounded by its stored rows, but short rows can have long entries: from a
+  long attached value, an added column's default, or 400 sort keys of one column. *Why it was missed:* each limit was tested
+  with the thing that it counts. Nothing was small going in and large coming out.
+- **One transaction of 70 `CREATE TABLE`s killed two nodes of three** (DDL; the same review). Each definition was within its
+  limit, but a transaction's lease holds them all, and is logged again at each statement. Their sum now has a limit too. *Why it
+  was missed:* the hostile fuzzer's attacks are single statements.
+- **`TRUNCATE … RESTART IDENTITY` undid a later `setval` of its transaction** (sessions; the same review, by comparing clauses with
+  PostgreSQL one by one). It ran after the commit, a leftover from when DDL could not roll back. It is now an ordinary step of a
+  migration. *Why it was missed:* its one test was a statement alone.
+- **`lock_timeout` and the idle timeouts were accepted and ignored** (sessions; the same review). That was harmless while no
+  transaction held a lock. Once DDL did, a forgotten one stopped a table's writers for good, whatever the client had set.
+  Likewise, a new default isolation level showed as the open transaction's, and `nextval` worked in a read-only one.
+- **A transaction that had read from a cache could not drop that table** (transactions; the same review, by random DDL, writes and
+  savepoints beside PostgreSQL). Its commit read the rows again with its own catalog. *Why it was missed:* tests of migrations had no caches.
+- **In front of PostgreSQL, a cache answered from the wrong schema** (relay; the same review) after a write had called a function
+  that sets `search_path`. Only queries were suspected of that.
+
+That review found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
+migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
+empty disks after a farewell. Each ran for one to three minutes.

@@ -424,3 +424,25 @@ async fn a_transaction_keeps_its_time_and_its_modes() {
     let drawn = attempt(&mut session, "COMMIT; SELECT nextval('q')").await;
     assert_eq!(drawn, Err(SqlState::READ_ONLY_SQL_TRANSACTION));
 }
+
+#[tokio::test(start_paused = true)]
+async fn definitions_cannot_add_up_to_any_size() {
+    let (_network, nodes) = start(35).await;
+    let [mut session] = sessions(&nodes);
+    let script =
+        |count, each: &dyn Fn(usize) -> String| Vec::from_iter((0..count).map(each)).join("; ");
+    let table = |n| format!("CREATE TABLE t{n} (v text DEFAULT repeat('x', 1000000))");
+    let view = |n| format!("CREATE VIEW v{n} AS SELECT '{}'", "x".repeat(400_000));
+    for sql in [
+        format!("BEGIN; {}", script(10, &table)),
+        format!("BEGIN; {}; DELETE FROM u; COMMIT", script(12, &view)),
+        script(70, &table),
+    ] {
+        assert_eq!(attempt(&mut session, &sql).await, Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
+        run(&mut session, "ROLLBACK").await;
+    }
+    assert_eq!(
+        run(&mut session, &format!("DROP TABLE t0; {}; {ALL}", table(0))).await,
+        "1 ann, 2 bob"
+    );
+}

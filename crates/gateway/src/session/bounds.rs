@@ -1,4 +1,4 @@
-//! Bounds what one statement may add to the catalog.
+//! Bounds what one statement may add to the catalog, and what many may add up to.
 //!
 //! The catalog goes through the sequencer's log and every shard's, and every node holds it. A short
 //! statement can define something huge, since constants are kept as their values.
@@ -11,6 +11,11 @@ use tributary_value::{Meter, SqlError, SqlResult, SqlState};
 const MOST_BYTES: usize = 1 << 20;
 /// For the default that older rows show in a new column, which each read of each row then copies.
 const MOST_DEFAULT_BYTES: usize = 64 << 10;
+/// For what one entry of the sequencer's log holds of a transaction's definitions, and for them all.
+const MOST_DELTA_BYTES: usize = 8 << 20;
+const MOST_CATALOG_BYTES: usize = 64 << 20;
+/// Weighing a catalog visits all of it, which a change of ordinary size is spared.
+const ORDINARY_BYTES: usize = 16 << 10;
 /// Other DDL waits meanwhile.
 const MOST_STEPS: u64 = 1 << 28;
 
@@ -33,8 +38,24 @@ pub fn apply<T>(
     Ok((next, extra))
 }
 
+/// Fails if the sequencer must not be asked to replace `current` with `next`.
+pub fn check_swap(current: &Catalog, next: &Catalog) -> SqlResult<()> {
+    match size(&Delta::between(current, next)) {
+        bytes if bytes > MOST_DELTA_BYTES => {
+            Err(too_large("one transaction's definitions are", MOST_DELTA_BYTES))
+        }
+        ORDINARY_BYTES.. if size(next) > size(current).max(MOST_CATALOG_BYTES) => {
+            Err(too_large("all definitions together would be", MOST_CATALOG_BYTES))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).unwrap_or(usize::MAX)
+}
+
 fn check_sizes(definitions: &[impl Serialize]) -> SqlResult<()> {
-    let size = |it| postcard::experimental::serialized_size(it).unwrap_or(usize::MAX);
     match definitions.iter().all(|definition| size(definition) <= MOST_BYTES) {
         true => Ok(()),
         false => Err(too_large("a definition, with its constants, is", MOST_BYTES)),

@@ -84,7 +84,7 @@ impl Session {
                 self.await_unlocked(Instant::now() + NO_TIMEOUT, is_locked).await?;
             } else if delta.is_empty() {
                 return self.check_connected().map(|()| extra);
-            } else if self.swap(current.version, next).await? {
+            } else if self.swap(&current, next).await? {
                 return Ok(extra);
             }
         }
@@ -98,10 +98,11 @@ impl Session {
         }
     }
 
-    /// Says false if the catalog's version was no longer `expected`.
-    pub(super) async fn swap(&mut self, expected: u64, next: Catalog) -> SqlResult<bool> {
+    /// Says false if the catalog's version was no longer `current`'s.
+    pub(super) async fn swap(&mut self, current: &Catalog, next: Catalog) -> SqlResult<bool> {
         self.check_connected()?;
-        match self.shared.cluster.swap_catalog(expected, next).await {
+        super::bounds::check_swap(current, &next)?;
+        match self.shared.cluster.swap_catalog(current.version, next).await {
             Ok(epoch) => self.progress.raise(epoch),
             Err(CatalogError::Conflict) => return Ok(false),
             Err(error @ CatalogError::OutcomeUnknown) => {

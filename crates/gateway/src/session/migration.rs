@@ -318,7 +318,7 @@ impl Session {
             SqlState::OUTCOME_UNKNOWN => SqlError::refused("the sequencer cannot be reached"),
             _ => error,
         };
-        if !self.swap(base.version, next.clone()).await.map_err(unseen)? {
+        if !self.swap(&base, next.clone()).await.map_err(unseen)? {
             return Ok(false);
         }
         let migration = self.block.as_mut().and_then(|block| block.migration.as_mut());
@@ -392,6 +392,7 @@ impl Session {
             let (current, epoch) =
                 (&migration.base, self.progress.read_epoch(&self.shared.cluster));
             let next = migration.outcome(&transaction, epoch.0)?;
+            super::bounds::check_swap(current, &next)?;
             let mut context = self.locals.context(&migration.private, epoch);
             let outcome = transaction.commit_with((current, &next), &mut context).await;
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
@@ -400,7 +401,7 @@ impl Session {
                 Amended::Committed(epoch) => self.await_everywhere(epoch).await.map(|()| true)?,
                 Amended::Overtaken => false,
                 Amended::Needless if Delta::between(current, &next).is_empty() => true,
-                Amended::Needless => self.swap(current.version, next).await?,
+                Amended::Needless => self.swap(current, next).await?,
             };
             if committed {
                 // It is too late to fail.
