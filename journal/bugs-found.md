@@ -233,3 +233,5 @@ Each entry says what went wrong, what found it, and the fix.
 That review found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
 empty disks after a farewell. Each ran for one to three minutes.
+  deeper. A roll that has grown is now passed up at once. The first version of that added up the children's counts, which
+  grew for ever round a cycle in a tree that was being mended; the simulator's tests never ended.

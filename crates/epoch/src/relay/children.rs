@@ -27,13 +27,20 @@ pub(super) struct Children {
     arrivals: VecDeque<(Epoch, Instant)>,
     /// Whoever is not done with this epoch has been waited for long enough.
     overdue: Epoch,
+    has_new_roll: bool,
     /// What stamps count from.
     started: Instant,
 }
 
 impl Children {
     pub fn new(epoch: Epoch, now: Instant) -> Children {
-        Children { by_id: BTreeMap::new(), arrivals: VecDeque::new(), overdue: epoch, started: now }
+        Children {
+            by_id: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+            overdue: epoch,
+            has_new_roll: false,
+            started: now,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -48,6 +55,11 @@ impl Children {
         self.by_id.values().filter_map(|child| child.roll.as_ref())
     }
 
+    /// Whether a child has sent a roll since this was last asked.
+    pub fn take_has_new_roll(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_roll)
+    }
+
     pub fn stamp(&self, now: Instant) -> Stamp {
         Stamp::default().plus(now - self.started)
     }
@@ -55,6 +67,7 @@ impl Children {
     /// Takes in all but the parcels. Returns whether the child is new.
     pub fn hear(&mut self, address: &Address, news: &mut News, now: Instant) -> bool {
         let (is_new, stamp) = (!self.by_id.contains_key(&news.from), self.stamp(now));
+        self.has_new_roll |= news.roll.is_some();
         let child = self.by_id.entry(news.from).or_insert_with(|| Child {
             address: address.clone(),
             heard: now,

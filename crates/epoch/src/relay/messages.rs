@@ -131,6 +131,10 @@ impl Roll {
         self.present.iter_mut().zip(&other.present).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
+    pub fn count(&self) -> u32 {
+        self.present.iter().map(|bits| bits.count_ones()).sum()
+    }
+
     pub fn contains(&self, NodeId(id): NodeId) -> bool {
         self.present.get(id as usize / 8).is_some_and(|bits| bits >> (id % 8) & 1 == 1)
     }

@@ -435,10 +435,12 @@ impl Relay {
     }
 
     /// A node that is back in touch is close to being marked down, and cannot wait for a heartbeat
-    /// at each level.
+    /// at each level. Each node counts once, so this ends even while the tree holds a cycle.
     fn has_roll_grown(&mut self, now: Instant) -> bool {
-        let below = self.children.rolls().map(|roll| roll.standard.nodes());
-        let enrolled = if self.in_touch(now) { below.fold(1, u32::saturating_add) } else { 0 };
+        if !self.children.take_has_new_roll() && self.in_touch(now) == (self.enrolled > 0) {
+            return false;
+        }
+        let enrolled = self.roll(now).count();
         std::mem::replace(&mut self.enrolled, enrolled) < enrolled
     }
 

@@ -50,10 +50,6 @@ impl Standard {
         Standard { nodes: 1, sum: (16.0 * micros.log2()) as u32 }
     }
 
-    pub fn nodes(self) -> u32 {
-        self.nodes
-    }
-
     pub fn merge(&mut self, other: Standard) {
         self.nodes = self.nodes.saturating_add(other.nodes);
         self.sum = self.sum.saturating_add(other.sum);
