@@ -16,6 +16,7 @@ use tributary_value::{SqlError, SqlResult};
 const PROBE: &str = include_str!("sql/probe.sql");
 const DEFINITIONS: &str = include_str!("sql/definitions.sql");
 
+#[derive(Clone)]
 pub struct Probe {
     pub snapshot: Snapshot,
     /// The snapshot shows no commit beyond this.
@@ -54,6 +55,12 @@ impl Surveyor {
 
     pub async fn probe(&mut self, tables: &BTreeSet<String>) -> SqlResult<Probe> {
         Ok(self.execute("probe", tables).await?.0)
+    }
+
+    /// Whether no transaction has ended since `probe`, which is far cheaper to ask than a new one.
+    pub async fn is_quiet_since(&mut self, probe: &Probe) -> SqlResult<bool> {
+        let [snapshot] = self.connection.query_one("SELECT pg_current_snapshot()").await?;
+        Ok(snapshot.parse::<Snapshot>()? == probe.snapshot)
     }
 
     pub async fn survey(&mut self, tables: &BTreeSet<String>) -> SqlResult<(Probe, Survey)> {

@@ -37,7 +37,9 @@ const TICK: Duration = Duration::from_millis(100);
 const CHORES: Duration = Duration::from_secs(1);
 /// How long PostgreSQL is given to flush its log, or to show a commit, before it is asked again.
 const NUDGE: Duration = Duration::from_millis(1);
-const SETBACK: Duration = Duration::from_secs(3);
+/// A copy that fails is tried again after this long, which doubles until all have succeeded.
+const SETBACK: Duration = Duration::from_secs(1);
+const LONGEST_SETBACK: Duration = Duration::from_secs(300);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 /// A write takes no more transactions once it has this much.
 const BATCH_CHANGES: usize = 10_000;
@@ -61,6 +63,7 @@ pub struct Follower {
     tables: Tables,
     /// The catalog as it was last reconciled, unless that is due again.
     reconciled: Option<u64>,
+    last_probe: Option<Probe>,
     next_tick: Instant,
     next_chores: Instant,
     transactions: Counter,
@@ -83,6 +86,7 @@ struct Tables {
     outcomes: (mpsc::UnboundedSender<Outcome>, mpsc::UnboundedReceiver<Outcome>),
     earlier: BTreeMap<TableId, Vec<Relation>>,
     setbacks_end: Instant,
+    next_setback: Duration,
     must_unpublish: bool,
 }
 
@@ -108,6 +112,7 @@ impl Follower {
             outcomes: mpsc::unbounded_channel(),
             earlier: BTreeMap::new(),
             setbacks_end: now,
+            next_setback: SETBACK,
             must_unpublish: false,
         };
         let (arrived, probed) = Default::default();
@@ -118,6 +123,7 @@ impl Follower {
             applied: position.lsn,
             pending: VecDeque::new(),
             reconciled: None,
+            last_probe: None,
             next_tick: now,
             next_chores: now,
             node,
@@ -205,6 +211,8 @@ impl Follower {
             }
         }
         self.pass_news();
+        // While transactions are coming, it would seldom still hold.
+        self.last_probe = self.pending.is_empty().then(|| probe.clone());
         self.apply(&probe, &catalog).await
     }
 
@@ -252,6 +260,11 @@ impl Follower {
             }
             let names = mirror::wanted_tables(upstream);
             if self.reconciled == Some(catalog.version) {
+                if let Some(last) = self.last_probe.take().filter(|_| self.pending.is_empty())
+                    && promptly(self.surveyor.is_quiet_since(&last)).await?
+                {
+                    return Ok((last, catalog));
+                }
                 let probe = promptly(self.surveyor.probe(&names)).await?;
                 if probe.fingerprint == upstream.fingerprint
                     && probe.publication == self.publication
@@ -333,7 +346,8 @@ impl Follower {
         if let Misfit::Lost(why) = &misfit {
             let why = format!("its copy failed, and will be tried again: {why}");
             self.tables.findings.setbacks.insert(followed.relation.name.clone(), why);
-            self.tables.setbacks_end = Instant::now() + SETBACK;
+            self.tables.setbacks_end = Instant::now() + self.tables.next_setback;
+            self.tables.next_setback = (2 * self.tables.next_setback).min(LONGEST_SETBACK);
         }
         self.tables.copies.remove(&id);
         self.tables.findings.spoiled.insert(id);
@@ -457,8 +471,9 @@ impl Follower {
             }
             Err(WriteError::Conflict { op: 0 }) => return Err(superseded()),
             Err(WriteError::Conflict { op } | WriteError::Failed { op, .. }) => {
+                let blamed = tables.get(op).or(tables.last());
                 let mut followed = upstream_of(catalog)?.tables.values();
-                let followed = followed.find(|followed| Some(&followed.id) == tables.get(op));
+                let followed = followed.find(|followed| Some(&followed.id) == blamed);
                 let why = "a change did not fit the rows that are held".into();
                 self.give_up(followed.ok_or_else(superseded)?, Misfit::Lost(why));
             }
@@ -515,6 +530,9 @@ impl Tables {
         probe: &Probe,
     ) -> SqlResult<()> {
         let tables = &upstream_of(catalog)?.tables;
+        if self.findings.setbacks.is_empty() && tables.values().all(|table| table.is_copied) {
+            self.next_setback = SETBACK;
+        }
         self.findings.spoiled.clear();
         self.findings.copied.clear();
         self.copies.retain(|id, _| catalog.tables.contains_key(id));

@@ -77,6 +77,7 @@ pub struct Batch {
     unanswered: usize,
     is_skipping: bool,
     has_failed: bool,
+    has_said_commit: bool,
     /// If it succeeds, these statements have these columns.
     pub agreements: Vec<(Name, Arc<Route>)>,
     timed: Option<Timed>,
@@ -103,6 +104,8 @@ pub struct Finished {
     /// What was done by any transaction that it ended.
     pub committed: Effects,
     pub has_failed: bool,
+    /// Whether an explicit transaction was committed.
+    pub has_said_commit: bool,
     pub timed: Option<Timed>,
 }
 
@@ -153,6 +156,11 @@ impl Conversation {
     pub fn is_plain(&self) -> bool {
         let Effects { writes, alters_session, isolates, .. } = self.block;
         !(self.block_has_failed || writes || alters_session || isolates)
+    }
+
+    /// Whether the open transaction may have changed definitions.
+    pub fn has_defined(&self) -> bool {
+        self.block.defines
     }
 
     /// For `ReadyForQuery`.
@@ -323,6 +331,7 @@ impl Conversation {
             return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
         }
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
+        batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
         match tag {
             b'E' => {
                 (batch.has_failed, self.is_copying_in) = (true, false);
@@ -373,7 +382,7 @@ impl Conversation {
 
     fn finish(&mut self, status: u8) -> Finished {
         let unforeseen = || Batch { effects: Effects::ANY, ..Batch::default() };
-        let Batch { effects, has_failed, agreements, timed, .. } =
+        let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } =
             self.batches.pop_front().unwrap_or_else(unforeseen);
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
@@ -389,7 +398,7 @@ impl Conversation {
             true if effects.commits => self.block,
             true => Effects::default(),
         };
-        Finished { effects, committed, has_failed, timed }
+        Finished { effects, committed, has_failed, has_said_commit, timed }
     }
 }
 

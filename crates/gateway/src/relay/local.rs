@@ -520,6 +520,10 @@ impl<C: Client> Relay<'_, C> {
             }
             Action::End(tag) => draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?,
             Action::Own(own) => {
+                if let Some(begin) = draft.begin.take_if(|_| own.is_transactional()) {
+                    (self.talk.withheld_begin, draft.is_final) = (None, true);
+                    Box::pin(self.ask_upstream(&String::from_utf8_lossy(&begin))).await?;
+                }
                 let (rows, tag) = Box::pin(self.run_own(&own, &params)).await?;
                 draft.is_final = true;
                 self.out.rows(&rows, own.fields(), &formats);

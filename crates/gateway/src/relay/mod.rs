@@ -8,6 +8,7 @@
 //! that was committed before the session last heard from PostgreSQL, and the reply to a commit is
 //! held until every node's caches show it, or have stopped being read.
 
+mod caches;
 mod conversation;
 mod local;
 mod login;
@@ -142,6 +143,8 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         epoch: Epoch::default(),
         script: VecDeque::new(),
         owed: None,
+        put_off: Vec::new(),
+        committing: None,
         last_words: None,
         lost: None,
         is_unflushed: [false; 2],
@@ -246,6 +249,9 @@ struct Relay<'a, C> {
     script: VecDeque<Bytes>,
     /// Whether the output acknowledges a commit, and whether that may have changed privileges.
     owed: Option<bool>,
+    put_off: caches::PutOff,
+    /// The end of a reply waits for that to be done. This says whether its batch failed.
+    committing: Option<bool>,
     /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
     last_words: Option<Bytes>,
     /// When the connection upstream was lost. Caches go on serving until PostgreSQL is back.
@@ -268,6 +274,11 @@ impl<'a, C: Client> Relay<'a, C> {
             self.take_replies()?;
             if let Some(be_certain) = self.owed.take() {
                 Box::pin(self.freshness().await_everywhere(be_certain)).await;
+            }
+            if let Some(has_failed) = self.committing.take() {
+                Box::pin(self.make_put_off()).await?;
+                self.ready(has_failed);
+                continue;
             }
             self.take_requests().await?;
             let has_input = match self.lost {
@@ -357,7 +368,8 @@ impl<'a, C: Client> Relay<'a, C> {
     }
 
     fn take_replies(&mut self) -> Result<(), Ended> {
-        while self.replies.pass_on(&mut self.out.0)
+        while self.committing.is_none()
+            && self.replies.pass_on(&mut self.out.0)
             && let Some(message) = self.replies.take()?
         {
             let tag = message[0];
@@ -381,7 +393,8 @@ impl<'a, C: Client> Relay<'a, C> {
         Ok(())
     }
 
-    fn finish(&mut self, Finished { effects, committed, has_failed, timed }: Finished) {
+    fn finish(&mut self, finished: Finished) {
+        let Finished { effects, committed, has_failed, has_said_commit, timed } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         freshness.note_reply();
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
@@ -402,6 +415,13 @@ impl<'a, C: Client> Relay<'a, C> {
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)
         {
             shared.uncached.record(&route.shape, arguments, sent.elapsed(), bytes);
+        }
+        if has_said_commit && !self.put_off.is_empty() {
+            self.committing = Some(has_failed);
+            return;
+        }
+        if !self.talk.in_upstream_block() {
+            self.put_off.clear();
         }
         self.ready(has_failed);
     }

@@ -1,21 +1,19 @@
 //! Tributary's own statements, in front of a PostgreSQL.
 //!
-//! They take effect at once, whatever transaction is open, and an error in one does not fail it.
+//! An error in one does not fail the transaction that PostgreSQL has open.
 //!
-//! Invariant: none shows a row of a table. Caches are managed by those who could drop their tables.
+//! Invariant: none shows a row of a table.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::BytesMut;
-use tokio::io::AsyncWriteExt;
-use tokio::time::timeout;
 use tributary_follow::{Candidate, Follow, Standing};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::Statement;
-use tributary_upstream::{Rows, literal};
+use tributary_upstream::Rows;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value};
 
+use super::caches::Edit;
 use super::local::{Step, Stop};
 use super::scan::{Kind, after_first_word};
 use super::{Client, Relay};
@@ -23,7 +21,6 @@ use crate::prepared::Prepared;
 use crate::session::{reads_tables, uncached_rows};
 use crate::wire::RowDescription;
 
-const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 /// Ends a token whose session had seen more upstream than its epoch is known to show.
 const BEYOND: char = '+';
 
@@ -35,15 +32,7 @@ pub struct Own {
 }
 
 enum Command {
-    CreateCache {
-        name: String,
-        sql: String,
-        if_not_exists: bool,
-    },
-    DropCache {
-        name: String,
-        if_exists: bool,
-    },
+    Edit(Edit),
     EvictCache {
         name: String,
     },
@@ -60,6 +49,10 @@ enum Command {
 }
 
 impl Own {
+    pub fn is_transactional(&self) -> bool {
+        matches!(self.command, Command::Edit(_))
+    }
+
     pub fn fields(&self) -> &[Field] {
         self.description.as_ref().map_or(&[], RowDescription::fields)
     }
@@ -70,28 +63,13 @@ fn texts(names: &[&str]) -> Option<RowDescription> {
     Some(RowDescription::new(names.iter().map(field).collect()))
 }
 
-/// Which tables a session has the owner's rights to. `None` for all.
-struct Ownership(Option<BTreeSet<String>>);
-
-impl Ownership {
-    fn check(&self, tables: &BTreeSet<String>) -> SqlResult<()> {
-        let Some(owned) = &self.0 else { return Ok(()) };
-        let message = match tables.difference(owned).next() {
-            Some(table) => format!("must be owner of table {table}"),
-            None if tables.is_empty() => "must be owner of the database".into(),
-            None => return Ok(()),
-        };
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
-    }
-}
-
 impl<'a, C: Client> Relay<'a, C> {
-    fn follow(&self) -> &'a Follow {
+    pub(super) fn follow(&self) -> &'a Follow {
         &self.shared().relaying.follow
     }
 
     /// After `unfollow`, a session that is still open only relays.
-    fn catalog(&self) -> Step<(std::sync::Arc<Catalog>, std::sync::Arc<Upstream>)> {
+    pub(super) fn catalog(&self) -> Step<(Arc<Catalog>, Arc<Upstream>)> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.clone().filter(|it| Some(it.position) == self.following);
         Ok((catalog, upstream.ok_or(Stop::Relay)?))
@@ -113,7 +91,11 @@ impl<'a, C: Client> Relay<'a, C> {
             parsed.as_ref().and_then(|it| it.as_create_cache())
         {
             return Ok(own(
-                Command::CreateCache { name: name.into(), sql: sql.into(), if_not_exists },
+                Command::Edit(Edit {
+                    name: name.into(),
+                    sql: Some(sql.into()),
+                    may_skip: if_not_exists,
+                }),
                 None,
             ));
         }
@@ -123,7 +105,9 @@ impl<'a, C: Client> Relay<'a, C> {
         let Prepared { statement, params, description, .. } =
             Prepared::bind(parsed, &[], catalog.clone(), None)?;
         let command = match statement {
-            Statement::DropCache { name, if_exists } => Command::DropCache { name, if_exists },
+            Statement::DropCache { name, if_exists } => {
+                Command::Edit(Edit { name, sql: None, may_skip: if_exists })
+            }
             Statement::ShowCaches => Command::ShowCaches,
             Statement::ShowUncachedQueries => Command::ShowUncached,
             Statement::Show { name } if name == "tributary.tables" => {
@@ -150,11 +134,8 @@ impl<'a, C: Client> Relay<'a, C> {
         let (_, upstream) = self.catalog()?;
         let nothing = |()| Vec::new();
         let (rows, tag) = match &own.command {
-            Command::CreateCache { name, sql, if_not_exists } => {
-                (self.create_cache(name, sql, *if_not_exists).await.map(nothing)?, "CREATE CACHE")
-            }
-            Command::DropCache { name, if_exists } => {
-                (self.drop_cache(name, *if_exists, &upstream).await.map(nothing)?, "DROP CACHE")
+            Command::Edit(edit) => {
+                (self.edit_caches(edit, &upstream).await.map(nothing)?, edit.tag())
             }
             Command::EvictCache { name } => {
                 (self.evict_cache(name, own, &upstream).await.map(nothing)?, "EVICT CACHE")
@@ -193,112 +174,11 @@ impl<'a, C: Client> Relay<'a, C> {
         Ok(self.gateway.session().execute(&own.text, params).await?.rows)
     }
 
-    async fn ask_upstream(&mut self, sql: &str) -> Step<Rows> {
+    pub(super) async fn ask_upstream(&mut self, sql: &str) -> Step<Rows> {
         let mut aside = BytesMut::new();
         let answer = self.ask(sql, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         Ok(answer?)
-    }
-
-    async fn ownership(&mut self, upstream: &Upstream) -> Step<Ownership> {
-        // A null stands for every table. As in vetting, nothing here can be redefined by a user.
-        let (user, database) = (literal(&upstream.server.user), literal(&upstream.server.database));
-        let question = format!(
-            "SELECT relname FROM pg_catalog.pg_class WHERE pg_catalog.pg_has_role(relowner, 'USAGE')
-                AND pg_catalog.oideq(relnamespace, pg_catalog.to_regnamespace('public'))
-             UNION ALL SELECT NULL FROM pg_catalog.pg_database WHERE pg_catalog.nameeq(datname, {database})
-                AND (pg_catalog.pg_has_role(datdba, 'USAGE') OR pg_catalog.pg_has_role({user}, 'MEMBER'))"
-        );
-        Ok(Ownership(self.ask_upstream(&question).await?.into_iter().flatten().collect()))
-    }
-
-    async fn create_cache(&mut self, name: &str, sql: &str, if_not_exists: bool) -> Step<()> {
-        let (_, upstream) = self.catalog()?;
-        let ownership = self.ownership(&upstream).await?;
-        if let Some(wanted) = upstream.caches.get(name).filter(|_| if_not_exists) {
-            ownership.check(&wanted.tables)?;
-            self.out.notice(&format!("cache \"{name}\" already exists, skipping"));
-        } else {
-            let candidate =
-                self.follow().examine(sql).await.map_err(|error| match self.talk.is_plain() {
-                    true => error,
-                    false => error
-                        .with_hint("A cache cannot see what this transaction has not committed."),
-                })?;
-            ownership.check(&candidate.tables)?;
-            self.follow().create_cache(name, sql, &candidate).await?;
-        }
-        if self.talk.in_upstream_block() {
-            // A copy waits for the transactions that are running.
-            self.out
-                .notice(&format!("cache \"{name}\" will be built once this transaction has ended"));
-            return Ok(());
-        }
-        self.await_cache(name).await
-    }
-
-    /// Tells the client how the copying goes, until the cache is in use or is known not to be.
-    async fn await_cache(&mut self, name: &str) -> Step<()> {
-        let cluster = &self.shared().cluster;
-        let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
-        let mut cancelled = std::pin::pin!(canceller.next());
-        loop {
-            let dropped = || SqlError::refused("it was dropped while it was being built");
-            let (catalog, upstream) = self.catalog().map_err(|_| dropped())?;
-            let wanted = upstream.caches.get(name).ok_or_else(dropped)?;
-            if let Some(problem) = &wanted.problem {
-                let warning = format!(
-                    "the queries of cache \"{name}\" are sent to PostgreSQL for now: {problem}"
-                );
-                self.out.warning(SqlState::WARNING, &warning);
-                return Ok(());
-            }
-            let step = async {
-                match catalog.cache_named(name) {
-                    Some(cache) => Ok(cluster.wait_published(&cache.sources).await.ok()),
-                    None => timeout(PROGRESS_PERIOD, schema.changed()).await.map(|_| None),
-                }
-            };
-            let step = tokio::select! {
-                biased;
-                error = &mut cancelled => {
-                    return Err(error.with_detail("It goes on being built, until it is dropped.").into());
-                }
-                step = step => step,
-            };
-            if let Ok(Some(epoch)) = step {
-                self.epoch = self.epoch.max(epoch);
-                return Ok(());
-            } else if step.is_err() {
-                let tables =
-                    self.follow().status().await.into_iter().flat_map(|status| status.tables);
-                for table in
-                    tables.filter(|it| it.state == "copying" && wanted.tables.contains(&it.name))
-                {
-                    self.out.notice(&format!("copying table {}: {}", table.name, table.detail));
-                }
-                self.send_now().await?;
-            }
-        }
-    }
-
-    /// After this, the batch can no longer be relayed.
-    async fn send_now(&mut self) -> Step<()> {
-        self.client.write_all(&self.out.0.split()).await.map_err(|_| Stop::Ended)?;
-        self.client.flush().await.map_err(|_| Stop::Ended)
-    }
-
-    async fn drop_cache(&mut self, name: &str, if_exists: bool, upstream: &Upstream) -> Step<()> {
-        let missing = format!("cache \"{name}\" does not exist");
-        match upstream.caches.get(name) {
-            Some(wanted) => {
-                self.ownership(upstream).await?.check(&wanted.tables)?;
-                self.follow().drop_cache(name).await?;
-            }
-            None if if_exists => self.out.notice(&format!("{missing}, skipping")),
-            None => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, missing).into()),
-        }
-        Ok(())
     }
 
     async fn evict_cache(&mut self, name: &str, own: &Own, upstream: &Upstream) -> Step<()> {
@@ -342,7 +222,7 @@ impl<'a, C: Client> Relay<'a, C> {
             self.follow().scratch(&String::from_iter(shapes.iter().map(|it| &*it.0))).await?;
         // A shape may hold literals from another user's queries.
         shapes.retain(|(shape, _)| {
-            ownership.0.is_none()
+            ownership.is_total()
                 || Candidate::of(shape, &scratch)
                     .is_ok_and(|it| ownership.check(&it.tables).is_ok())
         });

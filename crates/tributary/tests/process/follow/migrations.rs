@@ -136,3 +136,42 @@ async fn a_table_is_copied_while_it_is_written() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn caches_are_made_when_their_transaction_commits() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let names = async || answer(&client, "SELECT name FROM tributary.caches ORDER BY 1").await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)";
+    for end in ["ROLLBACK", "SELECT 1 / 0", "COMMIT"] {
+        assert_eq!(names().await, "");
+        run(
+            &client,
+            &format!("BEGIN; {table}; CREATE CACHE a AS {SUM}; CREATE CACHE bad AS SELECT now()"),
+        )
+        .await;
+        assert_eq!(answer(&client, &format!("CREATE CACHE a AS {STAR}")).await, "42710");
+        answer(&client, end).await;
+        run(&client, "COMMIT").await;
+    }
+    assert_eq!(names().await, "a");
+    pair.expect_cached(&client, SUM, "1|7").await;
+
+    for (end, left) in [("ROLLBACK", "a"), ("COMMIT", "a;b")] {
+        for statement in [
+            "BEGIN",
+            "DROP CACHE a",
+            &format!("CREATE CACHE a AS {STAR}"),
+            &format!("CREATE CACHE b AS {SUM}"),
+            end,
+        ] {
+            client.execute(statement, &[]).await.unwrap();
+        }
+        assert_eq!(names().await, left);
+    }
+    pair.expect_cached(&client, STAR, "1|7").await;
+
+    // As many changes as one write takes.
+    run(&client, "INSERT INTO t SELECT g, 1 FROM generate_series(2, 99000) g").await;
+    pair.expect_cached(&client, SUM, "99000|99006").await;
+}

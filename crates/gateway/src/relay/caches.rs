@@ -1,0 +1,197 @@
+//! `CREATE CACHE` and `DROP CACHE`, in front of a PostgreSQL.
+//!
+//! In a transaction they are put off until it commits. The follower cannot see its tables before
+//! that, and a copy would wait for it for ever.
+//!
+//! Invariant: caches are made and dropped only by those who could drop all their tables.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+use tributary_schema::Upstream;
+use tributary_upstream::literal;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::local::{Step, Stop};
+use super::{Client, Ended, Relay};
+
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+const MAX_PUT_OFF: usize = 1000;
+
+#[derive(Clone)]
+pub struct Edit {
+    pub name: String,
+    /// `None` drops the cache.
+    pub sql: Option<String>,
+    /// `IF EXISTS` or `IF NOT EXISTS`.
+    pub may_skip: bool,
+}
+
+impl Edit {
+    pub fn tag(&self) -> &'static str {
+        if self.sql.is_some() { "CREATE CACHE" } else { "DROP CACHE" }
+    }
+
+    /// Why there is nothing to do, given whether the cache exists.
+    fn objection(&self, exists: bool) -> Option<SqlError> {
+        let (state, what) = match (&self.sql, exists) {
+            (Some(_), true) => (SqlState::DUPLICATE_OBJECT, "already exists"),
+            (None, false) => (SqlState::UNDEFINED_OBJECT, "does not exist"),
+            _ => return None,
+        };
+        Some(SqlError::new(state, format!("cache \"{}\" {what}", self.name)))
+    }
+}
+
+/// With the rights that the session had when it was asked for.
+pub type PutOff = Vec<(Edit, Ownership)>;
+
+/// Which tables a session has the owner's rights to. `None` for all.
+pub struct Ownership(Option<BTreeSet<String>>);
+
+impl Ownership {
+    pub fn is_total(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn check(&self, tables: &BTreeSet<String>) -> SqlResult<()> {
+        let Some(owned) = &self.0 else { return Ok(()) };
+        let message = match tables.difference(owned).next() {
+            Some(table) => format!("must be owner of table {table}"),
+            None if tables.is_empty() => "must be owner of the database".into(),
+            None => return Ok(()),
+        };
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+}
+
+impl<C: Client> Relay<'_, C> {
+    pub(super) async fn ownership(&mut self, upstream: &Upstream) -> Step<Ownership> {
+        // A null stands for every table. As in vetting, nothing here can be redefined by a user.
+        let (user, database) = (literal(&upstream.server.user), literal(&upstream.server.database));
+        let question = format!(
+            "SELECT relname FROM pg_catalog.pg_class WHERE pg_catalog.pg_has_role(relowner, 'USAGE')
+                AND pg_catalog.oideq(relnamespace, pg_catalog.to_regnamespace('public'))
+             UNION ALL SELECT NULL FROM pg_catalog.pg_database WHERE pg_catalog.nameeq(datname, {database})
+                AND (pg_catalog.pg_has_role(datdba, 'USAGE') OR pg_catalog.pg_has_role({user}, 'MEMBER'))"
+        );
+        Ok(Ownership(self.ask_upstream(&question).await?.into_iter().flatten().collect()))
+    }
+
+    pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Step<()> {
+        let earlier = self.put_off.iter().rfind(|(earlier, _)| earlier.name == edit.name);
+        let exists =
+            earlier.map_or(upstream.caches.contains_key(&edit.name), |(it, _)| it.sql.is_some());
+        match edit.objection(exists) {
+            Some(error) if !edit.may_skip => return Err(error.into()),
+            Some(error) => {
+                self.out.notice(&format!("{}, skipping", error.message));
+                let may_wait = exists && !self.talk.in_upstream_block();
+                return if may_wait { self.await_cache(&edit.name).await } else { Ok(()) };
+            }
+            None => {}
+        }
+        let ownership = self.ownership(upstream).await?;
+        if !self.talk.in_upstream_block() {
+            return self.make(edit, &ownership).await;
+        }
+        if self.put_off.len() == MAX_PUT_OFF {
+            let message = "too many caches are made and dropped in one transaction";
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
+        }
+        // What can be found wrong now is an error, where later it is only a warning.
+        match (&edit.sql, upstream.caches.get(&edit.name)) {
+            (Some(sql), _) if !self.talk.has_defined() => {
+                ownership.check(&self.follow().examine(sql).await?.tables)?;
+            }
+            (None, Some(wanted)) if self.talk.is_plain() => ownership.check(&wanted.tables)?,
+            _ => {}
+        }
+        self.put_off.push((edit.clone(), ownership));
+        Ok(())
+    }
+
+    /// For a transaction that has just committed.
+    pub(super) async fn make_put_off(&mut self) -> Result<(), Ended> {
+        for (edit, ownership) in std::mem::take(&mut self.put_off) {
+            match self.make(&edit, &ownership).await {
+                Err(Stop::Failed(error)) => {
+                    let message =
+                        format!("{} {} failed at commit: {}", edit.tag(), edit.name, error.message);
+                    self.out.warning(error.state, &message);
+                }
+                Err(Stop::Ended) => return Err(Ended),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn make(&mut self, Edit { name, sql, .. }: &Edit, ownership: &Ownership) -> Step<()> {
+        let Some(sql) = sql else {
+            self.catalog()?
+                .1
+                .caches
+                .get(name)
+                .map_or(Ok(()), |wanted| ownership.check(&wanted.tables))?;
+            return Ok(self.follow().drop_cache(name).await?);
+        };
+        let candidate = self.follow().examine(sql).await?;
+        ownership.check(&candidate.tables)?;
+        self.follow().create_cache(name, sql, &candidate).await?;
+        self.await_cache(name).await
+    }
+
+    /// Tells the client how the copying goes, until the cache is in use or is known not to be.
+    async fn await_cache(&mut self, name: &str) -> Step<()> {
+        let cluster = &self.shared().cluster;
+        let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
+        let mut cancelled = std::pin::pin!(canceller.next());
+        loop {
+            let dropped = || SqlError::refused("it was dropped while it was being built");
+            let (catalog, upstream) = self.catalog().map_err(|_| dropped())?;
+            let wanted = upstream.caches.get(name).ok_or_else(dropped)?;
+            if let Some(problem) = &wanted.problem {
+                let warning = format!(
+                    "the queries of cache \"{name}\" are sent to PostgreSQL for now: {problem}"
+                );
+                self.out.warning(SqlState::WARNING, &warning);
+                return Ok(());
+            }
+            let step = async {
+                match catalog.cache_named(name) {
+                    Some(cache) => Ok(cluster.wait_published(&cache.sources).await.ok()),
+                    None => timeout(PROGRESS_PERIOD, schema.changed()).await.map(|_| None),
+                }
+            };
+            let step = tokio::select! {
+                biased;
+                error = &mut cancelled => {
+                    return Err(error.with_detail("It goes on being built, until it is dropped.").into());
+                }
+                step = step => step,
+            };
+            if let Ok(Some(epoch)) = step {
+                self.epoch = self.epoch.max(epoch);
+                return Ok(());
+            } else if step.is_err() {
+                let tables =
+                    self.follow().status().await.into_iter().flat_map(|status| status.tables);
+                for table in
+                    tables.filter(|it| it.state == "copying" && wanted.tables.contains(&it.name))
+                {
+                    self.out.notice(&format!("copying table {}: {}", table.name, table.detail));
+                }
+                self.send_now().await?;
+            }
+        }
+    }
+
+    /// After this, the batch can no longer be relayed.
+    async fn send_now(&mut self) -> Step<()> {
+        self.client.write_all(&self.out.0.split()).await.map_err(|_| Stop::Ended)?;
+        self.client.flush().await.map_err(|_| Stop::Ended)
+    }
+}
