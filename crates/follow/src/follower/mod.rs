@@ -4,11 +4,13 @@
 //! is safe, since each write also swaps the row that holds the position and the *term*, and each
 //! change of the catalog checks the term there.
 
+mod barriers;
 mod copy;
 mod rounds;
 mod rows;
 mod start;
 mod stream;
+mod tables;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,31 +3,29 @@
 //! A round probes PostgreSQL, brings the catalog into line with its definitions, and then applies as
 //! one write the transactions that had arrived *before* the probe and that its snapshot shows.
 //!
-//! Invariants: the catalog has every change of definition that came before an applied transaction.
-//! A barrier is answered only after a probe that began after it arrived, once the stream has been
-//! applied as far as the log went then.
+//! Invariant: the catalog has every change of definition that came before an applied transaction.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tributary_epoch::{CatalogError, Epoch};
-use tributary_host::{Counter, Responder};
-use tributary_schema::{Catalog, Followed, Relation, TableId, Upstream};
+use tributary_host::Counter;
+use tributary_schema::{Catalog, Followed, TableId, Upstream};
 use tributary_shard::{Op, WriteError};
-use tributary_upstream::{Change, Layout, Lsn};
+use tributary_upstream::Lsn;
 use tributary_value::{SqlError, SqlResult};
 
-use super::copy::{Copy, Outcome, write_visibly};
-use super::rows::{Mapping, Misfit};
+use super::barriers::Barriers;
+use super::copy::{Outcome, write_visibly};
+use super::rows::{Misfit, Translator};
 use super::start::{Position, WRITE_PATIENCE, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
-use super::{Asked, superseded};
-use crate::messages::Barrier;
-use crate::mirror::{self, Findings};
+use super::superseded;
+use super::tables::Tables;
+use crate::mirror;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
@@ -35,18 +33,12 @@ use crate::{Node, slot_name, upstream_mut, upstream_of};
 const TICK: Duration = Duration::from_millis(100);
 /// For what is not urgent: storing a position that only keepalives have moved, and trying again.
 const CHORES: Duration = Duration::from_secs(1);
-/// How long PostgreSQL is given to flush its log, or to show a commit, before it is asked again.
-const NUDGE: Duration = Duration::from_millis(1);
-/// A copy that fails is tried again after this long, which doubles until all have succeeded.
-const SETBACK: Duration = Duration::from_secs(1);
-const LONGEST_SETBACK: Duration = Duration::from_secs(300);
+/// How long PostgreSQL is given to show a commit that it has sent.
+const SHOWING: Duration = Duration::from_millis(1);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 /// A write takes no more transactions once it has this much.
 const BATCH_CHANGES: usize = 10_000;
 const BATCH_BYTES: usize = 8 << 20;
-const WAITING_BARRIERS: usize = 1 << 16;
-/// Definitions that are remembered for each table. The stream is seldom more than one behind.
-const HISTORY: usize = 16;
 
 pub struct Follower {
     node: Arc<Node>,
@@ -63,31 +55,11 @@ pub struct Follower {
     tables: Tables,
     /// The catalog as it was last reconciled, unless that is due again.
     reconciled: Option<u64>,
+    must_unpublish: bool,
     last_probe: Option<Probe>,
     next_tick: Instant,
     next_chores: Instant,
     transactions: Counter,
-}
-
-struct Barriers {
-    inbox: mpsc::Receiver<Asked>,
-    arrived: Vec<Responder<Barrier>>,
-    is_urgent: bool,
-    /// With how far the stream has to be applied, in order.
-    probed: VecDeque<(Lsn, Responder<Barrier>)>,
-    /// When to have PostgreSQL flush its log, unless the stream has come this far by then.
-    nudge: Option<(Instant, Lsn)>,
-}
-
-/// What is known of the tables beyond what the catalog says.
-struct Tables {
-    findings: Findings,
-    copies: BTreeMap<TableId, Copy>,
-    outcomes: (mpsc::UnboundedSender<Outcome>, mpsc::UnboundedReceiver<Outcome>),
-    earlier: BTreeMap<TableId, Vec<Relation>>,
-    setbacks_end: Instant,
-    next_setback: Duration,
-    must_unpublish: bool,
 }
 
 impl Follower {
@@ -99,30 +71,16 @@ impl Follower {
         position: Position,
         epoch: Epoch,
     ) -> SqlResult<Follower> {
-        let (sender, inbox) = mpsc::channel(WAITING_BARRIERS);
-        *node.desk.barriers.lock() = Some(sender);
         let (now, catalog) = (Instant::now(), node.cluster.catalog());
-        let unfinished = upstream_of(&catalog)?.tables.values().filter(|table| !table.is_copied);
-        let tables = Tables {
-            findings: Findings {
-                spoiled: unfinished.map(|it| it.id).collect(),
-                ..Findings::default()
-            },
-            copies: BTreeMap::new(),
-            outcomes: mpsc::unbounded_channel(),
-            earlier: BTreeMap::new(),
-            setbacks_end: now,
-            next_setback: SETBACK,
-            must_unpublish: false,
-        };
-        let (arrived, probed) = Default::default();
+        let tables = Tables::new(upstream_of(&catalog)?);
         let help = "Upstream transactions that this node has applied as the follower.";
         Ok(Follower {
             transactions: node.host.metrics().counter("tributary_follow_transactions_total", help),
-            barriers: Barriers { inbox, arrived, is_urgent: false, probed, nudge: None },
+            barriers: Barriers::open(&node.desk),
             applied: position.lsn,
             pending: VecDeque::new(),
             reconciled: None,
+            must_unpublish: false,
             last_probe: None,
             next_tick: now,
             next_chores: now,
@@ -144,7 +102,7 @@ impl Follower {
                 self.round().await?;
                 self.pass_news();
             }
-            self.nudge().await?;
+            self.barriers.nudge(&mut self.surveyor.connection, self.applied).await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
             }
@@ -153,7 +111,7 @@ impl Follower {
 
     fn is_round_due(&self) -> bool {
         !self.pending.is_empty()
-            || self.barriers.is_urgent
+            || self.barriers.is_urgent()
             || self.reconciled != Some(self.node.cluster.catalog_version())
             || self.tables.caught_up(self.applied).next().is_some()
             || Instant::now() >= self.next_tick
@@ -162,20 +120,18 @@ impl Follower {
     /// Waits for anything to do, and then takes all that has come.
     async fn gather(&mut self) -> SqlResult<()> {
         let mut schema = self.node.cluster.watch_schema();
-        let nudge = self.barriers.nudge.map_or(self.next_tick, |(at, _)| at);
+        let nudge = self.barriers.next_nudge().unwrap_or(self.next_tick);
         let wake = if self.is_round_due() { Instant::now() } else { nudge.min(self.next_tick) };
         tokio::select! {
             biased;
-            Some(barrier) = self.barriers.inbox.recv() => self.barriers.admit(barrier),
+            () = self.barriers.arrival() => {}
             Some(outcome) = self.tables.outcomes.1.recv() => self.conclude_copy(outcome),
             Some(transaction) = self.stream.transactions.recv() => self.pending.push_back(transaction?),
             () = std::future::ready(()), if wake <= Instant::now() => tokio::task::yield_now().await,
             _ = schema.changed() => {}
             () = sleep_until(wake) => {}
         }
-        while let Ok(barrier) = self.barriers.inbox.try_recv() {
-            self.barriers.admit(barrier);
-        }
+        self.barriers.admit_all();
         while let Ok(outcome) = self.tables.outcomes.1.try_recv() {
             self.conclude_copy(outcome);
         }
@@ -191,43 +147,18 @@ impl Follower {
         while let Some(news) = self.pending.pop_front_if(is_news) {
             self.applied = self.applied.max(news.end);
         }
-        let applied = self.applied;
-        while let Some((_, barrier)) = self.barriers.probed.pop_front_if(|(end, _)| *end <= applied)
-        {
-            barrier.reply(self.epoch);
-        }
+        self.barriers.answer(self.applied, self.epoch);
     }
 
     async fn round(&mut self) -> SqlResult<()> {
-        (self.next_tick, self.barriers.is_urgent) = (Instant::now() + TICK, false);
+        self.next_tick = Instant::now() + TICK;
         self.finish_copies().await?;
         let (probe, catalog) = self.look().await?;
-        if !self.barriers.arrived.is_empty() {
-            let arrived = self.barriers.arrived.drain(..);
-            self.barriers.probed.extend(arrived.map(|barrier| (probe.inserted, barrier)));
-            if probe.flushed < probe.inserted {
-                let at = self.barriers.nudge.map_or(Instant::now() + NUDGE, |(at, _)| at);
-                self.barriers.nudge = Some((at, probe.inserted));
-            }
-        }
+        self.barriers.note_probe(&probe);
         self.pass_news();
         // While transactions are coming, it would seldom still hold.
         self.last_probe = self.pending.is_empty().then(|| probe.clone());
         self.apply(&probe, &catalog).await
-    }
-
-    /// The stream carries only what is flushed, and a commit may be visible before that. PostgreSQL
-    /// flushes its log for a commit of ours.
-    async fn nudge(&mut self) -> SqlResult<()> {
-        let due =
-            self.barriers.nudge.take_if(|(at, end)| *end <= self.applied || *at <= Instant::now());
-        if let Some((_, end)) = due.filter(|(_, end)| *end > self.applied) {
-            let flush = format!(
-                "SELECT pg_logical_emit_message(true, 'tributary', '') WHERE pg_current_wal_flush_lsn() < '{end}'"
-            );
-            promptly(self.surveyor.connection.query(&flush)).await?;
-        }
-        Ok(())
     }
 
     async fn do_chores(&mut self) -> SqlResult<()> {
@@ -238,12 +169,7 @@ impl Follower {
         let slot = slot_name(self.node.cluster.id());
         let bytes = promptly(slot_bytes(&mut self.surveyor.connection, &slot)).await?;
         self.node.desk.report.lock().slot_bytes = bytes;
-        let Tables { findings, setbacks_end, must_unpublish, .. } = &mut self.tables;
-        let may_retry = !findings.setbacks.is_empty() && Instant::now() >= *setbacks_end;
-        if may_retry {
-            findings.setbacks.clear();
-        }
-        self.reconciled.take_if(|_| may_retry || *must_unpublish);
+        self.reconciled.take_if(|_| self.tables.end_setbacks() || self.must_unpublish);
         Ok(())
     }
 }
@@ -311,14 +237,13 @@ impl Follower {
     async fn unpublish(&mut self, survey: &Survey, upstream: &Upstream) {
         let followed: BTreeSet<_> = upstream.tables.values().map(|it| it.relation.oid).collect();
         let slot = slot_name(self.node.cluster.id());
-        self.tables.must_unpublish = false;
+        self.must_unpublish = false;
         for (_, name) in survey.published.iter().filter(|(oid, _)| !followed.contains(oid)) {
             let sql = format!(
                 "SET LOCAL lock_timeout = '100ms'; ALTER PUBLICATION {slot} DROP TABLE ONLY {name}"
             );
             // If the connection is at fault, the next probe will say so.
-            self.tables.must_unpublish |=
-                promptly(self.surveyor.connection.query(&sql)).await.is_err();
+            self.must_unpublish |= promptly(self.surveyor.connection.query(&sql)).await.is_err();
         }
     }
 
@@ -344,10 +269,7 @@ impl Follower {
         let mut tables = catalog.upstream.iter().flat_map(|upstream| upstream.tables.values());
         let Some(followed) = tables.find(|followed| followed.id == id) else { return };
         if let Misfit::Lost(why) = &misfit {
-            let why = format!("its copy failed, and will be tried again: {why}");
-            self.tables.findings.setbacks.insert(followed.relation.name.clone(), why);
-            self.tables.setbacks_end = Instant::now() + self.tables.next_setback;
-            self.tables.next_setback = (2 * self.tables.next_setback).min(LONGEST_SETBACK);
+            self.tables.set_back(&followed.relation.name, why);
         }
         self.tables.copies.remove(&id);
         self.tables.findings.spoiled.insert(id);
@@ -406,7 +328,7 @@ impl Follower {
         let length = self.batch_length(probe);
         let Some(end) = length.checked_sub(1).map(|last| self.pending[last].end) else {
             if !self.pending.is_empty() {
-                sleep(NUDGE).await;
+                sleep(SHOWING).await;
             }
             return Ok(());
         };
@@ -460,11 +382,15 @@ impl Follower {
     async fn write(&mut self, catalog: &Catalog, mut ops: Vec<Op>, end: Lsn) -> SqlResult<bool> {
         ops.insert(0, self.position.swap(end));
         let tables: Vec<_> = ops.iter().map(|op| op.table).collect();
-        let written = self.node.shards.write(catalog, ops, Instant::now() + WRITE_PATIENCE).await;
-        match written.result {
-            Ok(_) => {
-                let commit = written.commit.ok_or_else(superseded)?;
-                self.epoch = self.epoch.max(self.node.shards.visible(commit).await);
+        let shards = &self.node.shards;
+        let write = async {
+            let written = shards.write(catalog, ops, Instant::now() + WRITE_PATIENCE).await;
+            let commit = written.result.and(written.commit.ok_or(WriteError::Unknown))?;
+            Ok(shards.visible(commit).await)
+        };
+        match self.barriers.aim_during(write, &mut self.surveyor.connection).await? {
+            Ok(epoch) => {
+                self.epoch = self.epoch.max(epoch);
                 self.position.lsn = end;
                 self.stream.confirm(end);
                 return Ok(true);
@@ -499,90 +425,5 @@ impl Follower {
                 }
             }
         }
-    }
-}
-
-impl Barriers {
-    fn admit(&mut self, (barrier, responder): Asked) {
-        self.is_urgent |= barrier.is_urgent;
-        self.arrived.push(responder);
-        // While the stream is stuck, the oldest have long since given up.
-        if self.probed.len() > WAITING_BARRIERS {
-            self.probed.pop_front();
-        }
-    }
-}
-
-impl Tables {
-    fn caught_up(&self, applied: Lsn) -> impl Iterator<Item = (TableId, u32)> {
-        self.copies.iter().filter_map(move |(id, copy)| {
-            let loaded = copy.loaded.as_ref().filter(|loaded| loaded.end <= applied)?;
-            Some((*id, loaded.membership))
-        })
-    }
-
-    /// Starts and stops copies to suit a catalog that has taken in the findings.
-    fn adopt(
-        &mut self,
-        node: &Arc<Node>,
-        old: &Upstream,
-        catalog: &Arc<Catalog>,
-        probe: &Probe,
-    ) -> SqlResult<()> {
-        let tables = &upstream_of(catalog)?.tables;
-        if self.findings.setbacks.is_empty() && tables.values().all(|table| table.is_copied) {
-            self.next_setback = SETBACK;
-        }
-        self.findings.spoiled.clear();
-        self.findings.copied.clear();
-        self.copies.retain(|id, _| catalog.tables.contains_key(id));
-        self.earlier.retain(|id, _| catalog.tables.contains_key(id));
-        let is_copying = |name: &String| tables.get(name).is_some_and(|it| !it.is_copied);
-        node.desk.report.lock().copies.retain(|name, _| is_copying(name));
-        for (name, followed) in tables {
-            let before = old.tables.get(name).filter(|before| before.id == followed.id);
-            if let Some(before) =
-                before.filter(|it| it.relation.attributes != followed.relation.attributes)
-            {
-                let earlier = self.earlier.entry(followed.id).or_default();
-                earlier.drain(..earlier.len().saturating_sub(HISTORY));
-                earlier.push(before.relation.clone());
-            }
-            if !followed.is_copied && !self.copies.contains_key(&followed.id) {
-                let (snapshot, done) = (probe.snapshot.clone(), self.outcomes.0.clone());
-                let copy = Copy::start(node, catalog.clone(), followed.clone(), snapshot, done);
-                self.copies.insert(followed.id, copy);
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Turns changes into ops under one catalog.
-struct Translator<'c, 'e> {
-    catalog: &'c Catalog,
-    earlier: &'e BTreeMap<TableId, Vec<Relation>>,
-    /// By oid.
-    tables: BTreeMap<u32, &'c Followed>,
-    mappings: BTreeMap<u32, (Arc<Layout>, Mapping)>,
-}
-
-impl<'c, 'e> Translator<'c, 'e> {
-    fn new(catalog: &'c Catalog, earlier: &'e BTreeMap<TableId, Vec<Relation>>) -> SqlResult<Self> {
-        let tables =
-            upstream_of(catalog)?.tables.values().map(|it| (it.relation.oid, it)).collect();
-        Ok(Translator { catalog, earlier, tables, mappings: BTreeMap::new() })
-    }
-
-    fn translate(&mut self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
-        let (layout, oid) = (&change.layout, change.layout.table);
-        if !self.mappings.get(&oid).is_some_and(|(known, _)| Arc::ptr_eq(known, layout)) {
-            let followed = self.tables.get(&oid).ok_or_else(superseded)?;
-            let table = self.catalog.tables[&followed.id].clone();
-            let earlier = self.earlier.get(&followed.id).map_or(&[][..], Vec::as_slice);
-            self.mappings
-                .insert(oid, (layout.clone(), Mapping::new(layout, followed, table, earlier)?));
-        }
-        self.mappings[&oid].1.ops(change, ops)
     }
 }

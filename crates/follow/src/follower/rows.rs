@@ -6,14 +6,16 @@
 //! Invariant: every op expects the table to be as PostgreSQL's was, so a copy that has gone astray
 //! is found out, and made again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_schema::{Followed, Relation, Table};
+use tributary_schema::{Catalog, Followed, Relation, Table, TableId};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb};
 use tributary_upstream::{Cell, Change, Layout, Tuple};
-use tributary_value::{Expr, Row, Value};
+use tributary_value::{Expr, Row, SqlResult, Value};
 
 use crate::holding::Decoder;
+use crate::upstream_of;
 
 /// Why a table's copy cannot take a change.
 #[derive(Debug)]
@@ -24,7 +26,7 @@ pub enum Misfit {
 }
 
 /// How changes of one layout apply to one table.
-pub struct Mapping {
+struct Mapping {
     table: Arc<Table>,
     /// For each of our columns, the cell that it is read from.
     sources: Vec<Option<Source>>,
@@ -38,7 +40,7 @@ struct Source {
 
 impl Mapping {
     /// `earlier` are the definitions that this copy has had before its present one.
-    pub fn new(
+    fn new(
         layout: &Layout,
         followed: &Followed,
         table: Arc<Table>,
@@ -60,7 +62,7 @@ impl Mapping {
         Ok(Mapping { sources: (0..table.columns.len()).map(source).collect(), table })
     }
 
-    pub fn ops(&self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
+    fn ops(&self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
         let on_one_row = |verb| Op { expect: Some(Expect::Count(1)), ..Op::new(&self.table, verb) };
         match (&change.old, &change.new) {
             (_, Some(new)) if change.is_insert => ops.push(self.insert(new, None)?),
@@ -120,5 +122,38 @@ impl Mapping {
         };
         let row = (0..self.sources.len()).map(value).collect::<Result<_, _>>()?;
         Ok(Op::new(&self.table, Verb::Insert { row, on_duplicate: OnDuplicate::Fail }))
+    }
+}
+
+/// Turns changes into ops under one catalog.
+pub struct Translator<'c, 'e> {
+    catalog: &'c Catalog,
+    earlier: &'e BTreeMap<TableId, Vec<Relation>>,
+    /// By oid.
+    pub tables: BTreeMap<u32, &'c Followed>,
+    mappings: BTreeMap<u32, (Arc<Layout>, Mapping)>,
+}
+
+impl<'c, 'e> Translator<'c, 'e> {
+    pub fn new(
+        catalog: &'c Catalog,
+        earlier: &'e BTreeMap<TableId, Vec<Relation>>,
+    ) -> SqlResult<Self> {
+        let tables =
+            upstream_of(catalog)?.tables.values().map(|it| (it.relation.oid, it)).collect();
+        Ok(Translator { catalog, earlier, tables, mappings: BTreeMap::new() })
+    }
+
+    pub fn translate(&mut self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
+        let (layout, oid) = (&change.layout, change.layout.table);
+        if !self.mappings.get(&oid).is_some_and(|(known, _)| Arc::ptr_eq(known, layout)) {
+            let followed =
+                self.tables.get(&oid).ok_or(Misfit::Lost("it is not followed".into()))?;
+            let table = self.catalog.tables[&followed.id].clone();
+            let earlier = self.earlier.get(&followed.id).map_or(&[][..], Vec::as_slice);
+            self.mappings
+                .insert(oid, (layout.clone(), Mapping::new(layout, followed, table, earlier)?));
+        }
+        self.mappings[&oid].1.ops(change, ops)
     }
 }

@@ -1,0 +1,107 @@
+//! What the follower knows of the tables beyond what the catalog says.
+//!
+//! Invariant: none of it is needed after a change of follower. Copies that were under way begin again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tributary_schema::{Catalog, Relation, TableId, Upstream};
+use tributary_upstream::Lsn;
+use tributary_value::SqlResult;
+
+use super::copy::{Copy, Outcome};
+use crate::mirror::Findings;
+use crate::survey::Probe;
+use crate::{Node, upstream_of};
+
+/// Definitions that are remembered for each table. The stream is seldom more than one behind.
+const HISTORY: usize = 16;
+/// A copy that fails is tried again after this long, which doubles until all have succeeded.
+const SETBACK: Duration = Duration::from_secs(1);
+const LONGEST_SETBACK: Duration = Duration::from_secs(300);
+
+pub struct Tables {
+    pub findings: Findings,
+    pub copies: BTreeMap<TableId, Copy>,
+    pub outcomes: (mpsc::UnboundedSender<Outcome>, mpsc::UnboundedReceiver<Outcome>),
+    pub earlier: BTreeMap<TableId, Vec<Relation>>,
+    setbacks_end: Instant,
+    next_setback: Duration,
+}
+
+impl Tables {
+    pub fn new(upstream: &Upstream) -> Tables {
+        let unfinished = upstream.tables.values().filter(|table| !table.is_copied);
+        Tables {
+            findings: Findings {
+                spoiled: unfinished.map(|it| it.id).collect(),
+                ..Findings::default()
+            },
+            copies: BTreeMap::new(),
+            outcomes: mpsc::unbounded_channel(),
+            earlier: BTreeMap::new(),
+            setbacks_end: Instant::now(),
+            next_setback: SETBACK,
+        }
+    }
+
+    pub fn set_back(&mut self, table: &str, why: &str) {
+        let why = format!("its copy failed, and will be tried again: {why}");
+        self.findings.setbacks.insert(table.into(), why);
+        self.setbacks_end = Instant::now() + self.next_setback;
+        self.next_setback = (2 * self.next_setback).min(LONGEST_SETBACK);
+    }
+
+    /// Returns whether some table may now be tried again.
+    pub fn end_setbacks(&mut self) -> bool {
+        Instant::now() >= self.setbacks_end
+            && !std::mem::take(&mut self.findings.setbacks).is_empty()
+    }
+
+    /// The copies whose snapshots the stream has passed, each with its membership of the publication.
+    pub fn caught_up(&self, applied: Lsn) -> impl Iterator<Item = (TableId, u32)> {
+        self.copies.iter().filter_map(move |(id, copy)| {
+            let loaded = copy.loaded.as_ref().filter(|loaded| loaded.end <= applied)?;
+            Some((*id, loaded.membership))
+        })
+    }
+
+    /// Starts and stops copies to suit a catalog that has taken in the findings.
+    pub fn adopt(
+        &mut self,
+        node: &Arc<Node>,
+        old: &Upstream,
+        catalog: &Arc<Catalog>,
+        probe: &Probe,
+    ) -> SqlResult<()> {
+        let tables = &upstream_of(catalog)?.tables;
+        if self.findings.setbacks.is_empty() && tables.values().all(|table| table.is_copied) {
+            self.next_setback = SETBACK;
+        }
+        self.findings.spoiled.clear();
+        self.findings.copied.clear();
+        self.copies.retain(|id, _| catalog.tables.contains_key(id));
+        self.earlier.retain(|id, _| catalog.tables.contains_key(id));
+        let is_copying = |name: &String| tables.get(name).is_some_and(|it| !it.is_copied);
+        node.desk.report.lock().copies.retain(|name, _| is_copying(name));
+        for (name, followed) in tables {
+            let before = old.tables.get(name).filter(|before| before.id == followed.id);
+            if let Some(before) =
+                before.filter(|it| it.relation.attributes != followed.relation.attributes)
+            {
+                let earlier = self.earlier.entry(followed.id).or_default();
+                earlier.drain(..earlier.len().saturating_sub(HISTORY));
+                earlier.push(before.relation.clone());
+            }
+            if !followed.is_copied && !self.copies.contains_key(&followed.id) {
+                let (snapshot, done) = (probe.snapshot.clone(), self.outcomes.0.clone());
+                let copy = Copy::start(node, catalog.clone(), followed.clone(), snapshot, done);
+                self.copies.insert(followed.id, copy);
+            }
+        }
+        Ok(())
+    }
+}
