@@ -3,17 +3,14 @@
 //! Any node records what is wanted in the catalog. The follower sees that, and does the rest.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use tributary_schema::{Catalog, Query, Rel, Wanted};
 use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use crate::messages::{AskReport, Progress, Report, Status, TableStatus};
+use crate::messages::{Progress, Report, Status, TableStatus};
 use crate::survey::Surveyor;
 use crate::{Follow, exact, follower_of, mirror, slot_name, upstream_mut, upstream_of};
-
-const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A query that could be a cache's, as PostgreSQL's tables are now.
 pub struct Candidate {
@@ -150,14 +147,10 @@ impl Follow {
         let cluster = &self.0.cluster;
         let upstream = cluster.catalog().upstream.clone()?;
         let follower = follower_of(cluster);
-        let address = follower.and_then(|id| cluster.membership().address(id).cloned());
-        let report = match address {
-            Some(address) => self.0.host.call(&address, AskReport, REPORT_PATIENCE).await.ok(),
-            None => None,
-        };
+        let report = self.0.report_of(follower).await;
         let silent =
             Report { trouble: Some("the follower does not answer".into()), ..Report::default() };
-        let Report { trouble, slot_bytes, copies } = report.unwrap_or(silent);
+        let Report { trouble, slot_bytes, copies, .. } = report.unwrap_or(silent);
         let tables = mirror::wanted_tables(&upstream).into_iter().map(|name| {
             let state = mirror::state_of(&name, &upstream);
             let detail = match (upstream.obstacles.get(&name), copies.get(&name)) {

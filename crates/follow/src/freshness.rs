@@ -134,9 +134,15 @@ impl Freshness {
         loop {
             let (asked, follower) = (self.now(), crate::follower_of(cluster));
             let address = follower.and_then(|id| cluster.membership().address(id).cloned());
-            if let Some(address) = address
-                && let Ok(epoch) = host.call(&address, Barrier { is_urgent }, LEASE).await
-            {
+            let ask = async { host.call(&address?, Barrier { is_urgent }, LEASE).await.ok() };
+            // A follower that is paused neither answers nor hangs up.
+            let mut membership = cluster.watch_membership();
+            let answer = tokio::select! {
+                biased;
+                answer = ask => answer,
+                _ = membership.wait_for(|_| crate::follower_of(cluster) != follower) => None,
+            };
+            if let Some(epoch) = answer {
                 cluster.wait_settled(epoch).await;
                 self.0.epoch.fetch_max(epoch.0, Release);
                 self.0.covered.fetch_max(asked.0, Release);

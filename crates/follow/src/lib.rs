@@ -25,6 +25,7 @@ mod mirror;
 mod survey;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_epoch::{CatalogError, Cluster, NodeId};
 use tributary_host::Host;
@@ -38,8 +39,9 @@ pub use exact::{Admitted, Origin, admit};
 pub use freshness::{Freshness, Moment, Standing};
 pub use messages::{Progress, Status, TableStatus};
 
-/// The follower is the node that owns this key.
+/// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;
+const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One node's part in following. It does nothing in a cluster with tables of its own. Cheap to clone.
 #[derive(Clone)]
@@ -73,6 +75,11 @@ impl Follow {
 }
 
 impl Node {
+    async fn report_of(&self, follower: Option<NodeId>) -> Option<messages::Report> {
+        let address = self.cluster.membership().address(follower?)?.clone();
+        self.host.call(&address, messages::AskReport, REPORT_PATIENCE).await.ok()
+    }
+
     /// Swaps in what `change` makes of the catalog, starting over if another got there first.
     async fn alter(&self, change: impl Fn(&Catalog) -> SqlResult<Catalog>) -> SqlResult<()> {
         loop {
@@ -100,7 +107,9 @@ async fn until_following(cluster: &Cluster) {
 }
 
 fn follower_of(cluster: &Cluster) -> Option<NodeId> {
-    cluster.membership().owner(FOLLOWER_KEY)
+    let (membership, schema) = (cluster.membership(), cluster.schema());
+    let incumbent = schema.catalog.upstream.as_ref()?.follower.map(NodeId);
+    incumbent.filter(|node| membership.is_live(*node)).or_else(|| membership.owner(FOLLOWER_KEY))
 }
 
 /// Of the slot, and of the publication.

@@ -39,6 +39,8 @@ request!(AskReport, "follow.report", Report);
 pub struct Report {
     /// Why it is not streaming.
     pub trouble: Option<String>,
+    /// Whether that is because it cannot reach PostgreSQL.
+    pub is_stranded: bool,
     pub slot_bytes: Option<u64>,
     pub copies: BTreeMap<String, Progress>,
 }

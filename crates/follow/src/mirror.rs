@@ -49,6 +49,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
     catalog.upstream = Some(Arc::new(Upstream {
         server,
         position: id,
+        follower: None,
         term: 0,
         lineage: String::new(),
         fingerprint: String::new(),

@@ -15,6 +15,8 @@ pub struct Upstream {
     /// The hidden table whose one row says how far the stream has been applied. Each `follow` makes
     /// a new one.
     pub position: TableId,
+    /// The node that follows, for as long as it is live. A change of node would restart any copy.
+    pub follower: Option<u32>,
     /// Drawn at random by each node that takes over the following.
     pub term: u64,
     /// Names the server's history and our publication. Copies from another lineage are worthless.

@@ -1,8 +1,8 @@
 //! The one node that reads PostgreSQL's stream.
 //!
-//! The turn goes to whichever live node owns a fixed key, and two may think that it is theirs. That
-//! is safe, since each write also swaps the row that holds the position and the *term*, and each
-//! change of the catalog checks the term there.
+//! A node keeps the turn until it is down or cannot reach PostgreSQL, and two may think that it is
+//! theirs. That is safe, since each write also swaps the row that holds the position and the *term*,
+//! and each change of the catalog checks the term there.
 
 mod barriers;
 mod copy;
@@ -15,17 +15,21 @@ mod tables;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tributary_host::{AbortHandle, Responder};
-use tributary_value::SqlError;
+use tributary_schema::Catalog;
+use tributary_upstream::Connection;
+use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Report};
-use crate::{Node, follower_of, mirror, until_following};
+use crate::{Node, Standing, follower_of, mirror, until_following, upstream_mut};
 
 const TURN_CHECK: Duration = Duration::from_millis(50);
+const STRANDED_CHECK: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(250);
 
 /// Where other nodes find the follower, if it is this node.
@@ -81,13 +85,37 @@ pub async fn take_turns(node: &Arc<Node>) {
     };
     loop {
         until_following(cluster).await;
-        until_turn_is(true).await;
+        tokio::select! {
+            () = until_turn_is(true) => {}
+            () = relieve_the_stranded(node) => {}
+        }
         tokio::select! {
             () = keep_following(node) => {}
             () = until_turn_is(false) => {}
             () = gauge_tables(node) => {}
         }
         *node.desk.report.lock() = Report::default();
+    }
+}
+
+/// Takes the turn from a follower that cannot reach PostgreSQL, if this node can. It never ends.
+async fn relieve_the_stranded(node: &Node) {
+    loop {
+        sleep(STRANDED_CHECK).await;
+        let (catalog, follower) = (node.cluster.catalog(), follower_of(&node.cluster));
+        let is_stranded = async || node.report_of(follower).await.is_some_and(|it| it.is_stranded);
+        // It is asked again, since it may only have been waiting for PostgreSQL to start.
+        if let Some(upstream) = &catalog.upstream
+            && node.freshness.standing() == Standing::Late
+            && is_stranded().await
+            && Connection::open(&upstream.server).await.is_ok()
+            && sleep(STRANDED_CHECK).then(|()| is_stranded()).await
+        {
+            let mut next = Catalog::clone(&catalog);
+            let upstream = upstream_mut(&mut next).expect("it was just seen");
+            upstream.follower = Some(node.cluster.node_id().0);
+            _ = node.cluster.swap_catalog(catalog.version, next).await;
+        }
     }
 }
 
@@ -98,6 +126,7 @@ async fn keep_following(node: &Arc<Node>) {
         let had_started = {
             let mut report = node.desk.report.lock();
             report.copies.clear();
+            report.is_stranded = error.state == SqlState::CONNECTION_FAILURE;
             report.trouble.replace(error.message.clone()).is_none()
         };
         if had_started || last.as_ref() != Some(&error) {

@@ -74,6 +74,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let (name, upstream) =
         (slot_name(node.cluster.id()), upstream_of(&node.cluster.catalog())?.clone());
     let mut connection = Connection::open(&upstream.server).await?;
+    node.desk.report.lock().is_stranded = false;
     node.desk.report.lock().slot_bytes = promptly(slot_bytes(&mut connection, &name)).await?;
     let mut replication = Connection::open_for_replication(&upstream.server).await?;
     let [system, timeline, end, _] = promptly(replication.query_one("IDENTIFY_SYSTEM")).await?;
@@ -82,7 +83,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let claim = |catalog: &Catalog| {
         let mut next = catalog.clone();
         let current = upstream_mut(&mut next)?;
-        current.term = term;
+        (current.follower, current.term) = (Some(node.cluster.node_id().0), term);
         let is_same = (current.position, &current.server) == (upstream.position, &upstream.server);
         if is_same { Ok(next) } else { Err(superseded()) }
     };
