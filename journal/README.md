@@ -38,6 +38,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 
 **Running it**
 
+- [In front of an existing PostgreSQL](following.md)
 - [Security](security.md), [operations](operations.md), [backup](backup.md), [a way out and a way up](export.md), [the dashboard](dashboard.md)
 
 **Checking it**

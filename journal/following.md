@@ -1,0 +1,97 @@
+# In front of an existing PostgreSQL
+
+**The problem.** Of 20 unmodified apps, ORMs and migration tools, two ran on Tributary's own tables. Nearly every blocker was DDL, a catalog
+query or a write, while almost all their `SELECT`s could already be bound. And a team that wants to delete its cache is not asking to replace
+its database. [The guide](../docs/follow.md) says what was built. This says why. Figures are single runs on a busy machine.
+
+## What a session has to remember
+
+| option | why not, or why |
+| --- | --- |
+| An epoch and a log position, learned on the session's connection after each commit | A round trip for every write, a position for every epoch on every node, and tokens that must name the server's history. |
+| **An epoch, and the time when it last heard from PostgreSQL** | A *barrier* asks the follower for an epoch that shows all that is committed by now. Any barrier asked later than that time will do, so sessions share them, and only the follower knows of log positions. |
+
+The first design was the one that we expected to build. The second also gave the rest for nothing:
+
+- **A bound that needs no follower.** Each node asks five times a second, and each answer is a lease of one second. A direct `REVOKE` binds
+  within a second even if the follower is dead, because a node without a lease relays. Likewise a commit's reply that has waited a second in
+  vain may go, since every lease from before it has ended.
+- **Notifications.** A listener that is told of a commit has heard from PostgreSQL, so its next read shows that commit.
+
+The lease conflicts with serving while PostgreSQL is down. So a late node pings PostgreSQL, and serves old answers only if that fails and
+no session has had a reply for a second.
+
+**The aim of a barrier** is where the log ended. The flushed position would be cheaper, but a commit with `synchronous_commit = off` is visible
+before it is flushed. The inserted position is right, but the stream may never reach it, so after a millisecond the follower commits an empty message.
+
+**A wrong guess** was that reading that position at the start of each round would cost a write about one and a half rounds. It cost three: by then
+the log had grown past what had arrived, which took another round. Reading it while the previous write is under way took a relayed insert from 36
+to 20 ms under 14,000 others a second, and from 14 to 10.5 ms under 1,000. With no others it takes 4 ms.
+
+## Never going back
+
+A relayed read may show more than the caches have. For an uncached read and then a cached one:
+
+| option | quiet | 2,500 TPC-B a second | |
+| --- | --- | --- | --- |
+| **Wait for a barrier** | 0.7 ms | 18 ms | the default |
+| Do not wait | 0.2 ms | 0.6 ms | `monotonic_reads = off`; it breaks promise 3 |
+| Relay the second read too | | | It makes the session newer again, so a busy one never returns to the caches. Used only after 100 ms. |
+| Answer uncached reads here | | | **Not built.** It needs copies of tables that no cache reads, and of PostgreSQL's indexes, or it scans. It is the way to remove the wait. |
+
+It can break the other way too: a commit is in the stream before PostgreSQL's snapshots show it, for as long as a synchronous standby takes. The
+follower applies only what its last snapshot shows. A test holds a commit in that state.
+
+## Definitions
+
+The stream has no DDL, and event triggers need a superuser. It does describe a table again before its next row, so we first thought of reading the
+catalogs only then. That is wrong: `ALTER … TYPE int USING n * 10` sends no row, and a join would show a later write to another table beside the old
+values. So a fingerprint of the catalogs' `xmin`s is read before every write, in the statement that reads the snapshot. While nothing commits, only the
+snapshot is read.
+
+The stream names columns and does not number them, so a row from before a migration is matched with a definition that the follower has seen. If none
+or several fit, the table is copied again. **Copying again is the one remedy** for a rewrite, a truncation, a huge transaction, a row that does not
+fit and a lost slot. It is wasteful for a million changes to a far larger table. Applying those in pieces would need the table out of use just the same, and a
+position inside a transaction.
+
+## Copying a table while the stream runs
+
+| option | |
+| --- | --- |
+| A slot's exported snapshot | It is only for a new slot, and tables are added one at a time. |
+| Chunks by key, between watermarks | It needs no memory, but an update that leaves a large value unsent cannot be applied to a row that has not been copied yet. |
+| Hold the slot back, and read the stream again | All other caches would be late meanwhile. |
+| **An ordinary snapshot, and a backlog filtered by transaction id** | Simple and exact. The backlog is in memory, which limits how large a busy table can be. |
+
+## Privileges
+
+Repeating PostgreSQL's rules would mean ACLs, inheritance, `search_path`, temporary tables and `SET ROLE`, in every version. Instead one query on the session's
+own connection asks which tables it may read under their bare names, and for the settings that change an answer. It is asked again after a statement that
+might change that, or a new catalog. A role with only some columns is relayed.
+
+Types that we lack are held where that is exact: an enum as its label, and a few others as their text. They have stand-in types that a cast to text
+changes, because the binder drops casts that change no value, and `inet::text` is not how an `inet` prints.
+
+## The relay
+
+A batch is answered here whole, or relayed whole. So a cached read that fails for any reason is simply sent upstream, and no error has to be imitated. Statements are
+classified by a scanner and not by the parser, and an unknown function may do anything. Named statements are always prepared upstream, since SQL can use or free
+them; only the unnamed one and `BEGIN` are withheld, so that drivers which send them with every query still get hits.
+
+`postgres-protocol` does the logins. The one published client for the replication protocol that we found brings its own sockets, and leaves the rows undecoded.
+
+## What the history check found
+
+It found no wrong answer from a cache. It did find:
+
+- After a cut of seven seconds, statements hung for thirteen, because TCP backs off. A connection now fails after five seconds of silence from PostgreSQL's
+  machine. Linux counts a full window as silence, so that is switched off while much has been sent.
+- Writes took 2.02 s to resume after the follower was paused, where the limit is 2. A barrier waited out its whole second on the paused node after another had taken over.
+- A mistake of its own. It mixed `SERIALIZABLE` with `FOR UPDATE` at `READ COMMITTED`, and lost increments. Two `psql` sessions lose the same one on PostgreSQL alone.
+
+Its logs also showed the turn going back to a node as soon as it returned, which restarted any copy. A follower now stays.
+
+## What is slow
+
+There is one write at a time, and it spans shards, so each is prepared and then committed. A round took 5 ms with a few rows and 12 ms with 170, on nodes of one core. That,
+and three replicas applying every row, is why 38,000 inserts a second were too many for three cores. Writing the next batch before the last has committed has not been tried.
