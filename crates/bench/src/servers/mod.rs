@@ -139,16 +139,20 @@ impl Servers {
             tributary::start(&mut servers, resources, &dir).await?;
             return Ok(servers);
         }
-        let mut buffers = resources.storage_cache * resources.nodes as u64;
-        if system == System::PostgresRedis {
-            // One Redis uses one core, and would hold back a larger machine.
-            let usual = resources.cpus.as_ref().map_or(1, |cpus| cpus.len().div_ceil(2));
-            let count = resources.redis_servers.unwrap_or(usual);
-            redis::start(&mut servers, resources, &dir, count).await?;
-        } else {
-            buffers += resources.view_memory;
+        let buffers = resources.storage_cache * resources.nodes as u64;
+        if system == System::Postgres {
+            postgres::start(&mut servers, resources, &dir, buffers + resources.view_memory).await?;
+            return Ok(servers);
         }
-        postgres::start(&mut servers, resources, &dir, buffers).await?;
+        // One Redis uses one core, and would hold back a larger machine.
+        let cpus = resources.cpus.as_ref();
+        let count = resources.redis_servers.unwrap_or(cpus.map_or(1, |it| it.len().div_ceil(2)));
+        // On a core that it shared, all of its clients would wait for each of PostgreSQL's turns.
+        let apart = cpus.and_then(|cpus| cpus.slice(0, count).zip(cpus.slice(count, usize::MAX)));
+        let on = |own: Option<Cpus>| Resources { cpus: own.or(cpus.cloned()), ..resources.clone() };
+        let (for_redis, for_postgres) = apart.unzip();
+        redis::start(&mut servers, &on(for_redis), &dir, count).await?;
+        postgres::start(&mut servers, &on(for_postgres), &dir, buffers).await?;
         Ok(servers)
     }
 
