@@ -30,7 +30,7 @@ use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
 /// Names the protocol and its version.
-const MAGIC: [u8; 8] = *b"tribut\x00\x02";
+const MAGIC: [u8; 8] = *b"tribut\x00\x03";
 /// How an alert and a handshake begin.
 const TLS_RECORDS: [u8; 2] = [0x15, 0x16];
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

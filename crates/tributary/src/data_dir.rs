@@ -13,7 +13,8 @@ use tributary_host::Address;
 use tributary_replica::DiskLog;
 use tributary_store::{Error, RocksStore, corruption};
 
-const FORMAT: u32 = 2;
+/// Changes whenever the store or the log holds something that an earlier version would misread.
+const FORMAT: u32 = 3;
 const LABEL: &str = "node.json";
 const LOCK: &str = "lock";
 const STORE: &str = "store";
@@ -130,7 +131,9 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
     };
     ensure!(
         label.format == FORMAT,
-        "it has format {}, and this version reads {FORMAT}",
+        "it has format {}, and this version reads {FORMAT}; run the version that wrote it, or move \
+         the data: `tributary backup` with that version, then `tributary restore` into a new \
+         cluster of this one",
         label.format
     );
     ensure!(

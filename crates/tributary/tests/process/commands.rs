@@ -39,6 +39,9 @@ fn a_node_says_why_it_cannot_start() {
     );
     cluster.down();
     assert_fails(&node(&used, &sql), "belongs to the node at");
+    let old_label = format!(r#"{{"format": 2, "peer": "{peer}"}}"#);
+    std::fs::write(format!("{used}/node.json"), old_label).unwrap();
+    assert_fails(&node(&used, &sql), "`tributary backup` with that version");
     assert_fails(&format!("status --peer {peer}"), &peer);
 }
 
