@@ -26,7 +26,7 @@ impl Candidate {
     pub fn of(sql: &str, scratch: &Catalog) -> SqlResult<Candidate> {
         let query = mirror::bind_cache(sql, scratch)?;
         let tables = tables_of(&query.rel, scratch);
-        let admitted = exact::check_tables(&tables, upstream_of(scratch)?)
+        let admitted = exact::check_names(sql, &tables, upstream_of(scratch)?)
             .and_then(|()| exact::admit(&query, scratch));
         let admitted = match admitted {
             Ok(admitted) => admitted,

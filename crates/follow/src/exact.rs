@@ -38,7 +38,15 @@ pub struct Origin {
 /// Why a query has to be sent upstream.
 type Checked<T> = Result<T, String>;
 
-pub fn check_tables(tables: &BTreeSet<String>, upstream: &Upstream) -> Checked<()> {
+/// Of the tables that `sql` reads, and of the functions that it may call.
+pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) -> Checked<()> {
+    let is_name = |c: char| c.is_alphanumeric() || c == '_';
+    let mut called = sql
+        .split('(')
+        .filter_map(|before| before.rsplit(|c| !is_name(c)).find(|it| !it.is_empty()));
+    if let Some(name) = called.find(|name| upstream.overloaded.contains(&name.to_lowercase())) {
+        return Err(format!("the database has a function {name} of its own"));
+    }
     let mut obstacles = tables.iter().filter_map(|name| upstream.obstacles.get_key_value(name));
     obstacles
         .next()

@@ -54,6 +54,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         lineage: String::new(),
         fingerprint: String::new(),
         collation: Default::default(),
+        overloaded: BTreeSet::new(),
         tables: BTreeMap::new(),
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
@@ -110,9 +111,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name, followed);
     }
-    let upstream = upstream_mut(&mut next)?;
-    (upstream.tables, upstream.obstacles, upstream.collation) =
-        (tables, obstacles, survey.collation);
+    record(upstream_mut(&mut next)?, survey, tables, obstacles);
     reconcile_caches(next)
 }
 
@@ -127,10 +126,18 @@ pub fn scratch(catalog: &Catalog, survey: &Survey) -> SqlResult<Catalog> {
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name.clone(), followed);
     }
-    let upstream = upstream_mut(&mut next)?;
-    (upstream.tables, upstream.obstacles, upstream.collation) =
-        (tables, obstacles, survey.collation);
+    record(upstream_mut(&mut next)?, survey, tables, obstacles);
     Ok(next)
+}
+
+fn record(
+    upstream: &mut Upstream,
+    survey: &Survey,
+    tables: BTreeMap<String, Followed>,
+    obstacles: BTreeMap<String, String>,
+) {
+    (upstream.tables, upstream.obstacles) = (tables, obstacles);
+    (upstream.collation, upstream.overloaded) = (survey.collation, survey.overloaded.clone());
 }
 
 fn with_irregulars(
@@ -284,7 +291,7 @@ fn reconcile_caches(mut catalog: Catalog) -> SqlResult<Catalog> {
 /// `None` while its tables are being copied. An error is the cache's problem.
 fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String> {
     let upstream = upstream_of(catalog).map_err(|error| error.message)?;
-    exact::check_tables(&wanted.tables, upstream)?;
+    exact::check_names(&wanted.sql, &wanted.tables, upstream)?;
     let query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
     exact::admit(&query, catalog)?;
     let is_copied = |name| upstream.tables.get(name).is_some_and(|table| table.is_copied);

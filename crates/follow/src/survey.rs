@@ -31,6 +31,7 @@ pub struct Probe {
 #[derive(Deserialize)]
 pub struct Survey {
     pub collation: Collation,
+    pub overloaded: BTreeSet<String>,
     /// Those of the schema `public`, by name.
     pub relations: BTreeMap<String, Relation>,
     /// The tables in the publication that we may take out of it, by oid, with their quoted names.

@@ -25,6 +25,8 @@ pub struct Upstream {
     pub fingerprint: String,
     /// The database's own.
     pub collation: Collation,
+    /// Built-in functions of which the database has versions of its own, for built-in types.
+    pub overloaded: BTreeSet<String>,
     pub tables: BTreeMap<String, Followed>,
     /// Why each other table that a cache needs is not followed.
     pub obstacles: BTreeMap<String, String>,

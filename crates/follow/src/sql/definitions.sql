@@ -30,6 +30,10 @@ collations AS NOT MATERIALIZED (
     FROM locales)
 SELECT json_build_object(
     'collation', (SELECT traits FROM collations WHERE oid = 100),
+    'overloaded', (
+        SELECT coalesce(json_agg(DISTINCT proname), '[]') FROM pg_proc p
+        WHERE oid >= 16384 AND 16384 > ALL (proargtypes::oid[])
+            AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 11)),
     'published', (
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
         FROM members JOIN pg_class c ON c.oid = prrelid WHERE pg_has_role(relowner, 'USAGE')),

@@ -125,6 +125,12 @@ async fn what_cannot_be_exact_goes_upstream() {
     run(&client, "UPDATE heap SET n = 2; ALTER TABLE heap ADD PRIMARY KEY (n)").await;
     pair.expect_cached(&client, "SELECT n FROM heap", "2").await;
 
+    let length = "SELECT length(name::varchar) FROM t WHERE id = 1";
+    run(&client, &format!("CREATE CACHE lengths AS {length}")).await;
+    pair.expect_cached(&client, length, "1").await;
+    run(&client, "CREATE FUNCTION length(varchar) RETURNS int LANGUAGE sql AS 'SELECT 42'").await;
+    pair.expect_relayed(&client, length, "42", "a function length of its own").await;
+
     run(&client, "CREATE CACHE named AS SELECT id FROM t WHERE name = $1").await;
     pair.expect_relayed(&client, "SELECT id FROM t WHERE name = upper('é')", "2", "case").await;
     assert_eq!(answer(&client, "CREATE CACHE bad AS SELECT nothing FROM t").await, "42703");
