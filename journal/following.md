@@ -32,9 +32,9 @@ to 20 ms under 14,000 others a second, and from 14 to 10.5 ms under 1,000. With 
 
 A relayed read may show more than the caches have. For an uncached read and then a cached one:
 
-| option | quiet | 2,500 TPC-B a second | |
+| option | quiet | 2,400 TPC-B a second | |
 | --- | --- | --- | --- |
-| **Wait for a barrier** | 0.7 ms | 18 ms | the default |
+| **Wait for a barrier** | 0.7 ms | 20 ms | the default |
 | Do not wait | 0.2 ms | 0.6 ms | `monotonic_reads = off`; it breaks promise 3 |
 | Relay the second read too | | | It makes the session newer again, so a busy one never returns to the caches. Used only after 100 ms. |
 | Answer uncached reads here | | | **Not built.** It needs copies of tables that no cache reads, and of PostgreSQL's indexes, or it scans. It is the way to remove the wait. |
