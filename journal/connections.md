@@ -46,6 +46,10 @@ Those follow hot keys and each reader's choice of replica, so every move changed
 the shard's size and its *writes*, averaged over about 80 s instead of 20. Reads no longer split a shard either. A test moves a key
 with eight times a shard's usual writes to another shard every 30 s, and expects no move.
 
+That was not all. The next run on 40 servers split 35 shards in 93 s, beginning a minute after the cluster had formed, and moved replicas after
+them. A shard splits when it is busy and has twice its share of the load, but the share was reckoned as if each node had four shards. With
+one each, *every* shard had four times its share, so any bulk load split them all (reasoned from the log). The share is now the plain average.
+
 ## The table of touched keys
 
 A lookup asks this table whether a key has changed since an epoch, and searches the timeline if it may have. It had 32,768 buckets.

@@ -49,6 +49,33 @@ No read at the slow node missed a write, before or after. Its own readers now pa
 On six real processes on a busy machine, with one stopped for 75 ms in each 100, one client's writes had a p90 of 77 ms until that
 node was called slow, and 5 ms afterwards. None of 564 reads at that node missed the write before it.
 
+## On 40 machines: the bar was missed
+
+The aim was a p99 under 100 ms at 70% of the peak. One run gave:
+
+| requests a second | a bare round trip | write p50 | write p99 |
+| --- | --- | --- | --- |
+| 160,000 | 2.4 ms | 72 ms | 125 ms |
+| 400,000 | 12 ms | 180 ms | 253 ms |
+
+In the first, 59 ms of a mean of 71 lay between a shard's report and its settling, and no node was called slow. Counting the path explains
+why leaving out one machine cannot help:
+
+| leg | round trips | waits |
+| --- | --- | --- |
+| client, gateway, shard's leader and its majority | 3 | up to 7 ms for the beat, a sync, up to 8 ms to report |
+| up two levels, and the sequencer's majority | 2 | up to 4 ms at the relay, up to 13 ms for the epoch, a sync |
+| down, *done* up, *settled* down | 3 | the slowest of 40 nodes' maintenance, which itself calls other nodes |
+
+Eight round trips of 12 ms are 96 ms before any wait, and three of them are each the slowest of 40. So at that load the bar needs
+another design, not tuning. We considered these, and built none (reasoned):
+
+- **A flat tree** saves two round trips, and has the root send and receive some 10,000 messages a second.
+- **Reporting *done* a round trip early** saves one, and makes a pool's reads depend on timing on every node.
+- **A shorter grace** moves the wait from writers to the late node's readers. `--settle-deadline` allows it, and
+  `tributary_view_delay_seconds` and `tributary_late_views_total` show what it would cost.
+- **Acknowledging once the gateway has the epoch** saves two round trips and all of the maintenance, and gives up what a pool relies on.
+
 ## Limits
 
 At most one node in eight is called slow, and none in a cluster of fewer than five. It takes about three seconds to be noticed,

@@ -18,8 +18,6 @@ const SUSTAINED: u32 = 3;
 /// A shard is weighed by about this many reports.
 const STEADY_REPORTS: u64 = 8;
 const MIN_SHARDS_PER_NODE: usize = 2;
-/// A shard's share of the load is reckoned as if there were at least this many for each node.
-const USUAL_SHARDS_PER_NODE: usize = 4;
 /// One key cannot be split, so splitting stops at this many shards' worth of hashes for each node.
 const FINEST_HOT: u64 = 64;
 const FINEST_LARGE: u64 = 4096;
@@ -118,8 +116,11 @@ impl Growth {
         let count = membership.shards().len() + splitting;
         let too_few = nodes > membership.founders() && count < MIN_SHARDS_PER_NODE * nodes;
         let widest = membership.shards().map(width).max()?;
-        let share = self.total(membership, |it| it.load).0.operations
-            / count.max(USUAL_SHARDS_PER_NODE * nodes) as u64;
+        // Once every node has a shard, splitting those that are equally busy relieves none. Shards
+        // that have just split have no reading, and are taken to be like the others.
+        let (total, hashes) = self.total(membership, |it| it.load);
+        let operations = (u128::from(total.operations) << 32) / u128::from(hashes.max(1));
+        let share = u64::try_from(operations).unwrap_or(u64::MAX) / count.max(nodes) as u64;
         let is_due = |shard: &&ShardInfo| {
             let coarser = |finest: u64| width(shard) * finest * nodes as u64 > 1 << 32;
             let outgrown =

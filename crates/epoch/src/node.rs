@@ -158,6 +158,8 @@ pub(crate) struct Node {
     tick_sooner: Notify,
     epochs: Counter,
     pub freshness: Histogram,
+    view_delay: Histogram,
+    late_views: Counter,
 }
 
 impl Node {
@@ -204,6 +206,14 @@ impl Node {
             core: Mutex::new(core),
             tick_sooner: Notify::new(),
             epochs: host.metrics().counter("tributary_epochs_total", "Epochs received."),
+            view_delay: host.metrics().histogram(
+                "tributary_view_delay_seconds",
+                "From an epoch's arrival until this node's caches show it.",
+            ),
+            late_views: host.metrics().counter(
+                "tributary_late_views_total",
+                "Times that this node's caches caught up only after reads had passed over them.",
+            ),
             freshness: host.metrics().histogram(
                 "tributary_freshness_seconds",
                 "From a shard's report of a write until every healthy node's caches show it.",
@@ -491,7 +501,14 @@ impl Node {
     }
 
     pub fn report_done(&self, epoch: Epoch) {
-        self.act(|core, now| core.relay.report_done(epoch, now));
+        self.act(|core, now| {
+            let first = core.relay.done().next();
+            if let Some(arrived) = self.timeline.read().arrival(first).filter(|_| first <= epoch) {
+                self.view_delay.observe(now - arrived);
+                self.late_views.add((first <= self.floor()).into());
+            }
+            core.relay.report_done(epoch, now);
+        });
     }
 
     pub fn add_line(&self, shard: ShardId, line: &Arc<Line>) {

@@ -211,6 +211,18 @@ fn only_load_that_lasts_and_stands_out_splits_a_shard() {
 }
 
 #[test]
+fn a_load_that_is_spread_over_a_shard_for_each_node_splits_none() {
+    let (mut membership, mut growth) = (founded(40, 1, 40), Growth::default());
+    elect(&mut membership);
+    let load = Load { bytes: 500 << 20, operations: 100_000 };
+    let end = *membership.shard(ShardId(1)).unwrap().hashes.end();
+    (0..5).for_each(|_| growth.note(ShardId(1), end, load, Some(LIMITS)));
+    assert_eq!(growth.next_split(&membership, LIMITS), None, "the others have not yet reported");
+    (0..5).for_each(|_| report(&mut growth, &membership, |_| load));
+    assert_eq!(growth.next_split(&membership, LIMITS), None);
+}
+
+#[test]
 fn heavy_shards_get_nodes_of_their_own() {
     let (mut membership, mut growth) = (founded(12, 1, 24), Growth::default());
     let heavy = [ShardId(1), ShardId(13)];
