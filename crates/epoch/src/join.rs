@@ -23,7 +23,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::{Sequencer, ask};
 use crate::steward::Steward;
-use crate::{Cluster, Config, Refusal, admin, resume};
+use crate::{Cluster, Config, NodeId, Refusal, admin, resume};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
 const ARCHIVE_READERS: usize = 2;
@@ -157,9 +157,24 @@ impl Boot {
 
     fn serve(&self, id: u64, node: Arc<Node>) -> Cluster {
         self.registry.set_admitted();
+        self.warn_if_unwitnessed(&node);
         self.host.spawn(fetch::fill_gaps(node.clone()));
         let steward = Steward::start(node.clone(), self.registry.clone(), self.replicas.clone());
         self.cluster.get_or_init(|| Cluster::new(id, node, steward)).clone()
+    }
+
+    /// The node that a cluster grew from must go on naming another, for as long as a disk from
+    /// before the growth may exist. By the time that one is put back, nothing can notice.
+    fn warn_if_unwitnessed(&self, node: &Node) {
+        let membership = node.membership.current.load();
+        let has_grown = membership.founders() == 1 && membership.nodes().len() > 1;
+        let names_another = self.registry.seeds().iter().any(|seed| seed != self.host.address());
+        if has_grown && node.id == NodeId(1) && !names_another {
+            tracing::error!(
+                "the cluster grew from this node, but its --join names no other; put the second \
+                 node back in it, or a disk from before the growth could start a second history"
+            );
+        }
     }
 
     fn on_fetch_frames(
