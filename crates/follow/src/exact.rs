@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use tributary_schema::{
     Aggregate, AggregateFunction, Attribute, Catalog, Collation, Query, Rel, Upstream,
 };
-use tributary_value::{Comparison, Expr, Function, PatternOp, TextOp, Type, Value};
+use tributary_value::{Comparison, Expr, Function, JsonOp, PatternOp, TextOp, Type, Value};
 
 use crate::holding::{Holding, limitation, stored_type};
 
@@ -266,6 +266,10 @@ impl<'a> Tracer<'a> {
         use TextOp::{Capitalize, Length, Lower, OctetLength, Position, Upper};
         if matches!(function, Function::Greatest | Function::Least) {
             return self.ordered(args);
+        }
+        if let (Function::Json(JsonOp::From(Type::Name)), [label]) = (function, args) {
+            // In JSON an enum is the string of its label.
+            return Ok(Trace { column: None, ..self.expr(label)?.group()? });
         }
         let trace = self.operands(args)?;
         match function {

@@ -12,7 +12,6 @@ const PRINTABLE: &[&str] = &[
     "cidr",
     "citext",
     "hstore",
-    "inet",
     "int4range",
     "int8range",
     "ltree",

@@ -228,6 +228,8 @@ fn type_record(ty: Type) -> Record {
         Int2 | Int4 | Int8 | Oid | Reg(_) | Float4 | Float8 | Numeric => "N",
         Void => "P",
         Text | Varchar | Bpchar | Name => "S",
+        Enum(_) => "E",
+        Inet => "I",
         Interval => "T",
         Unknown => "X",
         Char => "Z",
@@ -235,7 +237,9 @@ fn type_record(ty: Type) -> Record {
     };
     let input = match (category, ty) {
         (_, Array(_)) => "array_in".to_owned(),
-        ("D" | "P" | "T", _) | (_, Numeric | Uuid | Json | Jsonb) => format!("{}_in", ty.name()),
+        ("D" | "E" | "I" | "P" | "T", _) | (_, Numeric | Uuid | Json | Jsonb) => {
+            format!("{}_in", ty.name())
+        }
         _ => format!("{}in", ty.name()),
     };
     record! {

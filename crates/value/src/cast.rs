@@ -1,5 +1,6 @@
 //! Which casts exist, and what they do to a value.
 
+use crate::inet::Inet;
 use crate::resolve::Coercion;
 use crate::types::MODIFIER_BIAS;
 use crate::value::DAY;
@@ -125,6 +126,9 @@ fn convert(value: &Value, from: Type, to: Type) -> SqlResult<Value> {
         (Value::Padded(text), _) if to.is_string() => wire::parse(text.trim_end_matches(' '), to)?,
         (Value::Text(text), _) if from == Type::Jsonb && !to.is_string() => from_jsonb(text, to)?,
         (Value::Text(text) | Value::Padded(text), _) => wire::parse(text, to)?,
+        (Value::Bytes(bytes), Type::Text | Type::Varchar | Type::Bpchar) if from == Type::Inet => {
+            wire::parse(&Inet::held(bytes).map(Inet::with_prefix).unwrap_or_default(), to)?
+        }
         (Value::Bool(value), Type::Int4) => Value::Int((*value).into()),
         (Value::Bool(value), Type::Text | Type::Varchar | Type::Bpchar) => {
             wire::parse(&value.to_string(), to)?

@@ -8,10 +8,12 @@
 mod ambient;
 mod cast;
 mod datetime;
+mod enumeration;
 mod error;
 mod eval;
 mod expr;
 mod function;
+mod inet;
 mod json;
 pub mod key;
 pub mod meter;
@@ -25,10 +27,11 @@ pub mod wire;
 
 pub use ambient::{Ambient, AmbientCall, CatalogCall};
 pub use datetime::zone::{Zone, ZoneOp};
+pub use enumeration::Enum;
 pub use error::{SqlError, SqlResult, SqlState};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
-pub use function::{Function, MathOp, PatternOp, TextOp};
+pub use function::{Function, JsonOp, MathOp, PatternOp, TextOp};
 pub use meter::Meter;
 pub use numeric::Numeric;
 pub use sum::Sum;

@@ -14,6 +14,9 @@ pub enum Named {
     Schema,
 }
 
+/// Where the oids of enums and of their arrays start.
+const ENUM_OIDS: u32 = 2_000_000_000;
+
 struct Facts {
     oid: u32,
     name: &'static str,
@@ -22,7 +25,8 @@ struct Facts {
 }
 
 macro_rules! types {
-    ($($(#[$doc:meta])* $ty:ident: $oid:literal, $array:literal, $name:literal, $sql:literal, $size:literal;)*) => {
+    // Stored catalogs number the variants, so those that came later go last.
+    ($($(#[$doc:meta])* $ty:ident: $($fact:literal),*;)* => $($later:ident: $($more:literal),*;)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub enum Type {
             /// A string literal, `NULL` or a parameter, until its context gives it a type.
@@ -35,15 +39,27 @@ macro_rules! types {
             Reg(Named),
             /// The `smallint`s of an index in `pg_index`, numbered from 0.
             Int2Vector,
+            $($later,)*
+            /// By the id of its [definition](crate::Enum), which alone knows its name and labels.
+            Enum(u32),
         }
 
+        elements! { $($ty: $($fact),*;)* $($later: $($more),*;)* }
+    };
+}
+
+macro_rules! elements {
+    ($($ty:ident: $oid:literal, $array:literal, $name:literal, $sql:literal, $size:literal;)*) => {
         /// The types that an array can hold.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-        pub enum Element { $($ty,)* }
+        pub enum Element { $($ty,)* Enum(u32) }
 
         impl From<Element> for Type {
             fn from(element: Element) -> Type {
-                match element { $(Element::$ty => Type::$ty,)* }
+                match element {
+                    $(Element::$ty => Type::$ty,)*
+                    Element::Enum(id) => Type::Enum(id),
+                }
             }
         }
 
@@ -55,6 +71,7 @@ macro_rules! types {
             pub fn array(self) -> Option<Type> {
                 match self {
                     $(Type::$ty => Some(Type::Array(Element::$ty)),)*
+                    Type::Enum(id) => Some(Type::Array(Element::Enum(id))),
                     Type::Unknown | Type::Void | Type::Array(_) => None,
                     Type::Reg(_) | Type::Int2Vector => None,
                 }
@@ -68,6 +85,8 @@ macro_rules! types {
                     Type::Reg(Named::Type) => (2206, "regtype", "regtype", 4),
                     Type::Reg(Named::Schema) => (4089, "regnamespace", "regnamespace", 4),
                     Type::Int2Vector => (22, "int2vector", "int2vector", -1),
+                    Type::Enum(id) => (ENUM_OIDS + 2 * id, "enum", "enum", 4),
+                    Type::Array(Element::Enum(id)) => (ENUM_OIDS + 2 * id + 1, "_enum", "enum[]", -1),
                     $(Type::$ty => ($oid, $name, $sql, $size),)*
                     $(Type::Array(Element::$ty) => ($array, concat!("_", $name), concat!($sql, "[]"), -1),)*
                 };
@@ -102,6 +121,8 @@ types! {
     Uuid: 2950, 2951, "uuid", "uuid", 16;
     Json: 114, 199, "json", "json", -1;
     Jsonb: 3802, 3807, "jsonb", "jsonb", -1;
+    =>
+    Inet: 869, 1041, "inet", "inet", -1;
 }
 
 /// What PostgreSQL adds to the modifiers of strings and numerics.
@@ -137,6 +158,11 @@ impl Type {
 
     pub fn element(self) -> Option<Type> {
         if let Type::Array(element) = self { Some(element.into()) } else { None }
+    }
+
+    /// The id of the enum that it is, or is an array of.
+    pub fn enum_id(self) -> Option<u32> {
+        if let Type::Enum(id) = self.element().unwrap_or(self) { Some(id) } else { None }
     }
 
     pub fn is_integer(self) -> bool {

@@ -35,6 +35,7 @@ fn values(ty: Type) -> BoxedStrategy<Value> {
             })
             .boxed(),
         Type::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
+        Type::Inet => parsed("(1[0-2]\\.0\\.[01]\\.[0-9]|[a-c]::[1-9])(/[1-2]?[1-9])?"),
         Type::Json | Type::Jsonb => parsed("\\[[1-9], \\{\"[ab]\":null\\}\\]"),
         Type::Char | Type::Void => parsed("[a-c]?"),
         Type::Array(element) => vec(values(element.into()), 0..3).prop_map(Value::array).boxed(),

@@ -5,7 +5,7 @@ use tributary_testkit::Postgres;
 use crate::run::{Cluster, check};
 use crate::script::{Role, Script, Step};
 
-fn step(role: Role, sql: &str, is_binary: bool) -> Step {
+pub fn step(role: Role, sql: &str, is_binary: bool) -> Step {
     Step { role, sql: sql.into(), args: Vec::new(), is_binary, node: 0, query: None }
 }
 
@@ -13,11 +13,11 @@ fn script(steps: Vec<Step>) -> Script {
     Script { seed: 0, nodes: 1, cache_memory: 64 << 20, steps }
 }
 
-fn change(sql: &str) -> Step {
+pub fn change(sql: &str) -> Step {
     step(Role::Change, sql, false)
 }
 
-fn read(sql: &str) -> Step {
+pub fn read(sql: &str) -> Step {
     step(Role::Read { is_ordered: sql.contains("ORDER BY") }, sql, false)
 }
 
@@ -30,7 +30,7 @@ fn caches(queries: &[&str]) -> Vec<Step> {
     steps.collect()
 }
 
-fn compare(steps: Vec<Step>) {
+pub fn compare(steps: Vec<Step>) {
     let (postgres, script) = (Postgres::start(), script(steps));
     if let Err(difference) = check(&script, postgres.port(), "corners") {
         let sql = &script.steps[difference.step].sql;
@@ -170,7 +170,7 @@ async fn what_would_differ_is_refused() {
 }
 
 /// Each query is read uncached, gets a cache, and is read again after each write.
-fn compare_through(setup: &str, queries: &[String], writes: &[String], is_ordered: bool) {
+pub fn compare_through(setup: &str, queries: &[String], writes: &[String], is_ordered: bool) {
     let reads = || queries.iter().map(|sql| step(Role::Read { is_ordered }, sql, false));
     let mut steps: Vec<Step> = [change(setup)].into_iter().chain(reads()).collect();
     steps.extend(caches(&queries.iter().map(String::as_str).collect::<Vec<_>>()));

@@ -7,6 +7,7 @@
 //! Each seed is one script of 40 queries. A script that fails is cut down to the statements that
 //! matter and printed. journal/query-tester.md says what is not generated, and why.
 
+mod apps;
 mod client;
 mod corners;
 mod cost;

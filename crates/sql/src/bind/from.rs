@@ -41,7 +41,9 @@ impl Binder<'_> {
         match ast::kind(node)? {
             N::RangeVar(name) => {
                 let Named { rel, scope } = self.stored(name).at(name.location)?;
-                Ok(Named { rel, scope: scope.aliased(name.alias.as_ref())? })
+                let is_renamed = name.alias.as_ref().is_some_and(|it| !it.colnames.is_empty());
+                let scope = scope.aliased(name.alias.as_ref())?.irregular_if(is_renamed);
+                Ok(Named { rel, scope })
             }
             N::RangeSubselect(derived) if derived.lateral => self.derived(derived),
             N::RangeSubselect(derived) => self.without(siblings, |binder| binder.derived(derived)),
@@ -158,7 +160,8 @@ impl Binder<'_> {
             [only] if !range.ordinality => Rel::Unnest { array: only.expr.clone() },
             _ => self.zip(&arrays, range.ordinality)?,
         };
-        Ok(Named { rel, scope: Scope::of_fields(name, fields).aliased(range.alias.as_ref())? })
+        let scope = Scope::of_fields(name, fields).irregular_if(rel.width() == 1);
+        Ok(Named { rel, scope: scope.aliased(range.alias.as_ref())? })
     }
 
     /// `pg_options_to_table`, which splits each `name=value` of an array.

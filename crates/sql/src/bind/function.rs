@@ -12,7 +12,7 @@ use super::scope::Clause;
 use super::select::direction;
 use super::subquery::{AGGREGATES, APPENDED, Appended};
 use super::types::{Typed, array_of, check_elements, check_equality, check_not_jsonb, check_order};
-use super::{Binder, check_list};
+use super::{Binder, check_list, json};
 use crate::ast::{self, Node, each, pg, required};
 use crate::error::{bail, refuse, unsupported};
 use crate::reference::{lift, referenced};
@@ -29,6 +29,14 @@ const AGGREGATES_HERE: &[&str] = &[
     "array_agg",
     "string_agg",
 ];
+
+/// How an aggregate is computed.
+pub(super) struct Plan {
+    pub function: Agg,
+    pub argument: Typed,
+    /// Over a row of one column, which is what `function` gives.
+    pub result: Typed,
+}
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &pg::FuncCall) -> SqlResult<Typed> {
@@ -52,13 +60,12 @@ impl Binder<'_> {
     /// Also whether it returns a set, in which case its expression is an array of its type.
     pub(super) fn call_or_set(&mut self, call: &pg::FuncCall) -> SqlResult<(Typed, bool)> {
         let name = ast::builtin_name(&call.funcname)?;
-        refuse(&[
-            (call.over.is_some(), "a window function"),
-            (call.agg_within_group, "WITHIN GROUP"),
-            (call.func_variadic, "VARIADIC"),
-        ])?;
-        if AGGREGATES_HERE.contains(&name) {
-            return Ok((self.aggregate(name, call)?, false));
+        if let Some(window) = &call.over {
+            return Ok((self.window(name, call, window)?, false));
+        }
+        refuse(&[(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
+        if AGGREGATES_HERE.contains(&name) || json::AGGREGATES.contains(&name) {
+            return Ok((self.aggregate(name, call, name == "count")?, false));
         }
         if call.agg_star
             || call.agg_distinct
@@ -82,6 +89,9 @@ impl Binder<'_> {
             }
             ("setval", [sequence, rest @ ..]) if matches!(rest.len(), 1 | 2) => {
                 Ok((self.set_value(sequence, rest)?, false))
+            }
+            (_, args) if json::OF_ROWS.contains(&name) => {
+                Ok((self.json_function(name, args)?, false))
             }
             (_, args) => {
                 let args = self.exprs(args)?;
@@ -148,9 +158,21 @@ impl Binder<'_> {
         Ok(Expr::Const(Value::Int(sequence.id.0.into())))
     }
 
-    fn aggregate(&mut self, name: &str, call: &pg::FuncCall) -> SqlResult<Typed> {
+    /// If it `takes_rows`, a row among its arguments stands for its JSON.
+    pub(super) fn aggregate(
+        &mut self,
+        name: &str,
+        call: &pg::FuncCall,
+        takes_rows: bool,
+    ) -> SqlResult<Typed> {
         let inner = Clause::row("the arguments of an aggregate");
-        let (aggregate, ty) = self.in_clause(inner, |binder| binder.aggregate_parts(name, call))?;
+        let (aggregate, result) = self.in_clause(inner, |binder| {
+            let plan = match json::AGGREGATES.contains(&name) {
+                true => binder.json_aggregate(name, call)?,
+                false => binder.plain_aggregate(name, call, takes_rows)?,
+            };
+            binder.aggregate_parts(plan, call)
+        })?;
         let keys = aggregate.order.iter().map(|key| &key.expr);
         let mut reaches = BTreeSet::new();
         for input in [&aggregate.argument].into_iter().chain(&aggregate.filter).chain(keys) {
@@ -169,7 +191,7 @@ impl Binder<'_> {
                 level.aggregates.len() - 1
             });
         check_list(level.aggregates.len())?;
-        Ok(Typed::new(Expr::Column(AGGREGATES + index), ty))
+        Ok(Typed::new(result.expr.map_columns(|_| AGGREGATES + index), result.ty))
     }
 
     /// Which rows `expr` reads, counted outwards from its own, also by way of its subqueries. An
@@ -192,8 +214,16 @@ impl Binder<'_> {
         }
     }
 
-    fn aggregate_parts(&mut self, name: &str, call: &pg::FuncCall) -> SqlResult<(Aggregate, Type)> {
-        let mut args = self.exprs(&call.args)?;
+    fn plain_aggregate(
+        &mut self,
+        name: &str,
+        call: &pg::FuncCall,
+        takes_rows: bool,
+    ) -> SqlResult<Plan> {
+        let mut args = match takes_rows {
+            true => self.aggregated_rows(call)?.into_iter().map(|arg| arg.value).collect(),
+            false => self.exprs(&call.args)?,
+        };
         if name == "count" && args.is_empty() {
             if !call.agg_star {
                 bail!(
@@ -204,11 +234,21 @@ impl Binder<'_> {
             args.push(Typed::new(Expr::Const(Value::Int(1)), Type::Int4));
         }
         let (function, argument_type, result) = overload(name, &args)?;
+        let argument = Typed::new(self.coerce(args.swap_remove(0), argument_type)?, argument_type);
+        Ok(Plan { function, argument, result: Typed::new(Expr::Column(0), result) })
+    }
+
+    fn aggregate_parts(
+        &mut self,
+        plan: Plan,
+        call: &pg::FuncCall,
+    ) -> SqlResult<(Aggregate, Typed)> {
+        let Plan { function, argument: Typed { expr: argument, ty: argument_type, .. }, result } =
+            plan;
         if call.agg_distinct {
             check_equality(argument_type)?;
             check_not_jsonb(argument_type, "an aggregate with DISTINCT")?;
         }
-        let argument = self.coerce(args.swap_remove(0), argument_type)?;
         let filter =
             call.agg_filter.as_deref().map(|node| self.boolean(node, "FILTER")).transpose()?;
         let mut order = Vec::new();

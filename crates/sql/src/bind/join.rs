@@ -80,6 +80,12 @@ impl Binder<'_> {
                 "the JOIN type must be INNER or LEFT for a LATERAL reference"
             );
         }
+        if matches!(kind, JoinType::JoinLeft | JoinType::JoinFull) {
+            right = self.padded(right);
+        }
+        if matches!(kind, JoinType::JoinRight | JoinType::JoinFull) {
+            left = self.padded(left);
+        }
         if kind == JoinType::JoinRight {
             left.scope = left.scope.offset(right.rel.width());
             std::mem::swap(&mut left.rel, &mut right.rel);
@@ -95,6 +101,21 @@ impl Binder<'_> {
         let clause = Clause::row("JOIN conditions");
         let (rel, scope) = self.without(siblings, |binder| binder.within(scope, clause, bind))?;
         checked(Named { rel, scope: scope.aliased(join.alias.as_ref())? })
+    }
+
+    /// A side of an outer join, which may have nulls in place of a row.
+    fn padded(&self, Named { mut rel, mut scope }: Named) -> Named {
+        let (width, mut is_marked) = (rel.width(), false);
+        for whole in scope.items.iter_mut().map(|item| &mut item.whole) {
+            if self.marks_padding && !whole.is_padded && whole.witness.is_none() {
+                (whole.witness, is_marked) = (Some(width), true);
+            }
+            whole.is_padded = true;
+        }
+        if is_marked {
+            rel = build::project(rel, [build::columns(0..width), vec![Expr::TRUE]].concat());
+        }
+        Named { rel, scope }
     }
 
     /// The joined scope, with the columns of `USING` or `NATURAL` merged, and their equality.

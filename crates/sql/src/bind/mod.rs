@@ -11,6 +11,7 @@ mod from;
 mod function;
 mod group;
 mod join;
+mod json;
 mod mutation;
 mod operator;
 mod scope;
@@ -19,6 +20,7 @@ mod set;
 mod subquery;
 mod types;
 mod utility;
+mod window;
 mod zone;
 
 use std::collections::BTreeSet;
@@ -96,6 +98,9 @@ pub(crate) struct Binder<'a> {
     zone_use: ZoneUse,
     /// Whether the statement is a `SELECT`.
     selects: bool,
+    /// Whether outer joins mark the rows that they did not pad. It starts false, so that only a
+    /// statement that needs the marks pays for them.
+    marks_padding: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -113,6 +118,7 @@ impl<'a> Binder<'a> {
             zone: None,
             zone_use: ZoneUse::default(),
             selects: false,
+            marks_padding: false,
         }
     }
 

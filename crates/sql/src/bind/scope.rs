@@ -7,8 +7,8 @@ use super::Binder;
 use super::subquery::Appended;
 use super::types::Typed;
 use crate::ast::{self, pg};
-use crate::error::{bail, error, unsupported};
-use crate::reference::lift;
+use crate::error::{bail, error, refuse, unsupported};
+use crate::reference::{lift, reference};
 
 #[derive(Clone, Debug)]
 pub(super) struct Output {
@@ -47,6 +47,24 @@ pub(super) struct Item {
     pub columns: Vec<Output>,
     /// A table's primary key, which determines all its columns.
     pub key: Option<Vec<usize>>,
+    pub whole: Whole,
+}
+
+/// What it takes to use an item's whole row as a value.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Whole {
+    /// Whether an outer join may pad it. It is then null, which differs from a row of nulls.
+    pub is_padded: bool,
+    /// A column that is null only if it is padded.
+    pub witness: Option<usize>,
+    /// Whether PostgreSQL would take it for something other than its columns by these names.
+    pub is_irregular: bool,
+}
+
+pub(super) struct WholeRow {
+    pub columns: Vec<Output>,
+    /// The row is null if this is.
+    pub witness: Option<Expr>,
 }
 
 /// The names of one row. Their expressions are over that row.
@@ -59,7 +77,12 @@ pub(super) struct Scope {
 
 impl Scope {
     fn of_columns(name: &str, columns: Vec<Output>) -> Scope {
-        let item = Item { name: name.to_owned(), columns: columns.clone(), key: None };
+        let item = Item {
+            name: name.to_owned(),
+            columns: columns.clone(),
+            key: None,
+            whole: Whole::default(),
+        };
         Scope { items: vec![item], columns }
     }
 
@@ -80,6 +103,8 @@ impl Scope {
         let columns = table.visible_columns().map(|(i, column)| Output::column(i, column.field()));
         let mut scope = Scope::of_columns(name, columns.collect());
         scope.items[0].key = Some(table.declared_key().unwrap_or(&table.key).to_vec());
+        scope.items[0].whole.witness =
+            table.key.iter().copied().find(|at| table.columns[*at].not_null);
         scope
     }
 
@@ -97,10 +122,18 @@ impl Scope {
         for (column, name) in self.columns.iter_mut().zip(names) {
             column.name = name.to_owned();
         }
-        let key = if let [only] = &mut self.items[..] { only.key.take() } else { None };
+        let (key, whole) = match &mut self.items[..] {
+            [only] => (only.key.take(), only.whole),
+            _ => Default::default(),
+        };
         let mut scope = Scope::of_columns(&alias.aliasname, self.columns);
-        scope.items[0].key = key;
+        (scope.items[0].key, scope.items[0].whole) = (key, whole);
         Ok(scope)
+    }
+
+    pub fn irregular_if(mut self, is_irregular: bool) -> Scope {
+        self.items.iter_mut().for_each(|item| item.whole.is_irregular |= is_irregular);
+        self
     }
 
     /// The same names, once `offset` other columns come first.
@@ -114,6 +147,7 @@ impl Scope {
             });
         }
         self.items.iter_mut().flat_map(|item| &mut item.key).flatten().for_each(|i| *i += offset);
+        self.items.iter_mut().flat_map(|item| &mut item.whole.witness).for_each(|i| *i += offset);
         self
     }
 
@@ -164,6 +198,8 @@ pub(super) struct Level {
     pub hidden: bool,
     pub appended: Vec<Appended>,
     pub aggregates: Vec<Aggregate>,
+    /// Which of `appended` is `count(*) OVER ()`.
+    pub total: Option<usize>,
 }
 
 pub(super) fn find<'a>(columns: &'a [Output], name: &str) -> SqlResult<Option<&'a Output>> {
@@ -190,7 +226,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<(T, Scope)> {
         let (appended, aggregates) = Default::default();
-        self.levels.push(Level { scope, clause, hidden: false, appended, aggregates });
+        self.levels.push(Level { scope, clause, hidden: false, appended, aggregates, total: None });
         let bound = bind(self);
         let level = self.levels.pop().expect("levels are pushed and popped in pairs");
         Ok((bound?, level.scope))
@@ -254,6 +290,37 @@ impl Binder<'_> {
             bail!(NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
         }
         Err(missing_column(name, &format!("\"{name}\"")))
+    }
+
+    /// The row that `path`, or `path.*`, stands for, unless it is a column.
+    pub(super) fn whole_row(
+        &mut self,
+        path: &[&str],
+        is_star: bool,
+    ) -> SqlResult<Option<WholeRow>> {
+        let is_column = |name: &str| {
+            self.scopes().any(|(_, scope)| scope.columns.iter().any(|column| column.name == name))
+        };
+        let is_item = matches!(path, [name] if !is_column(name) && self.item(path).is_ok());
+        if path.is_empty() || !(is_star || is_item) {
+            return Ok(None);
+        }
+        let (reach, item) = self.item(path)?;
+        let Whole { is_padded, witness, is_irregular } = item.whole;
+        refuse(&[
+            (
+                is_irregular,
+                "the whole row of a function, or of a table whose columns have aliases,",
+            ),
+            // It would have to follow the table's columns as they change.
+            (item.key.is_some() && self.params.is_none(), "a table's whole row in a definition"),
+        ])?;
+        if is_padded && witness.is_none() {
+            self.marks_padding = true;
+            return unsupported("the whole row of a subquery in an outer join, here,");
+        }
+        let witness = witness.filter(|_| is_padded).map(|column| reference(reach, column));
+        Ok(Some(WholeRow { columns: self.star(path)?, witness }))
     }
 
     /// What `*` or `qualifier.*` stands for.

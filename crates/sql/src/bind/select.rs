@@ -98,6 +98,23 @@ pub(crate) fn direction(by: &pg::SortBy) -> SqlResult<Direction> {
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
+        if self.marks_padding || !self.levels.is_empty() || !self.ctes.is_empty() {
+            return self.select_once(select);
+        }
+        // Joins are bound before the expressions that turn out to need their marks.
+        let (params, mentions) = (self.params.clone(), self.mentions.len());
+        match self.select_once(select) {
+            Err(_) if self.marks_padding => {
+                self.params = params;
+                self.mentions.truncate(mentions);
+                self.ctes.clear();
+                self.select_once(select)
+            }
+            bound => bound,
+        }
+    }
+
+    fn select_once(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
         refuse(&[
             (select.into_clause.is_some(), "SELECT INTO"),
             (!select.window_clause.is_empty(), "WINDOW"),
@@ -212,6 +229,12 @@ impl Binder<'_> {
         if let Some(having) = tail.having.take() {
             self.place_filter(&mut stage, having)?;
         }
+        let has_window = self.level().total.is_some();
+        refuse(&[(
+            has_window && !select.locking_clause.is_empty(),
+            "FOR UPDATE with a window function",
+        )])?;
+        self.count_window(&stage.rel)?;
         self.finish(stage, tail, select)
     }
 
@@ -351,6 +374,7 @@ impl Binder<'_> {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
             }
             if let Some(index) = column.checked_sub(super::subquery::APPENDED) {
+                refuse(&[(level.total == Some(index), "a window function in GROUP BY")])?;
                 let mut columns =
                     crate::reference::correlated_columns(&level.appended[index].query);
                 columns.sort_unstable();

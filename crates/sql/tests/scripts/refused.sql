@@ -34,8 +34,8 @@ SELECT unnest(c) + 1, generate_series(1, 2) FROM t
 --> 0A000: a set-returning function within an expression, beside another is not supported
 SELECT 'a' COLLATE "de_DE"
 --> 0A000: the collation "de_DE" is not supported
-SELECT '10.0.0.1'::inet
---> 0A000: the type inet is not supported (at 20)
+SELECT '10.0.0.1'::cidr
+--> 0A000: the type cidr is not supported (at 20)
 SELECT xmlconcat('<a/>')
 --> 0A000: XML is not supported
 SELECT CASE random() WHEN 1 THEN 1 WHEN 2 THEN 2 END

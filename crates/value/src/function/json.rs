@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{check_size, mistyped};
 use crate::json::{self, Json};
-use crate::{SqlError, SqlResult, Type, Value, wire};
+use crate::{SqlError, SqlResult, Type, Value, meter, wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JsonOp {
@@ -32,6 +32,18 @@ pub enum JsonOp {
     TrimScale,
     /// A `jsonb` scalar as an array of one element, which is how a subscript sees it.
     Subscriptable,
+    /// `row_to_json`, of an array of names and a `json` for each.
+    BuildRow,
+    /// `json_agg`, of an array. PostgreSQL starts a line for each row or array in it.
+    List {
+        of: Type,
+        on_lines: bool,
+    },
+    /// A scalar `json` key and a `json` value as part of an object, or null if the key is null. It
+    /// does not fail, since the row may be one that a `FILTER` leaves out.
+    Member,
+    /// `json_object_agg`, of an array of members.
+    Object,
 }
 
 use JsonOp::*;
@@ -40,7 +52,11 @@ impl JsonOp {
     pub(super) fn call(self, args: &[Value]) -> SqlResult<Value> {
         Ok(match (self, args) {
             (BuildObject | BuildArray, _) => self.build(args)?.into(),
+            (BuildRow, [Value::Array(names), values @ ..]) => row(names, values)?.into(),
+            (Member, [key, value]) => key.as_str().map(|key| member(key, text_of(value))).into(),
             _ if args.iter().any(Value::is_null) => Value::Null,
+            (List { of, on_lines }, [Value::Array(all)]) => list(all, of, on_lines)?.into(),
+            (Object, [Value::Array(members)]) => object(members)?.into(),
             (From(ty), [value]) => to_json(value, ty).into(),
             (Get, [Value::Text(document), step]) => get(document, step)?.into(),
             (GetText, [Value::Text(document), step]) => {
@@ -89,7 +105,7 @@ impl JsonOp {
     }
 
     fn build(self, args: &[Value]) -> SqlResult<String> {
-        let texts: Vec<_> = args.iter().map(|arg| arg.as_str().unwrap_or("null")).collect();
+        let texts: Vec<_> = args.iter().map(text_of).collect();
         check_size(texts.iter().map(|text| text.len()).sum())?;
         if self == BuildArray {
             return Ok(format!("[{}]", texts.join(", ")));
@@ -99,11 +115,48 @@ impl JsonOp {
                 "arguments must be pairs of a key, which is not null, and a value",
             ));
         }
-        let key = |key: &str| if key.starts_with('"') { key.to_owned() } else { json::quote(key) };
-        let members: Vec<_> =
-            texts.chunks(2).map(|pair| format!("{} : {}", key(pair[0]), pair[1])).collect();
+        let members: Vec<_> = texts.chunks(2).map(|pair| member(pair[0], pair[1])).collect();
         Ok(format!("{{{}}}", members.join(", ")))
     }
+}
+
+fn text_of(json: &Value) -> &str {
+    json.as_str().unwrap_or("null")
+}
+
+fn member(key: &str, value: &str) -> String {
+    let key = if key.starts_with('"') { key.to_owned() } else { json::quote(key) };
+    format!("{key} : {value}")
+}
+
+fn row(names: &[Value], values: &[Value]) -> SqlResult<String> {
+    let mut out = String::from("{");
+    for (name, value) in names.iter().zip(values) {
+        let comma = if out.len() > 1 { "," } else { "" };
+        out.extend([comma, &json::quote(text_of(name)), ":", text_of(value)]);
+        check_size(out.len())?;
+    }
+    Ok(out + "}")
+}
+
+fn list(elements: &[Value], ty: Type, on_lines: bool) -> SqlResult<String> {
+    let mut out = String::from("[");
+    for (at, element) in elements.iter().enumerate() {
+        if at > 0 {
+            out.push_str(if on_lines && !element.is_null() { ", \n " } else { ", " });
+        }
+        out.push_str(&to_json(element, ty));
+        check_size(out.len())?;
+        meter::spend(50)?;
+    }
+    Ok(out + "]")
+}
+
+fn object(members: &[Value]) -> SqlResult<String> {
+    let members = members.iter().map(Value::as_str).collect::<Option<Vec<_>>>();
+    let members =
+        members.ok_or_else(|| SqlError::invalid_parameter("field name must not be null"))?;
+    Ok(format!("{{ {} }}", members.join(", ")))
 }
 
 fn get<'a>(mut document: &'a str, step: &Value) -> SqlResult<Option<&'a str>> {

@@ -21,6 +21,7 @@ pub use self::pattern::PatternOp;
 pub use self::template::TemplateOp;
 pub use self::text::TextOp;
 pub use self::time::TimeOp;
+use crate::inet::InetOp;
 use crate::meter::{self, check_size};
 use crate::{Ambient, AmbientCall, Expr, SqlError, SqlResult, Type, Value, wire};
 
@@ -54,6 +55,9 @@ pub enum Function {
     Attempt(MathOp, Type),
     /// A numeric's digits without its point, as a `bigint`, or null if they do not fit. Likewise.
     Units,
+    Inet(InetOp),
+    /// See [`Enum::cast`](crate::Enum::cast).
+    Enumerate,
 }
 
 impl Function {
@@ -62,12 +66,12 @@ impl Function {
         match self {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => true,
             Function::Subscript | Function::Spelling => true,
-            Function::Attempt(..) | Function::Units => true,
+            Function::Attempt(..) | Function::Units | Function::Inet(_) => true,
             Function::Print(ty) => ty.element().is_none(),
             Function::Math(op, ty) => op.is_total(ty, args),
             Function::Text(op) => op.is_total(),
             Function::Pattern(op) => op.is_total(args),
-            Function::Template(_) => false,
+            Function::Template(_) | Function::Enumerate => false,
             Function::Array(op) => op.is_total(),
             Function::Ambient(_) | Function::Time(_) | Function::Json(_) | Function::Zone(_) => {
                 false
@@ -103,9 +107,10 @@ impl Function {
             Function::Print(_) | Function::Array(_) => (100, 8),
             Function::Template(TemplateOp::Format) => (100, 4),
             Function::Template(TemplateOp::Timestamp) => (100, 600),
-            Function::Time(_) => (100, 8),
+            Function::Time(_) | Function::Inet(_) => (100, 8),
             Function::Zone(_) | Function::Ambient(_) => (500, 8),
             Function::Spelling => (0, 1),
+            Function::Enumerate => (50, 0),
         }
     }
 
@@ -150,6 +155,10 @@ impl Function {
             (Function::Text(op), _) => op.call(args),
             (Function::Pattern(op), _) => op.call(args),
             (Function::Time(op), _) => op.call(args),
+            (Function::Enumerate, [labels, Value::Text(name), Value::Array(values)]) => {
+                crate::enumeration::enumerate(labels, name, values)
+            }
+            (Function::Inet(op), _) => op.call(args),
             (Function::Zone(op), _) => op.call(args),
             _ => Err(mistyped(self)),
         }

@@ -7,6 +7,7 @@ mod catalog;
 use super::{Coercion, Signature};
 use crate::Type::*;
 use crate::function::{ArrayOp, JsonOp, MathOp, PatternOp, TemplateOp, TextOp, TimeOp};
+use crate::inet::InetOp;
 use crate::{AmbientCall, Comparison, Element, Expr, Function, Type, Value, ZoneOp};
 
 const TEXTS: Type = Array(Element::Text);
@@ -34,6 +35,7 @@ const COMPARABLE: &[Type] = &[
     Timestamptz,
     Interval,
     Uuid,
+    Inet,
 ];
 
 /// How to make an expression of the arguments.
@@ -126,7 +128,7 @@ macro_rules! recipes {
         }
     )*};
 }
-recipes!(TextOp => Text, PatternOp => Pattern, TimeOp => Time, ArrayOp => Array, JsonOp => Json, AmbientCall => Ambient);
+recipes!(TextOp => Text, PatternOp => Pattern, TimeOp => Time, ArrayOp => Array, JsonOp => Json, InetOp => Inet, AmbientCall => Ambient);
 
 /// The overloads of one name.
 struct Table<'a> {
@@ -145,6 +147,7 @@ pub fn operators(name: &str, args: &[Type]) -> Vec<Signature> {
         table.time_operators();
         table.array_operators();
         table.json_operators();
+        table.inet_operators();
     }
     table.found
 }
@@ -156,6 +159,7 @@ pub fn functions(name: &str, args: &[Type]) -> Vec<Signature> {
     table.time_functions();
     table.array_functions();
     table.json_functions();
+    table.inet_functions();
     table.session_functions();
     table.catalog_functions();
     table.found
@@ -201,7 +205,8 @@ impl Table<'_> {
     fn comparisons(&mut self, comparison: Comparison) {
         let equality = matches!(comparison, Comparison::Eq | Comparison::Ne);
         let array = self.array_types().map(|(array, _)| array).filter(|array| array.is_ordered());
-        let same = COMPARABLE.iter().copied().chain(array);
+        let enumeration = self.args.iter().copied().find(|ty| matches!(ty, Enum(_)));
+        let same = COMPARABLE.iter().copied().chain(array).chain(enumeration);
         if equality {
             self.add(self.name, &[Jsonb, Jsonb], Bool, Recipe::CompareJson(comparison));
         }
@@ -469,6 +474,9 @@ impl Table<'_> {
 
     fn json_functions(&mut self) {
         let given = self.given();
+        if let [array @ Array(_)] = *self.args {
+            self.add("array_to_json", &given, Json, JsonOp::From(array));
+        }
         for ty in [Json, Jsonb] {
             self.add(&format!("{ty}_typeof"), &[ty], Text, JsonOp::Kind);
             self.add(&format!("{ty}_array_length"), &[ty], Int4, JsonOp::ArrayLength);
@@ -492,6 +500,24 @@ impl Table<'_> {
                 );
             }
         }
+    }
+
+    fn inet_operators(&mut self) {
+        for (name, swapped, op) in
+            [("<<", ">>", InetOp::Inside), ("<<=", ">>=", InetOp::InsideOrSame)]
+        {
+            self.add(name, &[Inet, Inet], Bool, op);
+            self.add(swapped, &[Inet, Inet], Bool, Recipe::Swapped(Function::Inet(op)));
+        }
+        if self.args.contains(&Inet) {
+            self.add("&&", &[Inet, Inet], Bool, InetOp::Overlaps);
+        }
+    }
+
+    fn inet_functions(&mut self) {
+        self.add("host", &[Inet], Text, InetOp::Host);
+        self.add("family", &[Inet], Int4, InetOp::Family);
+        self.add("masklen", &[Inet], Int4, InetOp::PrefixLength);
     }
 
     fn session_functions(&mut self) {

@@ -4,6 +4,8 @@ use bigdecimal::RoundingMode;
 use bytes::Buf;
 
 use super::{Buffer, Format};
+use crate::enumeration::label_of;
+use crate::inet::Inet;
 use crate::value::DAY;
 use crate::{Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datetime};
 
@@ -32,6 +34,10 @@ pub fn write(out: &mut impl Buffer, value: &Value, ty: Type) {
             }
             out.put_slice(text.as_bytes());
         }
+        (Value::Bytes(bytes), Type::Inet) => {
+            out.put_slice(&Inet::held(bytes).map(Inet::to_binary).unwrap_or_default());
+        }
+        (Value::Bytes(bytes), Type::Enum(_)) => out.put_slice(label_of(bytes)),
         (Value::Bytes(bytes), _) => out.put_slice(bytes),
         (Value::Date(date), _) => out.put_i32(*date),
         (Value::Interval(interval), _) => {
@@ -98,6 +104,7 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         Type::Float8 => Value::float(f64::from_be_bytes(exact(bytes, ty)?)),
         Type::Numeric => Value::Numeric(read_numeric(bytes)?),
         Type::Bytea => Value::Bytes(bytes.into()),
+        Type::Inet => Inet::from_binary(bytes).ok_or_else(|| malformed(ty))?.to_value(),
         Type::Uuid => Value::Uuid(exact(bytes, ty)?),
         Type::Date => match i32::from_be_bytes(exact(bytes, ty)?) {
             date if datetime::is_infinite_date(date) => Value::Date(date),
@@ -124,7 +131,9 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
             super::utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(ty))?)?,
             ty,
         )?,
-        Type::Array(element) => crate::meter::evaluation(|| read_array(bytes, element.into()))?,
+        Type::Array(element) => {
+            crate::meter::evaluation(|| read_array(bytes, element.into(), element.into()))?
+        }
         _ => super::parse(super::utf8(bytes)?, ty)?,
     })
 }
@@ -153,7 +162,8 @@ fn read_numeric(mut bytes: &[u8]) -> SqlResult<Numeric> {
     number.round(scale.into(), RoundingMode::Down)
 }
 
-fn read_array(mut bytes: &[u8], ty: Type) -> SqlResult<Value> {
+/// Its elements must be of type `ty`, and are read as `read_as`.
+pub fn read_array(mut bytes: &[u8], ty: Type, read_as: Type) -> SqlResult<Value> {
     let word = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed(ty));
     let (dimensions, _has_nulls, oid) = (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
     if oid as u32 != ty.oid() {
@@ -173,7 +183,7 @@ fn read_array(mut bytes: &[u8], ty: Type) -> SqlResult<Value> {
     }
     let array = Value::try_array((0..count).map(|_| match word(&mut bytes)? {
         -1 => Ok(Value::Null),
-        length => read(bytes.split_off(..length as usize).ok_or_else(|| malformed(ty))?, ty),
+        length => read(bytes.split_off(..length as usize).ok_or_else(|| malformed(ty))?, read_as),
     }))?;
     if bytes.is_empty() { Ok(array) } else { Err(malformed(ty)) }
 }

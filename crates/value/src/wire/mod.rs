@@ -12,7 +12,7 @@ use bytes::BufMut;
 
 pub use self::parse::parse;
 pub use crate::cast::fit;
-use crate::{SqlError, SqlResult, SqlState, Type, Value, row};
+use crate::{Element, SqlError, SqlResult, SqlState, Type, Value, row};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Format {
@@ -89,6 +89,17 @@ pub fn read(bytes: &[u8], ty: Type, format: Format) -> SqlResult<Value> {
     match format {
         Format::Text => parse(utf8(bytes)?, ty),
         Format::Binary => binary::read(bytes, ty),
+    }
+}
+
+/// Reads an enum as a text, or an array of enums as an array of texts.
+pub(crate) fn read_labels(bytes: &[u8], ty: Type, format: Format) -> SqlResult<Value> {
+    match (ty.element(), format) {
+        (None, _) => read(bytes, Type::Text, format),
+        (Some(_), Format::Text) => read(bytes, Type::Array(Element::Text), format),
+        (Some(element), Format::Binary) => {
+            crate::meter::evaluation(|| binary::read_array(bytes, element, Type::Text))
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::num::IntErrorKind;
 
 use crate::datetime::text as datetime;
+use crate::inet::Inet;
 use crate::{SqlError, SqlResult, SqlState, Type, Value, cast, json, meter};
 
 const NAME_BYTES: usize = 63;
@@ -34,6 +35,8 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         }
         Type::Interval => Value::Interval(datetime::parse_interval(text)?),
         Type::Uuid => Value::Uuid(uuid(text).ok_or_else(invalid)?),
+        Type::Enum(_) => return Err(SqlError::unsupported("reading an enum here")),
+        Type::Inet => Inet::parse(text)?.to_value(),
         Type::Json | Type::Jsonb => json::parse(text, ty)?,
         Type::Array(element) => meter::evaluation(|| array(text, element.into()))?,
     })

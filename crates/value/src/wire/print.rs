@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use super::Buffer;
 use crate::datetime::text as datetime;
+use crate::enumeration::label_of;
+use crate::inet::Inet;
 use crate::{Type, Value};
 
 /// Null writes nothing.
@@ -17,6 +19,10 @@ pub fn write(out: &mut impl Buffer, value: &Value, ty: Type) {
         Value::Float(value) => out.put_slice(float(value.0, ty).as_bytes()),
         Value::Numeric(value) => out.put_slice(value.to_string().as_bytes()),
         Value::Text(text) | Value::Padded(text) => out.put_slice(text.as_bytes()),
+        Value::Bytes(bytes) if ty == Type::Inet => {
+            out.put_slice(Inet::held(bytes).map(Inet::printed).unwrap_or_default().as_bytes());
+        }
+        Value::Bytes(bytes) if matches!(ty, Type::Enum(_)) => out.put_slice(label_of(bytes)),
         Value::Bytes(bytes) => {
             out.put_slice(b"\\x");
             write_hex(out, bytes);

@@ -39,6 +39,10 @@ pub const SAMPLES: &[(Type, &str)] = &[
         Type::Uuid,
         "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11|{00eebc999c0b4ef8bb6d6bb9bd380a11}|a0eebc99",
     ),
+    (
+        Type::Inet,
+        "10.1.2.3|10.0.0.0/8|10.1.2.3/8|10.1.0.0/15|9.255.0.1/32|0.0.0.0/0|::|::1|::1.2.3.4|::FFFF:1.2.3.4/100|1:0:0:2:0:0:0:3|1:0:2:3:4:5:6:7/64|0:0:1::1:0:0|1.2.3|1.2.3.4/33|1.2.3.256| 1.2.3.4|::g",
+    ),
     (Type::Json, DOCUMENTS),
     (Type::Jsonb, DOCUMENTS),
     (Type::Array(Element::Int4), "{}|{1}|{ 1, NULL ,7}|{1,}|{a}|1"),
@@ -47,9 +51,9 @@ pub const SAMPLES: &[(Type, &str)] = &[
 
 pub const PREFIX_OPERATORS: &str = "- + @ ~";
 pub const OPERATORS: &str =
-    "= <> < >= + - * / % ^ & | # << >> || ~~ !~~* ~ !~* ^@ @> <@ && -> ->> #> #>> ?";
+    "= <> < >= + - * / % ^ & | # << >> <<= >>= || ~~ !~~* ~ !~* ^@ @> <@ && -> ->> #> #>> ?";
 
-pub const UNARY: &str = "abs sign round trunc floor ceil sqrt exp ln log lower upper length octet_length btrim ltrim rtrim initcap reverse ascii chr md5 concat to_timestamp cardinality to_json to_jsonb json_typeof jsonb_typeof jsonb_array_length json_build_array jsonb_build_array";
+pub const UNARY: &str = "abs sign round trunc floor ceil sqrt exp ln log lower upper length octet_length btrim ltrim rtrim initcap reverse ascii chr md5 concat to_timestamp cardinality to_json to_jsonb array_to_json host family masklen json_typeof jsonb_typeof jsonb_array_length json_build_array jsonb_build_array";
 pub const BINARY: &str = "age mod round trunc substring btrim lpad strpos left right like_escape encode decode string_to_array array_length array_lower array_to_string array_cat array_append array_prepend array_remove array_position json_build_object";
 pub const TERNARY: &str = "substr translate replace rpad split_part make_date";
 

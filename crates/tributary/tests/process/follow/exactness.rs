@@ -79,9 +79,9 @@ async fn what_cannot_be_exact_goes_upstream() {
     succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
     let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
     let tables = "CREATE TYPE size AS ENUM ('small', 'large');
-        CREATE TABLE t (id int PRIMARY KEY, name text, code text COLLATE \"C\", s size, ip inet, at point,
+        CREATE TABLE t (id int PRIMARY KEY, name text, code text COLLATE \"C\", s size, ip inet, net cidr, at point,
             twice int GENERATED ALWAYS AS (id * 2) STORED);
-        INSERT INTO t VALUES (1, 'a', 'a', 'small', '10.0.0.1', '(1,1)'), (2, 'É', 'B', 'large', NULL, NULL), (3, 'B', 'é', NULL, NULL, NULL);
+        INSERT INTO t VALUES (1, 'a', 'a', 'small', '10.0.0.1', '10.0.0.0/8', '(1,1)'), (2, 'É', 'B', 'large', NULL, NULL, NULL), (3, 'B', 'é', NULL, NULL, NULL, NULL);
         CREATE TABLE heap (n int); INSERT INTO heap VALUES (1);
         CREATE TABLE secret (id int PRIMARY KEY); ALTER TABLE secret ENABLE ROW LEVEL SECURITY;
         CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY);
@@ -96,7 +96,9 @@ async fn what_cannot_be_exact_goes_upstream() {
         ("SELECT lower(name) FROM t WHERE id = 2", "case"),
         ("SELECT id FROM t WHERE name ILIKE 'é'", "case"),
         ("SELECT id FROM t ORDER BY s", "enum"),
-        ("SELECT ip::text FROM t WHERE id = 1", "inet"),
+        ("SELECT net::text FROM t WHERE id = 1", "cidr"),
+        ("SELECT json_agg(net) FROM t WHERE id = 1", "cidr"),
+        ("SELECT row_to_json(t) FROM t WHERE id = 1", "cidr"),
         ("SELECT at FROM t WHERE id = 1", "point"),
         ("SELECT count(*) FROM t WHERE at IS NULL", "point"),
         ("SELECT twice FROM t WHERE id = 1", "generated"),
@@ -108,7 +110,11 @@ async fn what_cannot_be_exact_goes_upstream() {
         ("SELECT count(*) FROM v", "view"),
     ];
     let cached = [
-        "SELECT name, ip, s FROM t ORDER BY code",
+        "SELECT name, ip, net, s FROM t ORDER BY code",
+        "SELECT ip::text FROM t WHERE ip << '10.0.0.0/8' ORDER BY ip",
+        "SELECT json_agg(r) FROM (SELECT id, name, s, ip FROM t ORDER BY id) r",
+        "SELECT jsonb_object_agg(name, s) FROM t",
+        "SELECT id, s, count(*) OVER () FROM t ORDER BY id LIMIT 2",
         "SELECT id FROM t WHERE name = 'É'",
         "SELECT id FROM t WHERE name LIKE 'B%'",
     ];
