@@ -17,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::TableId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::format::{Definitions, first};
+use crate::format::{Definitions, first, second};
 
 const MAGIC: &[u8; 17] = b"tributary backup\n";
 /// See [`crate::format`]. The first format went by the version of the program that wrote it.
-const FORMAT: &str = "2";
+const FORMAT: &str = "3";
+const SECOND_FORMAT: &str = "2";
 const FIRST_FORMAT: &str = "0.1.0";
 
 /// All of a backup but its rows.
@@ -161,6 +162,10 @@ impl<R: Read> Reader<R> {
         records.offset = MAGIC.len() as u64;
         let manifest = match &*records.next::<String>()? {
             FORMAT => records.next()?,
+            SECOND_FORMAT => {
+                let (id, cluster, epoch, contents): (_, _, _, second::Contents) = records.next()?;
+                Manifest { id, cluster, epoch, definitions: contents.into() }
+            }
             FIRST_FORMAT => {
                 let (id, cluster, epoch, contents): (_, _, _, first::Contents) = records.next()?;
                 Manifest { id, cluster, epoch, definitions: contents.into() }

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tributary_value::{Expr, Type, Value};
+use tributary_value::wire::{self, Format};
+use tributary_value::{Enum, Expr, SqlResult, Type, Value};
 
 use crate::{Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts, Upstream};
 
@@ -53,6 +54,7 @@ pub struct Catalog {
     pub rewritten: Map<TableId, u32>,
     /// The PostgreSQL that the tables are copies of, if they are not the cluster's own.
     pub upstream: Option<Arc<Upstream>>,
+    pub enums: Map<u32, Arc<Enum>>,
 }
 
 impl Default for Catalog {
@@ -74,6 +76,7 @@ impl Default for Catalog {
             leases: Default::default(),
             rewritten: Default::default(),
             upstream: None,
+            enums: Default::default(),
         }
     }
 }
@@ -95,6 +98,24 @@ impl Catalog {
 
     pub fn sequence_named(&self, name: &str) -> Option<&Arc<Sequence>> {
         self.sequences.values().find(|sequence| sequence.name == name)
+    }
+
+    pub fn enum_named(&self, name: &str) -> Option<&Arc<Enum>> {
+        self.enums.values().find(|it| it.name == name)
+    }
+
+    /// The enum that `ty` is, or is an array of.
+    pub fn enum_of(&self, ty: Type) -> Option<&Arc<Enum>> {
+        self.enums.get(&ty.enum_id()?)
+    }
+
+    /// [`wire::read`], for enums too.
+    #[inline]
+    pub fn read_value(&self, bytes: &[u8], ty: Type, format: Format) -> SqlResult<Value> {
+        match self.enum_of(ty) {
+            Some(definition) => definition.read(bytes, ty, format),
+            None => wire::read(bytes, ty, format),
+        }
     }
 
     /// The sequence of a `serial` or identity column.

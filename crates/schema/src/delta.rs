@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use tributary_value::Enum;
 
 use crate::map::Edits;
 use crate::{
@@ -31,6 +32,7 @@ pub struct Definitions {
     pub caches: Edits<CacheId, Arc<Cache>>,
     pub sequences: Edits<SequenceId, Arc<Sequence>>,
     pub views: Edits<String, Arc<View>>,
+    pub enums: Edits<u32, Arc<Enum>>,
     roles: Edits<String, Role>,
     declarations: Splice,
     /// The members that come or go.
@@ -71,6 +73,7 @@ impl Delta {
             leases,
             rewritten,
             upstream,
+            enums,
         } = new;
         let Texts { defaults, constraints, indexes } = texts;
         let definitions = Definitions {
@@ -79,6 +82,7 @@ impl Delta {
             caches: old.caches.edits(caches),
             sequences: old.sequences.edits(sequences),
             views: old.views.edits(views),
+            enums: old.enums.edits(enums),
             roles: old.roles.edits(roles),
             declarations: Splice::between(&old.declarations, declarations),
             unvalidated: old.unvalidated.symmetric_difference(unvalidated).cloned().collect(),
@@ -104,6 +108,7 @@ impl Delta {
         catalog.caches.edit(&changed.caches);
         catalog.sequences.edit(&changed.sequences);
         catalog.views.edit(&changed.views);
+        catalog.enums.edit(&changed.enums);
         catalog.roles.edit(&changed.roles);
         changed.declarations.apply(&mut catalog.declarations);
         toggle(&mut catalog.unvalidated, &changed.unvalidated);

@@ -3,6 +3,7 @@
 use tributary_schema::{Catalog, View};
 use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value};
 
+use crate::enums;
 use crate::names::{qualified, quoted};
 use crate::objects::{self, Kind, OWNER, PUBLIC, Relation, SCHEMAS, schema_oid};
 use crate::pg_catalog::UTF8;
@@ -29,9 +30,9 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
         },
         SerialSequence => serial_sequence(text(0), text(1), catalog)?.into(),
         FormatType if oid == 0 => "-".into(),
-        FormatType => {
-            type_of(oid).map_or("???".into(), |ty| ty.with_modifier(number(1) as i32)).into()
-        }
+        FormatType => type_of(oid, catalog)
+            .map_or("???".into(), |ty| enums::spelled(ty, number(1) as i32, catalog))
+            .into(),
         TableIsVisible => relation(oid, catalog)?.map(|relation| relation.is_visible()).into(),
         IndexDefinition => relation(oid, catalog)?
             .and_then(|index| index_definition(&index, number(1), flag(2)))
@@ -57,13 +58,13 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
     })
 }
 
-pub fn all_types() -> impl Iterator<Item = Type> {
+pub fn all_types(catalog: &Catalog) -> impl Iterator<Item = Type> {
     let named = [Named::Relation, Named::Type, Named::Schema].map(Type::Reg);
-    Type::ALL.iter().copied().chain(named).chain([Type::Int2Vector])
+    Type::ALL.iter().copied().chain(named).chain([Type::Int2Vector]).chain(enums::types(catalog))
 }
 
-fn type_of(oid: i64) -> Option<Type> {
-    all_types().find(|ty| i64::from(ty.oid()) == oid)
+fn type_of(oid: i64, catalog: &Catalog) -> Option<Type> {
+    all_types(catalog).find(|ty| i64::from(ty.oid()) == oid)
 }
 
 fn relation(oid: i64, catalog: &Catalog) -> SqlResult<Option<Relation<'_>>> {
@@ -86,9 +87,18 @@ fn type_named(text: &str) -> Option<Type> {
     })
 }
 
+fn enum_named(text: &str, catalog: &Catalog) -> Option<Type> {
+    let element = text.trim_end_matches("[]");
+    let (schema, name) = qualified(element).ok()?;
+    let found = catalog.enum_named(&name).filter(|_| schema.is_none_or(|it| it == PUBLIC))?;
+    if element == text { Some(found.ty()) } else { found.ty().array() }
+}
+
 fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>> {
     if named == Named::Type {
-        return Ok(type_named(text).map(|ty| ty.oid().into()));
+        return Ok(type_named(text)
+            .or_else(|| enum_named(text, catalog))
+            .map(|ty| ty.oid().into()));
     }
     let (schema, name) = qualified(text)?;
     if named == Named::Schema {
@@ -124,7 +134,7 @@ fn required(named: Named, text: &str, catalog: &Catalog) -> SqlResult<i64> {
 
 fn name_of(named: Named, oid: i64, catalog: &Catalog) -> SqlResult<Option<String>> {
     Ok(match named {
-        Named::Type => type_of(oid).map(|ty| ty.to_string()),
+        Named::Type => type_of(oid, catalog).map(|ty| enums::spelled(ty, -1, catalog)),
         Named::Schema => {
             SCHEMAS.iter().find(|known| known.1 == oid).map(|known| known.0.to_owned())
         }

@@ -3,6 +3,7 @@
 use tributary_schema::{Catalog, Field, Identity, Table};
 use tributary_value::Type;
 
+use crate::enums;
 use crate::functions::view_definition;
 use crate::objects::{Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS};
 use crate::record::{Record, record};
@@ -37,7 +38,9 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
         }
         ("tables", _) => vec![record! { table_type: "VIEW", is_insertable_into: "NO" }],
         ("views", Kind::View(view)) => vec![record! { view_definition: view_definition(view) }],
-        ("columns", _) => relation.attributes(catalog).into_iter().map(column).collect(),
+        ("columns", _) => {
+            relation.attributes(catalog).into_iter().map(|it| column(it, catalog)).collect()
+        }
         (_, Kind::Table(table, constraints)) => {
             constraints.iter().flat_map(|known| about_constraint(table, known, name)).collect()
         }
@@ -79,15 +82,21 @@ fn about_constraint(table: &Table, constraint: &Constraint, name: &str) -> Vec<R
     }
 }
 
-fn column(Attribute { number, field, not_null, default, identity }: Attribute) -> Record {
+fn column(
+    Attribute { number, field, not_null, default, identity }: Attribute,
+    catalog: &Catalog,
+) -> Record {
     let generation =
         identity.map(|identity| if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" });
-    let data_type =
-        if field.ty.element().is_some() { "ARRAY".into() } else { field.ty.to_string() };
+    let data_type = match field.ty {
+        Type::Array(_) => "ARRAY".into(),
+        Type::Enum(_) => "USER-DEFINED".into(),
+        ty => ty.to_string(),
+    };
     dimensions(&field).and(record! {
         column_name: field.name, ordinal_position: number, column_default: default,
         is_nullable: yes_or_no(!not_null), data_type: data_type, udt_catalog: DATABASE,
-        udt_schema: "pg_catalog", udt_name: field.ty.name(),
+        udt_schema: enums::schema(field.ty), udt_name: enums::name(field.ty, catalog),
         is_identity: yes_or_no(identity.is_some()), identity_generation: generation,
         is_generated: "NEVER",
     })

@@ -5,6 +5,7 @@
 //! rows and oids for it, and queries over them run like any other.
 
 mod dependencies;
+mod enums;
 mod functions;
 mod information_schema;
 mod names;

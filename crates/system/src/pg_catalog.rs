@@ -11,7 +11,7 @@ use crate::objects::{
     oid_of, schema_oid,
 };
 use crate::record::{Record, record};
-use crate::{DATABASE, USER, dependencies};
+use crate::{DATABASE, USER, dependencies, enums};
 
 const PG_CATALOG: i64 = SCHEMAS[0].1;
 const DEFAULT_COLLATION: i64 = 100;
@@ -36,7 +36,8 @@ pub fn records(name: &str, relations: &[Relation], catalog: &Catalog) -> Vec<Rec
     objoid: SCHEMAS[1].1, classoid: dependencies::PG_NAMESPACE, objsubid: 0_i64,
     description: "standard public schema",
 }],
-"pg_type" => all_types().map(type_record).collect(),
+"pg_type" => all_types(catalog).map(|ty| type_record(ty, catalog)).collect(),
+"pg_enum" => enums::labels(catalog),
 "pg_am" => METHODS.map(|(name, oid)| record! { oid: oid, amname: name, amtype: if name == "heap" { "t" } else { "i" } }).into(),
 "pg_opclass" => {
 let named = classes(catalog).into_iter().zip(DEFAULT_CLASS + 1..);
@@ -218,7 +219,7 @@ fn storage(ty: Type) -> &'static str {
     if ty.size() < 0 { "x" } else { "p" }
 }
 
-fn type_record(ty: Type) -> Record {
+fn type_record(ty: Type, catalog: &Catalog) -> Record {
     use Type::*;
     let oid = |ty: Option<Type>| ty.map_or(0, |ty| i64::from(ty.oid()));
     let category = match ty {
@@ -242,9 +243,14 @@ fn type_record(ty: Type) -> Record {
         }
         _ => format!("{}in", ty.name()),
     };
+    let kind = match ty {
+        Void | Unknown => "p",
+        Enum(_) => "e",
+        _ => "b",
+    };
     record! {
-        oid: oid(Some(ty)), typname: ty.name(), typnamespace: PG_CATALOG, typowner: OWNER,
-        typlen: i64::from(ty.size()), typtype: if matches!(ty, Void | Unknown) { "p" } else { "b" },
+        oid: oid(Some(ty)), typname: enums::name(ty, catalog), typowner: OWNER,
+        typnamespace: schema_oid(enums::schema(ty)), typlen: i64::from(ty.size()), typtype: kind,
         typcategory: category, typisdefined: true, typdelim: ",", typelem: oid(ty.element()),
         typarray: oid(ty.array()), typinput: input, typtypmod: -1_i64, typndims: 0_i64,
         typcollation: collation(ty), typstorage: storage(ty),

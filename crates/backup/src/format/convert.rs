@@ -28,6 +28,7 @@ impl Definitions {
             sequences: catalog.sequences.values().map(|sequence| Sequence::of(sequence)).collect(),
             drawn: drawn.iter().map(|(id, count)| (id.0, *count)).collect(),
             notes: Notes::of(catalog),
+            enums: catalog.enums.values().map(|it| Enum::of(it)).collect(),
         }
     }
 
@@ -48,6 +49,9 @@ impl Definitions {
         }
         for sequence in self.sequences.iter().cloned().map(Sequence::restored) {
             catalog.sequences.insert(sequence.id, Arc::new(sequence));
+        }
+        for Enum { id, name, labels } in self.enums.iter().cloned() {
+            catalog.enums.insert(id, Arc::new(tributary_value::Enum { id, name, labels }));
         }
         self.notes.clone().restore(&mut catalog);
         let mut catalog = tributary_sql::build_indexes(&catalog);
@@ -102,6 +106,13 @@ impl Table {
             indexes: Vec::new(),
             hidden,
         }
+    }
+}
+
+impl Enum {
+    fn of(definition: &tributary_value::Enum) -> Self {
+        let tributary_value::Enum { id, name, labels } = definition.clone();
+        Self { id, name, labels }
     }
 }
 

@@ -41,6 +41,7 @@ impl From<Contents> for Definitions {
             sequences: sequences.into_values().collect(),
             drawn,
             notes,
+            enums: Vec::new(),
         }
     }
 }

@@ -12,6 +12,7 @@
 mod convert;
 pub mod first;
 pub mod rows;
+pub mod second;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +33,7 @@ pub struct Definitions {
     /// For each sequence, at least as many numbers as it had given out.
     drawn: BTreeMap<Id, u64>,
     notes: Notes,
+    enums: Vec<Enum>,
 }
 
 impl Definitions {
@@ -105,6 +107,14 @@ struct Sequence {
     increment: i64,
     owner: Option<(Id, usize)>,
     identity: Option<Identity>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Enum {
+    id: Id,
+    name: String,
+    /// In order, each with the rank that its values hold.
+    labels: Vec<(i64, String)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

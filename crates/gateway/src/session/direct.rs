@@ -30,6 +30,7 @@ impl Session {
         if let Err(error) = &columns {
             self.fail(error.clone()).await;
         }
+        let catalog = self.catalog();
         let output = self.out.0.split();
         let mut answer = Answer { columns: columns?, ..Answer::default() };
         for message in messages(&output) {
@@ -38,8 +39,10 @@ impl Session {
                 b'C' => answer.tag = body.text()?.to_owned(),
                 b'D' => {
                     body.count()?;
-                    let row =
-                        answer.columns.iter().map(|field| body.value(field.ty, Format::Binary));
+                    let row = answer
+                        .columns
+                        .iter()
+                        .map(|field| body.value_in(&catalog, field.ty, Format::Binary));
                     answer.rows.push(row.collect::<SqlResult<_>>()?);
                 }
                 _ => {}

@@ -69,7 +69,9 @@ impl Step {
         let delta = Delta::between(old, new);
         let tables = changed_tables(&delta);
         let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.0);
-        let makes = tables.iter().map(|id| id.0).chain(sequences).any(|id| id > old.last_id);
+        let enums = delta.definitions.enums.iter().map(|(id, _)| *id);
+        let makes =
+            tables.iter().map(|id| id.0).chain(sequences).chain(enums).any(|id| id > old.last_id);
         Step { change, tables, ids: makes.then_some(old.last_id..=new.last_id) }
     }
 

@@ -1,5 +1,6 @@
 //! Reads what clients send, in place. Any bytes at all give a value or `08P01`, never a panic.
 
+use tributary_schema::Catalog;
 use tributary_value::wire::{self, Format};
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
@@ -80,6 +81,15 @@ impl<'a> Body<'a> {
         match self.int()? {
             -1 => Ok(Value::Null),
             length => wire::read(self.take(length as usize)?, ty, format),
+        }
+    }
+
+    /// Likewise, where it may be of an enum.
+    #[inline]
+    pub fn value_in(&mut self, catalog: &Catalog, ty: Type, format: Format) -> SqlResult<Value> {
+        match self.int()? {
+            -1 => Ok(Value::Null),
+            length => catalog.read_value(self.take(length as usize)?, ty, format),
         }
     }
 

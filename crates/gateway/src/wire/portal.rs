@@ -102,7 +102,7 @@ impl Portals {
                     let text = body.value(Type::Text, Format::Text)?;
                     text.as_str().map_or(Ok(Value::Null), |text| zone.parse(text, *ty))?
                 }
-                (_, format) => body.value(*ty, format)?,
+                (_, format) => body.value_in(&prepared.catalog, *ty, format)?,
             });
         }
         let columns = prepared.fields().len();

@@ -1,7 +1,8 @@
-//! The reads that ORMs and hand-written apps lean on: JSON of rows, a page with its total, and
-//! addresses. Each is compared uncached, cached, and after every write.
+//! The reads that ORMs and hand-written apps lean on: JSON of rows, a page with its total, addresses
+//! and enums. Each is compared uncached, cached, and after every write.
 
-use crate::corners::compare_through;
+use crate::corners::{change, compare, compare_through, read, step};
+use crate::script::{Role, Step};
 
 const BLOG: &str = r#"
     CREATE TABLE users (id int PRIMARY KEY, name text, "a ""b""" numeric, seen timestamptz, prefs jsonb);
@@ -101,4 +102,75 @@ fn addresses_are_keys_and_sort_by_network() {
         "UPDATE visits SET ip = '10.1.2.4' WHERE ip = '9.9.9.9'",
     ];
     compare_through(setup, &queries.map(String::from), &writes.map(String::from), true);
+}
+
+const MOODS: &str = r#"CREATE TYPE mood AS ENUM ('sad', 'so so', 'glad'); CREATE TYPE "Size" AS ENUM ('s', 'l');
+    CREATE TABLE days (id int PRIMARY KEY, m mood DEFAULT 'so so' CHECK (m <> 'sad' OR id > 0), past mood[], note text);
+    CREATE TABLE advice (m mood PRIMARY KEY, size "Size" UNIQUE); CREATE INDEX ON days (m);
+    INSERT INTO days VALUES (1, 'glad', '{sad,"so so"}', 'sad'), (2, 'sad', '{}', 'glad'), (3, DEFAULT, NULL, NULL), (4, NULL, '{NULL}', NULL);
+    INSERT INTO advice VALUES ('sad', 'l'), ('glad', 's')"#;
+
+/// Each system numbers its own types, so no result has an enum itself.
+#[test]
+fn enums_sort_as_they_were_declared() {
+    let queries = [
+        "SELECT id, m::text, past::text, to_json(days) FROM days ORDER BY days.m, id",
+        "SELECT id FROM days WHERE m > 'sad' ORDER BY m DESC, id LIMIT 2",
+        "SELECT id FROM days WHERE m IN ('sad', 'glad') OR 'so so' = ANY(past) ORDER BY id",
+        "SELECT min(m)::text, max(m) || '!', json_agg(DISTINCT m), array_agg(m ORDER BY m)::text FROM days",
+        "SELECT to_json(m), count(*) FROM days GROUP BY m ORDER BY m",
+        "SELECT id, to_json(size) FROM days JOIN advice USING (m) ORDER BY size, id",
+        "SELECT id, greatest(m, 'so so')::text, coalesce(m, 'sad') < 'glad'::mood FROM days ORDER BY id",
+        "SELECT id FROM days WHERE note::mood < m ORDER BY id",
+    ];
+    let writes = [
+        "ALTER TYPE mood ADD VALUE 'low' AFTER 'sad'",
+        "ALTER TYPE mood ADD VALUE 'awful' BEFORE 'sad'; ALTER TYPE mood ADD VALUE IF NOT EXISTS 'elated'",
+        "INSERT INTO days (id, m, note) VALUES (5, 'low', 'awful'), (6, 'awful', 'low'), (7, 'elated', 'elated')",
+        "UPDATE days SET m = note::mood WHERE id < 3; INSERT INTO advice VALUES ('low')",
+        "INSERT INTO days VALUES (8, 'angry')",
+        "INSERT INTO days VALUES (-1, 'sad')",
+        "INSERT INTO advice VALUES ('sad')",
+        "UPDATE days SET m = note",
+        "DELETE FROM days WHERE m = note",
+        "DELETE FROM advice WHERE m = size",
+        "ALTER TYPE mood ADD VALUE 'sad'",
+        "ALTER TYPE mood ADD VALUE 'x' BEFORE 'y'",
+        "CREATE TYPE mood AS ENUM ()",
+        "CREATE TYPE twice AS ENUM ('a', 'a')",
+        "DROP TYPE mood",
+        "ALTER TABLE days ADD next mood NOT NULL DEFAULT 'low'",
+    ];
+    compare_through(MOODS, &queries.map(String::from), &writes.map(String::from), true);
+}
+
+#[test]
+fn enums_are_parameters_and_are_in_the_catalogs() {
+    let by_mood = "SELECT id FROM days WHERE m = ANY($1) AND m >= $2 ORDER BY id";
+    let with =
+        |args: [&str; 2]| Step { args: args.map(|it| Some(it.into())).into(), ..read(by_mood) };
+    compare(vec![
+        change(MOODS),
+        with(["{sad,glad}", "so so"]),
+        step(Role::Manage, &format!("CREATE CACHE by_mood AS {by_mood}"), false),
+        with(["{sad,glad}", "sad"]),
+        change("ALTER TYPE mood ADD VALUE 'low' BEFORE 'so so'"),
+        change("UPDATE days SET m = 'low' WHERE id = 3"),
+        with(["{sad,low,glad}", "low"]),
+        step(Role::Explain, &format!("EXPLAIN {by_mood}"), false),
+        read("SELECT enumlabel, enumsortorder FROM pg_enum WHERE enumtypid = 'mood'::regtype ORDER BY 2"),
+        read(
+            "SELECT typname, typtype, typcategory, format_type(atttypid, atttypmod) FROM pg_attribute
+                JOIN pg_type t ON t.oid = atttypid WHERE attrelid IN ('days'::regclass, 'advice'::regclass)
+                AND attnum > 0 ORDER BY 1",
+        ),
+        read(
+            "SELECT data_type::text, udt_name::text FROM information_schema.columns
+                WHERE table_name = 'days' ORDER BY ordinal_position",
+        ),
+        change("BEGIN; CREATE TYPE gone AS ENUM ('a'); CREATE TABLE g (a gone); INSERT INTO g VALUES ('a'); ROLLBACK"),
+        change("DROP TYPE gone"),
+        change(r#"DROP TABLE advice; DROP TYPE IF EXISTS gone, "Size""#),
+        read("SELECT count(*) FROM pg_enum"),
+    ]);
 }

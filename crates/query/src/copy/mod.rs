@@ -13,7 +13,7 @@ pub use out::{CopyOut, Outlet};
 use split::{Record, Splitter, malformed};
 use tokio::time::{Duration, Instant};
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};
-use tributary_value::wire::{self, Format};
+use tributary_value::wire::Format;
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 
 use crate::ambient::{Ambience, Tape, clock};
@@ -199,7 +199,8 @@ impl CopyIn {
             if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text };
         let mut row = Row::with_capacity(fields.len());
         for (column, (bytes, field)) in record.fields().zip(fields).enumerate() {
-            let value = bytes.map_or(Ok(Value::Null), |bytes| wire::read(bytes, field.ty, format));
+            let value = bytes
+                .map_or(Ok(Value::Null), |bytes| self.catalog.read_value(bytes, field.ty, format));
             row.push(value.map_err(|error| Fault { column: Some(column), ..error.into() })?);
         }
         Ok(row)

@@ -82,7 +82,7 @@ impl Binder<'_> {
             let function = function.trim_start_matches("pg_catalog.");
             return Ok(Typed::new(Expr::Const(function.into()), Type::Name));
         }
-        let (ty, modifier) = type_named(name)?;
+        let (ty, modifier) = type_named(name, self.catalog)?;
         let expr = match (ast::kind(input)?, ty.element()) {
             // The cast is what gives the elements their type, even if there are none.
             (N::AArrayExpr(array), Some(element)) => {

@@ -1,9 +1,9 @@
 //! Typed expressions, the names of types, and coercions, which are also what types a parameter.
 
-use tributary_schema::{Column, Rel};
+use tributary_schema::{Catalog, Column, Rel};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::resolve::{self, Coercion, Signature};
-use tributary_value::{Expr, SqlResult, Type};
+use tributary_value::{Enum, Expr, SqlResult, Type};
 
 use super::Binder;
 use super::scope::Output;
@@ -29,27 +29,35 @@ impl Typed {
 }
 
 /// The type and its modifier.
-pub(crate) fn type_named(name: &pg::TypeName) -> SqlResult<(Type, i32)> {
+pub(crate) fn type_named(name: &pg::TypeName, catalog: &Catalog) -> SqlResult<(Type, i32)> {
     refuse(&[(name.setof, "SETOF"), (name.pct_type, "%TYPE")])?;
-    let text = ast::builtin_name(&name.names)?;
-    let ty = match Type::from_name(text) {
-        Some(ty) => ty,
-        // The catalogs give functions by name, and know none by oid.
-        None if text == "regproc" => Type::Name,
-        None if postgres::has(Kind::Type, text) => {
-            return unsupported(format_args!("the type {text}")).at(name.location);
-        }
-        None => {
-            return Err(error!(UNDEFINED_OBJECT, "type \"{text}\" does not exist"))
-                .at(name.location);
-        }
-    };
+    let ty = find_type(&name.names, catalog).at(name.location)?;
     let numbers = name.typmods.iter().map(|node| ast::word(node)?.parse().ok());
     let Some(numbers) = numbers.collect::<Option<Vec<i32>>>() else {
         bail!(SYNTAX_ERROR, "type modifiers must be simple constants");
     };
     let modifier = ty.modifier(&numbers).at(name.location)?;
     Ok((if name.array_bounds.is_empty() { ty } else { array_of(ty)? }, modifier))
+}
+
+/// A built-in type hides an enum of its name, unless that is qualified.
+fn find_type(names: &[Node], catalog: &Catalog) -> SqlResult<Type> {
+    let defined = |text: &str| match catalog.enum_named(text) {
+        Some(definition) => Ok(definition.ty()),
+        None => Err(error!(UNDEFINED_OBJECT, "type \"{text}\" does not exist")),
+    };
+    // In front of a PostgreSQL, `public` has types of which the catalog knows nothing.
+    if let (["public", text], None) = (&ast::names(names)[..], &catalog.upstream) {
+        return defined(text);
+    }
+    let text = ast::builtin_name(names)?;
+    match Type::from_name(text) {
+        Some(ty) => Ok(ty),
+        // The catalogs give functions by name, and know none by oid.
+        None if text == "regproc" => Ok(Type::Name),
+        None if postgres::has(Kind::Type, text) => unsupported(format_args!("the type {text}")),
+        None => defined(text),
+    }
 }
 
 pub(super) fn array_of(element: Type) -> SqlResult<Type> {
@@ -140,7 +148,27 @@ impl Binder<'_> {
         if value.ty == to && (modifier < 0 || modifier == value.modifier) {
             return Ok(value.expr);
         }
-        self.convert(value.expr, value.ty, (to, modifier), coercion)
+        let is_param = value.ty == Type::Unknown && matches!(value.expr, Expr::Param(_));
+        match self.catalog.enum_of(to) {
+            Some(definition) if !is_param && resolve::can_cast(value.ty, to, coercion) => {
+                self.enumerate(value, to, definition)
+            }
+            _ => self.convert(value.expr, value.ty, (to, modifier), coercion),
+        }
+    }
+
+    /// A string as an enum, or as an array of one.
+    fn enumerate(&mut self, value: Typed, to: Type, definition: &Enum) -> SqlResult<Expr> {
+        let text = if to.element().is_some() { array_of(Type::Text)? } else { Type::Text };
+        match self.cast(value, (text, -1), Coercion::Explicit)? {
+            Expr::Const(labels) => definition.value(&labels).map(Expr::Const),
+            // It would not learn of new labels.
+            _ if self.params.is_none() => unsupported("a cast to an enum in a definition"),
+            labels => {
+                self.charge(definition.labels.len())?;
+                Ok(definition.cast(labels))
+            }
+        }
     }
 
     pub(super) fn coerce(&mut self, value: Typed, to: Type) -> SqlResult<Expr> {

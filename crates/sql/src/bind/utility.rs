@@ -44,7 +44,8 @@ pub(super) fn prepare(
     prepare: &pg::PrepareStmt,
     catalog: &Catalog,
 ) -> SqlResult<Statement> {
-    let declared = each!(TypeName, prepare.argtypes).map(|name| Ok(Some(type_named(name)?.0)));
+    let declared =
+        each!(TypeName, prepare.argtypes).map(|name| Ok(Some(type_named(name, catalog)?.0)));
     let declared = declared.collect::<SqlResult<Vec<_>>>().map_err(|error| parsed.locate(error))?;
     let statement = parsed.after_as()?;
     bind(&statement, catalog, &declared)?;

@@ -208,7 +208,7 @@ impl Editor {
 
     /// Only to a type that holds every stored value as it is.
     fn retype(&mut self, id: TableId, index: usize, definition: &pg::ColumnDef) -> SqlResult<()> {
-        let (ty, modifier) = column_type(definition)?;
+        let (ty, modifier) = column_type(definition, &self.catalog)?;
         let table = self.table(id).clone();
         let (old, new) =
             (&table.columns[index], Column { ty, modifier, ..table.columns[index].clone() });

@@ -7,6 +7,7 @@
 mod alter;
 mod constraint;
 mod drop;
+mod enumeration;
 mod follow_up;
 mod index;
 mod lineage;
@@ -47,6 +48,8 @@ impl Ddl {
             N::IndexStmt(_) => "CREATE INDEX",
             N::ViewStmt(_) => "CREATE VIEW",
             N::CreateSeqStmt(_) => "CREATE SEQUENCE",
+            N::CreateEnumStmt(_) => "CREATE TYPE",
+            N::AlterEnumStmt(_) => "ALTER TYPE",
             N::AlterSeqStmt(_) => "ALTER SEQUENCE",
             N::AlterTableStmt(alter) if alter.objtype() == ObjectType::ObjectTable => "ALTER TABLE",
             N::RenameStmt(rename) => match (rename.rename_type(), rename.relation_type()) {
@@ -60,6 +63,7 @@ impl Ddl {
                 ObjectType::ObjectIndex => "DROP INDEX",
                 ObjectType::ObjectView => "DROP VIEW",
                 ObjectType::ObjectSequence => "DROP SEQUENCE",
+                ObjectType::ObjectType => "DROP TYPE",
                 _ => return None,
             },
             _ => return None,
@@ -114,6 +118,11 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
         }
         Syntax::Postgres(N::AlterTableStmt(alter)) => editor.alter_table(alter),
         Syntax::Postgres(N::RenameStmt(rename)) => editor.rename(rename),
+        Syntax::Postgres(N::CreateEnumStmt(create)) => editor.create_enum(create),
+        Syntax::Postgres(N::AlterEnumStmt(alter)) => editor.alter_enum(alter),
+        Syntax::Postgres(N::DropStmt(drop)) if drop.remove_type() == ObjectType::ObjectType => {
+            editor.drop_enums(drop)
+        }
         Syntax::Postgres(N::DropStmt(drop)) => editor.drop(drop),
         _ => unreachable!("`Ddl::new` admits only these"),
     };

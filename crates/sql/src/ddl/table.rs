@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pg_query::protobuf::{ConstrType, OnCommitAction};
-use tributary_schema::{Column, DefaultText, Identity, Table, TableId};
+use tributary_schema::{Catalog, Column, DefaultText, Identity, Table, TableId};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult, Type, Value};
 
 use super::constraint::{Written, check_options, key_columns};
@@ -144,7 +144,8 @@ impl Editor {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
         }
         let serial = serial_type(required(&definition.type_name)?);
-        let (ty, modifier) = serial.map_or_else(|| column_type(definition), |ty| Ok((ty, -1)))?;
+        let (ty, modifier) =
+            serial.map_or_else(|| column_type(definition, &self.catalog), |ty| Ok((ty, -1)))?;
         self.revise(id).columns.push(plain_column(name, ty, modifier));
         if serial.is_some() {
             self.generate(id, index, None, &[])?;
@@ -221,11 +222,11 @@ impl Editor {
     }
 }
 
-pub(super) fn column_type(definition: &pg::ColumnDef) -> SqlResult<(Type, i32)> {
+pub(super) fn column_type(definition: &pg::ColumnDef, catalog: &Catalog) -> SqlResult<(Type, i32)> {
     if let Some(collation) = &definition.coll_clause {
         check_collation(&collation.collname)?;
     }
-    let (ty, modifier) = type_named(required(&definition.type_name)?)?;
+    let (ty, modifier) = type_named(required(&definition.type_name)?, catalog)?;
     refuse(&[(matches!(ty, Type::Reg(_)), &format!("a column of type {ty}"))])?;
     if matches!(ty, Type::Unknown | Type::Void) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {ty}", definition.colname);
