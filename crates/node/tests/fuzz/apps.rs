@@ -91,7 +91,7 @@ fn addresses_are_keys_and_sort_by_network() {
         INSERT INTO visits VALUES ('10.1.2.3', '::1', '{10.0.0.1/8,::2}'), ('10.1.2.3/8', '9.0.0.1', NULL),
             ('10.0.0.0/16', NULL, '{}'), ('::ffff:1.2.3.4', '10.0.0.1', NULL), ('9.9.9.9', '9.0.0.1', NULL)";
     let queries = [
-        "SELECT *, ip::text, host(ip), to_json(visits) FROM visits ORDER BY ip",
+        "SELECT *, ip::text, host(ip), to_json(visits) FROM visits ORDER BY 1",
         "SELECT ip FROM visits WHERE via = '9.0.0.1' ORDER BY ip DESC LIMIT 1",
         "SELECT ip FROM visits WHERE ip IN ('10.1.2.3', '10.1.2.4') OR ip <<= '10.0.0.0/16' ORDER BY 1",
         "SELECT via, min(ip), max(ip) FROM visits WHERE ip > '9.9.9.9' GROUP BY via ORDER BY via",

@@ -111,7 +111,7 @@ async fn what_cannot_be_exact_goes_upstream() {
     ];
     let cached = [
         "SELECT name, ip, net, s FROM t ORDER BY code",
-        "SELECT ip::text FROM t WHERE ip << '10.0.0.0/8' ORDER BY ip",
+        "SELECT ip::text FROM t WHERE ip << '10.0.0.0/8' ORDER BY t.ip",
         "SELECT json_agg(r) FROM (SELECT id, name, s, ip FROM t ORDER BY id) r",
         "SELECT jsonb_object_agg(name, s) FROM t",
         "SELECT id, s, count(*) OVER () FROM t ORDER BY id LIMIT 2",
