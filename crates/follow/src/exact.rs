@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use tributary_schema::{
     Aggregate, AggregateFunction, Attribute, Catalog, Collation, Query, Rel, Upstream,
 };
-use tributary_value::{Comparison, Expr, Function, JsonOp, PatternOp, TextOp, Type, Value};
+use tributary_value::{Comparison, Expr, Function, PatternOp, TextOp, Type};
 
 use crate::holding::{Holding, limitation, stored_type};
 
@@ -19,8 +19,6 @@ use crate::holding::{Holding, limitation, stored_type};
 pub struct Admitted {
     /// For each column of the result that is a table's.
     pub origins: Vec<Option<Origin>>,
-    /// The parameters that stand for labels of an enum, with those that they may be.
-    pub labels: Vec<(usize, BTreeSet<String>)>,
 }
 
 /// A column as PostgreSQL describes it to a client.
@@ -55,9 +53,11 @@ pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) ->
 
 pub fn admit(query: &Query, catalog: &Catalog) -> Checked<Admitted> {
     let upstream = crate::upstream_of(catalog).map_err(|error| error.message)?;
-    let mut tracer =
-        Tracer { upstream, params: &query.params, rows: Vec::new(), labels: Vec::new() };
+    let mut tracer = Tracer { upstream, params: &query.params, rows: Vec::new() };
     let row = tracer.rel(&query.rel)?;
+    if query.columns.iter().any(|field| is_array_of_enum(field.ty)) {
+        return Err("it returns an array of an enum".into());
+    }
     let origins = row.iter().zip(&query.columns).map(|(trace, field)| {
         let Some((table, attribute)) = trace.column else { return Ok(None) };
         let (holding, is_itself) = (Holding::of(attribute), field.ty == stored_type(attribute));
@@ -69,7 +69,12 @@ pub fn admit(query: &Query, catalog: &Catalog) -> Checked<Admitted> {
         let is_itself = is_itself && (holding != Holding::Value || field.modifier == modifier);
         Ok(is_itself.then_some(Origin { table, number, ty, size, modifier, is_text_only }))
     });
-    Ok(Admitted { origins: origins.collect::<Checked<_>>()?, labels: tracer.labels })
+    Ok(Admitted { origins: origins.collect::<Checked<_>>()? })
+}
+
+/// Its oid upstream is not known here.
+pub fn is_array_of_enum(ty: Type) -> bool {
+    matches!(ty.element(), Some(Type::Enum(_)))
 }
 
 fn refusal(attribute: &Attribute) -> String {
@@ -109,12 +114,6 @@ impl Trace<'_> {
             _ => Ok(self),
         }
     }
-
-    /// Fails unless it can be told apart from others of its kind.
-    fn group(self) -> Checked<Self> {
-        let is_label = self.column.is_some_and(|(_, it)| Holding::of(it) == Holding::Label);
-        if is_label { Ok(self) } else { self.operand() }
-    }
 }
 
 struct Tracer<'a> {
@@ -122,7 +121,6 @@ struct Tracer<'a> {
     params: &'a [Type],
     /// The rows that an expression can see. The last is its own.
     rows: Vec<Vec<Trace<'a>>>,
-    labels: Vec<(usize, BTreeSet<String>)>,
 }
 
 impl<'a> Tracer<'a> {
@@ -158,7 +156,7 @@ impl<'a> Tracer<'a> {
                 columns.iter().map(|column| self.expr(column)).collect()
             }
             Rel::Aggregate { groups, aggregates, .. } => {
-                let groups = groups.iter().map(|group| self.expr(group)?.group());
+                let groups = groups.iter().map(|group| self.expr(group)?.operand());
                 let mut row = groups.collect::<Checked<Vec<_>>>()?;
                 for aggregate in aggregates {
                     row.push(self.aggregate(aggregate)?);
@@ -241,12 +239,8 @@ impl<'a> Tracer<'a> {
                 Some((_, it)) if Holding::of(it) == Holding::Nothing => Err(refusal(it)),
                 _ => Ok(Trace::default()),
             },
-            Expr::Compare(Eq | Ne, left, right) | Expr::Any(Eq | Ne, left, right) => {
-                let traces = [self.expr(left)?, self.expr(right)?];
-                if self.is_label_test(traces[0], right) || self.is_label_test(traces[1], left) {
-                    return Ok(Trace::default());
-                }
-                combine(traces).map(plain)
+            Expr::Compare(Eq | Ne, ..) | Expr::Any(Eq | Ne, ..) => {
+                self.operands(expr.children()).map(plain)
             }
             Expr::Compare(..) | Expr::Any(..) => self.ordered(expr.children()).map(plain),
             Expr::And(_) | Expr::Or(_) | Expr::Not(_) => self.operands(expr.children()).map(plain),
@@ -267,10 +261,6 @@ impl<'a> Tracer<'a> {
         if matches!(function, Function::Greatest | Function::Least) {
             return self.ordered(args);
         }
-        if let (Function::Json(JsonOp::From(Type::Name)), [label]) = (function, args) {
-            // In JSON an enum is the string of its label.
-            return Ok(Trace { column: None, ..self.expr(label)?.group()? });
-        }
         let trace = self.operands(args)?;
         match function {
             Function::Pattern(Like) => Ok(Trace::default()),
@@ -283,41 +273,14 @@ impl<'a> Tracer<'a> {
             Function::Math(..) | Function::Time(_) | Function::Zone(_) | Function::IsDistinct => {
                 Ok(Trace::default())
             }
-            Function::Text(Length | OctetLength | Position) => Ok(Trace::default()),
-            _ => Ok(Trace { is_text: true, ..trace }),
-        }
-    }
-
-    /// Whether `subject` is an enum, and `other` is one or more of its labels. PostgreSQL refuses
-    /// anything else, where we would only find no row.
-    fn is_label_test(&mut self, subject: Trace, other: &Expr) -> bool {
-        let column = subject.column.filter(|(_, it)| Holding::of(it) == Holding::Label);
-        let Some(labels) = column.and_then(|(_, it)| it.labels.as_ref()) else { return false };
-        let labels: BTreeSet<String> = labels.values().cloned().collect();
-        match other {
-            Expr::Const(value) => Admitted::are_labels(value, &labels),
-            Expr::Array(items) => items.iter().all(|item| self.is_label_test(subject, item)),
-            Expr::Param(at) => {
-                self.labels.push((*at, labels));
-                self.params[*at].element().unwrap_or(self.params[*at]) == Type::Name
+            Function::Enumerate | Function::Text(Length | OctetLength | Position) => {
+                Ok(Trace::default())
             }
-            _ => false,
+            _ => Ok(Trace { is_text: true, ..trace }),
         }
     }
 }
 
 fn combine<'a>(traces: impl IntoIterator<Item = Trace<'a>>) -> Checked<Trace<'a>> {
     traces.into_iter().try_fold(Trace::default(), |all, trace| Ok(all.with(trace.operand()?)))
-}
-
-impl Admitted {
-    /// Whether PostgreSQL would take these parameters too.
-    pub fn accepts(&self, params: &[Value]) -> bool {
-        self.labels.iter().all(|(at, labels)| Admitted::are_labels(&params[*at], labels))
-    }
-
-    fn are_labels(value: &Value, labels: &BTreeSet<String>) -> bool {
-        let mut values = value.as_array().unwrap_or(std::slice::from_ref(value)).iter();
-        values.all(|value| value.is_null() || value.as_str().is_some_and(|it| labels.contains(it)))
-    }
 }

@@ -4,7 +4,7 @@
 
 use tributary_schema::Attribute;
 use tributary_value::wire::{self, Format};
-use tributary_value::{Type, Value};
+use tributary_value::{Enum, Type, Value};
 
 /// Types that we lack, and whose text depends on no setting of the session.
 const PRINTABLE: &[&str] = &[
@@ -29,8 +29,6 @@ const PRINTABLE: &[&str] = &[
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Holding {
     Value,
-    /// An enum's label. It can be returned, and tested for equality.
-    Label,
     /// The text of a type that we lack. It can only be returned, and only as text.
     Printed,
     /// Always null here, so that no cache may read it.
@@ -41,8 +39,6 @@ impl Holding {
     pub fn of(attribute: &Attribute) -> Holding {
         if attribute.is_generated || attribute.is_irregular {
             Holding::Nothing
-        } else if attribute.labels.is_some() {
-            Holding::Label
         } else if known_type(attribute).is_some() {
             Holding::Value
         } else if PRINTABLE.contains(&&*attribute.type_name) {
@@ -55,16 +51,21 @@ impl Holding {
 
 fn known_type(attribute: &Attribute) -> Option<Type> {
     let compares_by_bytes = attribute.collation.is_none_or(|collation| collation.equality);
-    Type::from_oid(attribute.base).filter(|_| compares_by_bytes)
+    let as_enum = attribute.labels.as_ref().map(|_| Type::Enum(attribute.base));
+    as_enum.or_else(|| Type::from_oid(attribute.base)).filter(|_| compares_by_bytes)
 }
 
-/// The type of our column. The two stand-ins are types that a cast to text does not leave as they
-/// are, so a result's type tells the column itself from something made of it.
+/// The column's type, if that is an enum.
+pub fn enum_of(attribute: &Attribute) -> Option<Enum> {
+    let mut labels: Vec<_> = attribute.labels.as_ref()?.values().cloned().collect();
+    labels.sort();
+    Some(Enum { oid: attribute.base, name: attribute.type_name.clone(), labels })
+}
+
+/// The type of our column. The stand-in is a type that a cast to text does not leave as it is, so a
+/// result's type tells the column itself from something made of it.
 pub fn stored_type(attribute: &Attribute) -> Type {
-    match attribute.labels {
-        Some(_) => Type::Name,
-        None => known_type(attribute).unwrap_or(Type::Json),
-    }
+    known_type(attribute).unwrap_or(Type::Json)
 }
 
 /// Why no cache may compute with the column.
@@ -73,7 +74,6 @@ pub fn limitation(attribute: &Attribute) -> String {
     match Holding::of(attribute) {
         _ if attribute.is_generated => "is generated, and so is not replicated".into(),
         _ if attribute.is_irregular => "has a value that Tributary cannot hold as it is".into(),
-        Holding::Label => format!("is the enum {ty}, which can only be returned or equal a label"),
         Holding::Printed => format!("is of type {ty}, which can only be returned"),
         _ if Type::from_oid(attribute.base).is_some() => "has a nondeterministic collation".into(),
         _ => format!("is of type {ty}, which Tributary lacks"),
@@ -81,23 +81,34 @@ pub fn limitation(attribute: &Attribute) -> String {
 }
 
 /// Turns the text of one column into values.
-#[derive(Clone, Copy)]
-pub struct Decoder(Holding, Type);
+pub struct Decoder {
+    holding: Holding,
+    ty: Type,
+    labels: Option<Enum>,
+}
 
 impl Decoder {
     pub fn new(attribute: &Attribute) -> Decoder {
-        Decoder(Holding::of(attribute), stored_type(attribute))
+        Decoder {
+            holding: Holding::of(attribute),
+            ty: stored_type(attribute),
+            labels: enum_of(attribute),
+        }
+    }
+
+    /// Whether a value that it cannot read only shows that its definition is out of date.
+    pub fn is_of_enum(&self) -> bool {
+        self.labels.is_some()
     }
 
     /// `None` if the value cannot be held, as with an array of several dimensions.
-    pub fn read(self, text: &[u8]) -> Option<Value> {
+    pub fn read(&self, text: &[u8]) -> Option<Value> {
         use Type::{Bool, Bytea, Int2, Int4, Int8, Text, Uuid, Varchar};
-        match self {
-            Decoder(Holding::Nothing, _) => Some(Value::Null),
-            Decoder(Holding::Label | Holding::Printed, _) => {
-                str::from_utf8(text).ok().map(Value::text)
-            }
-            Decoder(Holding::Value, ty) => {
+        match (self.holding, self.ty, &self.labels) {
+            (Holding::Nothing, ..) => Some(Value::Null),
+            (Holding::Printed, ..) => str::from_utf8(text).ok().map(Value::text),
+            (Holding::Value, ty, Some(labels)) => labels.read(text, ty, Format::Text).ok(),
+            (Holding::Value, ty, None) => {
                 let value = wire::read(text, ty, Format::Text).ok()?;
                 let is_faithful =
                     matches!(ty, Bool | Int2 | Int4 | Int8 | Text | Varchar | Uuid | Bytea)

@@ -9,12 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tributary_schema::{
-    Attribute, Catalog, Column, Followed, Query, Relation, Server, Table, TableId, Upstream, Wanted,
+    Attribute, Catalog, Column, Followed, Map, Query, Relation, Server, Table, TableId, Upstream,
+    Wanted,
 };
 use tributary_sql::Statement;
-use tributary_value::{SqlError, SqlResult, Type, Value};
+use tributary_value::{Enum, SqlError, SqlResult, Type, Value};
 
-use crate::holding::{Decoder, Holding, limitation, stored_type};
+use crate::holding::{Decoder, Holding, enum_of, limitation, stored_type};
 use crate::survey::Survey;
 use crate::{exact, upstream_mut, upstream_of};
 
@@ -111,6 +112,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name, followed);
     }
+    next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
     reconcile_caches(next)
 }
@@ -126,6 +128,7 @@ pub fn scratch(catalog: &Catalog, survey: &Survey) -> SqlResult<Catalog> {
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name.clone(), followed);
     }
+    next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
     Ok(next)
 }
@@ -138,6 +141,11 @@ fn record(
 ) {
     (upstream.tables, upstream.obstacles) = (tables, obstacles);
     (upstream.collation, upstream.overloaded) = (survey.collation, survey.overloaded.clone());
+}
+
+fn enums_of(tables: &BTreeMap<String, Followed>) -> Map<u32, Arc<Enum>> {
+    let attributes = tables.values().flat_map(|table| &table.relation.attributes);
+    attributes.filter_map(enum_of).map(|it| (it.oid, Arc::new(it))).collect()
 }
 
 fn with_irregulars(

@@ -46,7 +46,7 @@ impl Definer<'_> {
         }
     }
 
-    async fn offer(&mut self, what: String, sql: &str) -> Result<bool> {
+    pub async fn offer(&mut self, what: String, sql: &str) -> Result<bool> {
         let Some(why) = self.refusal(sql).await? else { return Ok(true) };
         self.report.omit(what, format!("left out; {why}"));
         Ok(false)

@@ -64,6 +64,9 @@ pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -
     }
 
     let mut definer = Definer { target, report: Report::default() };
+    for (name, create) in source::enums(source, schema).await? {
+        definer.offer(format!("type {name}"), &create).await?;
+    }
     let tables = definer.create_tables(tables, &sequences).await?;
     let counts = rows::copy(lanes, &tables, progress).await;
     let tables = definer.keep_copied(tables, counts).await?;

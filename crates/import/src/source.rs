@@ -93,6 +93,16 @@ pub async fn share_snapshot(lanes: &[Lane], schema: &str) -> Result<()> {
     Ok(())
 }
 
+/// The name of each enum, and the statement that makes it.
+pub async fn enums(client: &Client, schema: &str) -> Result<Vec<(String, String)>> {
+    let select = "
+        SELECT quote_ident(typname), format('CREATE TYPE %I AS ENUM (%s)', typname,
+            (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
+             FROM pg_enum WHERE enumtypid = t.oid))
+        FROM pg_type t WHERE typtype = 'e' AND typnamespace = (TABLE space) ORDER BY 1";
+    Ok(query(client, schema, select).await?.iter().map(|row| (row.get(0), row.get(1))).collect())
+}
+
 pub async fn tables(client: &Client, schema: &str) -> Result<Vec<Table>> {
     let select = "
         SELECT name, CASE relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || name,

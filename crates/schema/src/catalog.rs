@@ -54,6 +54,7 @@ pub struct Catalog {
     pub rewritten: Map<TableId, u32>,
     /// The PostgreSQL that the tables are copies of, if they are not the cluster's own.
     pub upstream: Option<Arc<Upstream>>,
+    /// By oid.
     pub enums: Map<u32, Arc<Enum>>,
 }
 
@@ -106,7 +107,7 @@ impl Catalog {
 
     /// The enum that `ty` is, or is an array of.
     pub fn enum_of(&self, ty: Type) -> Option<&Arc<Enum>> {
-        self.enums.get(&ty.enum_id()?)
+        self.enums.get(&ty.enum_oid()?)
     }
 
     /// [`wire::read`], for enums too.

@@ -110,8 +110,8 @@ pub struct Attribute {
     pub type_name: String,
     pub size: i16,
     pub modifier: i32,
-    /// Of an enum, by oid.
-    pub labels: Option<BTreeMap<u32, String>>,
+    /// Of an enum, by oid, each with a number that sorts as it does.
+    pub labels: Option<BTreeMap<u32, (i64, String)>>,
     pub collation: Option<Collation>,
     pub is_generated: bool,
     /// Whether it was found to have a value that Tributary cannot hold as it is.

@@ -30,7 +30,7 @@ pub fn spelled(ty: Type, modifier: i32, catalog: &Catalog) -> String {
 }
 
 pub fn schema(ty: Type) -> &'static str {
-    if ty.enum_id().is_some() { crate::objects::PUBLIC } else { "pg_catalog" }
+    if ty.enum_oid().is_some() { crate::objects::PUBLIC } else { "pg_catalog" }
 }
 
 /// The rows of `pg_enum`. Nothing refers to their oids.

@@ -18,8 +18,8 @@ const LONGEST_LABEL: usize = 63;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enum {
-    /// Its type is `Type::Enum(id)`.
-    pub id: u32,
+    /// An array of it has the next.
+    pub oid: u32,
     pub name: String,
     /// In order, each with its rank.
     pub labels: Vec<(i64, String)>,
@@ -62,7 +62,7 @@ pub(crate) fn enumerate(input: &Value, name: &str, values: &[Value]) -> SqlResul
 
 impl Enum {
     pub fn ty(&self) -> Type {
-        Type::Enum(self.id)
+        Type::Enum(self.oid)
     }
 
     pub fn position(&self, label: &str) -> Option<usize> {

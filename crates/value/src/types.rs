@@ -14,9 +14,6 @@ pub enum Named {
     Schema,
 }
 
-/// Where the oids of enums and of their arrays start.
-const ENUM_OIDS: u32 = 2_000_000_000;
-
 struct Facts {
     oid: u32,
     name: &'static str,
@@ -40,7 +37,7 @@ macro_rules! types {
             /// The `smallint`s of an index in `pg_index`, numbered from 0.
             Int2Vector,
             $($later,)*
-            /// By the id of its [definition](crate::Enum), which alone knows its name and labels.
+            /// By the oid of its [definition](crate::Enum), which alone knows its name and labels.
             Enum(u32),
         }
 
@@ -58,7 +55,7 @@ macro_rules! elements {
             fn from(element: Element) -> Type {
                 match element {
                     $(Element::$ty => Type::$ty,)*
-                    Element::Enum(id) => Type::Enum(id),
+                    Element::Enum(oid) => Type::Enum(oid),
                 }
             }
         }
@@ -71,7 +68,7 @@ macro_rules! elements {
             pub fn array(self) -> Option<Type> {
                 match self {
                     $(Type::$ty => Some(Type::Array(Element::$ty)),)*
-                    Type::Enum(id) => Some(Type::Array(Element::Enum(id))),
+                    Type::Enum(oid) => Some(Type::Array(Element::Enum(oid))),
                     Type::Unknown | Type::Void | Type::Array(_) => None,
                     Type::Reg(_) | Type::Int2Vector => None,
                 }
@@ -85,8 +82,8 @@ macro_rules! elements {
                     Type::Reg(Named::Type) => (2206, "regtype", "regtype", 4),
                     Type::Reg(Named::Schema) => (4089, "regnamespace", "regnamespace", 4),
                     Type::Int2Vector => (22, "int2vector", "int2vector", -1),
-                    Type::Enum(id) => (ENUM_OIDS + 2 * id, "enum", "enum", 4),
-                    Type::Array(Element::Enum(id)) => (ENUM_OIDS + 2 * id + 1, "_enum", "enum[]", -1),
+                    Type::Enum(oid) => (oid, "enum", "enum", 4),
+                    Type::Array(Element::Enum(oid)) => (oid.wrapping_add(1), "_enum", "enum[]", -1),
                     $(Type::$ty => ($oid, $name, $sql, $size),)*
                     $(Type::Array(Element::$ty) => ($array, concat!("_", $name), concat!($sql, "[]"), -1),)*
                 };
@@ -160,9 +157,9 @@ impl Type {
         if let Type::Array(element) = self { Some(element.into()) } else { None }
     }
 
-    /// The id of the enum that it is, or is an array of.
-    pub fn enum_id(self) -> Option<u32> {
-        if let Type::Enum(id) = self.element().unwrap_or(self) { Some(id) } else { None }
+    /// The oid of the enum that it is, or is an array of.
+    pub fn enum_oid(self) -> Option<u32> {
+        if let Type::Enum(oid) = self.element().unwrap_or(self) { Some(oid) } else { None }
     }
 
     pub fn is_integer(self) -> bool {

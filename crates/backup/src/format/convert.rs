@@ -50,8 +50,8 @@ impl Definitions {
         for sequence in self.sequences.iter().cloned().map(Sequence::restored) {
             catalog.sequences.insert(sequence.id, Arc::new(sequence));
         }
-        for Enum { id, name, labels } in self.enums.iter().cloned() {
-            catalog.enums.insert(id, Arc::new(tributary_value::Enum { id, name, labels }));
+        for Enum { oid, name, labels } in self.enums.iter().cloned() {
+            catalog.enums.insert(oid, Arc::new(tributary_value::Enum { oid, name, labels }));
         }
         self.notes.clone().restore(&mut catalog);
         let mut catalog = tributary_sql::build_indexes(&catalog);
@@ -111,8 +111,8 @@ impl Table {
 
 impl Enum {
     fn of(definition: &tributary_value::Enum) -> Self {
-        let tributary_value::Enum { id, name, labels } = definition.clone();
-        Self { id, name, labels }
+        let tributary_value::Enum { oid, name, labels } = definition.clone();
+        Self { oid, name, labels }
     }
 }
 

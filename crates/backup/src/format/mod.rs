@@ -111,7 +111,7 @@ struct Sequence {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Enum {
-    id: Id,
+    oid: u32,
     name: String,
     /// In order, each with the rank that its values hold.
     labels: Vec<(i64, String)>,

@@ -213,7 +213,7 @@ fn changed() -> Misfit {
 
 fn decode(line: &[u8], decoders: &[(i16, Decoder)]) -> Result<Row, Misfit> {
     let values = copied_fields(line).zip(decoders).map(|(field, (number, decoder))| match field {
-        Some(text) => decoder.read(&text).ok_or(Misfit::Irregular(*number)),
+        Some(text) => decoder.read(&text).ok_or_else(|| Misfit::of(decoder, *number)),
         None => Ok(Value::Null),
     });
     values.collect()

@@ -25,6 +25,16 @@ pub enum Misfit {
     Lost(String),
 }
 
+impl Misfit {
+    /// For a value that `decoder` cannot read, in the column of this number.
+    pub fn of(decoder: &Decoder, number: i16) -> Misfit {
+        match decoder.is_of_enum() {
+            true => Misfit::Lost("the labels of an enum changed".into()),
+            false => Misfit::Irregular(number),
+        }
+    }
+}
+
 /// How changes of one layout apply to one table.
 struct Mapping {
     table: Arc<Table>,
@@ -92,7 +102,9 @@ impl Mapping {
         match &tuple[*cell] {
             Cell::Null => Ok(Some(Value::Null)),
             Cell::Unchanged => Ok(None),
-            Cell::Text(text) => decoder.read(text).map(Some).ok_or(Misfit::Irregular(*number)),
+            Cell::Text(text) => {
+                decoder.read(text).map(Some).ok_or_else(|| Misfit::of(decoder, *number))
+            }
         }
     }
 

@@ -58,9 +58,14 @@ SELECT json_build_object(
         'attributes', (
             SELECT coalesce(json_agg(json_build_object(
                 'number', attnum, 'name', attname, 'declared', atttypid::int8, 'base', base::int8,
-                'type_name', typname, 'size', typlen, 'modifier', modifier,
+                'type_name', CASE WHEN typtype = 'e' AND typnamespace <> relnamespace
+                    THEN format('%s.%s', typnamespace::regnamespace, typname) ELSE typname::text END,
+                'size', typlen, 'modifier', modifier,
                 'labels', CASE typtype WHEN 'e' THEN
-                    (SELECT coalesce(json_object_agg(e.oid, enumlabel), '{}') FROM pg_enum e WHERE enumtypid = base) END,
+                    -- The bits of a positive float sort as it does.
+                    (SELECT coalesce(json_object_agg(e.oid, json_build_array(sign(enumsortorder)::int8
+                        * ('x' || encode(float4send(abs(enumsortorder)), 'hex'))::bit(32)::int, enumlabel)), '{}')
+                     FROM pg_enum e WHERE enumtypid = base) END,
                 'collation', (SELECT traits FROM collations k WHERE k.oid = attcollation),
                 'is_generated', attgenerated <> '',
                 'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END) ORDER BY attnum), '[]')

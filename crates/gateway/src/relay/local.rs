@@ -14,6 +14,8 @@ use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 use tokio::time::timeout;
 use tributary_follow::Standing;
+use tributary_follow::is_array_of_enum;
+use tributary_schema::Catalog;
 use tributary_sql::Template;
 use tributary_value::wire::Format;
 use tributary_value::{Scope, SqlError, SqlState, Type, Value, Zone};
@@ -451,7 +453,8 @@ impl<C: Client> Relay<'_, C> {
         require(body.name().or_relay()?.is_empty())?;
         let action = self.action_of(body.name().or_relay()?, draft)?;
         let (types, columns) = action.signature();
-        let read = read_bind(body, types, columns, self.reader.zone());
+        let catalog = action.cached().map(|cached| &*cached.prepared.catalog);
+        let read = read_bind(body, types, columns, self.reader.zone(), catalog);
         let (params, formats) =
             if matches!(action, Action::Own(_)) { read? } else { read.or_relay()? };
         self.reader.portal = Some(Portal { action, params, formats });
@@ -465,8 +468,7 @@ impl<C: Client> Relay<'_, C> {
             (b'P', b"") => self.reader.portal.take().or_relay()?,
             (b'S', _) => {
                 let action = self.action_of(name, draft)?;
-                // We do not know the type of an enum that is a parameter.
-                require(action.cached().is_none_or(|cached| cached.admitted.labels.is_empty()))?;
+                require(!action.signature().0.iter().copied().any(is_array_of_enum))?;
                 self.out.describe_params(action.signature().0);
                 if !self.describe_rows(&action, &[]) {
                     self.out.signal(Signal::NoData);
@@ -541,9 +543,7 @@ impl<C: Client> Relay<'_, C> {
         let Cached { prepared, admitted, .. } = route.cached.as_ref().or_relay()?;
         let is_binary = formats.iter().map(|format| *format == Format::Binary);
         let is_text_only = admitted.origins.iter().map(|it| it.is_some_and(|it| it.is_text_only));
-        require(
-            admitted.accepts(params) && !is_binary.clone().zip(is_text_only).any(|(a, b)| a && b),
-        )?;
+        require(!is_binary.clone().zip(is_text_only).any(|(a, b)| a && b))?;
         let (matched, cache) = prepared.cache(&shared.views).or_relay()?;
         let args = match &matched.arguments {
             None => Cow::Borrowed(params),
@@ -619,6 +619,7 @@ fn read_bind(
     types: &[Type],
     columns: usize,
     zone: Option<&Zone>,
+    catalog: Option<&Catalog>,
 ) -> Result<(Params, ColumnFormats), SqlError> {
     let codes = body.formats(types.len(), "parameters")?;
     if body.count()? != types.len() {
@@ -629,7 +630,10 @@ fn read_bind(
             let text = body.value(Type::Text, Format::Text)?;
             text.as_str().map_or(Ok(Value::Null), |text| zone.parse(text, *ty))
         }
-        (_, format) => body.value(*ty, format),
+        (_, format) => match catalog {
+            Some(catalog) => body.value_in(catalog, *ty, format),
+            None => body.value(*ty, format),
+        },
     };
     let params = types.iter().enumerate().map(value).collect::<Result<_, _>>()?;
     let codes = body.formats(columns, "columns")?;

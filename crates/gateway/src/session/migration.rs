@@ -69,9 +69,8 @@ impl Step {
         let delta = Delta::between(old, new);
         let tables = changed_tables(&delta);
         let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.0);
-        let enums = delta.definitions.enums.iter().map(|(id, _)| *id);
-        let makes =
-            tables.iter().map(|id| id.0).chain(sequences).chain(enums).any(|id| id > old.last_id);
+        let makes = tables.iter().map(|id| id.0).chain(sequences).any(|id| id > old.last_id)
+            || delta.definitions.enums.iter().any(|(oid, _)| !old.enums.contains_key(oid));
         Step { change, tables, ids: makes.then_some(old.last_id..=new.last_id) }
     }
 

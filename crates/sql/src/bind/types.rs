@@ -46,8 +46,7 @@ fn find_type(names: &[Node], catalog: &Catalog) -> SqlResult<Type> {
         Some(definition) => Ok(definition.ty()),
         None => Err(error!(UNDEFINED_OBJECT, "type \"{text}\" does not exist")),
     };
-    // In front of a PostgreSQL, `public` has types of which the catalog knows nothing.
-    if let (["public", text], None) = (&ast::names(names)[..], &catalog.upstream) {
+    if let ["public", text] = ast::names(names)[..] {
         return defined(text);
     }
     let text = ast::builtin_name(names)?;

@@ -10,6 +10,8 @@ use super::Editor;
 use crate::ast::{self, N, Node, pg};
 use crate::error::{bail, refuse, unsupported};
 
+/// Far above the oids of relations.
+const FIRST_OID: u32 = 2_000_000_000;
 /// A label is found by going through them all.
 const MAX_LABELS: usize = 4096;
 
@@ -36,14 +38,15 @@ impl Editor {
         if is_row_type || catalog.enum_named(name).is_some() {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
-        let mut made = Enum { id: catalog.next_id(), name: name.to_owned(), labels: Vec::new() };
+        let oid = FIRST_OID + 2 * catalog.next_id();
+        let mut made = Enum { oid, name: name.to_owned(), labels: Vec::new() };
         for (at, label) in ast::names(&create.vals).into_iter().enumerate() {
             if made.position(label).is_some() {
                 bail!(UNIQUE_VIOLATION, "enum label \"{label}\" is given twice");
             }
             add_label(&mut made, at, label)?;
         }
-        catalog.enums.insert(made.id, Arc::new(made));
+        catalog.enums.insert(oid, Arc::new(made));
         Ok(())
     }
 
@@ -71,7 +74,7 @@ impl Editor {
             None => bail!(INVALID_PARAMETER_VALUE, "\"{neighbour}\" is not an existing enum label"),
         };
         add_label(&mut altered, at, label)?;
-        self.catalog.enums.insert(altered.id, Arc::new(altered));
+        self.catalog.enums.insert(altered.oid, Arc::new(altered));
         Ok(())
     }
 
@@ -80,9 +83,9 @@ impl Editor {
             let N::TypeName(written) = ast::kind(object)? else { continue };
             refuse(&[(!written.array_bounds.is_empty(), "dropping an array type")])?;
             let name = type_name(&written.names)?;
-            match self.original.enum_named(name).map(|known| known.id) {
-                Some(id) => {
-                    self.drop_enum(id, name, drop.behavior() == DropBehavior::DropCascade)?
+            match self.original.enum_named(name).map(|known| known.oid) {
+                Some(oid) => {
+                    self.drop_enum(oid, name, drop.behavior() == DropBehavior::DropCascade)?
                 }
                 None if drop.missing_ok => {
                     self.notice(format!("type \"{name}\" does not exist, skipping"))
@@ -93,21 +96,21 @@ impl Editor {
         Ok(())
     }
 
-    fn drop_enum(&mut self, id: u32, name: &str, cascade: bool) -> SqlResult<()> {
-        if let Some(user) = self.user_of_enum(id) {
+    fn drop_enum(&mut self, oid: u32, name: &str, cascade: bool) -> SqlResult<()> {
+        if let Some(user) = self.user_of_enum(oid) {
             refuse(&[(cascade, "DROP TYPE ... CASCADE of a type that is in use")])?;
             bail!(
                 DEPENDENT_OBJECTS_STILL_EXIST,
                 "cannot drop type {name} because {user} depends on it"
             );
         }
-        self.catalog.enums.remove(&id);
+        self.catalog.enums.remove(&oid);
         Ok(())
     }
 
     /// Something that takes or gives its values. A constant within a query needs no definition.
-    fn user_of_enum(&self, id: u32) -> Option<String> {
-        let is_it = |ty: Type| ty.enum_id() == Some(id);
+    fn user_of_enum(&self, oid: u32) -> Option<String> {
+        let is_it = |ty: Type| ty.enum_oid() == Some(oid);
         let uses = |query: &Query| {
             query
                 .columns

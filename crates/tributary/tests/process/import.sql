@@ -10,7 +10,8 @@ CREATE TABLE kinds (
     id smallint PRIMARY KEY, b boolean, l bigint, r real, d double precision, n numeric, t text,
     v varchar(5), c char(3), y bytea, day date, clock time, local timestamp(3), instant timestamptz,
     span interval, u uuid, j json, jb jsonb, ints int[], words text[],
-    m mood DEFAULT 'glad', p positive, ip inet, twice int GENERATED ALWAYS AS (id * 2) STORED
+    m mood DEFAULT 'glad', p positive, ip inet, twice int GENERATED ALWAYS AS (id * 2) STORED,
+    net cidr
 );
 INSERT INTO kinds VALUES
     (1, true, -9223372036854775808, 0.1, 1e-300, 12345678901234567890.00100, E'tab\t line\n \\. é 🙂',

@@ -74,6 +74,41 @@ async fn values_of_every_kind_are_copied_and_streamed() {
 }
 
 #[tokio::test]
+async fn an_enum_keeps_its_order_as_it_gains_labels() {
+    const SORTED: &str =
+        "SELECT id, m FROM t WHERE m > 'sad'::public.mood OR id > 2 ORDER BY m DESC, id";
+    const BOUNDED: &str = "SELECT max(m), count(*) FROM t WHERE m <= $1";
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    let tables = "CREATE TYPE mood AS ENUM ('sad', 'ok', 'glad'); CREATE TABLE t (id int PRIMARY KEY, m mood);
+        INSERT INTO t VALUES (0, 'sad'), (1, 'glad'), (2, 'ok')";
+    run(
+        &client,
+        &format!("{tables}; CREATE CACHE sorted AS {SORTED}; CREATE CACHE bounded AS {BOUNDED}"),
+    )
+    .await;
+    // So many in one place make PostgreSQL number all the labels anew.
+    let crowd = (0..30).map(|n| format!("ALTER TYPE mood ADD VALUE 'm{n}' AFTER 'ok';"));
+    let changes = [
+        ("ALTER TYPE mood ADD VALUE 'low' BEFORE 'sad'; ALTER TYPE mood ADD VALUE 'lower' BEFORE 'low'".into(), "lower"),
+        ("ALTER TYPE mood ADD VALUE 'fine' AFTER 'sad'".into(), "fine"),
+        (crowd.collect::<String>(), "m7"),
+    ];
+    for ((change, label), id) in changes.into_iter().zip(3..) {
+        pair.agree(&client, SORTED).await;
+        run(&direct, &change).await;
+        run(&client, &format!("INSERT INTO t VALUES ({id}, '{label}')")).await;
+        pair.agree(&client, SORTED).await;
+        pair.agree(&client, &BOUNDED.replace("$1", &format!("'{label}'"))).await;
+    }
+    let described = async |client: &tokio_postgres::Client| {
+        let statement = client.prepare(BOUNDED).await.unwrap();
+        format!("{:?} {:?}", statement.params(), statement.columns())
+    };
+    assert_eq!(described(&client).await, described(&direct).await);
+}
+
+#[tokio::test]
 async fn what_cannot_be_exact_goes_upstream() {
     let pair = Pair::prepare(1, "LOCALE_PROVIDER icu ICU_LOCALE 'en'").await;
     succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
@@ -95,7 +130,7 @@ async fn what_cannot_be_exact_goes_upstream() {
         ("SELECT id FROM (SELECT id, name || '' AS n FROM t) s ORDER BY n LIMIT 2", "collation"),
         ("SELECT lower(name) FROM t WHERE id = 2", "case"),
         ("SELECT id FROM t WHERE name ILIKE 'é'", "case"),
-        ("SELECT id FROM t ORDER BY s", "enum"),
+        ("SELECT array_agg(s ORDER BY id) FROM t", "enum"),
         ("SELECT net::text FROM t WHERE id = 1", "cidr"),
         ("SELECT json_agg(net) FROM t WHERE id = 1", "cidr"),
         ("SELECT row_to_json(t) FROM t WHERE id = 1", "cidr"),
@@ -114,6 +149,7 @@ async fn what_cannot_be_exact_goes_upstream() {
         "SELECT ip::text FROM t WHERE ip << '10.0.0.0/8' ORDER BY t.ip",
         "SELECT json_agg(r) FROM (SELECT id, name, s, ip FROM t ORDER BY id) r",
         "SELECT jsonb_object_agg(name, s) FROM t",
+        "SELECT id FROM t ORDER BY s",
         "SELECT id, s, count(*) OVER () FROM t ORDER BY id LIMIT 2",
         "SELECT id FROM t WHERE name = 'É'",
         "SELECT id FROM t WHERE name LIKE 'B%'",
