@@ -33,6 +33,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 **SQL**
 
 - [Values](values.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
+- [JSON of rows, totals, enums and addresses, without new operators](app-reads.md)
 - [DDL that commits with its transaction](migrations.md), and [thousands of tables and caches](many-tables.md)
 - [The wire protocol](wire-protocol.md), and [looking like PostgreSQL to tools](system-catalogs.md)
 
