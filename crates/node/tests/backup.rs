@@ -236,6 +236,20 @@ async fn an_interrupted_restore_shows_nothing_and_only_the_same_backup_completes
     assert!(other.restore(&first, || {}).await.unwrap_err().contains("new cluster"));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_enum_is_restored_with_its_order() {
+    let (world, other) = (World::start(0, 3, 2).await, World::start(1, 3, 2).await);
+    world.query("CREATE TYPE mood AS ENUM ('sad', 'glad')").await;
+    world.query("ALTER TYPE mood ADD VALUE 'ok' BEFORE 'glad'").await;
+    world.query("CREATE TABLE days (m mood PRIMARY KEY)").await;
+    world.query("INSERT INTO days VALUES ('glad'), ('ok')").await;
+    other.restore(&world.backup(None).await.unwrap(), || {}).await.unwrap();
+    other.query("ALTER TYPE mood ADD VALUE 'fine' AFTER 'ok'").await;
+    other.query("INSERT INTO days VALUES ('fine'), ('sad'), ('ok') ON CONFLICT DO NOTHING").await;
+    let sorted = other.query("SELECT string_agg(m::text, ' ' ORDER BY m) FROM days").await;
+    assert_eq!(sorted, [[Value::text("sad ok fine glad")]]);
+}
+
 /// One backup of each format, written by the first version that had it: `first` by `93c4bed`.
 const OLD_BACKUPS: [&[u8]; 2] =
     [include_bytes!("backups/first.backup"), include_bytes!("backups/second.backup")];

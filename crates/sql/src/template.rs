@@ -9,7 +9,9 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
-use tributary_value::{Type, Value, resolve, wire};
+use tributary_schema::Catalog;
+use tributary_value::wire::Format;
+use tributary_value::{Type, Value, resolve};
 
 /// Longer statements are mostly bulk writes, which rarely repeat.
 const MAX_BYTES: usize = 4096;
@@ -78,10 +80,10 @@ impl<'a> Template<'a> {
 
     /// The literals, given the types that binding found. `None` if one is not of its type; binding
     /// the original text then gives the error.
-    pub fn arguments(self, params: &[Type]) -> Option<Vec<Value>> {
+    pub fn arguments(self, params: &[Type], catalog: &Catalog) -> Option<Vec<Value>> {
         let values = self.literals.into_iter().zip(params).map(|(literal, ty)| match literal {
             Literal::Number(value) => Some(value),
-            Literal::String(text) => wire::parse(&text, *ty).ok(),
+            Literal::String(text) => catalog.read_value(text.as_bytes(), *ty, Format::Text).ok(),
         });
         values.collect()
     }

@@ -176,7 +176,8 @@ impl<C: Client> Relay<'_, C> {
             let route = self.route(&definition(&template.text, &template.declared))?;
             let is_local = route.reads_zone && self.reader.zone().is_some();
             if let Some(cached) = route.cached.as_ref().filter(|_| !is_local) {
-                let params = template.arguments(&cached.prepared.params)?;
+                let params =
+                    template.arguments(&cached.prepared.params, &cached.prepared.catalog)?;
                 return Some((route, params.into()));
             } else if !route.is_near {
                 return Some((route, Params::new()));

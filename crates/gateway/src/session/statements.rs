@@ -126,7 +126,7 @@ impl Session {
         if prepared.reads_zone && self.locals.settings.zone().is_some() {
             return None;
         }
-        let params = template.arguments(&prepared.params)?;
+        let params = template.arguments(&prepared.params, &prepared.catalog)?;
         (prepared.write.is_some() || prepared.matches_a_cache()).then_some((prepared, params))
     }
 

@@ -52,7 +52,7 @@ impl Database {
         let template = Template::of(sql)?;
         let statement =
             bind(&parse(&template.text).ok()?[0], &self.catalog, &template.declared).ok()?;
-        self.arguments = template.arguments(statement.params())?;
+        self.arguments = template.arguments(statement.params(), &self.catalog)?;
         Some(statement)
     }
 

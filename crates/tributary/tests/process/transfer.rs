@@ -205,7 +205,8 @@ async fn an_import_equals_one_snapshot_of_its_source_and_lists_the_rest() {
     assert_eq!(rows(&target, "TABLE plain").await, ["1"]);
 }
 
-const DUMPED: [&str; 12] = [
+const DUMPED: [&str; 13] = [
+    "SELECT json_agg(days ORDER BY mood) FROM days",
     "SELECT count(*), sum(balance) FROM accounts",
     "TABLE kinds",
     "TABLE \"Odd Name\"",
