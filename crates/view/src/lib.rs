@@ -87,6 +87,8 @@ pub struct Published {
     width: usize,
     /// The argument that names the shard where its fills start.
     start: Option<usize>,
+    /// Whether it can be filled without building state.
+    is_flat: bool,
     fill_cost: FillCost,
     upkeep: Upkeep,
     hits: Counter,
@@ -103,6 +105,7 @@ impl Published {
         Self {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
+            is_flat: dataflow::flat::is_flat(&plan.body),
             start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),

@@ -19,6 +19,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_value::meter;
 
+use crate::Published;
 use crate::maintain::RESULT_OVERHEAD;
 
 /// A key that has been read this often of late is surely hot, and no accident of the sketch.
@@ -381,6 +382,15 @@ impl Policy {
         let excess = (cost.pace.get() / self.pace.get() / USUAL_SPREAD).max(1.0);
         cost.unit.0.set(cost.pace.get() / excess);
         Saving(reckoned.0 * excess)
+    }
+
+    /// Whether a key that has yet to be filled stands a chance, even if its result takes only half
+    /// of what the cache's usually do. A popular one always does, so that its readers share a fill.
+    pub fn may_admit(&self, cache: &Published, hash: u64) -> bool {
+        let (reads, keys) = (self.estimate(hash), cache.keys.load(Relaxed));
+        let bytes = cache.bytes.load(Relaxed).checked_div(2 * keys).unwrap_or(RESULT_OVERHEAD);
+        let saving = Saving(cache.fill_cost.in_hops() * Saving::of_hop(0).0);
+        reads >= POPULAR || self.admits(saving, reads, bytes.max(RESULT_OVERHEAD))
     }
 
     /// What a copy of another node's result would save, if one should be made here. A copy takes a

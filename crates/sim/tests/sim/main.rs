@@ -6,6 +6,7 @@ mod growth;
 mod hazards;
 mod losses;
 mod majorities;
+mod mirrors;
 mod outages;
 mod seeds;
 mod stage;

@@ -124,8 +124,8 @@ impl Page {
 }
 
 /// Makes a page of `rows`, looking up the decorations of those that are not `known`.
-async fn decorate(
-    plan: &Plan,
+async fn decorate<'p>(
+    plan: &'p Plan,
     args: &[Value],
     rows: &[Blob],
     known: &FxHashMap<&[u8], Decorated<'_>>,
@@ -134,12 +134,14 @@ async fn decorate(
     let earlier: Vec<_> = rows.iter().map(|row| known.get(&row[..])).collect();
     let new: Vec<&Blob> =
         rows.iter().zip(&earlier).filter_map(|(row, it)| it.is_none().then_some(row)).collect();
+    let look_up = |scan: &'p Scan| {
+        let mut decoder = Decoder::new(&scan.key);
+        let key = move |row: &&Blob| key_of(scan, decoder.decode(row)?, args);
+        Found::look_up(scan, new.iter().map(key), upstream)
+    };
     let found = match &plan.decorations[..] {
-        [scan] => vec![look_up(scan, args, &new, upstream).await?],
-        scans => {
-            let lookups = scans.iter().map(|scan| look_up(scan, args, &new, upstream));
-            try_join_all(lookups.collect::<Vec<_>>()).await?
-        }
+        [scan] => vec![look_up(scan).await?],
+        scans => try_join_all(scans.iter().map(look_up).collect::<Vec<_>>()).await?,
     };
     let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * found.len()).sum());
     let (mut slots, mut next) = (Vec::with_capacity(rows.len() * found.len()), 0);
@@ -151,15 +153,9 @@ async fn decorate(
         }
         fields.extend_from_slice(row);
         for (scan, found) in plan.decorations.iter().zip(&found) {
-            let (hash, window) = found.keys[next];
-            slots.push(hash);
-            match window.and_then(|window| found.windows[window].entries.first()) {
-                Some(entry) => {
-                    meter::make(entry.row.len())?;
-                    fields.extend_from_slice(&entry.row);
-                }
-                None => write_nulls(&mut fields, scan.width()),
-            }
+            let key = found.chosen[next].map(|at| &found.ranges[at].key);
+            slots.push(key.map_or(NO_KEY, |key| KeyHash::of(scan.source.id, key)));
+            found.write(scan, next, &mut fields)?;
         }
         next += 1;
     }
@@ -167,31 +163,51 @@ async fn decorate(
 }
 
 /// One decoration of some rows.
-struct Found {
-    /// For each row, its key and which window is that key's.
-    keys: Vec<(KeyHash, Option<usize>)>,
+pub struct Found {
+    /// For each row, which of the ranges and windows is its key's, unless that is null.
+    chosen: Vec<Option<usize>>,
+    ranges: Vec<KeyRange>,
     windows: Vec<Window>,
 }
 
-/// Asks once for each distinct key.
-async fn look_up(
-    scan: &Scan,
-    args: &[Value],
-    rows: &[&Blob],
-    upstream: &impl Upstream,
-) -> SqlResult<Found> {
-    let mut decoder = Decoder::new(&scan.key);
-    let (mut keys, mut ranges) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
-    let mut distinct = FxHashMap::with_capacity_and_hasher(rows.len(), FxBuildHasher);
-    for row in rows {
-        keys.push(key_of(scan, decoder.decode(row)?, args)?.map_or((NO_KEY, None), |key| {
-            *distinct.entry(key).or_insert_with_key(|key| {
+impl Found {
+    /// Asks once for each distinct key.
+    pub fn look_up<'a, K, U>(
+        scan: &'a Scan,
+        keys: K,
+        upstream: &'a U,
+    ) -> impl Future<Output = SqlResult<Found>> + Send + use<'a, K, U>
+    where
+        K: ExactSizeIterator<Item = SqlResult<Option<Blob>>>,
+        U: Upstream,
+    {
+        let mut ranges = Vec::with_capacity(keys.len());
+        let mut distinct = FxHashMap::with_capacity_and_hasher(keys.len(), FxBuildHasher);
+        let mut choose = |key| {
+            *distinct.entry(key).or_insert_with_key(|key: &Blob| {
                 ranges.push(KeyRange::all(key.clone()));
-                (KeyHash::of(scan.source.id, key), Some(ranges.len() - 1))
+                ranges.len() - 1
             })
-        }));
+        };
+        let chosen: SqlResult<Vec<_>> = keys.map(|key| Ok(key?.map(&mut choose))).collect();
+        async move {
+            let (chosen, mut windows) = (chosen?, Vec::new());
+            if !ranges.is_empty() {
+                windows = upstream.lookup(&scan.source, &ranges).await?;
+            }
+            Ok(Found { chosen, ranges, windows })
+        }
     }
-    let windows =
-        if ranges.is_empty() { Vec::new() } else { upstream.lookup(&scan.source, &ranges).await? };
-    Ok(Found { keys, windows })
+
+    /// Appends one row's decoration.
+    pub fn write(&self, scan: &Scan, row: usize, fields: &mut Vec<u8>) -> SqlResult<()> {
+        match self.chosen[row].and_then(|at| self.windows[at].entries.first()) {
+            Some(entry) => {
+                meter::make(entry.row.len())?;
+                fields.extend_from_slice(&entry.row);
+            }
+            None => write_nulls(fields, scan.width()),
+        }
+        Ok(())
+    }
 }

@@ -71,7 +71,7 @@ fn beneath_maps(operator: &Operator) -> &Operator {
     if let Operator::Map { input, .. } = operator { beneath_maps(input) } else { operator }
 }
 
-fn right_env(env: &[Value], key: &[u8]) -> Env {
+pub fn right_env(env: &[Value], key: &[u8]) -> Env {
     let mut inner = Env::from(env);
     let values = row::fields(key).map(|field| field?.to_value());
     inner.extend(values.map(|it| it.expect("a key is made of fields that were just parsed")));
@@ -110,6 +110,11 @@ fn product(left: i64, right: i64) -> SqlResult<i64> {
     let product = left.checked_mul(right).filter(|product| i32::try_from(*product).is_ok());
     product
         .ok_or_else(|| SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a join has too many rows"))
+}
+
+pub fn more_than_one_row() -> SqlError {
+    let message = "more than one row returned by a subquery used as an expression";
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
 }
 
 /// Pairs rows of the two sides.
@@ -154,10 +159,7 @@ impl<'a> Pairing<'a> {
                 write_nulls(&mut out.bytes, self.join.right.width());
                 out.keep(times)
             }
-            (Matching::Scalar, 2..) => {
-                let message = "more than one row returned by a subquery used as an expression";
-                Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message))
-            }
+            (Matching::Scalar, 2..) => Err(more_than_one_row()),
             _ => Ok(()),
         }
     }

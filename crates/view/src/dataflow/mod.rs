@@ -21,6 +21,7 @@
 
 mod aggregate;
 mod circuit;
+pub mod flat;
 mod join;
 mod map;
 mod rows;

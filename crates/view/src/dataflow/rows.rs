@@ -173,15 +173,29 @@ impl Decoder {
 
     pub fn decode(&mut self, encoded: &[u8]) -> SqlResult<&[Value]> {
         self.row.clear();
-        if self.wanted != 0 {
-            let width =
-                if self.wanted >> 63 == 1 { usize::MAX } else { self.wanted.ilog2() as usize + 1 };
-            for (column, field) in row::fields(encoded).take(width).enumerate() {
-                let (field, is_wanted) = (field?, self.wanted & bit(column) != 0);
-                self.row.push(if is_wanted { field.to_value()? } else { Value::Null });
-            }
+        for (column, field) in row::fields(encoded).take(self.width()).enumerate() {
+            let (field, is_wanted) = (field?, self.wanted & bit(column) != 0);
+            self.row.push(if is_wanted { field.to_value()? } else { Value::Null });
         }
         Ok(&self.row)
+    }
+
+    /// The same for a row whose fields lie apart.
+    pub fn decode_fields<'f>(
+        &mut self,
+        fields: impl Iterator<Item = &'f [u8]>,
+    ) -> SqlResult<&[Value]> {
+        self.row.clear();
+        for (column, field) in fields.take(self.width()).enumerate() {
+            let field = row::fields(field).next().filter(|_| self.wanted & bit(column) != 0);
+            self.row.push(field.map_or(Ok(Value::Null), |field| field?.to_value())?);
+        }
+        Ok(&self.row)
+    }
+
+    /// No column from this one on is wanted.
+    fn width(&self) -> usize {
+        if self.wanted >> 63 == 1 { usize::MAX } else { 64 - self.wanted.leading_zeros() as usize }
     }
 }
 

@@ -6,6 +6,7 @@
 //! Invariant: a windowed scan yields exactly the entries up to its ranking's horizon, and ignores
 //! changes beyond it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use tributary_schema::{Blob, Entries, Scan};
@@ -23,7 +24,10 @@ const PAGE: usize = 4096;
 
 /// The encoded key of a scan for `row`. None if a part is null, since null equals nothing.
 pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blob>> {
-    let mut key = Vec::with_capacity(32);
+    // Nearly every key is short enough to need no allocation of its own.
+    thread_local!(static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut key = BUFFER.take();
+    key.clear();
     for part in &scan.key {
         let value = evaluate(part, row, env)?;
         if value.is_null() {
@@ -32,7 +36,10 @@ pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blo
         meter::make(value.weight())?;
         key::write_all(&mut key, [&*value]);
     }
-    Ok(Some(key.into()))
+    let blob = Blob::copy(&key);
+    key.shrink_to(256);
+    BUFFER.set(key);
+    Ok(Some(blob))
 }
 
 /// The places of an instance, whatever the horizon. None if it can have no entries.
@@ -78,8 +85,8 @@ fn is_within(place: &Blob, through: &Option<Blob>) -> bool {
 }
 
 /// One instance while it is being read.
-struct Cursor {
-    entries: Entries,
+pub struct Cursor {
+    pub entries: Entries,
     /// What is still to be read.
     rest: Option<KeyRange>,
 }
@@ -105,6 +112,17 @@ pub async fn open(
     horizon: &mut Horizon,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
+    let cursors = read(scan, envs, horizon, upstream).await?;
+    Ok(cursors.into_iter().map(|cursor| instance(scan, cursor.entries)).collect())
+}
+
+/// The entries of each instance.
+pub async fn read(
+    scan: &Scan,
+    envs: &[Env],
+    horizon: &mut Horizon,
+    upstream: &impl Upstream,
+) -> SqlResult<Vec<Cursor>> {
     let mut cursors = Vec::with_capacity(envs.len());
     for env in envs {
         cursors.push(Cursor { entries: Entries::new(), rest: range_of(scan, env)? });
@@ -117,7 +135,7 @@ pub async fn open(
     } else {
         horizon.through = merge(scan, &mut cursors, horizon.wanted, upstream).await?;
     }
-    Ok(cursors.into_iter().map(|cursor| instance(scan, cursor.entries)).collect())
+    Ok(cursors)
 }
 
 /// Reads the first `wanted` entries of all the cursors together, and returns the last one's place
@@ -138,7 +156,8 @@ async fn merge(
         if places.len() >= wanted {
             horizon = Some((*places.select_nth_unstable(wanted - 1).1).clone());
         }
-        limit = (limit * 4).min(most);
+        // Once there is a horizon, few keys have more within it, so one more round takes it all.
+        limit = if horizon.is_some() { most } else { (limit * 4).min(most) };
     }
     for cursor in cursors {
         let within = cursor.entries.partition_point(|entry| is_within(&entry.place, &horizon));

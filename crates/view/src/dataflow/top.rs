@@ -53,7 +53,7 @@ pub struct Top {
 }
 
 /// Rows held beyond the limit, so that a refill is needed only after several have left.
-fn spare(needed: usize) -> usize {
+pub fn spare(needed: usize) -> usize {
     (needed / 8).max(3)
 }
 
@@ -176,7 +176,7 @@ impl Top {
     }
 }
 
-fn shown_range(ranking: &Ranking, env: &[Value]) -> SqlResult<Range<usize>> {
+pub fn shown_range(ranking: &Ranking, env: &[Value]) -> SqlResult<Range<usize>> {
     let count = |expr: &Option<Expr>, clause: &str, state: [u8; 5]| -> SqlResult<Option<usize>> {
         let value = expr.as_ref().map(|expr| expr.eval(&[], &Scope::new(env))).transpose()?;
         let negative = |_| SqlError::new(SqlState(state), format!("{clause} must not be negative"));

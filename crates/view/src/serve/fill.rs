@@ -2,13 +2,15 @@
 //!
 //! A fill touches no resident state, so many run side by side, and it ends however fast writes come.
 //! It answers its waiters first. Only then, if the key deserves memory, is it offered to the
-//! maintainer, which rolls it forward before anyone else can see it.
+//! maintainer, which rolls it forward before anyone else can see it. A key that has no chance of
+//! that gets a [`flat`] fill, which builds no state.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
@@ -17,7 +19,7 @@ use tributary_shard::{KeyRange, Lane, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
-use crate::dataflow::{Circuit, Page, Upstream, count_read};
+use crate::dataflow::{Circuit, Page, Upstream, count_read, flat};
 use crate::maintain::{Candidate, Resting, least_size};
 use crate::policy::{POPULAR, Saving, timed};
 use crate::render::{Overrides, render};
@@ -90,9 +92,17 @@ impl Upstream for Upqueries<'_> {
 }
 
 struct Evaluated {
-    circuit: Circuit,
-    page: Arc<Page>,
+    /// Unless the fill was flat.
+    circuit: Option<Circuit>,
+    page: Page,
     cost: Saving,
+}
+
+/// What a fill is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    OneAnswer,
+    Keeping(Worth),
 }
 
 impl Views {
@@ -117,6 +127,9 @@ impl Views {
             }
             if let Some(served) = self.0.residents.read(request, key, epoch, out) {
                 return Ok(Answer { served, was_resident });
+            }
+            if request.cache.is_flat && !self.0.policy.may_admit(request.cache, key.hash) {
+                return self.read_once(request, fresh.max(self.0.cluster.settled()), out).await;
             }
             let filled = match self.0.fills.join(key) {
                 Role::Follower(follower) => {
@@ -145,7 +158,8 @@ impl Views {
         if epoch < request.cache.published {
             return Err(SqlError::refused("the cache is newer than this transaction's snapshot"));
         }
-        let evaluated = self.evaluate(request.cache, request.args, epoch, Worth::OneRead).await?;
+        let evaluated =
+            self.evaluate(request.cache, request.args, epoch, Purpose::OneAnswer).await?;
         write(request, epoch, &evaluated.page, out)
     }
 
@@ -175,10 +189,11 @@ impl Views {
         // A second copy only saves a hop, so it can wait for better times.
         let is_popular = saving.is_none() && self.0.policy.estimate(key.hash) >= POPULAR;
         let worth = if is_popular { Worth::ManyReads } else { Worth::OneRead };
-        let evaluated = self.evaluate(cache, args, epoch, worth).await;
-        let filled = (epoch, evaluated.as_ref().map(|e| e.page.clone()).map_err(Clone::clone));
+        let evaluated = self.evaluate(cache, args, epoch, Purpose::Keeping(worth)).await;
+        let evaluated = evaluated.map(|it| (it.circuit, Arc::new(it.page), it.cost));
+        let filled = (epoch, evaluated.as_ref().map(|it| it.1.clone()).map_err(Clone::clone));
         flight.answer(filled.clone());
-        let Ok(Evaluated { circuit, page, cost }) = evaluated else { return filled };
+        let Ok((Some(circuit), page, cost)) = evaluated else { return filled };
         let (reads, saving) = (self.0.policy.estimate(key.hash), saving.unwrap_or(cost));
         if self.0.policy.admits(saving, reads, least_size(&page)) {
             let keys = circuit.keys(&cache.definition.plan, args);
@@ -202,16 +217,21 @@ impl Views {
         cache: &CacheHandle,
         args: &[Value],
         epoch: Epoch,
-        worth: Worth,
+        purpose: Purpose,
     ) -> SqlResult<Evaluated> {
         if epoch > self.0.cluster.newest() {
             self.0.cluster.wait_epoch(epoch).await;
         }
-        let worth = if cache.fill_cost.is_below_a_hop() { Worth::Trifle } else { worth };
+        let worth = match purpose {
+            _ if cache.fill_cost.is_below_a_hop() => Worth::Trifle,
+            Purpose::OneAnswer => Worth::OneRead,
+            Purpose::Keeping(worth) => worth,
+        };
+        let is_flat = cache.is_flat && purpose == Purpose::OneAnswer;
         let (admission, work) =
             (self.0.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
         self.0.policy.set_overloaded(admission.is_overloaded());
-        admission.run(work, self.evaluate_now(cache, args, epoch)).await?
+        admission.run(work, self.evaluate_now(cache, args, epoch, is_flat)).await?
     }
 
     async fn evaluate_now(
@@ -219,16 +239,23 @@ impl Views {
         cache: &CacheHandle,
         args: &[Value],
         epoch: Epoch,
+        is_flat: bool,
     ) -> SqlResult<Evaluated> {
         let (lookups, bytes, calls) = Default::default();
         let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
-        let opening = Circuit::open(&cache.definition.plan, args, &upqueries);
+        let plan = &cache.definition.plan;
+        let opening = async {
+            if is_flat {
+                return Ok((None, flat::fill(plan, args, &upqueries).boxed().await?));
+            }
+            Circuit::open(plan, args, &upqueries).await.map(|(circuit, page)| (Some(circuit), page))
+        };
         let (opened, took) = timed(self.0.fill_budget.run(opening)).await;
         let (circuit, page) = opened?;
         let work = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         let work = self.0.policy.saving_of_fill(&cache.fill_cost, work, took);
         let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
-        Ok(Evaluated { circuit, page: Arc::new(page), cost })
+        Ok(Evaluated { circuit, page, cost })
     }
 }
 

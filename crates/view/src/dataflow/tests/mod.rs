@@ -13,7 +13,7 @@ use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, meter, row};
 
 use self::model::Model;
-use super::{Circuit, Page, Upstream};
+use super::{Circuit, Page, Upstream, flat};
 
 const SEEDS: u64 = 6;
 const STEPS: usize = 40;
@@ -98,6 +98,12 @@ fn run(catalog: &Catalog, seed: u64) {
         for (args, held) in &mut results {
             let result = block_on(advance(cache, args, held.take(), seed % 2 == 1, &model));
             let context = format!("seed {seed}, step {step}, {args:?}: {}", cache.sql);
+            if flat::is_flat(&cache.plan.body) {
+                let bytes = |page: Page| (page.rows, page.fields);
+                let opened = block_on(Circuit::open(&cache.plan, args, &model));
+                let filled = block_on(flat::fill(&cache.plan, args, &model));
+                assert_eq!(filled.map(bytes), opened.map(|(_, page)| bytes(page)), "{context}");
+            }
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {
                     let mut actual = outputs(cache, args, &page, &model);
