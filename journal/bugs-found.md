@@ -219,6 +219,10 @@ Each entry says what went wrong, what found it, and the fix.
 - **One transaction of 70 `CREATE TABLE`s killed two nodes of three** (DDL; the same review). Each definition was within its
   limit, but a transaction's lease holds them all, and is logged again at each statement. Their sum now has a limit too. *Why it
   was missed:* the hostile fuzzer's attacks are single statements.
+- **A long expression over many rows exhausted its node's memory** (transactions; the same review). An op repeats its statement's
+  assignments and a guard its query's filter, and both were limited only in number. So an `UPDATE` with a `CASE` of 4,000 conditions,
+  much as an ORM's bulk update sends, took over 8 GiB for 90,000 rows. They are now weighed as they are made, and a long assignment is
+  replaced by its result. *Why it was missed:* the hostile fuzzer has long expressions and many rows, but these three ways to combine them got past it.
 - **`TRUNCATE … RESTART IDENTITY` undid a later `setval` of its transaction** (sessions; the same review, by comparing clauses with
   PostgreSQL one by one). It ran after the commit, a leftover from when DDL could not roll back. It is now an ordinary step of a
   migration. *Why it was missed:* its one test was a statement alone.

@@ -27,6 +27,7 @@ use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value, key};
 pub(crate) use witness::{Evidence, Scrutiny, Witness};
 
 use crate::scalar::{conjoin, is_value, pick};
+use crate::write::Size;
 
 /// Rows, some at a time. A batch may be empty.
 pub(crate) type Batches<'a> = BoxStream<'a, SqlResult<Vec<Row>>>;
@@ -121,14 +122,18 @@ pub(crate) struct Page {
 struct Guards {
     ops: Vec<Op>,
     seen: FxHashSet<(TableId, Row, Option<Expr>)>,
+    size: Size,
 }
 
 impl Guards {
-    fn push(&mut self, guard: Op) {
+    /// Fails once they are more than a write can hold. Each repeats its query's filter.
+    fn push(&mut self, guard: Op) -> SqlResult<()> {
         let Verb::Read { key, filter } = &guard.verb else { unreachable!("a guard only reads") };
         if self.seen.insert((guard.table, key.clone(), filter.clone())) {
+            self.size = self.size.plus(Size::of(std::slice::from_ref(&guard)))?;
             self.ops.push(guard);
         }
+        Ok(())
     }
 }
 

@@ -17,7 +17,6 @@ use tributary_value::{Row, Scope, SqlResult, Value, key};
 use super::narrowed::Narrowed;
 use super::{Batches, Guards, KeyOrder, Page, Pages, Selection, Tables, encoded_key, guard};
 use crate::scalar::pick;
-use crate::write::Size;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Edit {
@@ -169,12 +168,10 @@ impl<'a> Overlaid<'a> {
         let selected = selected.transpose()?.unwrap_or(true);
         if provisional {
             let Selection { table, filter, .. } = selection;
-            let mut guards = self.guards.lock();
-            guards.push(match selected {
+            self.guards.lock().push(match selected {
                 true => selection.pin(&row),
                 false => guard(table, pick(&row, &table.key), filter.clone(), 0),
-            });
-            Size::check(guards.ops.len())?;
+            })?;
         }
         Ok(selected.then_some(row))
     }

@@ -46,10 +46,10 @@ impl Evidence {
     }
 
     fn record(&mut self, guards: impl IntoIterator<Item = Op>) {
-        if !self.overflowed {
-            guards.into_iter().for_each(|guard| self.guards.push(guard));
-        }
-        if self.guards.ops.len() > MAX_GUARDS {
+        if self.overflowed
+            || guards.into_iter().any(|guard| self.guards.push(guard).is_err())
+            || self.guards.ops.len() > MAX_GUARDS
+        {
             self.overflow();
         }
     }

@@ -26,6 +26,8 @@ const FETCH_ROWS: usize = 2048;
 /// A statement that changes more rows than this would seldom find them all unchanged at once.
 const FEW_ROWS: usize = 64;
 const COSTLY_STEPS: u64 = 1 << 17;
+/// Assignments that are this much longer than a row are not repeated for each.
+const LONG_SET_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Assurance {
@@ -65,7 +67,8 @@ impl Draft {
     }
 
     pub fn size(&self) -> Size {
-        Size { ops: self.ops.len(), bytes: self.bytes }
+        let sent = Size::of(&self.ops).bytes + Size::of(&self.locks.guards).bytes;
+        Size { ops: self.ops.len(), bytes: self.bytes.max(sent) }
     }
 }
 
@@ -86,9 +89,9 @@ impl PreparedWrite {
                 return Ok(Draft { ops, edits, ..Draft::default() });
             }
         };
-        let (known, draft, waiting) = Default::default();
+        let (known, draft, waiting, sent) = Default::default();
         let mut writer =
-            Writer { write, params, statement, tables, assurance, known, draft, waiting };
+            Writer { write, params, statement, tables, assurance, known, draft, waiting, sent };
         match &write.action {
             Action::Insert { rows, on_conflict } => {
                 let rows = writer.read(rows).await?;
@@ -113,6 +116,8 @@ struct Writer<'a> {
     draft: Draft,
     /// The bytes of the rows that are moving to other keys, and are not yet in the draft.
     waiting: usize,
+    /// Of the draft's ops at the last pause. Each may repeat an expression of the statement.
+    sent: Size,
 }
 
 /// An update or a delete of one row.
@@ -152,8 +157,9 @@ impl<'a> Writer<'a> {
     }
 
     /// Between rows.
-    async fn pace(&self) -> SqlResult<()> {
-        self.draft.size().plus(Size { ops: 0, bytes: self.waiting })?;
+    async fn pace(&mut self) -> SqlResult<()> {
+        self.sent = self.sent.plus(Size::of(&self.draft.ops[self.sent.ops..]))?;
+        Size::default().plus(Size { ops: 0, bytes: self.draft.bytes + self.waiting })?;
         self.statement.pace(4).await
     }
 
@@ -326,7 +332,9 @@ impl<'a> Writer<'a> {
         let new = set.as_ref().map(|set| self.assign(&old, set)).transpose()?;
         let size = row_size(&old) + new.as_deref().map_or(0, row_size);
         // Sending both rows is then less work for the shard than evaluating it again.
-        let was_costly = meter::taken() - started > COSTLY_STEPS + 16 * size as u64;
+        let was_costly = meter::taken() - started > COSTLY_STEPS + 16 * size as u64
+            || set.iter().flatten().map(|(_, it)| it.weight()).sum::<usize>()
+                > LONG_SET_BYTES + size;
         let (key, encoded) = (pick(&old, &table.key), encoded_key(table, &old));
         let moves = new.as_ref().is_some_and(|new| pick(new, &table.key) != key);
         let portable = !was_costly && set.iter().flatten().all(|(_, expr)| expr.is_deterministic());

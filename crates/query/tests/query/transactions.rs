@@ -179,6 +179,25 @@ async fn past_its_limit_repeatable_read_checks_only_what_it_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_expression_is_not_kept_for_every_row() {
+    let database = bank(0).await;
+    let mut me = database.connect(0);
+    me.ok("INSERT INTO log SELECT 1, n, n FROM generate_series(1, 1500) n").await;
+    let long = format!("(n > 0 OR n::text = '{}')", "x".repeat(100_000));
+    me.ok(&format!("UPDATE log SET n = CASE WHEN {long} THEN n + 1 END WHERE id = 1")).await;
+    let count = format!("SELECT count(*) FROM log WHERE {long}");
+    me.ok(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {count}; DELETE FROM a; COMMIT")).await;
+
+    let upsert = "INSERT INTO log SELECT * FROM log ON CONFLICT (id, at) DO UPDATE SET n = 1";
+    let long = long.replace("n > 0 OR n", "log.n > 0 OR log.n");
+    for sql in [count, format!("{upsert} WHERE NOT {long}")] {
+        me.ok("BEGIN; UPDATE log SET n = n + 1 WHERE id = 1").await;
+        assert_eq!(me.fails(&sql).await, "54000");
+        me.ok("ROLLBACK").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_is_one_write() {
     let database = bank(0).await;
     let mut client = database.connect(0);
