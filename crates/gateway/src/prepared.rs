@@ -112,6 +112,17 @@ impl Prepared {
             + 16 * self.parsed.as_ref().map_or(0, |parsed| parsed.text().len())
     }
 
+    /// About what a transaction holds of it until it ends. The limit on rows covers a short write.
+    pub fn kept_bytes(&self) -> usize {
+        const ORDINARY: usize = 4 << 10;
+        let bytes = self.constant_bytes + self.parsed.as_ref().map_or(0, |it| it.text().len());
+        match &self.write {
+            Some(_) => bytes.saturating_sub(ORDINARY),
+            None if self.changes_catalog() => bytes + ORDINARY,
+            None => 0,
+        }
+    }
+
     /// The oldest matching cache that has been published.
     pub fn cache(&self, views: &Views) -> Option<(&Match, &CacheHandle)> {
         self.caches.iter().find_map(|matched| match matched.handle.get() {

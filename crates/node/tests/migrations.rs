@@ -446,3 +446,13 @@ async fn definitions_cannot_add_up_to_any_size() {
         "1 ann, 2 bob"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_keeps_only_so_much_of_its_statements() {
+    let (_network, nodes) = start(36).await;
+    let [mut session] = sessions(&nodes);
+    let long = format!("DELETE FROM u WHERE id = 9 /* {} */ AND id > 9", "x".repeat(4 << 20));
+    run(&mut session, &format!("BEGIN; PREPARE long AS {long}")).await;
+    let outcome = attempt(&mut session, &["EXECUTE long"; 70].join("; ")).await;
+    assert_eq!(outcome, Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}

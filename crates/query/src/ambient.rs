@@ -337,6 +337,10 @@ impl World for Ambience<'_> {
 }
 
 impl Tape {
+    pub fn bytes(&self) -> usize {
+        self.length * size_of::<Value>()
+    }
+
     /// The next answer to this call, which is drawn if there is none.
     fn play(
         &mut self,

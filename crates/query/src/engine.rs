@@ -234,6 +234,7 @@ impl Engine {
             return Box::pin(Transaction::run_batch(self, batch, context)).await;
         }
         let (now, mut ops, mut parts) = (clock(self.host()), Vec::new(), Vec::new());
+        let mut size = Size::default();
         for (at, (write, params)) in batch.iter().enumerate() {
             let ambience = Ambience::new(self, context, now.clone(), Tape::default());
             let mut direct =
@@ -241,6 +242,10 @@ impl Engine {
                     Ok(direct) => direct.expect("every statement of the batch is direct"),
                     Err(error) => return (Outcome::at(epoch, Err(error)), at),
                 };
+            size = match size.plus(Size::of(&direct.ops)) {
+                Ok(size) => size,
+                Err(error) => return (Outcome::at(epoch, Err(error)), at),
+            };
             let start = ops.len();
             ops.append(&mut direct.ops);
             parts.push((start..ops.len(), direct));

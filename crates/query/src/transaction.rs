@@ -427,8 +427,8 @@ impl Transaction {
 
     fn push(&mut self, statement: Option<Repeatable>, draft: Draft) -> SqlResult<&Affected> {
         let before = self.steps.last().map(|step| step.total).unwrap_or_default();
-        let params = statement.as_ref().map_or(&[][..], |statement| &statement.params);
-        let total = before.plus(draft.size().with_statement(params))?;
+        let kept = statement.as_ref().map_or(0, |it| row_size(&it.params) + it.tape.bytes());
+        let total = before.plus(draft.size().with_statement(kept))?;
         // The overlay has a second copy of each row.
         let holding = self.engine.holdings().resize(&mut self.hold, 2 * total.footprint());
         holding.map_err(SqlError::refused)?;

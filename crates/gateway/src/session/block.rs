@@ -15,9 +15,12 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::Session;
 use super::migration::Migration;
 use super::settings::{self, Overrides};
+use crate::prepared::Prepared;
 use crate::wire::Tag;
 
 const MAX_SAVEPOINTS: usize = 10_000;
+/// A commit may run each write and each change of the catalog again, so all are kept.
+const MAX_KEPT_BYTES: usize = 256 << 20;
 
 pub struct Block {
     pub transaction: Transaction,
@@ -26,12 +29,24 @@ pub struct Block {
     pub migration: Option<Box<Migration>>,
     explicit: bool,
     failed: bool,
+    kept_bytes: usize,
     settings_before: Overrides,
     /// Each with the number of DDL statements before it.
     savepoints: Vec<(String, (Savepoint, usize), Overrides)>,
 }
 
 impl Block {
+    pub fn keep(&mut self, statement: &Prepared) -> SqlResult<()> {
+        let bytes = self.kept_bytes + statement.kept_bytes();
+        if bytes > MAX_KEPT_BYTES {
+            let message =
+                format!("the transaction's statements exceed {} MiB", MAX_KEPT_BYTES >> 20);
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.kept_bytes = bytes;
+        Ok(())
+    }
+
     fn find(&self, name: &str) -> SqlResult<usize> {
         self.savepoints.iter().rposition(|savepoint| savepoint.0 == name).ok_or_else(|| {
             let message = format!("savepoint \"{name}\" does not exist");
@@ -75,6 +90,7 @@ impl Session {
                 migration: None,
                 explicit: false,
                 failed: false,
+                kept_bytes: 0,
                 settings_before: settings.overrides(),
                 savepoints: Vec::new(),
             })

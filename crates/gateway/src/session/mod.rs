@@ -256,6 +256,7 @@ impl Session {
     }
 
     async fn run_other(&mut self, call: Call<'_>) -> SqlResult<Done> {
+        self.block.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
         let catalog = &call.prepared.catalog;
         let tag = match &call.prepared.statement {
             Statement::Select { .. } => unreachable!("the caller runs these"),

@@ -224,17 +224,20 @@ fn normalize(name: &str, value: &str) -> SqlResult<String> {
     })
 }
 
+/// Each savepoint may hold a copy, which shares the text.
+type Layer = BTreeMap<Arc<str>, Arc<str>>;
+
 /// What a rollback restores, by lower-case name. Cheap to clone.
 #[derive(Clone, Default)]
 pub struct Overrides {
-    session: Arc<BTreeMap<String, String>>,
+    session: Arc<Layer>,
     /// Until the transaction ends.
-    local: Arc<BTreeMap<String, String>>,
+    local: Arc<Layer>,
 }
 
 pub struct Settings {
     /// From the startup packet: what `RESET` returns to.
-    startup: BTreeMap<String, String>,
+    startup: Layer,
     overrides: Overrides,
     /// What the client was last told of the reported settings, and whether any may have changed.
     told: Vec<String>,
@@ -339,7 +342,7 @@ impl Settings {
     /// Without a value, resets.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> SqlResult<()> {
         let default = definition(name).map_or("", |definition| definition.default);
-        let value = value.or(self.startup.get(name).map(String::as_str)).unwrap_or(default);
+        let value = value.or(self.startup.get(name).map(|it| &**it)).unwrap_or(default);
         let value = normalize(name, value)?;
         let Overrides { session, local: locals } = &mut self.overrides;
         if session.len() + locals.len() > MAX_OVERRIDES
@@ -349,7 +352,7 @@ impl Settings {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         Arc::make_mut(locals).remove(name);
-        Arc::make_mut(if local { locals } else { session }).insert(name.into(), value);
+        Arc::make_mut(if local { locals } else { session }).insert(name.into(), value.into());
         self.refresh();
         Ok(())
     }
@@ -357,7 +360,7 @@ impl Settings {
     pub fn reset_all(&mut self) {
         self.overrides.session = Arc::default();
         Arc::make_mut(&mut self.overrides.local)
-            .retain(|name, _| name == ISOLATION || name == READ_ONLY);
+            .retain(|name, _| matches!(&**name, ISOLATION | READ_ONLY));
         self.refresh();
     }
 
@@ -475,7 +478,7 @@ impl Session {
             return self.merge_token(value);
         }
         let value = normalize(&name, value)?;
-        self.locals.settings.startup.insert(name, value);
+        self.locals.settings.startup.insert(name.into(), value.into());
         self.locals.settings.refresh();
         Ok(())
     }

@@ -26,8 +26,6 @@ const FETCH_ROWS: usize = 2048;
 /// A statement that changes more rows than this would seldom find them all unchanged at once.
 const FEW_ROWS: usize = 64;
 const COSTLY_STEPS: u64 = 1 << 17;
-/// Assignments that are this much longer than a row are not repeated for each.
-const LONG_SET_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Assurance {
@@ -49,8 +47,9 @@ pub(crate) struct Draft {
     pub affected: Affected,
     /// The rows that PostgreSQL would have locked.
     pub locks: Locks,
-    /// Of the rows that it writes.
+    /// Of the rows that it writes, and of those that it returns.
     bytes: usize,
+    returned: usize,
 }
 
 impl Draft {
@@ -68,7 +67,7 @@ impl Draft {
 
     pub fn size(&self) -> Size {
         let sent = Size::of(&self.ops).bytes + Size::of(&self.locks.guards).bytes;
-        Size { ops: self.ops.len(), bytes: self.bytes.max(sent) }
+        Size { ops: self.ops.len(), bytes: self.bytes.max(sent).max(self.returned) }
     }
 }
 
@@ -224,6 +223,8 @@ impl<'a> Writer<'a> {
         self.draft.affected.count += 1;
         if self.is_guarded() && !returning.is_empty() {
             let values = self.statement.eval_all(returning, row, &Scope::new(self.params))?;
+            self.draft.returned += row_size(&values);
+            Size::default().plus(Size { ops: 0, bytes: self.draft.returned })?;
             self.draft.affected.rows.push(values);
         }
         Ok(())
@@ -333,8 +334,7 @@ impl<'a> Writer<'a> {
         let size = row_size(&old) + new.as_deref().map_or(0, row_size);
         // Sending both rows is then less work for the shard than evaluating it again.
         let was_costly = meter::taken() - started > COSTLY_STEPS + 16 * size as u64
-            || set.iter().flatten().map(|(_, it)| it.weight()).sum::<usize>()
-                > LONG_SET_BYTES + size;
+            || set.as_deref().is_some_and(is_long);
         let (key, encoded) = (pick(&old, &table.key), encoded_key(table, &old));
         let moves = new.as_ref().is_some_and(|new| pick(new, &table.key) != key);
         let portable = !was_costly && set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
@@ -557,6 +557,14 @@ fn upserted(old: &Row, excluded: &Row, upsert: Upsert) -> Change {
         set: Some(set),
         optional: false,
     }
+}
+
+/// Whether assignments have far more terms than columns, as the `CASE` of an ORM's bulk update does.
+fn is_long(set: &[(usize, Expr)]) -> bool {
+    const MANY_TERMS: usize = 256;
+    let mut terms = 0;
+    set.iter().for_each(|(_, expr)| expr.visit(&mut |_| terms += 1));
+    terms > MANY_TERMS + 8 * set.len()
 }
 
 /// The short and cheap terms of `filter`, and the columns that the others read.

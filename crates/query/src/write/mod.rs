@@ -99,8 +99,8 @@ impl Size {
     }
 
     /// A transaction keeps a statement even if it has no ops.
-    pub fn with_statement(self, params: &[Value]) -> Size {
-        Size { ops: self.ops.max(1), bytes: self.bytes + row_size(params) }
+    pub fn with_statement(self, bytes: usize) -> Size {
+        Size { ops: self.ops.max(1), bytes: self.bytes + bytes }
     }
 
     pub fn of(ops: &[Op]) -> Size {

@@ -184,7 +184,8 @@ async fn a_long_expression_is_not_kept_for_every_row() {
     let mut me = database.connect(0);
     me.ok("INSERT INTO log SELECT 1, n, n FROM generate_series(1, 1500) n").await;
     let long = format!("(n > 0 OR n::text = '{}')", "x".repeat(100_000));
-    me.ok(&format!("UPDATE log SET n = CASE WHEN {long} THEN n + 1 END WHERE id = 1")).await;
+    let many = Vec::from_iter((0..3000).map(|n| format!("n > {n}"))).join(" OR ");
+    me.ok(&format!("UPDATE log SET n = CASE WHEN {many} THEN n + 1 END WHERE id = 1")).await;
     let count = format!("SELECT count(*) FROM log WHERE {long}");
     me.ok(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {count}; DELETE FROM a; COMMIT")).await;
 
@@ -195,6 +196,20 @@ async fn a_long_expression_is_not_kept_for_every_row() {
         assert_eq!(me.fails(&sql).await, "54000");
         me.ok("ROLLBACK").await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_values_cannot_pile_up_in_a_batch_or_in_what_is_returned() {
+    let database = bank(0).await;
+    let mut me = database.connect(0);
+    let long = "UPDATE log SET n = 1 WHERE id = 1 AND at = 1 AND n::text < repeat('x', 40000000)";
+    assert_eq!(me.batch(&[long; 5].join(";")).await, Err(("54000".into(), 2)));
+    let update = "UPDATE a SET n = n + 1";
+    let returning = "RETURNING repeat('x', 40000000 + id)";
+    assert_eq!(me.fails(&format!("{update} {returning}")).await, "54000");
+    let one = format!("{update} WHERE id = 1 {returning}");
+    me.ok(&format!("BEGIN; {one}; {one}")).await;
+    assert_eq!(me.fails(&one).await, "54000");
 }
 
 #[tokio::test(start_paused = true)]
