@@ -237,9 +237,13 @@ Each entry says what went wrong, what found it, and the fix.
   savepoints beside PostgreSQL). Its commit read the rows again with its own catalog. *Why it was missed:* tests of migrations had no caches.
 - **In front of PostgreSQL, a cache answered from the wrong schema** (relay; the same review) after a write had called a function
   that sets `search_path`. Only queries were suspected of that.
-
-That review found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
-migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
-empty disks after a farewell. Each ran for one to three minutes.
   deeper. A roll that has grown is now passed up at once. The first version of that added up the children's counts, which
   grew for ever round a cycle in a tree that was being mended; the simulator's tests never ended.
+- **A transaction missed its own row** (transactions; the [search for anomalies](isolation.md#the-check), once a change elsewhere
+  had shifted its timings). Another session added a unique index after the row was buffered, so the row had no claim, and a search by
+  that column found nothing. The commit would have been refused, but by then the index was gone again. The next statement is now
+  refused instead. *Why it was missed:* the index has to come and go within one transaction, which also searches in between.
+
+The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
+migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
+empty disks after a farewell. Each ran for one to three minutes.

@@ -456,3 +456,15 @@ async fn a_transaction_keeps_only_so_much_of_its_statements() {
     let outcome = attempt(&mut session, &["EXECUTE long"; 70].join("; ")).await;
     assert_eq!(outcome, Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_unique_that_others_add_never_hides_a_buffered_row() {
+    let (_network, nodes) = start(37).await;
+    let [mut writer, mut other] = sessions(&nodes);
+    for search in ["SELECT id FROM u WHERE name = 'cy'", "DELETE FROM u WHERE name = 'cy'"] {
+        run(&mut writer, "BEGIN; INSERT INTO u VALUES (3, 'cy')").await;
+        run(&mut other, "CREATE UNIQUE INDEX named ON u (name)").await;
+        assert_eq!(attempt(&mut writer, search).await, Err(SqlState::REFUSED));
+        run(&mut writer, "ROLLBACK; DROP INDEX named").await;
+    }
+}

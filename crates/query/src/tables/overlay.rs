@@ -93,6 +93,10 @@ impl Overlay {
         self.held.get(&table)
     }
 
+    pub fn touches(&self, table: TableId) -> bool {
+        self.tables.contains_key(&table)
+    }
+
     pub fn holds_any(&self) -> bool {
         !self.held.is_empty()
     }

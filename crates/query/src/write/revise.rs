@@ -12,6 +12,7 @@ use tributary_shard::{Expect, OnDuplicate, Op, Verb};
 use tributary_value::{Expr, Row, SqlResult};
 
 use crate::engine::serialization_failure;
+use crate::tables::Overlay;
 
 /// Each table as it was when a transaction first drafted an op for it.
 #[derive(Default)]
@@ -20,6 +21,20 @@ pub(crate) struct Revisions(BTreeMap<TableId, Arc<Table>>);
 impl Revisions {
     pub fn note(&mut self, table: &Arc<Table>) {
         self.0.entry(table.id).or_insert_with(|| table.clone());
+    }
+
+    /// Fails if others have added a `UNIQUE` to a table that `overlay` has rows of. Those have no
+    /// claims, so a statement that looked for them by that column would miss them.
+    pub fn check_claims(&self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
+        let lacks_claims = |old: &Arc<Table>| {
+            let new = overlay.held(old.id).or(catalog.tables.get(&old.id));
+            new.is_some_and(|new| adds_unique(old, new)) && overlay.touches(old.id)
+        };
+        if self.0.values().any(lacks_claims) {
+            let detail = "A unique index has been added to a table that the transaction wrote.";
+            return Err(serialization_failure().with_detail(detail));
+        }
+        Ok(())
     }
 
     /// Makes `ops` fit `catalog`. One that cannot is left as it is, for the shard to refuse.
@@ -59,7 +74,12 @@ fn carries_over(old: &Table, new: &Table) -> bool {
         && columns().any(|(old, new)| new.hidden && !old.hidden);
     !may_have_moved
         && columns().all(|(old, new)| (old.ty, old.modifier) == (new.ty, new.modifier))
-        && new.uniques.iter().all(|new| old.uniques.iter().any(|old| old.claims == new.claims))
+        && !adds_unique(old, new)
+}
+
+fn adds_unique(old: &Table, new: &Table) -> bool {
+    !std::ptr::eq(old, new)
+        && new.uniques.iter().any(|new| old.uniques.iter().all(|old| old.claims != new.claims))
 }
 
 fn widen(op: &mut Op, table: &Table) {
