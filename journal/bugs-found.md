@@ -223,8 +223,8 @@ Each entry says what went wrong, what found it, and the fix.
   assignments and a guard its query's filter, and both were limited only in number. So an `UPDATE` with a `CASE` of 4,000 conditions,
   much as an ORM's bulk update sends, took over 8 GiB for 90,000 rows. They are now weighed as they are made, and a long assignment is
   replaced by its result. *Why it was missed:* the hostile fuzzer has long expressions and many rows, but these three ways to combine them got past it.
-- **What one session holds could add up to its node's memory** (sessions and transactions; the same review, in five ways): a batch of
-  writes was weighed only once all were evaluated; `RETURNING` was not weighed, in a statement or over a transaction; nor were the
+- **What one session holds could add up to its node's memory** (sessions and transactions; the same review, in six ways): a batch of
+  writes, and the claims of rows under 600 unique indexes, were weighed only once all were made; `RETURNING` was not weighed, in a statement or over a transaction; nor were the
   statements that a transaction keeps; and each savepoint copied every setting. *Why it was missed:* budgets were added for each
   evaluation and each statement, which is what the hostile fuzzer sends.
 - **`TRUNCATE … RESTART IDENTITY` undid a later `setval` of its transaction** (sessions; the same review, by comparing clauses with

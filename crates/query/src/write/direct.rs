@@ -95,6 +95,7 @@ impl RowWrite {
                 let first_claim = ops.ops.len() + 1;
                 self.target.insert(row, on_duplicate, returning, &mut ops.ops);
                 ops.claims.extend(first_claim..ops.ops.len());
+                Size::check(ops.ops.len())?;
             }
         } else if let Some(key) = self.named_key(params, statement)? {
             let filter = direct.filter.as_ref().map(|f| statement.resolve_for_one_row(f, params));

@@ -302,6 +302,7 @@ impl<'a> Writer<'a> {
                 Expr::all(pins(&row, pinned).chain([short.clone()]))
             });
             self.change(Change { old: row, filter, set, optional }, &mut arrivals)?;
+            Size::check(arrivals.len())?;
             self.pace().await?;
         }
         // Every key is given up before any is taken, so rows may trade places.
@@ -415,7 +416,11 @@ impl<'a> Writer<'a> {
     }
 
     async fn insert(&mut self, rows: Vec<Row>, on_conflict: Option<&OnConflict>) -> SqlResult<()> {
-        let arrivals: Vec<_> = rows.iter().flat_map(|row| self.with_claims(row)).collect();
+        let mut arrivals = Vec::new();
+        for row in &rows {
+            arrivals.extend(self.with_claims(row));
+            Size::check(arrivals.len())?;
+        }
         let Some(on_conflict) = on_conflict else { return self.admit(arrivals).await };
         self.prefetch(&arrivals).await?;
         let table = self.table();
