@@ -211,7 +211,8 @@ Each entry says what went wrong, what found it, and the fix.
   with what it sent.
 - **One cut link got two healthy nodes marked down** (relay tree; `epoch/tests/cluster/tree.rs`, once the tree followed zones).
   Their relay found a new parent in time, but the roll then climbed one level for each heartbeat, and the tree had become a level
-  deeper. A roll that has grown is now passed up at once.
+  deeper. A roll that has grown is now passed up at once. The first version of that added up the children's counts, which
+  grew for ever round a cycle in a tree that was being mended; the simulator's tests never ended.
 - **One `UPDATE` or `CREATE CACHE` exhausted every replica's memory** (shard; an independent review, on real processes, while the
   author was fixing the same). A step of a backfill was bounded by its stored rows, but short rows can have long entries: from a
   long attached value, an added column's default, or 400 sort keys of one column. *Why it was missed:* each limit was tested
@@ -237,8 +238,6 @@ Each entry says what went wrong, what found it, and the fix.
   savepoints beside PostgreSQL). Its commit read the rows again with its own catalog. *Why it was missed:* tests of migrations had no caches.
 - **In front of PostgreSQL, a cache answered from the wrong schema** (relay; the same review) after a write had called a function
   that sets `search_path`. Only queries were suspected of that.
-  deeper. A roll that has grown is now passed up at once. The first version of that added up the children's counts, which
-  grew for ever round a cycle in a tree that was being mended; the simulator's tests never ended.
 - **A transaction missed its own row** (transactions; the [search for anomalies](isolation.md#the-check), once a change elsewhere
   had shifted its timings). Another session added a unique index after the row was buffered, so the row had no claim, and a search by
   that column found nothing. The commit would have been refused, but by then the index was gone again. The next statement is now
