@@ -87,6 +87,10 @@ It found no wrong answer from a cache. It did find:
 - After a cut of seven seconds, statements hung for thirteen, because TCP backs off. A connection now fails after five seconds of silence from PostgreSQL's
   machine. Linux counts a full window as silence, so that is switched off while much has been sent.
 - Writes took 2.02 s to resume after the follower was paused, where the limit is 2. A barrier waited out its whole second on the paused node after another had taken over.
+- With that fixed the worst was 1.97 s, since a write that began just before the takeover could still wait its whole second. No write now waits beyond a lag of 1.5 s, when
+  a stopped follower has let every lease end.
+- `CREATE CACHE IF NOT EXISTS` failed on a node that had not yet heard of the cache.
+- In one run, 23 statements outlived their timeout on a node whose process took seven seconds to end after `kill -9`. We do not know why it did; the machine was overloaded.
 - A mistake of its own. It mixed `SERIALIZABLE` with `FOR UPDATE` at `READ COMMITTED`, and lost increments. Two `psql` sessions lose the same one on PostgreSQL alone.
 
 Its logs also showed the turn going back to a node as soon as it returned, which restarted any copy. A follower now stays.

@@ -23,6 +23,8 @@ use crate::messages::Barrier;
 
 const LEASE: Duration = Duration::from_secs(1);
 const RENEWAL: Duration = Duration::from_millis(200);
+/// With this much lag here, a follower that has stopped has let every node's lease end.
+const ALL_LATE: Duration = Duration::from_millis(1500);
 /// A read would rather go upstream than wait longer for a barrier.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
 /// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
@@ -119,8 +121,10 @@ impl Freshness {
     /// because their leases have ended. A node that has long been late takes it that they all have,
     /// unless it must `be_certain`.
     pub async fn await_everywhere(&self, be_certain: bool) {
-        if be_certain || self.lag() < 2 * LEASE {
-            _ = timeout(LEASE, self.pass(true)).await;
+        let patience =
+            if be_certain { LEASE } else { ALL_LATE.saturating_sub(self.lag()).min(LEASE) };
+        if !patience.is_zero() {
+            _ = timeout(patience, self.pass(true)).await;
         }
     }
 

@@ -129,7 +129,11 @@ impl<C: Client> Relay<'_, C> {
         Ok(())
     }
 
-    async fn make(&mut self, Edit { name, sql, .. }: &Edit, ownership: &Ownership) -> Step<()> {
+    async fn make(
+        &mut self,
+        Edit { name, sql, may_skip }: &Edit,
+        ownership: &Ownership,
+    ) -> Step<()> {
         let Some(sql) = sql else {
             self.catalog()?
                 .1
@@ -140,7 +144,13 @@ impl<C: Client> Relay<'_, C> {
         };
         let candidate = self.follow().examine(sql).await?;
         ownership.check(&candidate.tables)?;
-        self.follow().create_cache(name, sql, &candidate).await?;
+        match self.follow().create_cache(name, sql, &candidate).await {
+            // This node had not heard of it yet.
+            Err(error) if *may_skip && error.state == SqlState::DUPLICATE_OBJECT => {
+                self.out.notice(&format!("{}, skipping", error.message));
+            }
+            created => created?,
+        }
         self.await_cache(name).await
     }
 
