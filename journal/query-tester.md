@@ -35,6 +35,8 @@ steps, with the worst queries. Over 4,000 queries the memory was 1.4 answers at 
 work 130, 1,300 and 6,100 steps. The worst by both were `DISTINCT ON` or `LIMIT` over joins with many rows on both sides. It
 only reports: with tables of at most 110 rows, no bar would tell a cliff from a constant.
 
+After the rules for [joins and aggregates](pushdown.md), seeds 20000 to 20299 (11,996 queries, 248,883 reads) had no difference.
+
 **What we learned.** Free generation gave a ranking by a total, the planner's most intricate plan, to 1
 query in 1,600. With `pages.rs`, which writes the shapes that applications do, it is about 1 in 40, and
 the test now counts such plans. The bugs are in [bugs-found.md](bugs-found.md).

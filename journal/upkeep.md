@@ -48,13 +48,15 @@ pause is known beforehand, so it is taken in the background.
 | an epoch for each cache | a write would have to know which caches it reaches on every node, before it is acknowledged |
 | **park what is late, and catch it up for its readers** | the floor of a read stays the settled epoch, and only that result's readers wait |
 
-Each result's work is a *job* that owns its state. A step waits for the jobs that were cheap last time (under 0.5 ms,
+Each result's work is a *job* that owns its state. A step waits for the jobs that were cheap last time (under about 0.5 ms,
 measured on the node) and whose results are in use, shares them among the threads, and gives them 20 ms. Any other job runs in
 the background, a few at a time, and comes back as a fill does, to be rolled forward.
 
 A result that is slower than its changes is behind again whenever it comes back, so it would never be readable. Its job
 therefore looks its decorations up afresh and hands the page to the readers who were waiting, as a fill would. Reading it
 through the shared cells instead would have saved those lookups, but the cells may have forgotten that epoch by then.
+
+A third of the simulator's seeds wait for no job at all and put every reader in a crowd, so that both are tried under faults.
 
 ## Results that nobody reads
 

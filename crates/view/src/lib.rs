@@ -52,7 +52,7 @@ pub struct Config {
     /// In bytes. It covers all view state on this node.
     pub budget: usize,
     /// How many results each thread steps at once without their having been asked for. Eight times
-    /// as many may have routes from one key.
+    /// as many may have routes from one key. With none, all maintenance is in the background.
     pub eager_results: usize,
 }
 

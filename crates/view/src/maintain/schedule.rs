@@ -26,9 +26,10 @@ use super::step::{Arrival, Arrivals, Work};
 use crate::history::Step;
 use crate::policy::Price;
 
-/// A step waits for no result that is expected to cost more than this.
-const MOST_AWAITED: Price = Price(500.0);
-/// Nor for longer than this. What is not done by then goes on in the background.
+/// What a page usually takes. A step waits for no result that would cost more than all of a thread's
+/// [eager](crate::Config::eager_results) ones should.
+const USUAL_PRICE: Price = Price(20.0);
+/// What is not done after this long goes on in the background.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// Less work than this is not worth waking another thread for.
 const LEAST_SHARE: Price = Price(200.0);
@@ -120,7 +121,7 @@ impl Maintainer {
                     };
                     // Its crowds' changes are known only now.
                     let own = self.ledger.results()[slot].price_of(&job.state, job.backlog.rows());
-                    job.is_awaited = when != When::InBackground && own <= MOST_AWAITED;
+                    job.is_awaited = when != When::InBackground && own <= self.most_awaited();
                     if job.is_awaited {
                         price.0 += own.0;
                         awaited.push(job);
@@ -135,6 +136,10 @@ impl Maintainer {
         self.run_awaited(awaited, shares, end, arrivals).await;
     }
 
+    fn most_awaited(&self) -> Price {
+        Price(USUAL_PRICE.0 * self.views.0.config.eager_results as f32)
+    }
+
     fn when(&self, slot: Slot, work: &Work) -> When {
         let held = &self.ledger.results()[slot];
         let (put_off, rows) = held.put_off();
@@ -147,7 +152,7 @@ impl Maintainer {
         match put_off {
             0 => When::Now,
             _ if work.is_wanted => When::Now,
-            _ if is_in_use && price <= MOST_AWAITED => When::Perhaps,
+            _ if is_in_use && price <= self.most_awaited() => When::Perhaps,
             1..=FEW_PUT_OFF => When::OnceWanted,
             _ if !held.is_worth(price) => When::Never,
             MOST_PUT_OFF.. => When::InBackground,
