@@ -39,11 +39,21 @@ pub struct Dice {
     pub spread: usize,
     /// A cache with a full join depends on every column, so then tables keep the ones they have.
     pub has_full_joins: bool,
+    /// Whether queries also have JSON of rows, and totals.
+    pub has_app_reads: bool,
 }
+
+/// The first seed with `has_app_reads`. Earlier ones keep their scripts.
+pub const APP_SEEDS: u64 = 1_000_000_000;
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
-        Dice { random: StdRng::seed_from_u64(seed), spread: 4, has_full_joins: false }
+        Dice {
+            random: StdRng::seed_from_u64(seed),
+            spread: 4,
+            has_full_joins: false,
+            has_app_reads: seed >= APP_SEEDS,
+        }
     }
 
     pub fn below(&mut self, sides: usize) -> usize {

@@ -185,6 +185,17 @@ impl Generator<'_> {
         }
     }
 
+    fn json_aggregate(&mut self, own: &[Term], distinct: &str, filter: &str) -> String {
+        let mut value = || self.any_value(own, 0).pickable();
+        let [a, b] = [value(), value()].map(|it| format!("({})::{}", it.sql, it.kind.name()));
+        let call = match self.dice.below(3) {
+            0 => format!("agg({distinct}{a} ORDER BY {a} DESC)"),
+            1 => format!("agg(ROW({a}, {b}) ORDER BY {a}, {b})"),
+            _ => format!("object_agg(coalesce({a}::text, ''), {b} ORDER BY {a}, {b})"),
+        };
+        format!("({}_{call}{filter})::text", self.dice.pick(&["json", "jsonb"]))
+    }
+
     /// `own` are the columns of the query that the aggregate belongs to.
     pub fn aggregate(&mut self, own: &[Term], kind: Kind) -> Term {
         let distinct = if self.dice.percent(15) { "DISTINCT " } else { "" };
@@ -197,6 +208,7 @@ impl Generator<'_> {
         let addend = if distinct.is_empty() { &same.sql } else { &picked };
         let (extreme, total) = (self.dice.pick(&["min", "max"]), self.dice.pick(&["sum", "avg"]));
         let sql = match (kind, self.dice.below(10)) {
+            (Text, _) if self.dice.has_app_reads => self.json_aggregate(own, distinct, &filter),
             (Int, 0..4) => format!("count(*){filter}"),
             (Int, 4..7) => format!("count({distinct}{}){filter}", self.any_value(own, 0).sql),
             (Int, 7..9) => format!("sum({distinct}{int}::int){filter}"),

@@ -73,6 +73,13 @@ fn random_caches_agree_with_postgres() {
     }
 }
 
+#[test]
+fn random_caches_of_json_and_totals_agree_with_postgres() {
+    let postgres = Postgres::start();
+    let seeds = dice::APP_SEEDS..dice::APP_SEEDS + 6;
+    assert_eq!(seeds.filter(|seed| try_seed(*seed, postgres.port()).is_none()).count(), 0);
+}
+
 /// Prints a reproduction if the seed fails.
 fn try_seed(seed: u64, postgres: u16) -> Option<Passed> {
     let run = |script: &Script| check(script, postgres, &format!("seed{seed}"));

@@ -108,9 +108,30 @@ impl<'a> Generator<'a> {
             self.named.extend(vec![Relation::of("w".into(), &common); 5]);
             self.allowance = self.allowance.max(2);
         }
-        let select = self.query(&[], None, depth);
+        let mut select = self.query(&[], None, depth);
+        if self.dice.has_app_reads && self.dice.percent(35) {
+            select = self.as_json(select);
+        }
         let (sql, used) = renumbered(&(with + select.sql.as_str()));
         (Select { sql, ..select }, used.into_iter().map(|number| self.params[number - 1]).collect())
+    }
+
+    /// As an ORM wraps a query. Only one that is ordered has a list of rows that can be compared.
+    fn as_json(&mut self, Select { sql, is_ordered, .. }: Select) -> Select {
+        let function = match is_ordered {
+            true => self.dice.pick(&["json_agg", "jsonb_agg"]),
+            false => self.dice.pick(&["row_to_json", "to_jsonb"]),
+        };
+        let padding = self.dice.pick(&["", "(SELECT) one LEFT JOIN "]);
+        let on = if padding.is_empty() { "" } else { " ON true" };
+        // A join need not keep the order of its right side.
+        let from =
+            if is_ordered { format!("({sql}) j") } else { format!("{padding}({sql}) j{on}") };
+        Select {
+            sql: format!("SELECT {function}(j) FROM {from}"),
+            columns: Vec::new(),
+            is_ordered: false,
+        }
     }
 
     pub fn param(&mut self, param: Param) -> String {
@@ -157,6 +178,9 @@ impl<'a> Generator<'a> {
             for column in body.columns.iter_mut().filter(|column| column.kind.has_spellings()) {
                 *column = Term::new(column.sql.clone(), column.kind).pickable();
             }
+        }
+        if self.dice.has_app_reads && wanted.is_none() && self.dice.percent(40) {
+            body.columns.push(Term::new("count(*) OVER ()".into(), Kind::Int));
         }
         let (mut distinct, mut order, mut limit) = (String::new(), Vec::new(), String::new());
         match self.dice.below(if is_page { 200 } else { 100 }) {
