@@ -23,8 +23,10 @@ A null key fails only when the members are joined, because its row may be one th
 A type for rows would have touched every encoding. So a row is allowed only where it at once becomes JSON.
 
 The trap is an outer join. A missing row is `null`, and a row of nulls is `{"a":null}`. A table's key tells them apart, but
-a subquery has no such column. Adding a marker to every outer join would have changed the shape of every existing cache.
+a subquery has no such column. Adding a marker to every subquery would have changed the shape of every existing cache.
 Joins are bound before the expressions that use them, so a statement that turns out to need markers is bound a second time.
+The marker first went on a join's whole side. The query tester showed that this made a cache depend on every column of the
+tables there, so that none could be dropped. It now goes on the subquery alone.
 
 ## A total is a subquery
 
@@ -40,7 +42,9 @@ so the page is a few rows of a sorted copy and the total can be a running count.
 | **rank, then label, as bytes** | chosen. It costs 8 bytes and the label in each value, and a label cannot be renamed |
 
 Keys, indexes and comparisons see bytes. Only reading a label needs the definition: in the binder, in `Bind` and in `COPY`.
-A new label takes the midpoint of its neighbours' ranks, so nothing is rewritten. In front of a PostgreSQL the rank is
+A new label takes the midpoint of its neighbours' ranks, so nothing is rewritten. The first version had a race: a transaction added
+a label and stored it, another added one in the same place, and the first was given a new rank at its commit while its rows kept
+the old. Such a commit now fails with `40001`. In front of a PostgreSQL the rank is
 `enumsortorder`. When PostgreSQL numbers those anew, or a label is renamed, the table is copied again.
 
 `inet` is held the same way: family, network, prefix length, address. That sorts as PostgreSQL does.
@@ -48,5 +52,5 @@ A new label takes the midpoint of its neighbours' ranks, so nothing is rewritten
 ## What is not done
 
 `jsonb_agg(DISTINCT jsonb_build_object(...))` is common, and needs the order of `jsonb`. `row_to_json((SELECT r FROM ...))`
-needs a row to pass through a subquery. Both are refused. The tests are fixed queries under fixed writes
-(`node/tests/fuzz/apps.rs`); the random generator does not yet write these constructs.
+needs a row to pass through a subquery. Both are refused. The random query tester writes JSON aggregates, whole rows and totals
+from seed 1,000,000,000 on. Enums and `inet` have only fixed queries under fixed writes (`node/tests/fuzz/apps.rs`).

@@ -468,3 +468,17 @@ async fn a_unique_that_others_add_never_hides_a_buffered_row() {
         run(&mut writer, "ROLLBACK; DROP INDEX named").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_new_labels_never_share_a_rank() {
+    let (_network, nodes) = start(1).await;
+    let [mut first, mut second] = sessions(&nodes);
+    run(&mut first, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (v e PRIMARY KEY)").await;
+    let add = "BEGIN; ALTER TYPE e ADD VALUE 'b'; INSERT INTO t VALUES ('b')";
+    run(&mut first, add).await;
+    run(&mut second, "ALTER TYPE e ADD VALUE 'c'; INSERT INTO t VALUES ('c')").await;
+    assert_eq!(attempt(&mut first, "COMMIT").await, Err(SqlState::REFUSED));
+    insist(&mut first, &format!("{add}; COMMIT")).await;
+    let found = "SELECT v::text AS label FROM t WHERE v IN ('b', 'c') ORDER BY v";
+    assert_eq!(run(&mut second, found).await, "c, b");
+}

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use tributary_query::{Amended, Transaction};
 use tributary_schema::{Action, Catalog, Delta, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::Task;
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::ddl::{MAX_ATTEMPTS, PATIENCE, contended};
@@ -54,6 +54,9 @@ struct Step {
     /// If it made tables or sequences, which are used before the commit: the catalog's last id
     /// before and after. Anything else gets a new id each time.
     ids: Option<RangeInclusive<u32>>,
+    /// As it left those that it changed. The transaction's rows hold the ranks of new labels, so
+    /// they must come out the same each time.
+    enums: Vec<(u32, Option<Arc<Enum>>)>,
 }
 
 fn overtaken() -> SqlError {
@@ -71,7 +74,8 @@ impl Step {
         let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.0);
         let makes = tables.iter().map(|id| id.0).chain(sequences).any(|id| id > old.last_id)
             || delta.definitions.enums.iter().any(|(oid, _)| !old.enums.contains_key(oid));
-        Step { change, tables, ids: makes.then_some(old.last_id..=new.last_id) }
+        let ids = makes.then_some(old.last_id..=new.last_id);
+        Step { change, tables, ids, enums: delta.definitions.enums }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -80,7 +84,7 @@ impl Step {
         let mut next =
             (self.change)(&catalog).map_err(|error| overtaken().with_detail(error.message))?;
         let again = Step::new(self.change.clone(), &catalog, &next);
-        if again.tables != self.tables || again.ids != self.ids {
+        if again.tables != self.tables || again.ids != self.ids || again.enums != self.enums {
             return Err(overtaken());
         }
         next.last_id = next.last_id.max(last_id);

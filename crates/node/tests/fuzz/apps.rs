@@ -139,6 +139,7 @@ fn enums_sort_as_they_were_declared() {
         "CREATE TYPE mood AS ENUM ()",
         "CREATE TYPE twice AS ENUM ('a', 'a')",
         "DROP TYPE mood",
+        "CREATE TABLE mood (a int)",
         "ALTER TABLE days ADD next mood NOT NULL DEFAULT 'low'",
     ];
     compare_through(MOODS, &queries.map(String::from), &writes.map(String::from), true);

@@ -181,6 +181,8 @@ impl<'a> Generator<'a> {
         }
         if self.dice.has_app_reads && wanted.is_none() && self.dice.percent(40) {
             body.columns.push(Term::new("count(*) OVER ()".into(), Kind::Int));
+            // A keyset could name it in `WHERE`.
+            body.can_filter = false;
         }
         let (mut distinct, mut order, mut limit) = (String::new(), Vec::new(), String::new());
         match self.dice.below(if is_page { 200 } else { 100 }) {

@@ -38,6 +38,18 @@ impl Binder<'_> {
 
     /// The levels from `siblings` on hold earlier items of the same `FROM`.
     pub(super) fn relation(&mut self, node: &Node, siblings: usize) -> SqlResult<Named> {
+        let Named { mut rel, mut scope } = self.unmarked(node, siblings)?;
+        if let (true, [only]) = (self.marks_padding, &mut scope.items[..])
+            && only.whole.witness.is_none()
+        {
+            let width = rel.width();
+            only.whole.witness = Some(width);
+            rel = build::project(rel, [build::columns(0..width), vec![Expr::TRUE]].concat());
+        }
+        Ok(Named { rel, scope })
+    }
+
+    fn unmarked(&mut self, node: &Node, siblings: usize) -> SqlResult<Named> {
         match ast::kind(node)? {
             N::RangeVar(name) => {
                 let Named { rel, scope } = self.stored(name).at(name.location)?;

@@ -81,10 +81,10 @@ impl Binder<'_> {
             );
         }
         if matches!(kind, JoinType::JoinLeft | JoinType::JoinFull) {
-            right = self.padded(right);
+            right.scope.pad();
         }
         if matches!(kind, JoinType::JoinRight | JoinType::JoinFull) {
-            left = self.padded(left);
+            left.scope.pad();
         }
         if kind == JoinType::JoinRight {
             left.scope = left.scope.offset(right.rel.width());
@@ -101,21 +101,6 @@ impl Binder<'_> {
         let clause = Clause::row("JOIN conditions");
         let (rel, scope) = self.without(siblings, |binder| binder.within(scope, clause, bind))?;
         checked(Named { rel, scope: scope.aliased(join.alias.as_ref())? })
-    }
-
-    /// A side of an outer join, which may have nulls in place of a row.
-    fn padded(&self, Named { mut rel, mut scope }: Named) -> Named {
-        let (width, mut is_marked) = (rel.width(), false);
-        for whole in scope.items.iter_mut().map(|item| &mut item.whole) {
-            if self.marks_padding && !whole.is_padded && whole.witness.is_none() {
-                (whole.witness, is_marked) = (Some(width), true);
-            }
-            whole.is_padded = true;
-        }
-        if is_marked {
-            rel = build::project(rel, [build::columns(0..width), vec![Expr::TRUE]].concat());
-        }
-        Named { rel, scope }
     }
 
     /// The joined scope, with the columns of `USING` or `NATURAL` merged, and their equality.

@@ -98,8 +98,8 @@ pub(crate) struct Binder<'a> {
     zone_use: ZoneUse,
     /// Whether the statement is a `SELECT`.
     selects: bool,
-    /// Whether outer joins mark the rows that they did not pad. It starts false, so that only a
-    /// statement that needs the marks pays for them.
+    /// Whether each subquery in `FROM` gains a column that tells its rows from an outer join's
+    /// padding. It starts false, so that only a statement that needs these marks pays for them.
     marks_padding: bool,
 }
 

@@ -131,6 +131,11 @@ impl Scope {
         Ok(scope)
     }
 
+    /// For a side of an outer join, which may have nulls in place of a row.
+    pub fn pad(&mut self) {
+        self.items.iter_mut().for_each(|item| item.whole.is_padded = true);
+    }
+
     pub fn irregular_if(mut self, is_irregular: bool) -> Scope {
         self.items.iter_mut().for_each(|item| item.whole.is_irregular |= is_irregular);
         self

@@ -31,6 +31,14 @@ fn add_label(definition: &mut Enum, at: usize, label: &str) -> SqlResult<()> {
 }
 
 impl Editor {
+    /// In PostgreSQL each table and view is also a type, so it could not restore a dump with both.
+    pub(super) fn check_not_enum(&self, name: &str) -> SqlResult<()> {
+        if self.catalog.enum_named(name).is_some() {
+            bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
     pub(super) fn create_enum(&mut self, create: &pg::CreateEnumStmt) -> SqlResult<()> {
         let name = type_name(&create.type_name)?;
         let catalog = &mut self.catalog;

@@ -57,6 +57,7 @@ impl Editor {
         if !self.is_new(name, create.if_not_exists)? {
             return Ok(());
         }
+        self.check_not_enum(name)?;
         let id = TableId(self.catalog.next_id());
         self.catalog.tables.insert(id, Arc::new(empty_table(id, name)));
         let mut constraints = Vec::new();

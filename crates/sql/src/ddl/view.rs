@@ -20,6 +20,7 @@ impl Editor {
             (view.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION"),
         ])?;
         let name = new_name(&view.view)?;
+        self.check_not_enum(name)?;
         let (sql, select) = (parsed.after_as()?, ast::select(required(&view.query)?)?);
         let mut binder = Binder::new(&self.catalog);
         let mut new = binder.view(name, sql.text(), select)?;
