@@ -63,7 +63,11 @@ impl Binder<'_> {
         if let Some(window) = &call.over {
             return Ok((self.window(name, call, window)?, false));
         }
-        refuse(&[(call.agg_within_group, "WITHIN GROUP"), (call.func_variadic, "VARIADIC")])?;
+        refuse(&[
+            (call.agg_within_group, "WITHIN GROUP"),
+            (call.func_variadic, "VARIADIC"),
+            (matches!(name, "enum_first" | "enum_last" | "enum_range"), name),
+        ])?;
         if AGGREGATES_HERE.contains(&name) || json::AGGREGATES.contains(&name) {
             return Ok((self.aggregate(name, call, name == "count")?, false));
         }
