@@ -60,3 +60,32 @@ at scale 0.003 on a busy machine, server CPU per read went from 135, 127 and 114
 no gain, and latency could not be judged there. A celebrity's post reached a feed in 15 to 115 ms at the median,
 not 1 s. Most of Redis's time is the system calls of four commands per list, not its keys. Caching whole pages would
 avoid that, but is not this rival: it gives up invalidation on write.
+
+## A second look, by someone who had not written the rivals
+
+**The look-aside rival was handicapped twice.** Each of its 288 clients had its own connection to each Redis, so
+Redis made two system calls for every command. An outside run shared one for each thread, and the rival went from
+2,595 to 7,522 reads/s/core. And Redis shared its cores with PostgreSQL, so all of its clients waited whenever a
+backend had the core. On four cores of a busy machine at 20,000 requests a second, changing the arrangement every
+second, the median second's p99 was:
+
+| shared cores | PostgreSQL at a lower priority | that, and each Redis pinned | **cores of their own** |
+| --- | --- | --- | --- |
+| 22 ms | 19 ms | 15 ms | 12 ms |
+
+On six shared cores, one, two and three Redis servers saturated at 7,616, 8,950 and 9,632 reads/s/core, so three
+stay. PostgreSQL alone saturated at 4,818 with 48 connections and 4,579 with 288. That is one run each, and fewer
+connections queue sooner, so its default stays too.
+
+**The search trusted single steps.** It was a bisection, so one unlucky step capped it for good. And each failed long
+run cut the rate by more than the last, to a half after four, and never came back. Now short steps form a
+staircase, which can climb back past a failure, and long runs close in from both sides. It also began while the
+load's compaction still took a quarter of the CPU, so it now waits for the servers to fall idle, which took 25 s.
+
+**A ranking could lose a row unnoticed** under load, as long as the rest were in order. Evaluating a ranking is too
+slow to do there, but few threads can belong in one: those that led when loaded, and those that have had many
+votes since. Only those are looked for.
+
+**Clients hung when a server lost power**, 16 of 20 in one run. No request had a time limit, and a dead machine
+closes no connection. TCP's keep-alive would not have covered a frozen process, whose kernel still answers, so
+ten seconds of silence now end a connection. The final check also insisted on reaching every node.

@@ -23,8 +23,9 @@ use crate::{Lane, ReadFailure, Reader, Status};
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
 const PAGE_ROWS: usize = 1024;
-/// How many threads may be waiting for the disk, besides those of maintenance.
-pub(super) const DISK_READERS: usize = 128;
+/// How many threads may be waiting for the disk, besides those of maintenance. Each holds some
+/// megabytes. More reads than this are under way, since a read that is refused still starts one.
+pub(super) const DISK_READERS: usize = 32;
 /// After waiting this long for one of them, a question is refused, since its caller is giving up.
 const DISK_PATIENCE: Duration = Duration::from_millis(500);
 

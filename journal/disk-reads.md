@@ -1,0 +1,45 @@
+# Reading the disk without holding up hits
+
+**The problem.** A lookup read RocksDB on the worker that needed it. While that waited for the disk, so did
+every hit on its connections. An outside run dropped the page cache, and the front page, which always hits,
+had a p99 of 9.7 ms at 3,000 requests a second. Only one read for each core was ever under way, so the cluster
+saturated at PostgreSQL's rate with half of its cores idle.
+
+**The difficulty** is that most reads which miss RocksDB's cache find their block in the kernel's. Those take
+some microseconds, and must stay on the worker. Only the kernel knows which are which.
+
+| option | why not, or why |
+| --- | --- |
+| RocksDB's cache-only read, then a pool | It would send every page-cache hit to another thread and back. Reasoned, not built. |
+| io_uring, through RocksDB's asynchronous `MultiGet` | It serves point reads, and most of ours are short scans. Containers often forbid it. |
+| A `FileSystem` of our own | The supported way, but the Rust binding lacks it. It needs C++ built against RocksDB's headers. |
+| **Define `pread`, and ask the kernel for cached bytes only** | Chosen: 30 lines, in `store/src/waiting.rs`. |
+
+Inside `without_waiting`, RocksDB's reads become `preadv2` with `RWF_NOWAIT`. If the bytes are not cached, the
+read fails, *and the kernel starts to fetch them*. So a fill that tries twelve shards has twelve reads under way
+before any thread has waited. What failed is asked again a round later, when it has often arrived, and only
+then on a pool of threads. The caller needed no new path: a replica that cannot answer at once was already asked
+by an ordinary call, with hedging to the other replicas.
+
+The risk is that RocksDB makes something else of a failed read, such as a shorter scan. So a refusal fails every
+store operation in its scope, whatever RocksDB returned. A test drops a real store from the page cache, and
+fails too if the linker has not given RocksDB our `pread`.
+
+## What was measured
+
+MEASURED
+
+## Wrong guesses
+
+- That the pool should be large. With 128 threads on each of three nodes, peak memory was 2.2 GiB where about
+  1.1 is usual. They pile up when the CPU is short, and not the disk.
+- That the benchmark needed control groups to deny a server the page cache. Dropping its files from that cache
+  every 50 ms needs no privileges, and treats every server alike.
+
+## What is left
+
+Tributary read 300 MiB a second from the disk where PostgreSQL read 19. Each of three nodes caches the same hot
+rows, in a third of the memory that PostgreSQL has for one copy. And filters and indexes, at 3% of the data, do
+not fit in RocksDB's share of a tenth. Asking one replica for each shard would triple the useful memory, at the
+price of a call. Applying a write still waits for the disk, on its own threads, and so does a leader's report in
+the rare case that its records have left memory.
