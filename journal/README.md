@@ -28,7 +28,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 **Speed**
 
 - [The baseline](baseline.md), and [the benchmark's generator](benchmark.md)
-- Following the bottleneck: [reads](read-cost.md), [hits, and a worker for each core](hit-cost.md), [writes, and the write buffer](write-cost.md), [frames](frames.md), [many machines](scale.md)
+- Following the bottleneck: [reads](read-cost.md), [hits, and a worker for each core](hit-cost.md), [reading the disk](disk-reads.md), [stalls](stalls.md), [writes, and the write buffer](write-cost.md), [frames](frames.md), [many machines](scale.md)
 
 **SQL**
 

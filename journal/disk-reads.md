@@ -27,7 +27,9 @@ fails too if the linker has not given RocksDB our `pread`.
 
 ## What was measured
 
-MEASURED
+With `--on-disk --saturate` at scale 0.01 on a quiet machine, one run each, `a2b55ef` served 9,524 reads/s/core with
+all six cores busy, and PostgreSQL 4,188. That is 2.3 times, where the aim was three. The data had been loaded with
+the usual memory, so its filters were still pinned whole, and probably took somewhat more than their share.
 
 ## Wrong guesses
 

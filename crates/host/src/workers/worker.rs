@@ -1,7 +1,7 @@
 //! One worker, and the loop of its thread. Times are nanoseconds since the workers started.
 //!
-//! A *round* looks at a worker's sockets, runs its work in progress, gives its line at least as
-//! long, and resumes the tasks that paused. Any thread may do a round for any worker.
+//! A *round* looks at a worker's sockets, runs its work in progress, gives its line a turn, and
+//! resumes the tasks that paused. Any thread may do a round for any worker.
 //!
 //! Invariant: a worker falls asleep only with its queue locked and empty, and whoever adds to the
 //! queue afterwards wakes it.
@@ -18,8 +18,10 @@ use super::relief::Duty;
 use super::socket::Sockets;
 use super::{DOING, Doing, GOES_LAST, Task, Workers};
 
-/// The least time that a round gives to the line.
-const SHARE: u64 = 250_000;
+/// A round gives the line at least this long, and one part in so many of what the work in progress
+/// took. A write or a forwarded miss waits for a round at each of its steps, so rounds are short.
+const SHARE: u64 = 60_000;
+const LINE_ONE_IN: u64 = 4;
 /// A worker is helped once it is this far behind, and twice as far as the one that steps in.
 const PATIENCE: u64 = 200_000;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
@@ -179,7 +181,7 @@ impl Thread<'_> {
             self.run(task).await;
         }
         let now = self.workers.nanos();
-        let end = now + (now - started).max(SHARE);
+        let end = now + ((now - started) / LINE_ONE_IN).max(SHARE);
         for _ in 0..in_line {
             let Some(task) = worker.queue.lock().next_in_line() else { break };
             self.run(task).await;

@@ -1,0 +1,47 @@
+# Why the limit is reached long before saturation
+
+The p99 limit is met up to about 55% of the rate at which the servers saturate. The guess was brief stalls: flushes,
+and other threads taking the workers' cores. The aim was 80%, and **it was not reached**.
+
+## What a worker is doing when it is late
+
+One core of a busy machine was traced for 11 s at 70% use: every look at the sockets, every switch of threads, and
+a sample each 0.1 ms.
+
+| time between two looks | how many | share of all time | what ran |
+| --- | --- | --- | --- |
+| 1 to 2 ms | 2,284 | 29% | the worker itself, 84% of it, with no function above 3% |
+| 2 to 4 ms | 572 | 13% | the same |
+| over 4 ms | 17 | 0.8% | a third was the kernel clearing fresh huge pages |
+
+Applying held the core for 0.7 ms at its p99, and the log for 0.2. So **the guess was wrong**: the tail is a queue.
+Writes take a fixed share of the CPU and batches are smaller at lower rates, so 55% of saturation is already 70%
+of the CPU. And a feed's p99 is about the 93rd percentile of its *misses*, which wait in several queues. Cheaper
+fills are what will move it.
+
+## Settings, changed every second in one running cluster
+
+Whole runs differ by more than the settings do, so each setting got 14 to 18 seconds, in random order. These are
+medians of each second's read p99 and longest write, in milliseconds, in two such runs on three one-core nodes of a
+busy machine.
+
+| the line's turn in a round | reads | longest write | reads | longest write |
+| --- | --- | --- | --- | --- |
+| 250 µs, or as long as the work in progress took (before) | 13.1 | 43 | 10.9 | 53 |
+| before, and fills never wait for a slice | 15.0 | 45 | | |
+| 60 µs, or as long | | | 11.6 | 47 |
+| 100 µs or half, after work in progress has run on for 300 µs | 15.2 | 44 | 17.8 | 41 |
+| **60 µs or a quarter** | | | 14.3 | **34** |
+| the same, and fills never wait for a slice | 13.0 | 34 | 10.5 | 32 |
+
+Reads cannot be told apart. But a write waits for a round at each of its many steps, and shorter rounds took a
+fifth to a third off the longest. They were kept.
+
+## What gained nothing
+
+- **Fat LTO with one codegen unit.** Saturation was 27,755 and 26,425 reads/s/core against 28,286 and 29,128, in turn on
+  a quiet machine, and the build took 695 s against 372.
+- **`SCHED_BATCH` for applying and the log**, so that they do not preempt a worker. On a quiet machine near the
+  limit, the read p99 went from 7.8 ms to 7.0, and the longest write from 46 to 76. A lower priority, and other
+  lengths of time slice, did no better.
+- **io_uring for clients' sockets** was not tried again. [It saved half a microsecond](hit-cost.md) of about 35.
