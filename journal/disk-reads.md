@@ -31,6 +31,16 @@ With `--on-disk --saturate` at scale 0.01 on a quiet machine, one run each, `a2b
 all six cores busy, and PostgreSQL 4,188. That is 2.3 times, where the aim was three. The data had been loaded with
 the usual memory, so its filters were still pinned whole, and probably took somewhat more than their share.
 
+A preloaded library stood in for a slow disk: every read of a table's file took 10 ms, and none was ever cached. At
+3,000 requests a second on a busy machine, one run each, in milliseconds:
+
+| | front page (always a hit), p50 | its p99 | feed, p99 | write, p99 |
+| --- | --- | --- | --- | --- |
+| the usual disk | 0.23 | 6.3 | 9.9 | 40 |
+| 10 ms a read | 0.22 | 8.0 | 164 | 416 |
+
+An earlier pair gave 11.6 and 45.7 for that p99, while the generator itself was running 5 and 13 ms late.
+
 ## Wrong guesses
 
 - That the pool should be large. With 128 threads on each of three nodes, peak memory was 2.2 GiB where about
