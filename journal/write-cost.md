@@ -174,3 +174,44 @@ from 622 ms to 6.6 ms. With an ample cache, RocksDB's share of the workers' time
 
 A load left a full memtable and up to ten files in level 0, which every read then had to ask. Both are now merged a
 few seconds after the bulk writes end. That compaction gets only what the workers leave, and so lasted 29 s.
+
+## 7. Deriving once, and whether the buffer still earns its lines
+
+The aim was to cut the 1.2 of six cores that writes cost before the first is counted, and the 175 µs for each after that.
+**It was missed: nothing here made a write cheaper.** This section says what was measured, so that it need not be again.
+
+Where the apply threads' time goes, from one profile under the mix at 740 writes a second, on a busy machine:
+
+| | share |
+| --- | --- |
+| deriving sources, with the rows that it reads | 20% |
+| running the ops, mostly asking RocksDB whether a vote exists | 12% |
+| the write buffer | 13% |
+| patching cached buckets, and undo | 7% |
+| the sequencer's own entries | 9% |
+| going to sleep and waking | 11% |
+
+The allocator is a tenth, spread over all of these.
+
+**Deriving at the leader and shipping the changes was not built.** Followers would still write the buffer, the buckets, undo and
+the change log. They would save the first two rows, on two replicas of three: a fifth of apply, or about 0.07 of six cores. For
+that a log entry would carry a title four times where it now has two integers, and a leader would have to run entries before
+they commit, and take them back if it is deposed. **One round for each pair of nodes** is what the beat already gives: about
+20 packets a beat among three nodes, which is an append, its answer and a notice of commit each way, plus the sequencer's.
+
+Then three variants, alone on a machine: three nodes of two cores, scale 0.003, 100,000 requests a second, which was about where
+reads reached their latency limit. The cores are of all nodes together. Runs whose sample of CPU time was cut short are left out of
+that column.
+
+| | apply, cores | ack p50, ms | ack p99, ms | `bench writes`: votes/s/core | `COPY`, 1000 rows/s |
+| --- | --- | --- | --- | --- | --- |
+| **as shipped** | 0.32, 0.37 | 10.5, 12.1, 12.1 | 44, 56, 50 | 5,730, 4,610, 5,120 | 708, 614, 677 |
+| RocksDB's memtable in place of our buffer | 0.48, 0.49 | 12.0, 12.1, 11.7 | 57, 46, 35 | 5,570, 4,230, 4,590 | 615, 541, 582 |
+| a beat of 10 ms | 0.34, 0.42 | 14.8, 20.8 | 41, 79 | | |
+| one apply thread for each node | 0.34, 0.39, 0.25 | 12.2, 16.9, 13.2 | 53, 71, 43 | | |
+
+**The buffer stays.** Without it apply takes 40% more CPU, which is 2% of the servers. The gain in votes is within the spread between runs.
+A longer beat and fewer threads gained nothing that these runs could show.
+
+**The bar of 25 ms for an acknowledgement at p99 was not met at this load**, by any variant. We did not find out why. A write passes
+through a worker's queue about a dozen times, behind hits, and waits for two syncs in turn; those are the first things to look at.
