@@ -251,8 +251,11 @@ async fn an_enum_is_restored_with_its_order() {
 }
 
 /// One backup of each format, written by the first version that had it: `first` by `93c4bed`.
-const OLD_BACKUPS: [&[u8]; 2] =
-    [include_bytes!("backups/first.backup"), include_bytes!("backups/second.backup")];
+const OLD_BACKUPS: [&[u8]; 3] = [
+    include_bytes!("backups/first.backup"),
+    include_bytes!("backups/second.backup"),
+    include_bytes!("backups/third.backup"),
+];
 const CACHED: [&str; 4] = [
     "SELECT age FROM people WHERE mail = 'a@x'",
     "SELECT p.id, (SELECT count(*) FROM posts WHERE author = p.id) FROM people p
