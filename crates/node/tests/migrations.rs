@@ -482,3 +482,22 @@ async fn two_new_labels_never_share_a_rank() {
     let found = "SELECT v::text AS label FROM t WHERE v IN ('b', 'c') ORDER BY v";
     assert_eq!(run(&mut second, found).await, "c, b");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_label_never_commits_with_another_rank_than_its_rows_hold() {
+    let (_network, nodes) = start(38).await;
+    let [mut migrator, mut other] = sessions(&nodes);
+    run(&mut other, "CREATE TYPE e AS ENUM ('a'); ALTER TABLE u ADD v e").await;
+    run(&mut other, "CREATE TYPE f AS ENUM ('x', 'y')").await;
+    for (mine, theirs) in [
+        ("ALTER TYPE e ADD VALUE 'b'; UPDATE u SET v = 'b'", "ALTER TYPE e ADD VALUE 'c'"),
+        (
+            "ALTER TABLE u ADD w f; UPDATE u SET w = 'x'",
+            "DROP TYPE f; CREATE TYPE f AS ENUM ('y', 'x')",
+        ),
+    ] {
+        run(&mut migrator, &format!("BEGIN; {mine}")).await;
+        run(&mut other, theirs).await;
+        assert_eq!(attempt(&mut migrator, "COMMIT").await, Err(SqlState::REFUSED));
+    }
+}

@@ -54,9 +54,9 @@ struct Step {
     /// If it made tables or sequences, which are used before the commit: the catalog's last id
     /// before and after. Anything else gets a new id each time.
     ids: Option<RangeInclusive<u32>>,
-    /// As it left those that it changed. The transaction's rows hold the ranks of new labels, so
-    /// they must come out the same each time.
-    enums: Vec<(u32, Option<Arc<Enum>>)>,
+    /// As it left those that it changed, or that its tables have. The transaction's rows hold the
+    /// ranks of their labels, so they must come out the same each time.
+    enums: Vec<Arc<Enum>>,
 }
 
 fn overtaken() -> SqlError {
@@ -75,7 +75,10 @@ impl Step {
         let makes = tables.iter().map(|id| id.0).chain(sequences).any(|id| id > old.last_id)
             || delta.definitions.enums.iter().any(|(oid, _)| !old.enums.contains_key(oid));
         let ids = makes.then_some(old.last_id..=new.last_id);
-        Step { change, tables, ids, enums: delta.definitions.enums }
+        let columns = tables.iter().filter_map(|id| new.tables.get(id)).flat_map(|it| &it.columns);
+        let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
+        let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
+        Step { change, tables, ids, enums }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {

@@ -78,6 +78,9 @@ impl Binder<'_> {
             N::RowExpr(row) => {
                 let mut columns = Vec::new();
                 for (field, number) in row.args.iter().zip(1..) {
+                    // It would stand for the row's columns, and not for the row.
+                    let is_spliced = matches!(ast::kind(field)?, N::ColumnRef(it) if is_star(it));
+                    refuse(&[(is_spliced, "* within a row")])?;
                     let value = self.row_or_value(field)?.value;
                     columns.push(Output { name: format!("f{number}"), value });
                 }
