@@ -69,8 +69,8 @@ Repeating PostgreSQL's rules would mean ACLs, inheritance, `search_path`, tempor
 own connection asks which tables it may read under their bare names, and for the settings that change an answer. It is asked again after a statement that
 might change that, or a new catalog. A role with only some columns is relayed.
 
-Types that we lack are held where that is exact: an enum as its label, and a few others as their text. They have stand-in types that a cast to text
-changes, because the binder drops casts that change no value, and `inet::text` is not how an `inet` prints.
+A few types that we lack are held as their text. They have a stand-in type that a cast to text changes, because the binder drops casts that change no
+value, and a type's cast to text need not be how it prints.
 
 ## The relay
 
@@ -92,6 +92,10 @@ It found no wrong answer from a cache. It did find:
 - `CREATE CACHE IF NOT EXISTS` failed on a node that had not yet heard of the cache.
 - In one run, 23 statements outlived their timeout on a node whose process took seven seconds to end after `kill -9`. We do not know why it did; the machine was overloaded.
 - A mistake of its own. It mixed `SERIALIZABLE` with `FOR UPDATE` at `READ COMMITTED`, and lost increments. Two `psql` sessions lose the same one on PostgreSQL alone.
+
+The last mixed run (`--seconds 420 --seed 2 --huge-rows 300000`) kept every promise, with writes resuming within 1.66 s, but broke `Enough`: a node whose
+clock was moved for three seconds did not read it meanwhile. Probably a node that only relays writes reads it just to log. That fault needs a workload that
+makes it bite in this mode.
 
 Its logs also showed the turn going back to a node as soon as it returned, which restarted any copy. A follower now stays.
 
