@@ -94,7 +94,9 @@ impl Load {
             connection.text(&shape.create_cache()).await?;
             for cached in [true, false] {
                 let plan = explain(&connection, shape, cached).await?;
-                let served = plan.concat().concat().contains(&shape.cache_name());
+                // An uncached plan may name the cache too, as the nearest one.
+                let heading = format!("Served by cache {}", shape.cache_name());
+                let served = plan.concat().contains(&heading);
                 ensure!(served == cached, "{shape:?} is planned the wrong way: {plan:?}");
             }
         }
