@@ -35,7 +35,27 @@ busy machine.
 | the same, and fills never wait for a slice | 13.0 | 34 | 10.5 | 32 |
 
 Reads cannot be told apart. But a write waits for a round at each of its many steps, and shorter rounds took a
-fifth to a third off the longest. They were kept.
+fifth to a third off the longest. Both runs were over the limit. A third, just inside it, gave 3.1 ms against 4.2 for
+reads, and 22 against 26 for writes. **The price is 3 to 7% of the rate at saturation** (54,100 against 55,700 reads a
+second, and 35,800 against 38,600), probably because less is done in each batch. The shorter rounds were kept, since
+a cluster is meant to run inside its limit.
+
+## Do our own workers still earn their lines?
+
+The same build was run on Tokio's threads, in turn with ours, at 32,000 requests a second on three one-core nodes of a
+busy machine. Ours poll, and Tokio's cannot.
+
+| two runs of 8 s | cores at work | read p99, ms | write p99, ms |
+| --- | --- | --- | --- |
+| our workers | 2.25, 2.95 | 7.4, 1,916 | 39, 1,843 |
+| Tokio | 2.61, 2.73 | 75, 51 | 88, 85 |
+
+Our second run was overloaded throughout, and we do not know whether the machine or the node was to blame. So this is
+weak evidence, of about a sixth less CPU. The workers stay, also because only they can relieve a thread that is stuck.
+
+**Overload seems to feed itself.** Whenever nodes were refusing fills, they counted 74 to 82% of reads as hits in place of
+84 to 87%, which is partly the retries. Once a cluster that had served 45,000 reads a second saturated at 37,000.
+This was not followed up.
 
 ## What gained nothing
 
