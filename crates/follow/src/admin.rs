@@ -13,7 +13,7 @@ use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::messages::{AskStatus, Start, Status, Stop};
-use crate::{Follow, Node, follower, mirror, slot_name, upstream_of};
+use crate::{Follow, Node, catalog, follower, slot_name, upstream_of};
 
 /// Making a slot waits for the transactions that are running.
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -102,7 +102,7 @@ async fn start(node: Arc<Node>, server: Server) -> SqlResult<Vec<String>> {
                 return Err(unready("the cluster follows another database; unfollow it first"));
             }
             None if is_empty(catalog) => {
-                next = mirror::begin(catalog, server.clone());
+                next = catalog::begin(catalog, server.clone());
             }
             None => return Err(unready("the cluster has tables of its own; use a new one")),
         }
@@ -124,7 +124,7 @@ fn is_empty(catalog: &Catalog) -> bool {
 async fn stop(node: &Node) -> SqlResult<()> {
     let server = upstream_of(&node.cluster.catalog())?.server.clone();
     let end = |catalog: &Catalog| {
-        let mut next = Catalog { upstream: None, ..mirror::emptied(catalog)? };
+        let mut next = Catalog { upstream: None, ..catalog::emptied(catalog)? };
         next.tables.remove(&upstream_of(catalog)?.position);
         Ok(next)
     };

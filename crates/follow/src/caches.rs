@@ -10,7 +10,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::messages::{Progress, Report, Status, TableStatus};
 use crate::survey::Surveyor;
-use crate::{Follow, exact, follower_of, mirror, slot_name, upstream_mut, upstream_of};
+use crate::{Follow, catalog, exact, follower_of, slot_name, upstream_mut, upstream_of};
 
 /// A query that could be a cache's, as PostgreSQL's tables are now.
 pub struct Candidate {
@@ -24,7 +24,7 @@ pub struct Candidate {
 impl Candidate {
     /// `scratch` is from [`Follow::scratch`]. It fails as `CREATE CACHE` would on own tables.
     pub fn of(sql: &str, scratch: &Catalog) -> SqlResult<Candidate> {
-        let query = mirror::bind_cache(sql, scratch)?;
+        let query = catalog::bind_cache(sql, scratch)?;
         let tables = tables_of(&query.rel, scratch);
         let admitted = exact::check_names(sql, &tables, upstream_of(scratch)?)
             .and_then(|()| exact::admit(&query, scratch));
@@ -46,7 +46,7 @@ impl Candidate {
     pub fn wanted_as<'c>(&self, scratch: &'c Catalog) -> Option<(&'c String, &'c Wanted)> {
         scratch.upstream.as_ref()?.caches.iter().find(|(_, wanted)| {
             wanted.tables == self.tables
-                && mirror::bind_cache(&wanted.sql, scratch)
+                && catalog::bind_cache(&wanted.sql, scratch)
                     .is_ok_and(|cached| tributary_sql::match_query(&cached, &self.query).is_some())
         })
     }
@@ -79,7 +79,7 @@ impl Follow {
         );
         let names = surveyor.connection.query(&named).await?.into_iter().flatten().flatten();
         let (_, survey) = surveyor.survey(&names.collect()).await?;
-        mirror::scratch(&self.0.cluster.catalog(), &survey)
+        catalog::scratch(&self.0.cluster.catalog(), &survey)
     }
 
     /// Checks a cache's query against PostgreSQL's own reading of it, whose errors come first.
@@ -151,8 +151,8 @@ impl Follow {
         let silent =
             Report { trouble: Some("the follower does not answer".into()), ..Report::default() };
         let Report { trouble, slot_bytes, copies, .. } = report.unwrap_or(silent);
-        let tables = mirror::wanted_tables(&upstream).into_iter().map(|name| {
-            let state = mirror::state_of(&name, &upstream);
+        let tables = catalog::wanted_tables(&upstream).into_iter().map(|name| {
+            let state = catalog::state_of(&name, &upstream);
             let detail = match (upstream.obstacles.get(&name), copies.get(&name)) {
                 _ if state == "followed" => String::new(),
                 (Some(why), _) => why.clone(),

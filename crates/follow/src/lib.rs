@@ -3,7 +3,7 @@
 //! ```text
 //!  every node    freshness ──(barriers)──┐     caches ──(what is wanted)──> the catalog
 //!                                        v                                      │
-//!  one node      PostgreSQL ──> stream ──> follower ──> shards       mirror <───┘
+//!  one node      PostgreSQL ──> stream ──> follower ──> shards    catalog.rs <─┘
 //!                    └──> survey, copy ───────^ └──(which tables and caches exist)──^
 //! ```
 //!
@@ -16,12 +16,12 @@
 
 mod admin;
 mod caches;
+mod catalog;
 mod exact;
 mod follower;
 mod freshness;
 mod holding;
 mod messages;
-mod mirror;
 mod survey;
 
 use std::sync::Arc;

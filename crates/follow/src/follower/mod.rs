@@ -26,7 +26,7 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Report};
-use crate::{Node, Standing, follower_of, mirror, until_following, upstream_mut};
+use crate::{Node, Standing, catalog, follower_of, until_following, upstream_mut};
 
 const TURN_CHECK: Duration = Duration::from_millis(50);
 const STRANDED_CHECK: Duration = Duration::from_secs(1);
@@ -149,8 +149,8 @@ async fn gauge_tables(node: &Node) {
     loop {
         let Some(upstream) = node.cluster.catalog().upstream.clone() else { return };
         let mut shown = Vec::new();
-        for table in mirror::wanted_tables(&upstream) {
-            let state = mirror::state_of(&table, &upstream);
+        for table in catalog::wanted_tables(&upstream) {
+            let state = catalog::state_of(&table, &upstream);
             let name = format!("tributary_follow_table{{table={table:?},state={state:?}}}");
             let help = "1 for each table that a cache needs. Only the follower reports it.";
             node.host.metrics().gauge(&name, help).set(1.0);

@@ -25,7 +25,7 @@ use super::start::{Position, WRITE_PATIENCE, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
 use super::superseded;
 use super::tables::Tables;
-use crate::mirror;
+use crate::catalog;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
@@ -184,7 +184,7 @@ impl Follower {
             if upstream.term != self.position.term {
                 return Err(superseded());
             }
-            let names = mirror::wanted_tables(upstream);
+            let names = catalog::wanted_tables(upstream);
             if self.reconciled == Some(catalog.version) {
                 if let Some(last) = self.last_probe.take().filter(|_| self.pending.is_empty())
                     && promptly(self.surveyor.is_quiet_since(&last)).await?
@@ -215,7 +215,7 @@ impl Follower {
         probe: &Probe,
         survey: &Survey,
     ) -> SqlResult<Option<Arc<Catalog>>> {
-        let mut next = mirror::reconcile(old, survey, &self.tables.findings)?;
+        let mut next = catalog::reconcile(old, survey, &self.tables.findings)?;
         upstream_mut(&mut next)?.fingerprint = probe.fingerprint.clone();
         if next != **old {
             match self.node.cluster.swap_catalog(old.version, next.clone()).await {

@@ -17,7 +17,7 @@ use super::rounds::Follower;
 use super::stream::Stream;
 use super::superseded;
 use crate::survey::Surveyor;
-use crate::{Node, mirror, slot_name, upstream_mut, upstream_of};
+use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
 
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 const QUERY_PATIENCE: Duration = Duration::from_secs(10);
@@ -104,7 +104,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         // The lineage is blank until the position belongs to the new slot.
         let restart = async |lineage: &str| {
             let emptied = |catalog: &Catalog| {
-                let mut next = mirror::emptied(catalog)?;
+                let mut next = catalog::emptied(catalog)?;
                 let current = upstream_mut(&mut next)?;
                 current.lineage = lineage.into();
                 if current.term == term { Ok(next) } else { Err(superseded()) }

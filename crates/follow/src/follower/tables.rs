@@ -13,7 +13,7 @@ use tributary_upstream::Lsn;
 use tributary_value::SqlResult;
 
 use super::copy::{Copy, Outcome};
-use crate::mirror::Findings;
+use crate::catalog::Findings;
 use crate::survey::Probe;
 use crate::{Node, upstream_of};
 
