@@ -14,7 +14,7 @@ use crate::{Fleet, Verdict};
 
 const ROWS_AT_ONCE: usize = 2000;
 
-pub async fn load(fleet: &Fleet, data: &Data, stored_joins: bool) -> Verdict {
+pub async fn load(fleet: &Fleet, data: &Data) -> Verdict {
     let mut operator = fleet.connect(0).ok_or("the first node is not serving")?;
     for statement in schema("CREATE TABLE") {
         operator.execute(statement, &[]).await.map_err(|error| error.to_string())?;
@@ -36,12 +36,7 @@ pub async fn load(fleet: &Fleet, data: &Data, stored_joins: bool) -> Verdict {
     insert(fleet, "comments", threads.clone().flat_map(comments)).await?;
     let voters = |thread| 0..i64::from((data.votes(thread) / 8 + 1).ilog2()).max(1);
     insert(fleet, "votes", threads.flat_map(|id| voters(id).map(move |user| (id, user)))).await?;
-    let stored = [
-        "ALTER TABLE threads ADD name text DEFAULT 'twelve bytes', ADD tally bigint DEFAULT 0",
-        format!("CREATE CACHE stored AS {}", super::STORED_FEED).leak(),
-    ];
-    let caches = schema("CREATE CACHE").filter(|it| !stored_joins || !it.contains("CACHE feed"));
-    for statement in caches.chain(stored.into_iter().filter(|_| stored_joins)) {
+    for statement in schema("CREATE CACHE") {
         // Building one outlasts a connection's patience, and goes on without it.
         let node = fleet.node(0).ok_or("the first node has stopped")?;
         let mut session = node.gateway.session();

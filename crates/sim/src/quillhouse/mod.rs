@@ -24,10 +24,6 @@ const VIEW_SHARE: f64 = 0.1;
 /// The messages that reads and the upkeep of their results cause, by the start of their names.
 const FOR_READS: [&str; 5] = ["view.read", "shard.read", "shard.gather", "shard.ping", "mirror."];
 
-const STORED_FEED: &str = "SELECT t.id, t.title, t.created_at, t.name, t.tally
-    FROM follows f JOIN threads t ON t.author_id = f.followee_id
-    WHERE f.follower_id = $1 ORDER BY t.created_at DESC, t.id DESC LIMIT 50";
-
 /// One run.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Setting {
@@ -47,9 +43,6 @@ pub struct Setting {
     /// Each node's memory for tables and sources, in bytes
     #[arg(long, default_value_t = 16 << 20)]
     pub storage_cache: usize,
-    /// Store the name and the count with each thread when writing, instead of joining them when reading
-    #[arg(long)]
-    pub stored_joins: bool,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -69,7 +62,7 @@ impl Setting {
         let model = data.and_then(|data| Model::new(data, ZIPF, 0, true));
         let model = model.map_err(|error| error.to_string())?;
         let fleet = Fleet::start(self.seed, self.layout(&model)).await?;
-        load::load(&fleet, &model.data, self.stored_joins).await?;
+        load::load(&fleet, &model.data).await?;
         let delay = Duration::from_millis(1);
         fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
 

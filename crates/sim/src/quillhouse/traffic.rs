@@ -92,15 +92,6 @@ impl<'a> Traffic<'a> {
             writes += usize::from(is_write);
             let (sql, params) = if is_write { self.write() } else { self.read() };
             execute(&mut connection, sql, &params).await?;
-            let (again, used) = match sql.split(' ').nth(2) {
-                _ if !self.setting.stored_joins => continue,
-                Some("votes") => ("UPDATE threads SET tally = tally + 1 WHERE id = $1", 1),
-                _ if sql.starts_with("UPDATE users") => {
-                    ("UPDATE threads SET name = $2 WHERE author_id = $1", 2)
-                }
-                _ => continue,
-            };
-            execute(&mut connection, again, &params[..used]).await?;
         }
         Ok(writes)
     }
@@ -113,8 +104,7 @@ impl<'a> Traffic<'a> {
     fn read(&self) -> Statement {
         let query = weighted(&mut *self.rng.borrow_mut(), &Query::MIX);
         let key = (query != Query::FrontPage).then(|| Value::Int(self.key(query)));
-        let is_stored = self.setting.stored_joins && query == Query::Feed;
-        (if is_stored { super::STORED_FEED } else { query.sql() }, key.into_iter().collect())
+        (query.sql(), key.into_iter().collect())
     }
 
     fn write(&self) -> Statement {

@@ -12,7 +12,6 @@ async fn a_request_on_forty_nodes_costs_no_more_calls_and_bytes_than_it_did() {
         write_share: WRITE_SHARE,
         seconds: 6,
         storage_cache: 16 << 20,
-        stored_joins: false,
         seed: 1,
     };
     let costs = setting.run().await.unwrap();
