@@ -23,6 +23,7 @@ are in [the benchmarks](../docs/benchmarks.md).
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
 - [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
+- [Mirrors and pods](mirrors.md), [one owner for each decision on the way of a miss](miss-path.md), and [a fill that builds no state](flat-fills.md)
 - [Overload](overload.md), [a budget for every evaluation](budgets.md), and [what readers wait for when a node dies](failover.md)
 
 **Speed**
