@@ -244,7 +244,7 @@ Each entry says what went wrong, what found it, and the fix.
 - **A transaction missed its own row** (transactions; the [search for anomalies](isolation.md#the-check), once a change elsewhere
   had shifted its timings). Another session added a unique index after the row was buffered, so the row had no claim, and a search by
   that column found nothing. The commit would have been refused, but by then the index was gone again. The next statement is now
-  refused instead. *Why it was missed:* the index has to come and go within one transaction, which also searches in between.
+  refused instead, as after any change that its rows cannot follow. *Why it was missed:* the index has to come and go within one transaction, which also searches in between.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

@@ -501,3 +501,14 @@ async fn a_label_never_commits_with_another_rank_than_its_rows_hold() {
         assert_eq!(attempt(&mut migrator, "COMMIT").await, Err(SqlState::REFUSED));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_whose_rows_were_left_behind_never_reads_without_them() {
+    for (seed, migration) in [(39, NEW_COLUMN), (42, NEW_TABLE)] {
+        let (_network, nodes) = start(seed).await;
+        let [mut writer, mut migrator] = sessions(&nodes);
+        run(&mut writer, "BEGIN; INSERT INTO u VALUES (3, 'cy')").await;
+        run(&mut migrator, &format!("BEGIN; {migration}; COMMIT")).await;
+        assert_eq!(attempt(&mut writer, ALL).await, Err(SqlState::REFUSED));
+    }
+}

@@ -298,7 +298,7 @@ impl Transaction {
         export: Option<(&Outlet, &Frozen)>,
         context: &mut Context<'_>,
     ) -> SqlResult<Vec<Row>> {
-        self.revisions.check_claims(&self.overlay, context.catalog)?;
+        self.revisions.check_overlay(&self.overlay, context.catalog)?;
         let (outlet, frozen) = export.unzip();
         let frozen = frozen.or(self.frozen.as_deref());
         let stored = Stored { frozen, ..self.engine.stored(context.catalog, epoch) };
@@ -391,7 +391,7 @@ impl Transaction {
         epoch: Epoch,
         context: &mut Context<'_>,
     ) -> SqlResult<&Affected> {
-        self.revisions.check_claims(&self.overlay, context.catalog)?;
+        self.revisions.check_overlay(&self.overlay, context.catalog)?;
         let (searches, locks) = (!write.is_self_contained(), write.locks_what_it_reads());
         if searches {
             self.rely_on_locks(epoch, context).await?;

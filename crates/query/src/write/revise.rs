@@ -23,15 +23,19 @@ impl Revisions {
         self.0.entry(table.id).or_insert_with(|| table.clone());
     }
 
-    /// Fails if others have added a `UNIQUE` to a table that `overlay` has rows of. Those have no
-    /// claims, so a statement that looked for them by that column would miss them.
-    pub fn check_claims(&self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
-        let lacks_claims = |old: &Arc<Table>| {
-            let new = overlay.held(old.id).or(catalog.tables.get(&old.id));
-            new.is_some_and(|new| adds_unique(old, new)) && overlay.touches(old.id)
+    /// Fails if others have changed a table so that the rows in `overlay` cannot be carried over.
+    /// A statement would miss those: they lack a new `UNIQUE`'s claims, or were left behind by a copy.
+    pub fn check_overlay(&self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
+        let is_left_behind = |old: &Arc<Table>| {
+            let Some(new) = overlay.held(old.id).or(catalog.tables.get(&old.id)) else {
+                return true;
+            };
+            let is_rewritten =
+                || catalog.rewritten.get(&old.id).is_some_and(|at| old.revision < *at);
+            old.revision != new.revision && (is_rewritten() || !carries_over(old, new))
         };
-        if self.0.values().any(lacks_claims) {
-            let detail = "A unique index has been added to a table that the transaction wrote.";
+        if self.0.values().any(|old| overlay.touches(old.id) && is_left_behind(old)) {
+            let detail = "A table that the transaction wrote has been altered or dropped.";
             return Err(serialization_failure().with_detail(detail));
         }
         Ok(())
@@ -74,12 +78,7 @@ fn carries_over(old: &Table, new: &Table) -> bool {
         && columns().any(|(old, new)| new.hidden && !old.hidden);
     !may_have_moved
         && columns().all(|(old, new)| (old.ty, old.modifier) == (new.ty, new.modifier))
-        && !adds_unique(old, new)
-}
-
-fn adds_unique(old: &Table, new: &Table) -> bool {
-    !std::ptr::eq(old, new)
-        && new.uniques.iter().any(|new| old.uniques.iter().all(|old| old.claims != new.claims))
+        && new.uniques.iter().all(|new| old.uniques.iter().any(|old| old.claims == new.claims))
 }
 
 fn widen(op: &mut Op, table: &Table) {
