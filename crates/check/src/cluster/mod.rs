@@ -310,7 +310,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Stops every node, and records any panic that one has logged.
+    /// Stops every node, and records any panic that one has logged. A result that a node found
+    /// inconsistent counts as one: the node survives by evicting it, but only a bug can cause it.
     pub async fn stop(mut self) -> Result<()> {
         self.kill(&self.members()).await?;
         if let Some(postgres) = &mut self.postgres {
@@ -318,7 +319,8 @@ impl Cluster {
         }
         for node in 1..=self.newest {
             let log = String::from_utf8_lossy(&fs::read(self.log(node))?).into_owned();
-            if let Some(start) = log.find("panicked at") {
+            let signs = ["panicked at", "evicted a result whose state was inconsistent"];
+            for start in signs.into_iter().filter_map(|sign| log.find(sign)) {
                 let how = log[start..].lines().take(2).collect::<Vec<_>>().join(" ");
                 let at = self.recorder.now();
                 self.recorder.record(Event::Crash { node, at, excused: false, how });
