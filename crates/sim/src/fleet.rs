@@ -295,6 +295,16 @@ impl Fleet {
             None => Ok(()),
         }
     }
+
+    /// Fails if a running node has evicted a result for being inconsistent, which hides a bug.
+    pub fn check_consistent(&self) -> Verdict {
+        for node in self.nodes() {
+            if node.host.metrics().total("tributary_inconsistent_results_total") > 0.0 {
+                return Err(format!("{} found a result inconsistent", node.host.address()));
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Drop for Fleet {

@@ -123,7 +123,7 @@ async fn simulate(seed: u64, bug: Option<Bug>) -> Report {
         world.fleet.nodes().iter().for_each(|node| tracing::info!("{:?}", node.cluster.status()));
     }
     let history = world.history.borrow();
-    let verdict = world.fleet.check_alive().and(verdict);
+    let verdict = world.fleet.check_alive().and(verdict).and(world.fleet.check_consistent());
     Report { seed, verdict, counts: history.counts, fingerprint: history.fingerprint() }
 }
 
