@@ -127,6 +127,11 @@ pub enum Request {
         rows: i64,
         atomic: bool,
     },
+    /// Inserts a scroll. One that is `forged` repeats a `UNIQUE` value that is always taken.
+    Inscribe {
+        id: i64,
+        forged: bool,
+    },
     /// Begins a `READ ONLY` transaction, or ends it.
     Snapshot(bool),
     ShowToken,
@@ -146,6 +151,7 @@ impl Request {
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Increment { .. } | Self::Transfer { .. })
             || matches!(self, Self::Claim { .. } | Self::Release { .. } | Self::Copy { .. })
+            || matches!(self, Self::Inscribe { .. })
     }
 }
 

@@ -19,6 +19,7 @@ pub enum Promise {
     Isolated,
     Unique,
     Copy,
+    Migrations,
     Backup,
     Access,
     Fresh,
@@ -32,7 +33,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 22] = [
+const PROMISES: [(Promise, &str); 23] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -44,6 +45,7 @@ const PROMISES: [(Promise, &str); 22] = [
     (Promise::Isolated, "transactions get the isolation they ask for"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Copy, "a COPY loads what it says that it has"),
+    (Promise::Migrations, "DDL and TRUNCATE commit with their writes"),
     (Promise::Backup, "a backup is one moment, and lacks no write"),
     (Promise::Access, "nobody does more than their role allows"),
     (Promise::Fresh, "writes show within 1 s at p99"),

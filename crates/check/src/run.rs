@@ -13,7 +13,7 @@ use crate::backup;
 use crate::cluster::{Cluster, Config, Postgres};
 use crate::fault::{Kind, Saboteur};
 use crate::history::{Event, Micros, Recorder, SECOND, Span, seconds};
-use crate::load::{Connection, Load, Target, Upstream};
+use crate::load::{Connection, Extras, Load, Target, Upstream};
 
 /// A fault from outside is noticed late, so this much time before it is not counted as healthy.
 const NOTICE: Micros = 5 * SECOND;
@@ -49,6 +49,12 @@ pub struct Options {
     /// How many rows the one transaction of the fault huge-write changes
     #[arg(long, default_value_t = 1_000_000, value_name = "N")]
     pub huge_rows: i64,
+    /// Add clients that migrate and truncate tables in transactions, and that count and insert rows
+    #[arg(long, conflicts_with = "follow")]
+    pub migrations: bool,
+    /// Add so many threads and votes that no query shows, and readers that nearly always miss
+    #[arg(long, default_value_t = 0, value_name = "ROWS")]
+    pub ballast: i64,
     /// Add readers that never rest, so that the nodes poll
     #[arg(long)]
     pub rush: bool,
@@ -88,6 +94,10 @@ impl Options {
         })
     }
 
+    fn extras(&self) -> Extras {
+        Extras { migrations: self.migrations, ballast: self.ballast }
+    }
+
     /// After this long without writes, any node that lacks one has broken the freshness promise.
     fn settling(&self) -> Duration {
         Duration::from_secs_f64(self.slack)
@@ -124,7 +134,8 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
     let mut cluster = Cluster::start(config.clone(), recorder.clone()).await?;
     let bulk_rows = if kinds.contains(&Kind::HugeWrite) { options.huge_rows } else { 1 };
     let upstream = options.follow.then(|| Upstream { target: Postgres::target(), bulk_rows });
-    let load = Load::prepare(recorder.clone(), cluster.targets(), upstream).await?;
+    let load =
+        Load::prepare(recorder.clone(), cluster.targets(), upstream, options.extras()).await?;
     let clients = load.start(options.seed, options.rush);
     let duration = Duration::from_secs(options.seconds);
     let backups = (options.backups)
@@ -151,7 +162,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
 async fn on_hosts(options: &Options, recorder: &Arc<Recorder>) -> Result<()> {
     let target = |(node, sql): (usize, &String)| Target { node, sql: sql.clone(), login: None };
     let targets = (1..).zip(&options.hosts).map(target).collect();
-    let load = Load::prepare(recorder.clone(), targets, None).await?;
+    let load = Load::prepare(recorder.clone(), targets, None, options.extras()).await?;
     let clients = load.start(options.seed, options.rush);
     eprintln!("the load is running: faults may begin in 10 s");
     watch_health(&load, Instant::now() + Duration::from_secs(options.seconds)).await;

@@ -340,6 +340,10 @@ impl Cluster {
         async move { output(command.args(["--shard", &shard.to_string()])).await.map(drop) }
     }
 
+    pub async fn resume(&self, through: usize) -> Result<()> {
+        output(self.config.tool("resume", through).arg("--disks-are-current")).await.map(drop)
+    }
+
     pub async fn drain(&self, node: usize) -> Result<()> {
         output(&mut self.config.tool("drain", node)).await.map(drop)
     }

@@ -3,6 +3,7 @@
 //! Invariant: a fault begins only when every node is up, and harms at most one node's disk,
 //! so nothing here excuses a lost write. Each is recorded with evidence that it took effect.
 
+mod absent;
 mod upstream;
 
 use std::fs::{self, File};
@@ -86,6 +87,12 @@ pub enum Kind {
     Split,
     /// Start to split a shard, and kill -9 a node meanwhile. It may come back with an empty or old disk
     SplitKill,
+    /// kill -9 one node, and SIGTERM another, which comes back with its own disk, an old or an empty one
+    RestartBesideDead,
+    /// kill -9 every node, start all but one, and run `tributary resume`
+    Resume,
+    /// Pause one node for 20 to 300 ms, again and again
+    Stutter,
     /// Add a node, up to 12, and wait for shards to split and spread
     Grow,
     /// Stop or crash the PostgreSQL that is followed, and start it again
@@ -280,6 +287,9 @@ impl<'a> Saboteur<'a> {
             Kind::Replace => self.replace(node).await,
             Kind::Split => self.split(node, &status).await,
             Kind::SplitKill => self.kill_while_splitting(node, &status).await,
+            Kind::RestartBesideDead => self.restart_beside_dead(node, &status).await,
+            Kind::Resume => self.resume_without(node).await,
+            Kind::Stutter => self.stutter(node).await,
             Kind::Grow => self.grow(node).await,
             Kind::RestartPostgres
             | Kind::CutPostgres

@@ -1,6 +1,7 @@
 //! The clients of a run, from loading the tables to the final reads. They know the cluster only
 //! as a list of SQL addresses.
 
+mod archive;
 mod author;
 mod batch;
 mod clients;
@@ -35,6 +36,7 @@ use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, Query, Shape, Table, WORLDS
 
 const READERS: usize = 10;
 const TELLERS: usize = 32;
+const STRANGERS: usize = 4;
 const RUSHERS_PER_NODE: usize = 8;
 /// How long clients get to finish, and then each node to answer the final reads.
 const WIND_DOWN: Duration = Duration::from_secs(60);
@@ -45,6 +47,13 @@ pub struct Target {
     /// `host:port`, or a `postgresql://` URL.
     pub sql: String,
     pub login: Option<Login>,
+}
+
+/// The parts of the load that a run has to ask for.
+#[derive(Clone, Copy)]
+pub struct Extras {
+    pub migrations: bool,
+    pub ballast: i64,
 }
 
 struct Counter {
@@ -62,6 +71,7 @@ pub struct Load {
     pub backfilling: Notify,
     targets: Mutex<Arc<[Target]>>,
     pub upstream: Option<Upstream>,
+    extras: Extras,
     /// One on each shard.
     counters: Vec<Counter>,
     inboxes: i64,
@@ -80,10 +90,16 @@ impl Load {
         recorder: Arc<Recorder>,
         targets: Vec<Target>,
         upstream: Option<Upstream>,
+        extras: Extras,
     ) -> Result<Arc<Self>> {
         let connection = Connection::open(&targets[0]).await?;
         connection.text("SET statement_timeout = 60000").await?;
-        for statement in model::schema() {
+        let mut statements = [model::schema(), model::archive::ballast(extras.ballast)].concat();
+        if extras.migrations {
+            statements.extend(model::archive::schema());
+            statements.extend([Shape::Scrolls, Shape::Heap].map(Shape::create_cache));
+        }
+        for statement in statements {
             connection.text(&statement).await?;
         }
         let counters = place_counters(&connection).await?;
@@ -107,6 +123,7 @@ impl Load {
             inboxes: INBOXES_PER_NODE * targets.len() as i64,
             targets: Mutex::new(targets.into()),
             upstream,
+            extras,
             counters,
             newest_token: Mutex::default(),
             newest_batch: AtomicI64::new(0),
@@ -161,6 +178,18 @@ impl Load {
         for slot in 0..if rush { RUSHERS_PER_NODE * self.targets().len() } else { 0 } {
             tasks.spawn(clients::rusher(client(), slot));
         }
+        if self.extras.migrations {
+            tasks.spawn(archive::migrator(client()));
+            tasks.spawn(archive::sweeper(client()));
+            for _ in 0..3 {
+                tasks.spawn(archive::scribe(client()));
+                tasks.spawn(archive::scholar(client()));
+                tasks.spawn(archive::usher(client()));
+            }
+        }
+        for _ in 0..if self.extras.ballast > 0 { STRANGERS } else { 0 } {
+            tasks.spawn(archive::stranger(client()));
+        }
         tasks
     }
 
@@ -195,11 +224,14 @@ impl Load {
 
     async fn audit(self: &Arc<Self>, target: &Target) {
         let bulk = self.upstream.as_ref().map(|_| Query { shape: Shape::Bulk, key: None });
-        let counters = self.counter_queries().chain(bulk);
+        let archive = [archive::SCROLLS, archive::HEAP].into_iter();
+        let counters =
+            self.counter_queries().chain(bulk).chain(archive.filter(|_| self.extras.migrations));
         let cached = Shape::cacheable().filter(|&shape| shape != Shape::Page);
         let cached: Vec<Query> = cached.flat_map(Shape::queries).chain(counters).collect();
         let tables =
             Table::ALL.map(Shape::Dump).into_iter().chain([Shape::Ledger, Shape::Deliveries]);
+        let tables = tables.chain(self.extras.migrations.then_some(Shape::Roll));
         let uncached = cached.iter().copied().chain(tables.flat_map(Shape::queries));
         let inboxes = (1..self.inboxes).map(|key| Shape::Inbox.of(key));
         let mut reads = (cached.iter().copied().chain(inboxes).map(|query| (query, Route::Cached)))

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::SinkExt;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
@@ -20,12 +20,17 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{Load, Target};
 use crate::history::{Call, Event, Micros, Reply, Request, Route, SECOND};
+use crate::model::archive::MUTEX_COUNTER;
 use crate::model::{BULK_COUNTER, NULL, Query, Row, SPLIT_COUNTER};
 
 pub const DEFAULT_TIMEOUT: Micros = 5 * SECOND;
 /// How long past its timeout a statement is waited for, and how long DDL is.
 pub const PATIENCE: Micros = 10 * SECOND;
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+const INCREMENT: &str = "UPDATE counters SET n = n + 1 WHERE id = $1 RETURNING n";
+/// How long a transaction stays open when it wants others to pass it.
+const DAWDLE: Duration = Duration::from_millis(40);
 
 /// In PostgreSQL, a table that is rewritten looks empty to an older snapshot that has not locked it.
 const UPSTREAM_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; \
@@ -154,8 +159,7 @@ impl Session {
     }
 
     pub async fn increment(&mut self, counter: i64) -> Reply {
-        let sql = "UPDATE counters SET n = n + 1 WHERE id = $1 RETURNING n";
-        let run = async |this: &mut Self| this.rows(sql, &[counter], 0).await;
+        let run = async |this: &mut Self| this.rows(INCREMENT, &[counter], 0).await;
         self.call(Request::Increment { counter }, Some(1), run).await
     }
 
@@ -173,6 +177,59 @@ impl Session {
         let begin = format!("BEGIN ISOLATION LEVEL {level}");
         let run = async |this: &mut Self| this.transaction(&begin, body).await;
         self.call(Request::Increment { counter: SPLIT_COUNTER }, Some(3), run).await
+    }
+
+    /// Increments a counter, and in the same transaction runs statements that are made of its value.
+    pub async fn mark(
+        &mut self,
+        counter: i64,
+        statements: impl FnOnce(i64) -> Vec<String>,
+        commits: bool,
+    ) -> Reply {
+        let body = async |this: &mut Self| {
+            let reply = this.rows(INCREMENT, &[counter], 0).await?;
+            let Reply::Rows(rows) = &reply else { return Ok(reply) };
+            for sql in rows.concat().first().copied().map(statements).unwrap_or_default() {
+                this.command(&sql).await?;
+            }
+            Ok(if commits { reply } else { Reply::Refused })
+        };
+        let end = if commits { "COMMIT" } else { "ROLLBACK" };
+        let run = async |this: &mut Self| this.block(["BEGIN", end], body).await;
+        self.call(Request::Increment { counter }, None, run).await
+    }
+
+    /// Counts an event's seats and adds one, under a row's lock or else `SERIALIZABLE`.
+    pub async fn book_seat(&mut self, event: i64) -> Reply {
+        let (id, locks) = (self.load.unique(), event == MUTEX_COUNTER);
+        let body = async |this: &mut Self| {
+            if locks {
+                this.rows("SELECT id FROM counters WHERE id = $1 FOR UPDATE", &[event], 0).await?;
+            }
+            let count = "SELECT count(*) + 1 FROM seats WHERE event = $1";
+            let reply = this.rows(count, &[event], 0).await?;
+            sleep(DAWDLE).await;
+            this.execute("INSERT INTO seats VALUES ($1, $2)", &[event, id]).await?;
+            Ok(reply)
+        };
+        let begin = if locks { "BEGIN" } else { "BEGIN ISOLATION LEVEL SERIALIZABLE" };
+        let run = async |this: &mut Self| this.transaction(begin, body).await;
+        self.call(Request::Increment { counter: event }, Some(3 + u64::from(locks)), run).await
+    }
+
+    /// Runs one statement in a transaction, and waits a little before it commits.
+    pub async fn write_slowly(
+        &mut self,
+        request: Request,
+        (sql, values): &(String, Vec<i64>),
+    ) -> Reply {
+        let body = async |this: &mut Self| {
+            let count = this.execute(sql, values).await?;
+            sleep(DAWDLE).await;
+            Ok(judge_counts(&[count]))
+        };
+        let run = async |this: &mut Self| this.transaction("BEGIN", body).await;
+        self.call(request, Some(2), run).await
     }
 
     pub async fn claim(&mut self, row: i64, claim: i64, handle: i64) -> Reply {
@@ -346,9 +403,17 @@ impl Session {
         begin: &str,
         body: impl AsyncFnOnce(&mut Self) -> Result<Reply, Error>,
     ) -> Result<Reply, Error> {
+        self.block([begin, "COMMIT"], body).await
+    }
+
+    async fn block(
+        &mut self,
+        [begin, end]: [&str; 2],
+        body: impl AsyncFnOnce(&mut Self) -> Result<Reply, Error>,
+    ) -> Result<Reply, Error> {
         self.command(begin).await?;
         match body(self).await {
-            Ok(reply) => self.command("COMMIT").await.map(|_| reply),
+            Ok(reply) => self.command(end).await.map(|_| reply),
             Err(error) => {
                 self.broken |= self.command("ROLLBACK").await.is_err();
                 Ok(match judge_error(&error) {

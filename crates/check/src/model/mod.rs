@@ -5,6 +5,7 @@
 //! Every query's answer is therefore a merge of the worlds' own answers, and can be taken apart
 //! again. Counters and a bank add rows that many clients fight over.
 
+pub mod archive;
 mod query;
 
 use std::collections::BTreeMap;
@@ -37,7 +38,7 @@ pub const PAGE_BYTES: i64 = 8000;
 pub const CELEBRITIES: [i64; 2] = [0, 3];
 /// More than a node brings up to date at once, so that it has to put some off.
 pub const INBOXES_PER_NODE: i64 = 40;
-const MOST_INBOXES: i64 = 64 * INBOXES_PER_NODE;
+pub const MOST_INBOXES: i64 = 64 * INBOXES_PER_NODE;
 
 pub fn world_of(id: i64) -> usize {
     id.rem_euclid(WORLDS as i64) as usize
@@ -176,6 +177,10 @@ impl World {
     }
 }
 
+fn series(count: i64) -> String {
+    format!("FROM generate_series(0, {}) AS s (i)", count - 1)
+}
+
 /// The statements that make the tables and their first rows.
 pub fn schema() -> Vec<String> {
     let mut statements = Vec::new();
@@ -187,7 +192,6 @@ pub fn schema() -> Vec<String> {
              stamp bigint NOT NULL, PRIMARY KEY ({key}))"
         ));
     }
-    let series = |count: i64| format!("FROM generate_series(0, {}) AS s (i)", count - 1);
     statements.extend([
         "CREATE TABLE counters (id bigint PRIMARY KEY, n bigint NOT NULL)".into(),
         "CREATE TABLE halves (id bigint PRIMARY KEY, n bigint NOT NULL)".into(),

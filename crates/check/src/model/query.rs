@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::archive::FIRST_BALLAST;
 use super::{CELEBRITIES, FOUNDERS, NULL, PAGES, Record, Row, TOPICS, Table, World, world_of};
 
 const LIMIT: usize = 8;
@@ -32,6 +33,12 @@ pub enum Shape {
     Ledger,
     Dump(Table),
     Bulk,
+    /// The marks of the table that is migrated, how many rows have each, and how many are garbled.
+    Scrolls,
+    /// All of its ids.
+    Roll,
+    /// The marks of the table that is truncated, and how many rows have each.
+    Heap,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -117,6 +124,11 @@ impl Shape {
             }
             Self::Balances => "id, balance, moves FROM accounts ORDER BY id".into(),
             Self::Bulk => "count(*), sum(n)::bigint FROM bulk".into(),
+            Self::Scrolls => "mark, count(*), sum(CASE WHEN worth = id THEN 0 ELSE 1 END)::bigint \
+                 FROM scrolls GROUP BY mark"
+                .into(),
+            Self::Roll => "id FROM scrolls".into(),
+            Self::Heap => "mark, count(*) FROM heap GROUP BY mark".into(),
             Self::Page => "id, body FROM pages WHERE id = $1".into(),
             Self::Handles => "claim, handle FROM handles ORDER BY handle".into(),
             Self::Delivery => "count(*) FROM parcels WHERE batch = $1".into(),
@@ -126,7 +138,10 @@ impl Shape {
                 .into(),
             Self::Dump(table) => {
                 let [table, parent, link] = table.names();
-                format!("id, {parent}, {link}, stamp FROM {table} WHERE id >= 0 ORDER BY id")
+                format!(
+                    "id, {parent}, {link}, stamp FROM {table} \
+                     WHERE id >= 0 AND id < {FIRST_BALLAST} ORDER BY id"
+                )
             }
         }
     }

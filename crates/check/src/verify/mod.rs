@@ -8,6 +8,7 @@ mod copies;
 mod ending;
 mod handles;
 mod reads;
+mod scrolls;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -33,6 +34,7 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     ending::check(&history, &writes, &mut report);
     handles::check(&history, &mut report);
     copies::check(&history, &mut report);
+    scrolls::check(&history, &mut report);
     timing::check(&history, &writes, &misses, &mut report);
     check_replies(&history, &mut report);
     check_backups(&history, &mut report);

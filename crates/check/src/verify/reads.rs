@@ -8,6 +8,7 @@ use super::History;
 use super::answers::{Answers, Share};
 use super::writes::{Line, Version, Writes, counted};
 use crate::history::{Call, Micros, Reply, Request, Route, Span, seconds};
+use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, SWEEP_COUNTER, heap_rows};
 use crate::model::{
     ACCOUNTS, BULK_COUNTER, OPENING_BALANCE, PAGE_BYTES, Query, Row, Shape, WORLDS,
 };
@@ -130,6 +131,9 @@ impl Judge<'_> {
             }
             Request::Increment { counter } => (Line::Counter(counter), counted(call).unwrap_or(0)),
             Request::Transfer { .. } => (Line::Bank, session.of(Line::Bank).0 + 1),
+            Request::Inscribe { forged: false, .. } => {
+                (Line::Scrolls, session.of(Line::Scrolls).0 + 1)
+            }
             _ => return,
         };
         session.learn(line, version, Promise::OwnWrites);
@@ -145,7 +149,11 @@ impl Judge<'_> {
         let sightings = match (query.shape, query.key) {
             // Other modules judge these.
             (Shape::Dump(_) | Shape::Ledger | Shape::Handles, _) => Vec::new(),
-            (Shape::Delivery | Shape::Deliveries, _) => Vec::new(),
+            (Shape::Delivery | Shape::Deliveries | Shape::Roll, _) => Vec::new(),
+            (Shape::Scrolls | Shape::Heap, _) => {
+                let see = |(line, version)| self.exact(call, line, version, session);
+                marks_in(query.shape, rows)?.into_iter().map(see).collect::<Verdict<_>>()?
+            }
             (Shape::Page, Some(key)) if rows == [[key, PAGE_BYTES]] => Vec::new(),
             (Shape::Page, _) => return Err(wrong("not the page that was loaded")),
             (Shape::Counter, key) => {
@@ -266,6 +274,20 @@ impl Judge<'_> {
 
 fn wrong(why: &str) -> (Promise, String) {
     (Promise::Prefix, why.into())
+}
+
+/// The versions that a read of a marked table shows. All of its rows must have the same mark.
+fn marks_in(shape: Shape, rows: &[Row]) -> Verdict<Vec<(Line, Version)>> {
+    match (shape, &rows.concat()[..]) {
+        (Shape::Scrolls, &[mark @ 0..=i64::MAX, count @ FIRST_SCROLLS..=i64::MAX, 0]) => Ok(vec![
+            (Line::Counter(MIGRATION_COUNTER), mark as Version),
+            (Line::Scrolls, (count - FIRST_SCROLLS) as Version),
+        ]),
+        (Shape::Heap, &[mark @ 0..=i64::MAX, count]) if count == heap_rows(mark) => {
+            Ok(vec![(Line::Counter(SWEEP_COUNTER), mark as Version)])
+        }
+        _ => Err((Promise::Migrations, "not what any one transaction left".into())),
+    }
 }
 
 /// How many transfers a read of the bank shows. Each moves money twice, and none makes any.

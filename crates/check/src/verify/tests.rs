@@ -2,6 +2,7 @@
 
 use super::verify;
 use crate::history::{Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span};
+use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, SWEEP_COUNTER, heap_rows};
 use crate::model::{
     ACCOUNTS, Edit, FOUNDERS, NULL, OPENING_BALANCE, Query, Record, Row, SPLIT_COUNTER, Shape,
     Table,
@@ -462,6 +463,44 @@ fn only_a_node_in_trouble_may_honour_a_revoked_right() {
                 story.healthy();
             }
             story.call(1, Request::Trespass { what: "".into(), revoked }, Reply::Done);
+        });
+    }
+}
+
+#[test]
+fn half_of_a_migration_or_of_a_truncation() {
+    let cases = [
+        (Shape::Scrolls, vec![vec![1, FIRST_SCROLLS, 0]], &[][..]),
+        (Shape::Scrolls, vec![vec![1, FIRST_SCROLLS, 1]], &[Promise::Migrations]),
+        (Shape::Scrolls, vec![vec![1, FIRST_SCROLLS, 0], vec![0, 1, 0]], &[Promise::Migrations]),
+        (Shape::Scrolls, vec![vec![0, FIRST_SCROLLS, 0]], &[Promise::OwnWrites]),
+        (Shape::Scrolls, vec![vec![2, FIRST_SCROLLS, 0]], &[Promise::Once]),
+        (Shape::Heap, vec![vec![1, heap_rows(1)]], &[]),
+        (Shape::Heap, vec![vec![1, heap_rows(1) - 1]], &[Promise::Migrations]),
+        (Shape::Heap, vec![], &[Promise::Migrations]),
+    ];
+    for (shape, rows, expected) in cases {
+        breaks(expected, |story| {
+            for counter in [MIGRATION_COUNTER, SWEEP_COUNTER] {
+                story.call(1, Request::Increment { counter }, value(1));
+            }
+            story.read(1, Query { shape, key: None }, rows);
+        });
+    }
+}
+
+#[test]
+fn a_migration_that_loses_a_row_or_a_constraint() {
+    for (forged, expected) in [(false, &[Promise::Durable][..]), (true, &[Promise::Unique])] {
+        breaks(expected, |story| {
+            story.call(1, Request::Inscribe { id: 7, forged }, Reply::Done);
+            story.quiet();
+            let ids = (-FIRST_SCROLLS..0).chain(forged.then_some(7));
+            story.read(
+                2,
+                Query { shape: Shape::Roll, key: None },
+                ids.map(|id| vec![id]).collect(),
+            );
         });
     }
 }

@@ -6,7 +6,8 @@ use super::History;
 use super::reads::Misses;
 use super::writes::{Line, Writes};
 use crate::history::{Call, Effect, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds};
-use crate::model::{BULK_COUNTER, SPLIT_COUNTER};
+use crate::model::SPLIT_COUNTER;
+use crate::model::archive::{MUTEX_COUNTER, PHANTOM_COUNTER};
 use crate::report::{Promise, Report};
 
 const FRESHNESS: Micros = SECOND;
@@ -30,9 +31,9 @@ fn took(call: &Call) -> Micros {
 /// A write's lag runs from its acknowledgement to the start of the last cached read that lacks it.
 fn check_freshness(history: &History, writes: &Writes, misses: &Misses, report: &mut Report) {
     let mut lags = Vec::new();
-    // The split counter is read only by those who write it.
-    for (line, timeline) in writes.lines().filter(|(line, _)| *line != Line::Counter(SPLIT_COUNTER))
-    {
+    // These are read only by those who write them.
+    let unread = [SPLIT_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER].map(Line::Counter);
+    for (line, timeline) in writes.lines().filter(|(line, _)| !unread.contains(line)) {
         for healthy in &history.healthy {
             let within = |time: Micros| (healthy.start..=healthy.end).contains(&time);
             // A wait that outlasts the good health counts up to its end.
@@ -127,7 +128,7 @@ fn check_resumption(history: &History, report: &mut Report) {
     let mut increments = BTreeMap::<i64, Vec<Span>>::new();
     for call in history.calls() {
         if let Request::Increment { counter } = call.request
-            && ![SPLIT_COUNTER, BULK_COUNTER].contains(&counter)
+            && counter >= 0
         {
             increments
                 .entry(counter)

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::History;
 use crate::history::{Call, Micros, Reply, Request};
+use crate::model::archive::{MUTEX_COUNTER, PHANTOM_COUNTER};
 use crate::model::{Edit, SPLIT_COUNTER, WORLDS};
 use crate::report::{Promise, Report};
 
@@ -15,6 +16,8 @@ pub enum Line {
     World(usize),
     Counter(i64),
     Bank,
+    /// The inserts into the table that is migrated.
+    Scrolls,
 }
 
 pub type Version = usize;
@@ -137,12 +140,15 @@ fn follow_contended(history: &History, writes: &mut Writes) {
         let line = match call.request {
             Request::Increment { counter } => Line::Counter(counter),
             Request::Transfer { .. } => Line::Bank,
+            Request::Inscribe { forged: false, .. } => Line::Scrolls,
             _ => continue,
         };
         let timeline = writes.lines.entry(line).or_default();
         timeline.sent.push(call.span.start);
         let version = match line {
-            Line::Bank => (call.reply == Reply::Done).then_some(timeline.acknowledged.len() + 1),
+            Line::Bank | Line::Scrolls => {
+                (call.reply == Reply::Done).then_some(timeline.acknowledged.len() + 1)
+            }
             _ => counted(call),
         };
         timeline.acknowledged.extend(version.map(|version| (call.span.end, version)));
@@ -174,8 +180,8 @@ fn check_increments(history: &History, writes: &Writes, report: &mut Report) {
                 report.blame(Promise::Once, call, format!("only {most} were sent and not refused"));
             }
             Some(value) if value < least || !returned.insert((counter, value)) => {
-                let split = counter == SPLIT_COUNTER;
-                let promise = if split { Promise::Isolated } else { Promise::Durable };
+                let reads = [SPLIT_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER].contains(&counter);
+                let promise = if reads { Promise::Isolated } else { Promise::Durable };
                 report.blame(promise, call, "an acknowledged increment was lost");
             }
             Some(_) => {}

@@ -1,0 +1,117 @@
+//! The clients of `--migrations`, which migrate, truncate and book seats, and that of `--ballast`.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::Client;
+use super::session::{Form, Settings};
+use crate::history::{Request, Route};
+use crate::model::archive::{
+    self, FIRST_SCROLLS, MIGRATION_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER, SWEEP_COUNTER,
+};
+use crate::model::{MOST_INBOXES, Query, Shape};
+
+pub const SCROLLS: Query = Query { shape: Shape::Scrolls, key: None };
+pub const HEAP: Query = Query { shape: Shape::Heap, key: None };
+
+/// Rewrites a table that is being written and read, and thinks better of one time in five.
+pub async fn migrator(mut client: Client) {
+    while client.load.is_running() {
+        let Some(mut session) = client.connect(None, Settings::default()).await else { continue };
+        let (copies_table, commits) = (client.rng.random(), client.rng.random_bool(0.8));
+        let statements = |mark: i64| {
+            [archive::migration(mark, copies_table), vec![Shape::Scrolls.create_cache()]].concat()
+        };
+        session.mark(MIGRATION_COUNTER, statements, commits).await;
+        session.read(SCROLLS, client.some_route()).await;
+        client.rest(600).await;
+    }
+}
+
+/// Truncates a table and fills it again, as one write.
+pub async fn sweeper(mut client: Client) {
+    while client.load.is_running() {
+        let Some(mut session) = client.connect(None, Settings::default()).await else { continue };
+        let statements = |mark: i64| vec!["TRUNCATE heap".into(), archive::fill_heap(mark)];
+        session.mark(SWEEP_COUNTER, statements, client.rng.random_bool(0.9)).await;
+        session.read(HEAP, client.some_route()).await;
+        client.rest(500).await;
+    }
+}
+
+/// Adds scrolls, alone or in a transaction that a migration may pass. Some repeat a `UNIQUE` value.
+pub async fn scribe(mut client: Client) {
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(None, settings).await else { continue };
+        while client.load.is_running() && client.stays(&session) {
+            let (id, forged) = (client.load.unique(), client.rng.random_bool(0.2));
+            let worth = if forged { -client.rng.random_range(1..=FIRST_SCROLLS) } else { id };
+            let insert =
+                ("INSERT INTO scrolls (id, worth) VALUES ($1, $2)".into(), vec![id, worth]);
+            let request = Request::Inscribe { id, forged };
+            match client.rng.random_range(0..3) {
+                0 => session.write(request, &[insert], Form::Script).await,
+                1 => session.write(request, &[insert], Form::Prepared).await,
+                _ => session.write_slowly(request, &insert).await,
+            };
+            session.read(SCROLLS, client.some_route()).await;
+            client.rest(150).await;
+        }
+    }
+}
+
+/// Reads those tables and their counters, sometimes in a snapshot.
+pub async fn scholar(mut client: Client) {
+    let [migrations, sweeps] = [MIGRATION_COUNTER, SWEEP_COUNTER].map(|id| Shape::Counter.of(id));
+    let queries = [SCROLLS, HEAP, migrations, sweeps, Query { shape: Shape::BankTotal, key: None }];
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(None, settings).await else { continue };
+        let is_snapshot = client.rng.random_bool(0.3);
+        if is_snapshot && !session.snapshot(true).await {
+            continue;
+        }
+        for _ in 0..if is_snapshot { 20 } else { 100 } {
+            let query = *queries.choose(&mut client.rng).expect("not empty");
+            let route = client.some_route();
+            if !client.load.is_running() || !session.read(query, route).await.succeeded() {
+                break;
+            }
+            client.rest(8).await;
+        }
+    }
+}
+
+/// Counts the seats and adds one. No row is written twice, so only isolation keeps the counts apart.
+pub async fn usher(mut client: Client) {
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(None, settings).await else { continue };
+        while client.load.is_running() && client.rng.random_bool(0.9) && session.is_usable() {
+            let event = if client.rng.random() { MUTEX_COUNTER } else { PHANTOM_COUNTER };
+            session.book_seat(event).await;
+            client.rest(200).await;
+        }
+    }
+}
+
+/// Reads inboxes that hardly anyone else does, so that nearly every read is a fill.
+pub async fn stranger(mut client: Client) {
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(None, settings).await else { continue };
+        while client.load.is_running() && client.stays(&session) {
+            let key = client.rng.random_range(0..MOST_INBOXES);
+            if !session.read(Shape::Inbox.of(key), Route::Cached).await.succeeded() {
+                break;
+            }
+            if key >= client.load.inboxes && client.rng.random_bool(0.3) {
+                session
+                    .operate(&format!("EVICT CACHE {} ({key})", Shape::Inbox.cache_name()))
+                    .await;
+            }
+            client.rest(5).await;
+        }
+    }
+}
