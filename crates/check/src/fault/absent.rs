@@ -10,8 +10,8 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
-use super::{HEALING, POLL, Saboteur, swap_disk};
-use crate::cluster::Status;
+use super::{HEALING, POLL, Saboteur, both_ways, swap_disk};
+use crate::cluster::{Status, network};
 use crate::history::Effect;
 
 impl Saboteur<'_> {
@@ -39,11 +39,32 @@ impl Saboteur<'_> {
         written.with_context(|| format!("writes, after node {node} restarted on {disk} disk"))
     }
 
-    /// Kills every node, starts all but one, and vouches for their disks. The last may lose its own.
+    /// What a node said as it stopped must not vouch for it once it has run again.
+    pub(super) async fn stop_and_perhaps_return(
+        &mut self,
+        node: usize,
+        absent: usize,
+    ) -> Result<()> {
+        let start = self.now();
+        self.cluster.terminate(node).await?;
+        if self.rng.random() {
+            self.cluster.launch(node)?;
+            self.hold().await;
+        }
+        self.record(&[node, absent], self.load.recorder.since(start), Effect::Other, true);
+        Ok(())
+    }
+
+    /// Kills every node, starts all but one, and vouches for their disks. One of those lags, so
+    /// some writes are on a single disk. The missing node may come back without its own.
     pub(super) async fn resume_without(&mut self, missing: usize) -> Result<()> {
         let (all, start) = (self.cluster.members(), self.now());
-        self.cluster.kill(&all).await?;
         let rest: Vec<_> = all.iter().copied().filter(|&node| node != missing).collect();
+        let laggard = self.pick(&rest);
+        network::drop_packets(&both_ways(&[laggard], &all), 100).await?;
+        self.hold_until_writes_resume().await;
+        self.cluster.kill(&all).await?;
+        network::drop_packets(&[], 0).await?;
         rest.iter().try_for_each(|&node| self.cluster.launch(node))?;
         self.hold().await;
         let asked = self.pick(&rest);

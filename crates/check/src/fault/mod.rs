@@ -75,6 +75,8 @@ pub enum Kind {
     OldDiskLagging,
     /// As old-disk-lagging, with an empty disk
     EmptyDiskLagging,
+    /// As those two, but the node stops cleanly, either then or just before it crashes
+    CleanStopLagging,
     /// Keep one node down until its replicas are rebuilt elsewhere; needs 4 nodes
     StayDown,
     /// Add a node, and drain another
@@ -123,7 +125,8 @@ impl Kind {
     pub fn needs_firewall(self) -> bool {
         use Kind::{EmptyDiskLagging, Isolate, Loss, Minority, OldDiskLagging, OneLink, OneWay};
         [Isolate, Minority, OneWay, OneLink, Loss, OldDiskLagging, EmptyDiskLagging].contains(&self)
-            || [Self::Storm, Self::CutPostgres].contains(&self)
+            || [Self::Storm, Self::CutPostgres, Self::CleanStopLagging, Self::Resume]
+                .contains(&self)
     }
 
     pub fn needs_postgres(self) -> bool {
@@ -280,7 +283,9 @@ impl<'a> Saboteur<'a> {
                 sleep(Duration::from_secs(2)).await;
                 self.kill(node, |data, _| swap_disk(data, Some(&copy))).await
             }
-            Kind::OldDiskLagging | Kind::EmptyDiskLagging => self.forget(kind, node, &status).await,
+            Kind::OldDiskLagging | Kind::EmptyDiskLagging | Kind::CleanStopLagging => {
+                self.forget(kind, node, &status).await
+            }
             Kind::StayDown => self.stay_down(node).await,
             Kind::LostShard => self.lose_shard(&status).await,
             Kind::Storm => self.storm().await,
@@ -476,12 +481,16 @@ impl<'a> Saboteur<'a> {
         let [node, laggard, keeper, ..] = replicas[..] else { bail!("it needs three replicas") };
         let copy = match kind {
             Kind::OldDiskLagging => Some(self.copy_disk(node).await?),
+            Kind::CleanStopLagging if self.rng.random() => Some(self.copy_disk(node).await?),
             _ => None,
         };
         let all = self.cluster.members();
         network::drop_packets(&both_ways(&[laggard], &all), 100).await?;
         let span = self.hold_until_writes_resume().await;
         self.record(&[laggard], span, Effect::CutOff, network::has_dropped().await?);
+        if kind == Kind::CleanStopLagging {
+            self.stop_and_perhaps_return(node, laggard).await?;
+        }
         self.cluster.kill(&[node]).await?;
         network::drop_packets(&both_ways(&[keeper], &all), 100).await?;
         swap_disk(&self.cluster.node(node).data, copy.as_deref())?;

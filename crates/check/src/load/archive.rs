@@ -1,5 +1,7 @@
 //! The clients of `--migrations`, which migrate, truncate and book seats, and that of `--ballast`.
 
+use std::ops::Range;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -9,7 +11,7 @@ use crate::history::{Request, Route};
 use crate::model::archive::{
     self, FIRST_SCROLLS, MIGRATION_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER, SWEEP_COUNTER,
 };
-use crate::model::{MOST_INBOXES, Query, Shape};
+use crate::model::{Query, Shape};
 
 pub const SCROLLS: Query = Query { shape: Shape::Scrolls, key: None };
 pub const HEAP: Query = Query { shape: Shape::Heap, key: None };
@@ -20,11 +22,15 @@ pub async fn migrator(mut client: Client) {
         let Some(mut session) = client.connect(None, Settings::default()).await else { continue };
         let (copies_table, commits) = (client.rng.random(), client.rng.random_bool(0.8));
         let statements = |mark: i64| {
-            [archive::migration(mark, copies_table), vec![Shape::Scrolls.create_cache()]].concat()
+            [
+                archive::migration(mark, copies_table),
+                [Shape::Scrolls, Shape::PeggedScrolls].map(Shape::create_cache).into(),
+            ]
+            .concat()
         };
         session.mark(MIGRATION_COUNTER, statements, commits).await;
         session.read(SCROLLS, client.some_route()).await;
-        client.rest(600).await;
+        pause(&mut client).await;
     }
 }
 
@@ -35,7 +41,7 @@ pub async fn sweeper(mut client: Client) {
         let statements = |mark: i64| vec!["TRUNCATE heap".into(), archive::fill_heap(mark)];
         session.mark(SWEEP_COUNTER, statements, client.rng.random_bool(0.9)).await;
         session.read(HEAP, client.some_route()).await;
-        client.rest(500).await;
+        pause(&mut client).await;
     }
 }
 
@@ -96,22 +102,26 @@ pub async fn usher(mut client: Client) {
     }
 }
 
-/// Reads inboxes that hardly anyone else does, so that nearly every read is a fill.
-pub async fn stranger(mut client: Client) {
-    while client.load.is_running() {
+/// Reads keys that nobody else does, and evicts them, so that many of its reads are fills.
+pub async fn stranger(mut client: Client, shape: Shape, keys: Range<i64>) {
+    while client.load.is_running() && !keys.is_empty() {
         let settings = client.some_settings();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
-            let key = client.rng.random_range(0..MOST_INBOXES);
-            if !session.read(Shape::Inbox.of(key), Route::Cached).await.succeeded() {
+            let key = client.rng.random_range(keys.clone());
+            if !session.read(shape.of(key), Route::Cached).await.succeeded() {
                 break;
             }
-            if key >= client.load.inboxes && client.rng.random_bool(0.3) {
-                session
-                    .operate(&format!("EVICT CACHE {} ({key})", Shape::Inbox.cache_name()))
-                    .await;
+            if client.rng.random_bool(0.4) {
+                session.operate(&format!("EVICT CACHE {} ({key})", shape.cache_name())).await;
             }
             client.rest(5).await;
         }
     }
+}
+
+/// Now and then it is long enough for a table's new sources to be mirrored.
+async fn pause(client: &mut Client) {
+    let mean_millis = if client.rng.random_bool(0.25) { 2500 } else { 400 };
+    client.rest(mean_millis).await;
 }

@@ -32,7 +32,8 @@ use self::session::{Session, Settings};
 pub use self::tls::Login;
 pub use self::upstream::Upstream;
 use crate::history::{Event, Micros, Recorder, Route, SECOND};
-use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, Query, Shape, Table, WORLDS};
+use crate::model::archive::SHELVES;
+use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, MOST_INBOXES, Query, Shape, Table, WORLDS};
 
 const READERS: usize = 10;
 const TELLERS: usize = 32;
@@ -97,7 +98,8 @@ impl Load {
         let mut statements = [model::schema(), model::archive::ballast(extras.ballast)].concat();
         if extras.migrations {
             statements.extend(model::archive::schema());
-            statements.extend([Shape::Scrolls, Shape::Heap].map(Shape::create_cache));
+            let shapes = [Shape::Scrolls, Shape::Heap, Shape::PeggedScrolls, Shape::PeggedHeap];
+            statements.extend(shapes.map(Shape::create_cache));
         }
         for statement in statements {
             connection.text(&statement).await?;
@@ -181,6 +183,9 @@ impl Load {
         if self.extras.migrations {
             tasks.spawn(archive::migrator(client()));
             tasks.spawn(archive::sweeper(client()));
+            for shape in [Shape::PeggedScrolls, Shape::PeggedHeap] {
+                tasks.spawn(archive::stranger(client(), shape, 0..SHELVES));
+            }
             for _ in 0..3 {
                 tasks.spawn(archive::scribe(client()));
                 tasks.spawn(archive::scholar(client()));
@@ -188,7 +193,7 @@ impl Load {
             }
         }
         for _ in 0..if self.extras.ballast > 0 { STRANGERS } else { 0 } {
-            tasks.spawn(archive::stranger(client()));
+            tasks.spawn(archive::stranger(client(), Shape::Inbox, self.inboxes..MOST_INBOXES));
         }
         tasks
     }

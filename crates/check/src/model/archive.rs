@@ -18,6 +18,9 @@ pub const FIRST_SCROLLS: i64 = 200;
 const BINS: i64 = 40;
 /// Every other heap also has so many wide rows in one bin, which is too much to delete one by one.
 const PILE: i64 = 2000;
+/// Each shelf has a peg for every bin, and for as many scrolls, so that its fill probes them all.
+pub const SHELVES: i64 = 100;
+pub const PEGS: i64 = BINS + 7;
 /// Threads of no world have ids from here on, so that they rank below every founder.
 pub const FIRST_BALLAST: i64 = 1 << 40;
 
@@ -28,6 +31,11 @@ pub fn schema() -> Vec<String> {
         "CREATE TABLE heap (bin bigint, id bigint, mark bigint, filling text, PRIMARY KEY (bin, id))"
             .into(),
         fill_heap(0),
+        "CREATE TABLE pegs (shelf bigint, bin bigint, scroll bigint, PRIMARY KEY (shelf, bin))".into(),
+        format!(
+            "INSERT INTO pegs SELECT i / {PEGS}, i % {PEGS}, -1 - i % {PEGS} {}",
+            series(SHELVES * PEGS)
+        ),
         "CREATE TABLE seats (event bigint, id bigint, PRIMARY KEY (event, id))".into(),
         format!(
             "INSERT INTO counters VALUES ({MIGRATION_COUNTER}, 0), ({SWEEP_COUNTER}, 0), \
@@ -43,7 +51,7 @@ fn create_scrolls(name: &str, mark: i64) -> String {
     )
 }
 
-/// Moves every scroll's worth to a new column or a new table, and leaves the cache to be made again.
+/// Moves every scroll's worth to a new column or a new table, and leaves its caches to be made again.
 pub fn migration(mark: i64, copies_table: bool) -> Vec<String> {
     match copies_table {
         true => vec![

@@ -39,6 +39,9 @@ pub enum Shape {
     Roll,
     /// The marks of the table that is truncated, and how many rows have each.
     Heap,
+    /// The same two tables, looked up key by key, as mirrors serve them.
+    PeggedScrolls,
+    PeggedHeap,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -126,6 +129,13 @@ impl Shape {
             Self::Bulk => "count(*), sum(n)::bigint FROM bulk".into(),
             Self::Scrolls => "mark, count(*), sum(CASE WHEN worth = id THEN 0 ELSE 1 END)::bigint \
                  FROM scrolls GROUP BY mark"
+                .into(),
+            Self::PeggedScrolls => "s.mark, s.worth - s.id FROM pegs p \
+                 JOIN scrolls s ON s.id = p.scroll WHERE p.shelf = $1"
+                .into(),
+            Self::PeggedHeap => "b.mark, b.n FROM pegs p \
+                 JOIN (SELECT bin, min(mark) AS mark, count(*) AS n FROM heap GROUP BY bin) b \
+                 ON b.bin = p.bin WHERE p.shelf = $1"
                 .into(),
             Self::Roll => "id FROM scrolls".into(),
             Self::Heap => "mark, count(*) FROM heap GROUP BY mark".into(),

@@ -8,7 +8,7 @@ use super::History;
 use super::answers::{Answers, Share};
 use super::writes::{Line, Version, Writes, counted};
 use crate::history::{Call, Micros, Reply, Request, Route, Span, seconds};
-use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, SWEEP_COUNTER, heap_rows};
+use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, PEGS, SWEEP_COUNTER, heap_rows};
 use crate::model::{
     ACCOUNTS, BULK_COUNTER, OPENING_BALANCE, PAGE_BYTES, Query, Row, Shape, WORLDS,
 };
@@ -150,7 +150,7 @@ impl Judge<'_> {
             // Other modules judge these.
             (Shape::Dump(_) | Shape::Ledger | Shape::Handles, _) => Vec::new(),
             (Shape::Delivery | Shape::Deliveries | Shape::Roll, _) => Vec::new(),
-            (Shape::Scrolls | Shape::Heap, _) => {
+            (Shape::Scrolls | Shape::Heap | Shape::PeggedScrolls | Shape::PeggedHeap, _) => {
                 let see = |(line, version)| self.exact(call, line, version, session);
                 marks_in(query.shape, rows)?.into_iter().map(see).collect::<Verdict<_>>()?
             }
@@ -278,7 +278,16 @@ fn wrong(why: &str) -> (Promise, String) {
 
 /// The versions that a read of a marked table shows. All of its rows must have the same mark.
 fn marks_in(shape: Shape, rows: &[Row]) -> Verdict<Vec<(Line, Version)>> {
+    let is_alike = rows.iter().all(|row| row.len() == 2 && row[0] == rows[0][0]);
     match (shape, &rows.concat()[..]) {
+        (Shape::PeggedScrolls, &[mark @ 0..=i64::MAX, ..])
+            if rows.len() as i64 == PEGS && rows.iter().all(|row| row == &[mark, 0]) =>
+        {
+            Ok(vec![(Line::Counter(MIGRATION_COUNTER), mark as Version)])
+        }
+        (Shape::PeggedHeap, &[mark, ..]) if is_alike => {
+            marks_in(Shape::Heap, &[vec![mark, rows.iter().map(|row| row[1]).sum()]])
+        }
         (Shape::Scrolls, &[mark @ 0..=i64::MAX, count @ FIRST_SCROLLS..=i64::MAX, 0]) => Ok(vec![
             (Line::Counter(MIGRATION_COUNTER), mark as Version),
             (Line::Scrolls, (count - FIRST_SCROLLS) as Version),

@@ -478,6 +478,9 @@ fn half_of_a_migration_or_of_a_truncation() {
         (Shape::Heap, vec![vec![1, heap_rows(1)]], &[]),
         (Shape::Heap, vec![vec![1, heap_rows(1) - 1]], &[Promise::Migrations]),
         (Shape::Heap, vec![], &[Promise::Migrations]),
+        (Shape::PeggedHeap, vec![vec![1, 1], vec![1, heap_rows(1) - 1]], &[]),
+        (Shape::PeggedHeap, vec![vec![1, 1], vec![0, heap_rows(1) - 1]], &[Promise::Migrations]),
+        (Shape::PeggedScrolls, vec![vec![1, 0]], &[Promise::Migrations]),
     ];
     for (shape, rows, expected) in cases {
         breaks(expected, |story| {
