@@ -236,11 +236,12 @@ Each entry says what went wrong, what found it, and the fix.
   Likewise, a new default isolation level showed as the open transaction's, and `nextval` worked in a read-only one.
 - **A transaction that had read from a cache could not drop that table** (transactions; the same review, by random DDL, writes and
   savepoints beside PostgreSQL). Its commit read the rows again with its own catalog. *Why it was missed:* tests of migrations had no caches.
-- **Committed rows could not be found by their enum's label** (DDL; the same review, minutes after enums were added). A migration's
+- **Committed rows could not be found by their enum's label** (DDL; the same review, minutes after enums were added, and as their author found half of it). A migration's
   DDL is applied again on top of others', and a new label then got another rank than its rows held. That is now `40001`. *Why it
   was missed:* the replay was compared by tables and ids, which was all that rows had depended on until then.
 - **In front of PostgreSQL, a cache answered from the wrong schema** (relay; the same review) after a write had called a function
-  that sets `search_path`. Only queries were suspected of that.
+  that sets `search_path`. Only queries were suspected of that. And a row kept the wrong label for good if it was written while
+  two labels had traded names, and they traded back before the catalogs were next read.
 - **A transaction missed its own row** (transactions; the [search for anomalies](isolation.md#the-check), once a change elsewhere
   had shifted its timings). Another session added a unique index after the row was buffered, so the row had no claim, and a search by
   that column found nothing. The commit would have been refused, but by then the index was gone again. The next statement is now

@@ -256,8 +256,8 @@ fn keeps_its_meaning(attribute: &Attribute, before: &Followed, table: &Table) ->
     is_name_clear
         && old.is_none_or(|old| {
             let mut labels = old.labels.iter().flatten();
-            let labels_stay = labels.all(|(oid, label)| {
-                attribute.labels.as_ref().is_some_and(|labels| labels.get(oid) == Some(label))
+            let labels_stay = labels.all(|(id, label)| {
+                attribute.labels.as_ref().is_some_and(|labels| labels.get(id) == Some(label))
             });
             let kind = |it: &Attribute| (it.declared, it.is_generated, stored_type(it));
             labels_stay && kind(old) == kind(attribute) && old.missing == attribute.missing

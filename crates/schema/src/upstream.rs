@@ -110,8 +110,9 @@ pub struct Attribute {
     pub type_name: String,
     pub size: i16,
     pub modifier: i32,
-    /// Of an enum, by oid, each with a number that sorts as it does.
-    pub labels: Option<BTreeMap<u32, (i64, String)>>,
+    /// Of an enum, each with a number that sorts as it does. They go by oid and by the transaction
+    /// that last changed them, so that it shows if one was renamed and renamed back.
+    pub labels: Option<BTreeMap<u64, (i64, String)>>,
     pub collation: Option<Collation>,
     pub is_generated: bool,
     /// Whether it was found to have a value that Tributary cannot hold as it is.

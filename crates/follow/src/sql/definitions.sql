@@ -63,7 +63,8 @@ SELECT json_build_object(
                 'size', typlen, 'modifier', modifier,
                 'labels', CASE typtype WHEN 'e' THEN
                     -- The bits of a positive float sort as it does.
-                    (SELECT coalesce(json_object_agg(e.oid, json_build_array(sign(enumsortorder)::int8
+                    (SELECT coalesce(json_object_agg(e.oid::int8::numeric * 4294967296 + e.xmin::text::int8,
+                        json_build_array(sign(enumsortorder)::int8
                         * ('x' || encode(float4send(abs(enumsortorder)), 'hex'))::bit(32)::int, enumlabel)), '{}')
                      FROM pg_enum e WHERE enumtypid = base) END,
                 'collation', (SELECT traits FROM collations k WHERE k.oid = attcollation),

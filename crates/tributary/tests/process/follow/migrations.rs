@@ -42,6 +42,12 @@ async fn columns_come_and_go() {
     }
     assert_eq!(copies(&pair), 1, "a table was copied again for nothing");
 
+    let trade =
+        "ALTER TYPE mood RENAME VALUE 'ok' TO 'x'; ALTER TYPE mood RENAME VALUE 'sad' TO 'ok';
+        ALTER TYPE mood RENAME VALUE 'x' TO 'sad'";
+    run(&client, &format!("{trade}; UPDATE t SET m = 'ok' WHERE id = 2; {trade}")).await;
+    pair.agree(&client, STAR).await;
+
     let rewrites = [
         "ALTER TABLE t ALTER n TYPE int USING n * 10",
         "ALTER TABLE t ALTER n TYPE bigint",
