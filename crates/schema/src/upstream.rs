@@ -25,7 +25,7 @@ pub struct Upstream {
     pub fingerprint: String,
     /// The database's own.
     pub collation: Collation,
-    /// Built-in functions of which the database has versions of its own, for built-in types.
+    /// Built-in functions of which the database has versions of its own, for types that we hold.
     pub overloaded: BTreeSet<String>,
     pub tables: BTreeMap<String, Followed>,
     /// Why each other table that a cache needs is not followed.

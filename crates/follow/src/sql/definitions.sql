@@ -16,6 +16,13 @@ layers AS (
     FROM pg_attribute WHERE attrelid IN (SELECT oid FROM tables) AND attnum > 0 AND NOT attisdropped
     UNION ALL
     SELECT rel, number, typbasetype, typtypmod FROM layers JOIN pg_type t ON t.oid = base WHERE typtype = 'd'),
+-- Types whose values we would compute with, though the database has given them meanings of its own.
+customised AS (
+    SELECT t.oid FROM pg_type t JOIN (
+        SELECT unnest(ARRAY[castsource, casttarget]) FROM pg_cast WHERE oid >= 16384
+        UNION SELECT unnest(ARRAY[oprleft, oprright]) FROM pg_operator WHERE oid >= 16384
+    ) AS operands (oid) ON operands.oid IN (t.oid, typarray)
+    WHERE typtype IN ('e', 'd', 'c')),
 locales AS (
     SELECT oid, collisdeterministic AS equality, collprovider = 'c' AS is_libc, collcollate::text AS sort, collctype::text AS ctype
     FROM pg_collation WHERE collprovider <> 'd'
@@ -32,7 +39,10 @@ SELECT json_build_object(
     'collation', (SELECT traits FROM collations WHERE oid = 100),
     'overloaded', (
         SELECT coalesce(json_agg(DISTINCT proname), '[]') FROM pg_proc p
-        WHERE oid >= 16384 AND 16384 > ALL (proargtypes::oid[])
+        -- One that takes an extension's type cannot apply to anything that we compute with.
+        WHERE oid >= 16384 AND NOT EXISTS (
+                SELECT FROM pg_type t WHERE t.oid = ANY (proargtypes::oid[])
+                    AND t.oid >= 16384 AND typtype = 'b' AND typcategory <> 'A')
             AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 11)),
     'published', (
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
@@ -48,6 +58,9 @@ SELECT json_build_object(
             WHEN relhassubclass THEN 'other tables inherit from it'
             WHEN relrowsecurity THEN 'it has row security'
             WHEN key IS NULL THEN 'it has no primary key, or no replica identity'
+            WHEN EXISTS (SELECT FROM customised k WHERE k.oid = reltype
+                OR k.oid IN (SELECT base FROM layers WHERE rel = tables.oid)) THEN
+                'one of its types has a cast or an operator of its own'
             WHEN is_partial THEN 'only part of it is published'
             WHEN NOT has_table_privilege(oid, 'SELECT') THEN
                 format('Tributary may not read it; run GRANT SELECT ON %s TO %I', oid::regclass, current_user)

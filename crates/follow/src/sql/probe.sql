@@ -17,4 +17,6 @@ md5(concat_ws('|',
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_publication_rel),
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
     (SELECT max(oid) FROM pg_proc),
+    (SELECT concat(count(*), '.', max(oid)) FROM pg_cast WHERE oid >= 16384),
+    (SELECT concat(count(*), '.', max(oid)) FROM pg_operator WHERE oid >= 16384),
     (SELECT xmin FROM pg_database WHERE datname = current_database())))

@@ -160,9 +160,13 @@ impl<C: Client> Relay<'_, C> {
         let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
         let mut cancelled = std::pin::pin!(canceller.next());
         loop {
-            let dropped = || SqlError::refused("it was dropped while it was being built");
-            let (catalog, upstream) = self.catalog().map_err(|_| dropped())?;
-            let wanted = upstream.caches.get(name).ok_or_else(dropped)?;
+            let catalog = cluster.catalog();
+            // The statement has taken effect either way, so it must not say that it can be retried.
+            let Some(wanted) = catalog.upstream.as_ref().and_then(|it| it.caches.get(name)) else {
+                let warning = "it is not ready: it was dropped while it was being built";
+                self.out.warning(SqlState::WARNING, warning);
+                return Ok(());
+            };
             if let Some(problem) = &wanted.problem {
                 let warning = format!(
                     "the queries of cache \"{name}\" are sent to PostgreSQL for now: {problem}"

@@ -109,6 +109,48 @@ async fn an_enum_keeps_its_order_as_it_gains_labels() {
 }
 
 #[tokio::test]
+async fn a_type_with_meanings_of_its_own_goes_upstream() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let tables = "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE DOMAIN score AS int;
+        CREATE TABLE t (id int PRIMARY KEY, m mood, s score); INSERT INTO t VALUES (1, 'ok', 7)";
+    run(&client, tables).await;
+    let cases = [
+        (
+            "SELECT m::text FROM t",
+            "FUNCTION f(mood) RETURNS text RETURN 'mine'; CREATE CAST (mood AS text) WITH FUNCTION f",
+            ["ok", "mine"],
+        ),
+        (
+            "SELECT count(*) FROM t WHERE m > 'sad'",
+            "FUNCTION f(mood, mood) RETURNS bool RETURN false;
+             CREATE OPERATOR > (FUNCTION = f, LEFTARG = mood, RIGHTARG = mood)",
+            ["1", "0"],
+        ),
+        (
+            "SELECT s + s FROM t",
+            "FUNCTION f(score, score) RETURNS int RETURN 0;
+             CREATE OPERATOR + (FUNCTION = f, LEFTARG = score, RIGHTARG = score)",
+            ["14", "0"],
+        ),
+        (
+            "SELECT to_json(m) FROM t",
+            "FUNCTION to_json(mood) RETURNS json RETURN '1'::json",
+            ["\"ok\"", "1"],
+        ),
+        ("SELECT abs(s) FROM t", "FUNCTION abs(score) RETURNS int RETURN 0", ["7", "0"]),
+    ];
+    for (number, (sql, meaning, [before, after])) in cases.into_iter().enumerate() {
+        run(&client, &format!("CREATE CACHE c{number} AS {sql}")).await;
+        pair.expect_cached(&client, sql, before).await;
+        run(&client, &format!("CREATE {meaning}")).await;
+        assert_eq!(answer(&client, sql).await, after);
+        pair.expect_relayed(&client, sql, after, "of its own").await;
+        run(&client, "DROP FUNCTION IF EXISTS f CASCADE").await;
+    }
+}
+
+#[tokio::test]
 async fn what_cannot_be_exact_goes_upstream() {
     let pair = Pair::prepare(1, "LOCALE_PROVIDER icu ICU_LOCALE 'en'").await;
     succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
