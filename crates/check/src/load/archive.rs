@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Client;
-use super::session::{Form, Settings};
+use super::session::{Form, Session, Settings};
 use crate::history::{Request, Route};
 use crate::model::archive::{
     self, FIRST_SCROLLS, MIGRATION_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER, SWEEP_COUNTER,
@@ -29,7 +29,7 @@ pub async fn migrator(mut client: Client) {
             .concat()
         };
         session.mark(MIGRATION_COUNTER, statements, commits).await;
-        session.read(SCROLLS, client.some_route()).await;
+        read_back(&mut client, &mut session, SCROLLS).await;
         pause(&mut client).await;
     }
 }
@@ -40,7 +40,7 @@ pub async fn sweeper(mut client: Client) {
         let Some(mut session) = client.connect(None, Settings::default()).await else { continue };
         let statements = |mark: i64| vec!["TRUNCATE heap".into(), archive::fill_heap(mark)];
         session.mark(SWEEP_COUNTER, statements, client.rng.random_bool(0.9)).await;
-        session.read(HEAP, client.some_route()).await;
+        read_back(&mut client, &mut session, HEAP).await;
         pause(&mut client).await;
     }
 }
@@ -61,7 +61,7 @@ pub async fn scribe(mut client: Client) {
                 1 => session.write(request, &[insert], Form::Prepared).await,
                 _ => session.write_slowly(request, &insert).await,
             };
-            session.read(SCROLLS, client.some_route()).await;
+            read_back(&mut client, &mut session, SCROLLS).await;
             client.rest(150).await;
         }
     }
@@ -117,6 +117,13 @@ pub async fn stranger(mut client: Client, shape: Shape, keys: Range<i64>) {
             }
             client.rest(5).await;
         }
+    }
+}
+
+/// A call that the client gave up on may have left the session inside its transaction.
+async fn read_back(client: &mut Client, session: &mut Session, query: Query) {
+    if session.is_usable() {
+        session.read(query, client.some_route()).await;
     }
 }
 
