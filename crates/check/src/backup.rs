@@ -67,7 +67,8 @@ pub async fn read_back(backup: Backup, load: &Load, config: &Config) -> Result<(
     let connection = Connection::open(&cluster.targets()[0]).await?;
     let shapes = Shape::FORUM.into_iter().chain([Shape::Balances]);
     let pages = Shape::Page.queries().into_iter().step_by(50);
-    for query in shapes.flat_map(Shape::queries).chain(load.counter_queries()).chain(pages) {
+    let counters = load.counter_queries().chain(load.marked_queries());
+    for query in shapes.flat_map(Shape::queries).chain(counters).chain(pages) {
         let reply = Reply::Rows(connection.read_uncached(query).await?);
         let request = Request::Read { query, route: Route::Uncached };
         let call = Call { session, node: 0, span, limit: None, request, reply };

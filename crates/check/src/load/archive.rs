@@ -13,8 +13,15 @@ use crate::model::archive::{
 };
 use crate::model::{Query, Shape};
 
-pub const SCROLLS: Query = Query { shape: Shape::Scrolls, key: None };
-pub const HEAP: Query = Query { shape: Shape::Heap, key: None };
+const SCROLLS: Query = Query { shape: Shape::Scrolls, key: None };
+const HEAP: Query = Query { shape: Shape::Heap, key: None };
+/// Those tables, and the counters that change with them.
+pub const MARKED: [Query; 4] = [
+    SCROLLS,
+    HEAP,
+    Query { shape: Shape::Counter, key: Some(MIGRATION_COUNTER) },
+    Query { shape: Shape::Counter, key: Some(SWEEP_COUNTER) },
+];
 
 /// Rewrites a table that is being written and read, and thinks better of one time in five.
 pub async fn migrator(mut client: Client) {
@@ -69,8 +76,7 @@ pub async fn scribe(mut client: Client) {
 
 /// Reads those tables and their counters, sometimes in a snapshot.
 pub async fn scholar(mut client: Client) {
-    let [migrations, sweeps] = [MIGRATION_COUNTER, SWEEP_COUNTER].map(|id| Shape::Counter.of(id));
-    let queries = [SCROLLS, HEAP, migrations, sweeps, Query { shape: Shape::BankTotal, key: None }];
+    let queries = [&MARKED[..], &[Query { shape: Shape::BankTotal, key: None }]].concat();
     while client.load.is_running() {
         let settings = client.some_settings();
         let Some(mut session) = client.connect(None, settings).await else { continue };

@@ -229,9 +229,7 @@ impl Load {
 
     async fn audit(self: &Arc<Self>, target: &Target) {
         let bulk = self.upstream.as_ref().map(|_| Query { shape: Shape::Bulk, key: None });
-        let archive = [archive::SCROLLS, archive::HEAP].into_iter();
-        let counters =
-            self.counter_queries().chain(bulk).chain(archive.filter(|_| self.extras.migrations));
+        let counters = self.counter_queries().chain(bulk).chain(self.marked_queries());
         let cached = Shape::cacheable().filter(|&shape| shape != Shape::Page);
         let cached: Vec<Query> = cached.flat_map(Shape::queries).chain(counters).collect();
         let tables =
@@ -269,6 +267,11 @@ impl Load {
 
     pub fn counter_queries(&self) -> impl Iterator<Item = Query> {
         self.counters.iter().map(|counter| Shape::Counter.of(counter.id))
+    }
+
+    /// Those of the tables that are migrated and truncated, if the run has them.
+    pub fn marked_queries(&self) -> impl Iterator<Item = Query> {
+        archive::MARKED.into_iter().filter(|_| self.extras.migrations)
     }
 
     pub fn counter_on(&self, shard: u32) -> Option<i64> {
