@@ -20,6 +20,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 use tokio::process::Command;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, Knob, Status, network, output};
@@ -146,6 +147,8 @@ enum Aim {
     Anyone,
     /// The node that reads PostgreSQL's stream.
     Follower,
+    /// The gateway of a migration that holds its locks, or is committing.
+    Migration,
 }
 
 const AIMS: [Aim; 5] =
@@ -240,6 +243,7 @@ impl<'a> Saboteur<'a> {
     async fn inflict(&mut self, kind: Kind) -> Result<()> {
         let aim = match self.load.upstream {
             Some(_) if self.turn.is_multiple_of(2) => Aim::Follower,
+            _ if self.load.extras.migrations && self.turn.is_multiple_of(3) => Aim::Migration,
             _ => AIMS[(self.turn % AIMS.len() as u64) as usize],
         };
         self.turn = self.turn.wrapping_add(1);
@@ -309,14 +313,16 @@ impl<'a> Saboteur<'a> {
         let anyone = self.pick(&members);
         let shard_leader = status.shards.choose(&mut self.rng).and_then(|shard| shard.leader);
         let patience = Duration::from_secs(5);
+        let next_named = async |names: &watch::Sender<usize>| {
+            let mut names = names.subscribe();
+            let sent = timeout(patience, names.changed()).await;
+            sent.ok().map(|_| *names.borrow())
+        };
         let chosen = match aim {
             Aim::SequencerLeader => status.sequencer.leader,
             Aim::ShardLeader => shard_leader,
-            Aim::Commit => {
-                let mut committing = self.load.committing.subscribe();
-                let sent = timeout(patience, committing.changed()).await;
-                sent.ok().map(|_| *committing.borrow())
-            }
+            Aim::Commit => next_named(&self.load.committing).await,
+            Aim::Migration => next_named(&self.load.migrating).await,
             Aim::Backfill => {
                 timeout(patience, self.load.backfilling.notified()).await.ok().and(shard_leader)
             }

@@ -68,11 +68,13 @@ pub struct Load {
     pub recorder: Arc<Recorder>,
     /// Names a node each time that a transfer is sent to it.
     pub committing: watch::Sender<usize>,
+    /// Names a node in the middle of each migration that it runs, or just before the commit.
+    pub migrating: watch::Sender<usize>,
     /// Fires each time that `CREATE CACHE` is sent.
     pub backfilling: Notify,
     targets: Mutex<Arc<[Target]>>,
     pub upstream: Option<Upstream>,
-    extras: Extras,
+    pub extras: Extras,
     /// One on each shard.
     counters: Vec<Counter>,
     inboxes: i64,
@@ -121,6 +123,7 @@ impl Load {
         Ok(Arc::new(Self {
             recorder,
             committing: watch::Sender::new(0),
+            migrating: watch::Sender::new(0),
             backfilling: Notify::new(),
             inboxes: INBOXES_PER_NODE * targets.len() as i64,
             targets: Mutex::new(targets.into()),

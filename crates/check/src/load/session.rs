@@ -20,7 +20,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{Load, Target};
 use crate::history::{Call, Event, Micros, Reply, Request, Route, SECOND};
-use crate::model::archive::MUTEX_COUNTER;
+use crate::model::archive::{MIGRATION_COUNTER, MUTEX_COUNTER};
 use crate::model::{BULK_COUNTER, NULL, Query, Row, SPLIT_COUNTER};
 
 pub const DEFAULT_TIMEOUT: Micros = 5 * SECOND;
@@ -189,8 +189,13 @@ impl Session {
         let body = async |this: &mut Self| {
             let reply = this.rows(INCREMENT, &[counter], 0).await?;
             let Reply::Rows(rows) = &reply else { return Ok(reply) };
-            for sql in rows.concat().first().copied().map(statements).unwrap_or_default() {
-                this.command(&sql).await?;
+            let all = rows.concat().first().copied().map(statements).unwrap_or_default();
+            let announced = if this.id.is_multiple_of(2) { all.len() } else { all.len() / 2 };
+            for (done, sql) in (1..).zip(&all) {
+                this.command(sql).await?;
+                if done == announced && counter == MIGRATION_COUNTER {
+                    this.load.migrating.send_replace(this.node);
+                }
             }
             Ok(if commits { reply } else { Reply::Refused })
         };
