@@ -81,3 +81,21 @@ A later reading, again by someone who wrote none of them:
   It has since been put back as it first was.
 - The simulator no longer takes a fault for survivable while a node is recovering. That drops only clusters that were not healthy,
   and still expects service where a node is marked down, as in seed 6009892.
+
+## Migrations, mirrors and restarts beside a dead node
+
+A third list of the promises, again by someone who had written none of the code, found that the check could not see most of
+what had just been added. No transaction of its had DDL or a `TRUNCATE`. No fault began while a node was dead. Its feeds did use
+mirrors, but of 2 KB, so there was never a pod.
+
+**No second model.** A migration could have been given a model of catalogs. Instead it increments a counter and writes that value
+into every row and into the column's default. Every read of the table is then a read of a counter, and the rules for order, tokens,
+snapshots and backups apply unchanged.
+
+**Pods need a source that is larger than a node's memory for it.** The first try, 30,000 rows and 2 MiB, just fitted whole, and made the
+uncached front page, which joins them all, the main load. With 5,000 rows and 256 KiB there are pods and the load is as before. A profile of
+that run also showed flat fills and parked results being woken, for which there is no metric.
+
+**A mistake of the check's.** Seeds 51001 and 52001 broke Errors with one `25P02` each. The migrating client had given up on a migration
+after 10 s of a fault, which is allowed since DDL has no timeout, and then read on that session, still inside the failed transaction. It now
+leaves such a session. No rule changed.
