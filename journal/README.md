@@ -4,11 +4,12 @@ One file for each decision: the problem, the options, the choice, and what went 
 was taken when the decision was made, often once and on a busy machine, and says so. The current ones
 are in [the benchmarks](../docs/benchmarks.md).
 
+The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was argued and not measured.
+
 **Time and replication**
 
 - [Why time is a sequence of epochs](epochs.md), and [who waits](who-waits.md) for a write to be visible
 - [The relay tree](relay-tree.md), [joining and healing](membership.md), [splitting a shard](splits.md)
-- [A slow machine slows only itself](slow-machines.md); [connections and the balancer](connections.md) in a large cluster
 - [Coming back with an old or empty disk](recovery.md), and [what a node does with its directory](data-directory.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 
@@ -23,13 +24,27 @@ are in [the benchmarks](../docs/benchmarks.md).
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
 - [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
-- [Mirrors and pods](mirrors.md), [one owner for each decision on the way of a miss](miss-path.md), and [a fill that builds no state](flat-fills.md)
-- [Overload](overload.md), [a budget for every evaluation](budgets.md), and [what readers wait for when a node dies](failover.md)
+- [Parking the results that a write reaches](parking.md), and [which version a hit gives](newest-version.md)
+- [One owner for each decision on the way of a miss](miss-path.md), and [a fill that builds no state](flat-fills.md)
+
+**Overload and failure**
+
+- [Hits come first](overload.md), [a bound for every queue](queue-bounds.md), and [a budget for every evaluation](budgets.md)
+- [Keeping the process near its memory budget](memory.md)
+- [What readers wait for when a node dies](failover.md), and [not waiting for a shard that has no majority](lost-shard.md)
 
 **Speed**
 
 - [The baseline](baseline.md), and [the benchmark's generator](benchmark.md)
-- Following the bottleneck: [reads](read-cost.md), [hits, and a worker for each core](hit-cost.md), [reading the disk](disk-reads.md), [stalls](stalls.md), [writes, and the write buffer](write-cost.md), [frames](frames.md), [many machines](scale.md)
+- Reads ([a map](read-cost.md)): [the bucket cache](bucket-cache.md), [polling](polling.md), [a worker for each core](hit-cost.md), [reading the disk](disk-reads.md), [shorter rounds](stalls.md)
+- Writes ([a map](write-cost.md)): [the beat](write-beat.md), [loading in bulk](bulk-load.md), [the write buffer](write-buffer.md), [why every replica derives](deriving-once.md)
+- RocksDB: [pacing compaction](compaction-pace.md), and [whole filters](filters.md)
+
+**Large clusters** ([a map](scale.md))
+
+- [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
+- [Mirrors and pods](mirrors.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
+- [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)
 
 **SQL**
 

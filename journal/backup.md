@@ -15,7 +15,7 @@ Every replica freezes, not one per shard. They give the same rows in the same or
 fails over in the middle of a table. The price is that every node keeps overwritten rows meanwhile.
 The epoch is asked of the sequencer's log, since the node that is asked may be behind.
 
-**Restoring** writes rows through the ordinary path, so any layout can take them. The catalog is
+**Restoring** writes rows through the ordinary path, so any layout can take them. The catalog was at first
 stored as it is, not as SQL: there is no printer for expressions, and a table's dropped columns and
 hidden keys would not survive one. That has two costs. A backup needed the version that wrote it
 ([no longer](export.md)), and it needs a cluster in which no id has been used.

@@ -36,7 +36,8 @@ are deleted from hot feeds instead, and an author keeps three (reasoned).
 **Wrong and stale.** Under load, only what no selection of the sent writes can explain is wrong. A
 second count, of answers that lack a write acknowledged to *another* connection, was meant for the
 look-aside rival, but Tributary has some too (53 in 129,000 reads on an overloaded machine): other
-nodes hear that an epoch has settled a moment after the writer's node does. It is reported for both.
+nodes hear that an epoch has settled a moment after the writer's node does. It is reported for both. (A hit
+now [gives the newest version](newest-version.md), which closed that gap.)
 
 **The model's own oracle.** A test runs the whole benchmark on PostgreSQL and compares every key.
 Another adds one vote behind the model's back, and expects a void run.

@@ -1,6 +1,7 @@
 # Bugs that tests found
 
-Each entry says what went wrong, what found it, and the fix.
+Each entry says what went wrong, where, what found it, and the fix. An *independent review* is an attack on the running system by
+someone who had not written the code, and "the same review" is the one last named.
 
 - **A stale answer under a new epoch's label** (views; 67 of the simulator's first 400 seeds). A fill
   that the step admitting it had to change kept its first page as an "earlier version", labelled

@@ -4,7 +4,8 @@
 
 A node had a connection to each peer, for each lane that it used, in each direction. Every node writes to every shard, asks
 every owner, and reads from a third of the others to build an index. On 1,000 nodes that is millions of sockets, each used once
-in many seconds. One machine with 125 nodes had 218,000.
+in many seconds. One machine with 125 nodes had 218,000 while an index was built. With 64 KiB to read into at each end, that
+took 29 GB. Read buffers now start at 2 KiB, but that left the sockets.
 
 The options (reasoned):
 
@@ -30,7 +31,10 @@ On 1,000 nodes, the one that `init` ran on had 363 MiB against the median's 62. 
 state for each of the others at once. The state itself grows with the cluster, so this is quadratic. Node *i* now gets its state from
 node *i*/8, and only the first 63 get it from the leader.
 
-That was our guess from reading, and it was only part of it. On 300 and 400 local processes *all five* voters were large, at up to three
+An earlier try, sending joining nodes their state on the lane that they joined by, did not help
+(320 MiB before, 363 after). It stays because it saves each a connection.
+
+The encoding was our guess from reading, and it was only part of it. On 300 and 400 local processes *all five* voters were large, at up to three
 times the median, and the larger ones had more threads. Nodes that fall behind fetch old frames from the voters, and each such read took a
 blocking thread with megabytes of heap. At most two now run at once. **Neither change has been measured at that size**: the one try
 overloaded the machine.
@@ -41,7 +45,7 @@ as often as the median; view memory was tiny in those runs. Simulated messages c
 
 ## The balancer
 
-Under a steady load on 40 servers it copied 60 MB of replicas a second. A shard's weight counted the keys looked up on its leader.
+Under a steady load on 40 servers it copied 60 MB of replicas a second (and 10 to 30 in earlier runs). A shard's weight counted the keys looked up on its leader.
 Those follow hot keys and each reader's choice of replica, so every move changed the weights that had caused it. The weight is now
 the shard's size and its *writes*, averaged over about 80 s instead of 20. Reads no longer split a shard either. A test moves a key
 with eight times a shard's usual writes to another shard every 30 s, and expects no move.

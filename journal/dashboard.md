@@ -16,7 +16,8 @@ Each node turns its own counters into rates. Differences of cluster-wide sums wo
 node restarted or missed a round.
 
 `tributary_lag_seconds` is zero whenever a node is between epochs, so as a chart it would say little.
-Freshness also times how long the newest epoch takes to settle.
+Freshness at first timed how long the newest epoch had still to settle, which [read far too low](bugs-found.md). Shards'
+leaders now time samples of real writes.
 
 Residency is shown for a cache as a whole, and upqueries for each source. Operators have no state of
 their own to count: it all belongs to keys.

@@ -38,3 +38,15 @@ Most of the gap is that each node keeps its own copy of a count, since filling o
 With room to spare, a node copied any key that it had asked the owner for three times: a fill of 300 µs, to save
 hops of 28. It now waits until the hops have cost as much as the fill. That is reasoned from a run with all results
 in memory, which made as many lookups as one with a tenth.
+
+## Resident keys in a crash
+
+These are single runs of `bench crash`, with unoptimised builds on a machine with a load average near 90 on 32 cores.
+
+At the smallest memory, 2 MiB a node, keys read five times a second lost 4 points of hit rate, in a sawtooth
+with a period of two seconds. That is how often the prober's celebrity posts: for a moment each feed had two
+versions, and results were evicted to pay for them. Dropping the old versions first brought it to 2.3 points. The
+worst of twelve samples is also a good key now and then, so eviction samples again while its victim is above the
+bar for admission. At scale 0.001 the fall was then under a point in 29 seconds of 30, and 1.8 in the other.
+
+A returning node used to get all its keys in one moment. It now gets them over ten seconds (reasoned).

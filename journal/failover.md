@@ -8,7 +8,7 @@ core. They show causes, and are not results.
 ## Not the cause
 
 - **Waiting for the dead owner.** A killed process resets its connections, so calls fail at once and the key is filled
-  locally. In the second of the kill no sampled read took 100 ms. The 250 ms of patience is paid only for a pause or a cut.
+  locally. In the second of the kill no sampled read took 100 ms. The 250 ms of patience was paid only for a pause or a cut, and has since been [shortened](miss-path.md#how-long-to-wait-for-an-owner).
 - **Parked results, and sessions ahead of *done*.** Neither held up a read of those keys in the seconds that we looked at.
 
 What does matter is that on five nodes a quarter of their reads are hits at another node. Their p99 is a hop's, and

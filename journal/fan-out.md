@@ -41,6 +41,6 @@ busy machine, at scale 0.001 on three nodes of two cores, without polling.
 | the mix at 20,000/s: cores busy | 2.16 | 1.91 |
 | the mix: lookups a second | 151,000 | 90,000 |
 
-Whole results lose on the ordinary mix too, which I had not expected. Their joins hold a second copy
+Whole results lose on the ordinary mix too, which we had not expected. Their joins hold a second copy
 of each row, so fewer feeds fit, and they look up names and counts for the spare rows as well. A
 version that stored only finished bytes might do better there, but not on fan-out.

@@ -75,10 +75,9 @@ A later reading, again by someone who wrote none of them:
 
 - The corrected rule for backups loses nothing. It excuses only a node that answered no client for half a second, and a healthy
   node that did so would break Resident. But the rule was always looser than the promise: it excuses any two harmed nodes.
-- The process test of `miss-cost` is still looser than it first was. Its excuses are pooled over all reads, an owner given up needs
-  only 10 ms and not 250, and where every read takes 10 ms a node that hedged them all would pass. The exact test in simulated
-  time is what holds the bar.
-  It has since been put back as it first was.
+- The process test of `miss-cost` was still looser than at first. Its excuses were pooled over all reads, an owner given up needed
+  only 10 ms and not 250, and where every read took 10 ms a node that hedged them all would have passed. Only the exact test in simulated
+  time held the bar. It has since been put back as it first was.
 - The simulator no longer takes a fault for survivable while a node is recovering. That drops only clusters that were not healthy,
   and still expects service where a node is marked down, as in seed 6009892.
 

@@ -24,7 +24,7 @@ of 12 s each, alternating:
 
 ## The choice
 
-A view on each node. I had expected copies to save CPU, and they saved none that could be measured: the ranking's
+A view on each node. We had expected copies to save CPU, and they saved none that could be measured: the ranking's
 changes reach every node in the frames anyway, and applying them once an epoch costs about as much as a call. What
 copies add is a wait for the owner after every epoch, which over a real network would be a round trip.
 

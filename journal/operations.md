@@ -1,4 +1,4 @@
-# Stopping, readiness, and the override that we did not build
+# Stopping, readiness, and an override
 
 ## Handing over on SIGTERM
 
@@ -16,9 +16,10 @@ Reasoned. Failing `/readyz` on a cut-off node sends clients to fresher ones. But
 isolation from the sequencer's loss of a majority, and then all would fail together, just when cached reads
 are all that is left. So it fails only while starting and stopping.
 
-## No override
+## No override, at first
 
-This was later reversed: see [a live majority](recovery.md#a-live-majority).
+This was later reversed: `tributary resume` is [that command](recovery.md#a-live-majority), and a group that has lost
+its data [now stops](recovery.md#when-a-majority-have-lost-their-data).
 
 **Problem.** With one of three nodes gone for good and a second restarted, the group waits for ever.
 
@@ -31,4 +32,4 @@ processes: all 2,000 rows were there. What it needs is that the address can be r
 advertise names.
 
 We also tried two lost disks with a survivor that had been down. The cluster came back and took writes, with
-1,000 acknowledged rows missing and no warning. That is outside the promise, and the runbook says so.
+1,000 acknowledged rows missing and no warning. That was outside the promise, but should not have been silent.

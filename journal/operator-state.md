@@ -50,7 +50,7 @@ Two smaller decisions follow from it.
 
 ## Wrong guesses
 
-- I expected to need a fallback that re-evaluates queries with no delta rule. With a join whose
+- We expected to need a fallback that re-evaluates queries with no delta rule. With a join whose
   right side is any operator tree, keyed by what it reads of the left, every deterministic query has
   one: correlated subqueries, `LATERAL` and `EXISTS` are all that join.
 - `x IN (SELECT … WHERE z = $1)` first planned as a scan of the whole outer table, when the subquery

@@ -76,8 +76,8 @@ also be safe against an old disk. The options (reasoned):
 | --- | --- |
 | Mark the disk at a clean stop. | An old copy has the mark too. |
 | Trust A's lease: B cannot have voted so soon. | Safety would rest on clocks. |
-| Take a dead member's vote away, so that A and B are the whole group. | If C was only cut off, and the cut moves to A, then B and C cannot serve, as they can today. |
-| Let four of the sequencer's five voters end a survey, and check each shard against the cut. | It is safe against one old disk, but today's rule is safe against two, and a late fifth node would give that up. A shard could also lose `local` writes, and C could return with entries that it has applied and the others have replaced. |
+| Take a dead member's vote away, so that A and B are the whole group. | If C was only cut off, and the cut moves to A, then B and C cannot serve, as they can now. |
+| Let four of the sequencer's five voters end a survey, and check each shard against the cut. | It is safe against one old disk, but the present rule is safe against two, and a late fifth node would give that up. A shard could also lose `local` writes, and C could return with entries that it has applied and the others have replaced. |
 | **Chosen: a farewell**, kept in the leader's memory. | A follower that stops on purpose falls silent first, so the leader *knows* that it promised nothing more. Its next boot needs only that leader's report, whatever disk it has. |
 | **Chosen for the rest: `tributary resume`.** | The operator supplies the one fact that the nodes cannot: these disks are not copies. That makes it plain Raft, so the missing node may return. |
 

@@ -38,3 +38,14 @@ relay may die or pause, or lose one link in one direction, and its subtree must 
 
 Those one or two had probably lost a parent and both uncles, and three waits of 350 ms exceed the
 800 ms that the root allows. It costs them the ownership of their keys for a moment.
+
+## Sparing the sequencer's leader
+
+Two things were found on [many machines](scale.md), before the tree followed zones and hosts.
+
+| wall | how it showed | what changed |
+| --- | --- | --- |
+| **Nodes that fell behind all asked the sequencer's leader** for frames. | 1,000 nodes: 779 requests and 648 MB a second from that one node, which then lost its term. | They start at different followers, and ask the leader last. Not measured by itself. |
+| **The sequencer's leader also relayed frames**, with 15 children. | 20 nodes: 5.5 times as many messages as the median node. | In clusters of over 16 nodes, other relays took its children. |
+
+A relay also encodes a frame once for all its children (reasoned).

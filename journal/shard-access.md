@@ -7,7 +7,8 @@ local. So a lookup first calls local replicas on the caller's thread, and only w
 answer builds a message, a timer or a boxed future. On the store in memory, in a release build on a
 busy machine, a key costs 0.57 µs in a batch of 50 and 0.82 µs alone; an index costs 0.17 µs more.
 
-A remote read is hedged after 10 ms ([or more](scale.md), if all answers are slow), and the slow node is asked last for a second. A node's own
+A remote read is hedged after 10 ms ([or more](wide-fills.md), if all answers are slow), and the slow node is asked last for
+[up to a second](miss-path.md#how-long-to-wait-for-an-owner). A node's own
 replica, when it is just behind, is one more candidate and is waited for in the same way.
 
 Local reads wait in no queue, so there is no queue whose length says "overloaded". A probe measures

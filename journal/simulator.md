@@ -38,3 +38,18 @@ key fills it in the background. It now reads each key once, and demands the exac
 
 Four scripts assumed that every fill is admitted at once, at its owner. When admission changed, they
 kept their assertions but now read cold keys twice, let fills settle, and use five nodes.
+
+## Long runs
+
+Some failures of the long runs were the simulated operator's.
+Three runs in about 20,000 ended with "a drain does not end". Two were read in full, and in both the
+cluster was right. The simulated operator had drained a machine that was not running, went on counting
+it, and then ordered a drain that would have left fewer nodes than replicas. It now leaves such a machine
+out of the count until it has joined anew. The limit on a drain is unchanged.
+
+Of the next 100,000 runs, one waited for ever for a node to join. That node had been drained and started
+again, and was retired just after the faults ended. It stopped, as it should, asking to be started anew, and
+the simulated operator no longer started anything. It now does, and the node must then join within the same limit.
+
+One of the 20,000 gave a wrong answer, from a bug in opening split shards: see [the list](bugs-found.md). With the fix,
+the same schedule opens them in order and passes. It had no scripted test when it was fixed.

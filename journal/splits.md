@@ -41,7 +41,7 @@ The last four come of sharing one store, and took most of the thought.
 A leader reports its shard's size and rate every ten seconds, which costs no epoch. A shard weighs one
 unit, plus one for an average size and one for an average load. A replica moves if two nodes differ by
 one and a half times its weight: at exactly its weight, noise would move it back. The thresholds are
-reasoned, not tuned. A bulk load is even across shards, so the rule for hot shards asks for twice the
+reasoned, not tuned. (Load has since come to mean [writes alone](connections.md#the-balancer).) A bulk load is even across shards, so the rule for hot shards asks for twice the
 share, and not only a rate.
 
 The owner of a cache key took a hash for each live node on every forwarded read. Keys now map to 65,536

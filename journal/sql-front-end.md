@@ -36,7 +36,7 @@ The matcher walks both relations with a map between their columns.
 ## DDL
 
 - `TRUNCATE` as a new table id would be instant, but every cache's plan and sources name the id, and it
-  could not be rolled back. It is a delete.
+  could not be rolled back. It is a delete, and a large one deletes [a range of keys](bounded-entries.md).
 - `pgbench -i` adds primary keys after loading. Moving rows to new shards would be a rewrite, so such a
   key is `NOT NULL` plus `UNIQUE` over the hidden key.
 - Undoing a failed constraint by restoring the old table would also undo DDL that ran meanwhile. The

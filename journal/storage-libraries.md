@@ -44,7 +44,7 @@ together, once per round. From `examples/load.rs`, on a machine shared with othe
 
 A repeat gave 0.61 cores without rounds and 0.46 with 2 ms. In two others, when the machine was so
 overloaded that waiting for a core made batches anyway, the gain was small or none (0.38 to 0.31, and
-0.27 to 0.31). A quiet node and the sequencer never wait for a round. [write-cost.md](write-cost.md)
+0.27 to 0.31). A quiet node and the sequencer never wait for a round. [The beat](write-beat.md)
 goes on from here.
 
 With 2 ms rounds, 50,000 inserts a second took 1.0 core per node (p99 13 ms), and 4,000 clients reached
@@ -52,7 +52,7 @@ With 2 ms rounds, 50,000 inserts a second took 1.0 core per node (p99 13 ms), an
 
 ## Tombstones
 
-This predates the write buffer of [write-cost.md](write-cost.md), in which most of them now cancel.
+This predates [the write buffer](write-buffer.md), in which most of them now cancel.
 Each vote deletes and reinserts a row near the head of a ranking. `examples/ranking.rs` in the store
 reads a top 50 under such writes. The last two rows were measured later, side by side.
 

@@ -21,7 +21,7 @@ written is stored beside it, and renaming a column rewrites those tokens.
 every connection from outside UTC. Passing a zone to evaluation would put it in every cache's key.
 Instead the binder writes the zone out, as if the query said `AT TIME ZONE`, and notes whether a
 statement depends on it; only those are bound again for another zone. A cache holds encoded rows,
-so `timestamptz` still prints in UTC: the same instant.
+so a `timestamptz` is [rewritten](values.md#differences-that-were-silent) for a session outside UTC.
 
 **`setval` gives the sequence a new id.** Nodes hold blocks of numbers in advance, and recalling
 them would be a protocol. A new id voids them with the catalog change that we already have.
@@ -34,9 +34,10 @@ nothing to `DROP` if the statement were cut short, so it is visible, and writes 
 what it read still holds, and a cache does not say which rows it rests on. The cache and key are
 remembered, and read from the tables at the snapshot only if there turns out to be a write.
 
-**Not done: a cheap `TRUNCATE`.** Swapping in a new table id is constant time, but a catalog change
+**`TRUNCATE` does not swap ids.** Swapping in a new table id is constant time, but a catalog change
 is not ordered against reads and writes as a write is: a session could see the table empty and then,
-on another node, full. That needs a fence and a rule for read epochs, so it is still a `DELETE`.
+on another node, full. That needs a fence and a rule for read epochs, so it stayed a write. A large one
+now [deletes a range of keys](bounded-entries.md).
 
 **Checked.** 7,500 random expressions around changes of daylight saving, in five zones, gave
 PostgreSQL's answer or `0A000` (711). Trying Django's query API by hand found that `Now()` needs

@@ -17,7 +17,7 @@ decline. Errors are produced in one place.
 **Measured** with `pgbench -M prepared`, 64 connections, one server core, 10,000 resident counts, on a
 machine busy with other work: 91,000 to 109,000 reads/s, with 2.3 to 2.5 µs of user time and 6.6 to 7.9 µs
 of kernel time each. `strace` counts one `recvfrom` and one `sendto` per read. With the key as a literal
-in a simple query it is 30,000, because each new text is parsed.
+in a simple query it was 30,000, because each new text was parsed. Literals are now [lifted out](sql-front-end.md#literals-in-simple-queries) first.
 
 ## A batch is one write
 
@@ -38,9 +38,9 @@ results to tell which statement failed. So those two are run again, in a transac
   ignored the error would go backwards.
 - A write that a majority holds, but that is not visible by its deadline, gets `40003`. Success would be
   true, but the gateway's other connections might not see it.
-- DDL inside a transaction takes effect at once, and `ROLLBACK` does not undo it. Refusing it would have
-  stopped every migration tool.
-- A setting that would change answers, such as a time zone other than UTC, is `0A000`, never ignored.
+- DDL inside a transaction at first took effect at once, since refusing it would have stopped every migration tool.
+  That was a mistake: it now [commits with its transaction](migrations.md).
+- A setting that would change answers, such as a `DateStyle` other than ISO, is `0A000`, never ignored.
 
 ## What tests found
 

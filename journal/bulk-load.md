@@ -1,0 +1,36 @@
+# Loading in bulk
+
+## One seek for a run of inserts
+
+The machine had two to three times as many runnable threads as cores, and one program's CPU time varied by up to 40% between
+runs, so trust the counts more than the times. A figure is for three nodes of two cores together, with all five of
+[the benchmark's](../docs/quillhouse.md) caches, unless it says otherwise.
+
+We guessed compaction. It was 19% of the load; apply was 65%, and its largest part was proving that
+each new key was absent, by probing the filter of every level and every file of level 0. Now a run of
+inserts under one shard key does one seek, which finds the gap that they all fall into. With it went
+smaller changes, which were not measured apart: a batch is built from sorted edits in one pass, small
+records are encoded on the stack, RocksDB's counters are off, and its writers do not spin.
+
+| scale 0.01, 26.6M rows, one run each | before | after |
+| --- | --- | --- |
+| `COPY` | 129 s | 75 s |
+| building the caches | 31 s | 24 s |
+| CPU: apply | 504 s | 265 s |
+| CPU: flushes and compactions | 171 s | 145 s |
+| CPU: all | 770 s | 486 s |
+
+A node now has an apply thread for each core, up to eight, where it had two. On three nodes of four
+cores, at scale 0.001, `COPY` went from 392,000 rows a second to 812,000.
+
+A flush takes a core for some tenths of a second, so its thread now has a lower priority than the
+workers, though not as low as compaction's. That is reasoned: the machine's own noise hid any effect.
+
+## On a large cluster
+
+Two more things slowed `COPY` on [many machines](scale.md).
+
+| wall | how it showed | what changed |
+| --- | --- | --- |
+| **Every `COPY` began with a transaction over all shards**, since it could not yet know that it was large. | 1,000 shards: 16,000 rows a second. | The first rows wait until that is known. Not measured by itself. |
+| **A bulk load sent every row to every node.** With many shards a batch is small, so its rows rode in notices. We had blamed the clients, which in fact were idle. | 40 nodes: 17 MB/s of frames into each, and 250,000 rows a second while comments loaded. 1,000 nodes: the tree fell behind, hundreds were marked down, and `COPY` was refused. | An op says that it is part of a load, and its keys are only named. 40 local nodes: 89 MB of frames for each became 5.3. |

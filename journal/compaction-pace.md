@@ -1,0 +1,20 @@
+# Compaction rests by itself
+
+We thought that a low priority kept compaction out of the workers' way. A test program on one core, with a
+250 Hz tick, showed that it does so only for a worker that *sleeps*:
+
+| the background thread | a worker that yields loses the core for up to | one that sleeps |
+| --- | --- | --- |
+| nice 19 | 6.6 ms, and for 59% of the time | 0.09 ms |
+| `SCHED_IDLE` | 6.4 ms, 24% | 0.09 ms |
+| `SCHED_IDLE`, with a slice of 0.2 ms | 4.2 ms, 19% | 0.14 ms |
+
+So background work now stops by itself, sleeping after each 0.25 ms (`rocks/pace.rs`). A compaction filter that
+keeps everything is the hook into compactions. Flushes have no such hook, which is the other reason why we write
+the buffer's file ourselves. Resting ends during bulk writes, or once level 0 has 18 files.
+
+With polling workers, 4% of 11 s of compaction still came in stretches over 1 ms, the longest 6.7 ms. We took those
+for building filters and deleting files, and cut files from 32 MiB to 8, but did not trace it again. The scrub's
+turns are now 0.4 ms, and undo is released a shard at a time.
+
+These are single runs on a busy machine.
