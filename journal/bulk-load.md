@@ -6,7 +6,7 @@ The machine had two to three times as many runnable threads as cores, and one pr
 runs, so trust the counts more than the times. A figure is for three nodes of two cores together, with all five of
 [the benchmark's](../docs/quillhouse.md) caches, unless it says otherwise.
 
-We guessed compaction. It was 19% of the load; apply was 65%, and its largest part was proving that
+Loading was slow, and we guessed that compaction was why. It was 19% of the CPU. Applying the log was 65%, and its largest part was proving that
 each new key was absent, by probing the filter of every level and every file of level 0. Now a run of
 inserts under one shard key does one seek, which finds the gap that they all fall into. With it went
 smaller changes, which were not measured apart: a batch is built from sorted edits in one pass, small

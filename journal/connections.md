@@ -31,7 +31,7 @@ On 1,000 nodes, the one that `init` ran on had 363 MiB against the median's 62. 
 state for each of the others at once. The state itself grows with the cluster, so this is quadratic. Node *i* now gets its state from
 node *i*/8, and only the first 63 get it from the leader.
 
-An earlier try, sending joining nodes their state on the lane that they joined by, did not help
+An earlier try, which sent joining nodes their state on the lane that they joined by, did not help
 (320 MiB before, 363 after). It stays because it saves each a connection.
 
 The encoding was our guess from reading, and it was only part of it. On 300 and 400 local processes *all five* voters were large, at up to three

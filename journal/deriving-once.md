@@ -2,7 +2,7 @@
 
 Each replica of a shard works out for itself how a write changes the counts and rankings. The leader could do that once for all.
 
-The aim was to cut the 1.2 of six cores that writes cost before the first is counted, and the 175 µs for each after that.
+Writes had a fixed cost of 1.2 of the six cores, and each cost 175 µs on top. The aim was to cut both.
 **It was missed: nothing here made a write cheaper.** This page says what was measured, so that it need not be again.
 
 Where the apply threads' time goes, from one profile under the mix at 740 writes a second, on a busy machine:

@@ -4,7 +4,7 @@ This is about the reads that no [bucket](bucket-cache.md) answers.
 The figures are for three nodes of one core, at scale 0.003 and 30,000 requests a second of which 6% are writes, without polling,
 unless they say otherwise. Each is one run, on a machine where two runs of one program differed by 15%.
 
-Partitioned filters cured a small cache, but with level 0 also allowed eight files, RocksDB's share of the workers'
+Whole Bloom filters do not fit in a small cache. Partitioned ones cured that, but with level 0 also allowed eight files, RocksDB's share of the workers'
 time rose by 30%. So whole filters are pinned, and only once they fill 80% of the cache do new files get
 partitioned ones (`rocks/upkeep.rs`). With `--storage-cache 12MiB` at 15,000 requests a second, a feed's p99 went
 from 622 ms to 6.6 ms. With an ample cache, RocksDB's share of the workers' time was about 5% before and after.

@@ -1,11 +1,12 @@
 # Busy workers poll instead of sleeping
 
 The figures are from single runs of [the standard benchmark](../docs/quillhouse.md), of 10 to 15 seconds, on three nodes on a
-virtual machine. Shares are of all server CPU.
+virtual machine.
 
 ## The limit was sleeping, not work
 
-The benchmark then gave 6,100 reads a second for each core within its latency limit, with a third of the CPU idle: 37,000 reads/s took 3.9 of 6 cores, and
+The benchmark then gave 6,100 reads a second for each core within its latency limit, with a third of the CPU idle:
+37,000 reads/s took 3.9 of 6 cores, and
 88,000 took all 6. That is a line with an intercept of 2.4 cores, which were spent going to sleep,
 waking up and running cold. And a worker that is in a long fill is not looking at its sockets, while
 its sibling may be asleep on a lock rather than on them.

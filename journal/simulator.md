@@ -41,8 +41,7 @@ kept their assertions but now read cold keys twice, let fills settle, and use fi
 
 ## Long runs
 
-Some failures of the long runs were the simulated operator's.
-Three runs in about 20,000 ended with "a drain does not end". Two were read in full, and in both the
+Some failures of the long runs were the simulated operator's. Three runs in about 20,000 ended with "a drain does not end". Two were read in full, and in both the
 cluster was right. The simulated operator had drained a machine that was not running, went on counting
 it, and then ordered a drain that would have left fewer nodes than replicas. It now leaves such a machine
 out of the count until it has joined anew. The limit on a drain is unchanged.

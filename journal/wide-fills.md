@@ -1,8 +1,7 @@
 # A fill that calls many nodes
 
 Before [mirrors](mirrors.md), a feed's miss on 40 nodes made some 45 calls. This is what was done to bear that. It still applies to
-whatever is not mirrored.
-The figures are single runs, under [these conditions](scale.md#how-these-were-measured).
+whatever is not mirrored. The figures are single runs, under [these conditions](scale.md#how-these-were-measured).
 
 | wall | how it showed | what changed |
 | --- | --- | --- |
@@ -12,7 +11,7 @@ The figures are single runs, under [these conditions](scale.md#how-these-were-me
 | **A wide lookup called more peers than it had to**, and other ones each time. | A feed's miss on 40 nodes: about 45 calls. | Each node reads from a fixed cover of the shards, and a cluster with a shard for each node is founded in cliques of three. |
 | **A cold cluster collapsed.** Each node refused a few of its peers' calls for overload, so a fill of 40 calls never ended, and its reader tried again. | Scale 0.1, at 64,000 requests a second and up: 1,700 reads a second, from 977,000 calls of which 412,000 were refused. | A peer no longer refuses a fill's call for want of CPU. A wide fill waits for one of a few places at its own node, and is refused there. The same rates then gave 101,000 to 117,000 reads. |
 
-Later copies and fixed covers gained less than we hoped. Together, on 40 local nodes, lookups for fills fell by 23%, and calls for
+Putting off second copies, and the fixed covers, gained less than we hoped. Together, on 40 local nodes, lookups for fills fell by 23%, and calls for
 reads by 4%: 11% fewer went to shards, and 19% more to owners.
 
 That a lookup of many keys prefers the replicas that cover most of them was reasoned, and not measured.
@@ -36,6 +35,5 @@ That a lookup of many keys prefers the replicas that cover most of them was reas
 - **Copies that are not maintained.** Every node with a copy of a hot page looks up the name for each new comment,
   so those lookups grow with nodes times writes. The way on is for only the owner to maintain a page, and to send the
   others its new rows.
-
 - **A cache of remote rows.** Names are most of a fill's lookups, but commenters are uniform over all
   users, so it would seldom hit (reasoned). [Mirrors](mirrors.md) hold all of them instead.
