@@ -66,8 +66,16 @@ position inside a transaction.
 ## Privileges
 
 Repeating PostgreSQL's rules would mean ACLs, inheritance, `search_path`, temporary tables and `SET ROLE`, in every version. Instead one query on the session's
-own connection asks which tables it may read under their bare names, and for the settings that change an answer. It is asked again after a statement that
-might change that, or a new catalog. A role with only some columns is relayed.
+own connection asks which tables it may read under their bare names, and for the settings that change an answer. It is asked again after a new catalog, and
+after anything relayed. A role with only some columns is relayed.
+
+At first it was asked again only after a statement whose words might change the session. That was wrong: a trigger, a view, a default or an operator can set the
+role, a commit can fire such a trigger, and a rollback undoes it. PostgreSQL reports no change of role. Searching the catalogs for whatever could do so would save
+a round trip, but one omission would show a role another's rows. The same question now asks whether the transaction has written.
+
+An operator or a cast of the database's own, or a revoked built-in function, could be judged exactly only by repeating PostgreSQL's resolution of types.
+So an operator counts wherever its symbol appears, which leaves caches in use beside `pg_trgm`. The other two are rare, and take every cache out of use.
+Noticing a revocation means scanning `pg_proc` before each write, which took the fingerprint from 0.3 to 0.7 ms.
 
 A few types that we lack are held as their text. They have a stand-in type that a cast to text changes, because the binder drops casts that change no
 value, and a type's cast to text need not be how it prints.

@@ -36,14 +36,28 @@ pub struct Origin {
 /// Why a query has to be sent upstream.
 type Checked<T> = Result<T, String>;
 
-/// Of the tables that `sql` reads, and of the functions that it may call.
+/// Operators that a query can use without writing them, as by `IN`, `BETWEEN`, `USING` or `LIKE`.
+const IMPLIED: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~"];
+
+/// Of the tables that `sql` reads, and of the functions and operators that it may call.
 pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) -> Checked<()> {
     let is_name = |c: char| c.is_alphanumeric() || c == '_';
-    let mut called = sql
-        .split('(')
-        .filter_map(|before| before.rsplit(|c| !is_name(c)).find(|it| !it.is_empty()));
-    if let Some(name) = called.find(|name| upstream.overloaded.contains(&name.to_lowercase())) {
+    let sql = sql.to_lowercase();
+    let mut words = sql.split(|c| !is_name(c));
+    if let Some(name) = words.clone().find(|word| upstream.overloaded.contains(*word)) {
         return Err(format!("the database has a function {name} of its own"));
+    }
+    let mut operators = upstream.overloaded.iter().filter(|name| !name.contains(is_name));
+    if let Some(symbol) = operators.find(|it| IMPLIED.contains(&it.as_str()) || sql.contains(*it)) {
+        return Err(format!("the database has an operator {symbol} of its own"));
+    }
+    // Nothing tells who may run these.
+    if let Some(name) = words.find(|word| word.starts_with("pg_") && *word != "pg_catalog") {
+        return Err(format!("{name} may be one of PostgreSQL's own functions or catalogs"));
+    }
+    // What puts the whole database in doubt is recorded as an obstacle of each table.
+    if tables.is_empty() {
+        return Err("it reads no table".into());
     }
     let mut obstacles = tables.iter().filter_map(|name| upstream.obstacles.get_key_value(name));
     obstacles

@@ -35,7 +35,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use admin::{follow, status, unfollow};
 pub use caches::{Candidate, tables_of};
-pub use exact::{Admitted, Origin, admit, is_array_of_enum};
+pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use freshness::{Freshness, Moment, Standing};
 pub use messages::{Progress, Status, TableStatus};
 

@@ -31,6 +31,7 @@ pub struct Probe {
 #[derive(Deserialize)]
 pub struct Survey {
     pub collation: Collation,
+    /// Names of functions, and symbols of operators, that may not mean the built-in ones.
     pub overloaded: BTreeSet<String>,
     /// Those of the schema `public`, by name.
     pub relations: BTreeMap<String, Relation>,

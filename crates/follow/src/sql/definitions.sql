@@ -23,6 +23,26 @@ customised AS (
         UNION SELECT unnest(ARRAY[oprleft, oprright]) FROM pg_operator WHERE oid >= 16384
     ) AS operands (oid) ON operands.oid IN (t.oid, typarray)
     WHERE typtype IN ('e', 'd', 'c')),
+-- Operators of the database's own that PostgreSQL may choose for built-in types. Domains count as
+-- such, and so does a type to which one is cast implicitly, if the other operand needs no cast.
+operators AS (
+    SELECT oprname FROM pg_operator o
+    JOIN pg_type t ON t.oid IN (oprleft, oprright),
+    LATERAL (SELECT t.oid < 16384 OR typtype = 'd' OR typcategory = 'A' AND NOT EXISTS (
+        SELECT FROM pg_type e WHERE e.oid = t.typelem AND e.typtype <> 'd') AS is_plain) operand
+    WHERE o.oid >= 16384
+    GROUP BY o.oid, oprname
+    HAVING bool_or(is_plain) AND bool_and(is_plain OR EXISTS (
+        SELECT FROM pg_cast WHERE castsource < 16384 AND casttarget = t.oid AND castcontext = 'i'))),
+-- What may change the meaning of any query, or who may run it, whatever it names: operators, casts
+-- and aggregates all call functions. No query that a cache serves can reach a pg_ or lo_ function.
+doubts (why) AS (
+    SELECT format('the database has a cast of its own from %s to %s', castsource::regtype, casttarget::regtype)
+    FROM pg_cast WHERE oid >= 16384 AND castsource < 16384 AND casttarget < 16384
+    UNION ALL
+    SELECT format('not every role may execute the built-in function %s', oid::regprocedure)
+    FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL AND proname !~ '^(pg|lo)_'
+        AND NOT has_function_privilege('public', oid, 'EXECUTE')),
 locales AS (
     SELECT oid, collisdeterministic AS equality, collprovider = 'c' AS is_libc, collcollate::text AS sort, collctype::text AS ctype
     FROM pg_collation WHERE collprovider <> 'd'
@@ -38,12 +58,15 @@ collations AS NOT MATERIALIZED (
 SELECT json_build_object(
     'collation', (SELECT traits FROM collations WHERE oid = 100),
     'overloaded', (
-        SELECT coalesce(json_agg(DISTINCT proname), '[]') FROM pg_proc p
-        -- One that takes an extension's type cannot apply to anything that we compute with.
-        WHERE oid >= 16384 AND NOT EXISTS (
-                SELECT FROM pg_type t WHERE t.oid = ANY (proargtypes::oid[])
-                    AND t.oid >= 16384 AND typtype = 'b' AND typcategory <> 'A')
-            AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 11)),
+        SELECT coalesce(json_agg(name), '[]') FROM (
+            SELECT oprname FROM operators
+            UNION SELECT proname FROM pg_proc p
+            -- One that takes an extension's type cannot apply to anything that we compute with.
+            WHERE oid >= 16384 AND NOT EXISTS (
+                    SELECT FROM pg_type t WHERE t.oid = ANY (proargtypes::oid[])
+                        AND t.oid >= 16384 AND typtype = 'b' AND typcategory <> 'A')
+                AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 11)
+        ) AS own (name)),
     'published', (
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
         FROM members JOIN pg_class c ON c.oid = prrelid WHERE pg_has_role(relowner, 'USAGE')),
@@ -61,6 +84,7 @@ SELECT json_build_object(
             WHEN EXISTS (SELECT FROM customised k WHERE k.oid = reltype
                 OR k.oid IN (SELECT base FROM layers WHERE rel = tables.oid)) THEN
                 'one of its types has a cast or an operator of its own'
+            WHEN EXISTS (SELECT FROM doubts) THEN (SELECT min(why) FROM doubts)
             WHEN is_partial THEN 'only part of it is published'
             WHEN NOT has_table_privilege(oid, 'SELECT') THEN
                 format('Tributary may not read it; run GRANT SELECT ON %s TO %I', oid::regclass, current_user)

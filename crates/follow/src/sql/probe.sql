@@ -16,7 +16,8 @@ md5(concat_ws('|',
     (SELECT sum(xmin::text::int8) FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_publication_rel),
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
-    (SELECT max(oid) FROM pg_proc),
+    -- Built-in functions have an xmin of 1 until they are altered, as by REVOKE.
+    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_proc WHERE xmin <> 1),
     (SELECT concat(count(*), '.', max(oid)) FROM pg_cast WHERE oid >= 16384),
     (SELECT concat(count(*), '.', max(oid)) FROM pg_operator WHERE oid >= 16384),
     (SELECT xmin FROM pg_database WHERE datname = current_database())))

@@ -40,8 +40,11 @@ const ATTEMPTS: usize = 3;
 #[derive(Default)]
 pub struct Reader {
     vetted: Option<Vetted>,
-    /// Whether the session may have changed since.
+    /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
+    /// session's role or settings, and nothing in the statement or its reply need show it.
     is_distrusted: bool,
+    /// Whether a statement since has looked as if it changed the session.
+    is_altered: bool,
     portal: Option<Portal>,
     /// After an error in a statement of ours, until `Sync`.
     is_skipping: bool,
@@ -54,12 +57,13 @@ impl Reader {
         self.vetted.is_some() && !self.is_distrusted
     }
 
-    pub fn distrust(&mut self) {
+    pub fn distrust(&mut self, is_altered: bool) {
         self.is_distrusted = true;
+        self.is_altered |= is_altered;
     }
 
     pub fn is_monotonic(&self) -> bool {
-        self.is_distrusted || self.vetted.as_ref().is_none_or(|vetted| vetted.is_monotonic)
+        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.is_monotonic)
     }
 
     pub fn close_portal(&mut self) {
@@ -281,11 +285,15 @@ impl<C: Client> Relay<'_, C> {
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
-        if self.reader.vetted.as_ref().is_none_or(|vetted| vetted.version != catalog.version) {
+        // Nor should one that was not noting what it read, and now has to.
+        let (before, vetted) = (self.reader.vetted.take(), Vetted::new(catalog.version, &answer));
+        if before.is_none_or(|before| {
+            before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
+        }) {
             self.seen = self.freshness().now();
         }
-        (self.reader.vetted, self.reader.is_distrusted) =
-            (Some(Vetted::new(catalog.version, &answer)), false);
+        self.reader.vetted = Some(vetted);
+        (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
         Ok(true)
     }
 }

@@ -400,12 +400,12 @@ impl<'a, C: Client> Relay<'a, C> {
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
             self.upstream.mind_silence(true);
         }
-        if effects.writes || committed.writes || (effects.reads && self.reader.is_monotonic()) {
+        // What looked like a read may have written, and that shows only from the commit.
+        let has_read = effects.reads || (committed.reads && effects.commits);
+        if effects.writes || committed.writes || (has_read && self.reader.is_monotonic()) {
             self.seen = freshness.now();
         }
-        if effects.alters_session {
-            self.reader.distrust();
-        }
+        self.reader.distrust(effects.alters_session);
         // Roles are shared by all databases.
         let matters = committed.defines || (committed.writes && self.following.is_some());
         if matters && !shared.cluster.schema().catalog.caches.is_empty() {

@@ -48,7 +48,8 @@ pub struct Cached {
 impl Route {
     pub fn new(definition: &[u8], zone: Option<&Zone>, catalog: Arc<Catalog>) -> Route {
         let mut body = Body(definition);
-        let parsed = body.text().and_then(tributary_sql::parse).ok();
+        let text = body.text().ok();
+        let parsed = text.and_then(|text| tributary_sql::parse(text).ok());
         let parsed = parsed.and_then(|all| <[Parsed; 1]>::try_from(all).ok()).map(|[only]| only);
         let mut route = Route {
             definition: definition.into(),
@@ -59,7 +60,8 @@ impl Route {
             reads_zone: false,
             cached: None,
         };
-        if parsed.is_some()
+        if let Some(text) = text
+            && parsed.is_some()
             && !catalog.caches.is_empty()
             && let Ok(declared) = body.declared_types()
             && body.0.is_empty()
@@ -70,7 +72,7 @@ impl Route {
             let mut wanted = catalog.upstream.iter().flat_map(|upstream| upstream.caches.values());
             route.is_near = wanted.any(|wanted| wanted.tables == tables);
             route.reads_zone = prepared.reads_zone;
-            route.cached = Cached::new(prepared, &tables);
+            route.cached = Cached::new(text, prepared, &tables);
         }
         route
     }
@@ -89,10 +91,11 @@ impl Route {
 }
 
 impl Cached {
-    fn new(prepared: Prepared, tables: &BTreeSet<String>) -> Option<Cached> {
+    fn new(text: &str, prepared: Prepared, tables: &BTreeSet<String>) -> Option<Cached> {
         let Statement::Select { query, .. } = &prepared.statement else { return None };
         let upstream = prepared.catalog.upstream.as_ref().filter(|_| prepared.matches_a_cache())?;
         // The cache was admitted, but the query may compute its arguments in ways that are not.
+        tributary_follow::check_names(text, tables, upstream).ok()?;
         let admitted = tributary_follow::admit(query, &prepared.catalog).ok()?;
         let followed: Vec<_> =
             tables.iter().map(|name| upstream.tables.get(name)).collect::<Option<_>>()?;

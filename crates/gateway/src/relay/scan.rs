@@ -285,6 +285,8 @@ impl<'a> Words<'a> {
                 }
                 (_, Token::Word(_)) => words.note(token.lower(&mut buffer)),
                 (_, Token::Param) => words.has_params = true,
+                // An operator or a cast may be the database's own, and read a table.
+                (_, Token::Mark(mark)) if !b"(),.".contains(&mark) => words.reads = true,
                 _ => {}
             }
             before = [before[1], before[2], before[3], token];
@@ -420,6 +422,7 @@ mod tests {
     fn only_words_outside_strings_and_comments_count() {
         for (text, expected) in [
             ("SELECT 1", "Select "),
+            ("SELECT 1 ### 2", "Select r"),
             (
                 "/* a /* drop */ b; */ select count(*) from t where a in (1) -- ; delete\n;",
                 "Select r",

@@ -2,7 +2,7 @@
 //!
 //! The question is put on the session's own connection, so its role, `search_path` and temporary
 //! tables all count, and none of PostgreSQL's rules is repeated here. It is put again after anything
-//! that may have changed the answer: a statement that alters the session, or a new catalog.
+//! that may have changed the answer: any batch that was relayed, or a new catalog.
 //!
 //! Invariant: the query names no operator, and nothing outside `pg_catalog`, so that a user cannot
 //! forge its answer.
@@ -30,6 +30,7 @@ const REQUIRED: &[(&str, &[&str])] = &[
 ];
 const ZONE: &str = "TimeZone";
 const MONOTONIC: &str = "tributary.monotonic_reads";
+const WRITER: &str = "transaction id";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
 pub struct Vetted {
@@ -41,6 +42,8 @@ pub struct Vetted {
     pub is_monotonic: bool,
     /// A setting with which no cache can answer.
     unfit: Option<String>,
+    /// Whether its transaction has, which a view or an operator can do for a plain query.
+    has_written: bool,
     has_plain_intervals: bool,
     has_plain_dates: bool,
     /// The tables that the session may read, and that their bare names stand for.
@@ -58,7 +61,8 @@ pub fn question(upstream: &Upstream) -> String {
              THEN pg_catalog.to_regclass({name})::pg_catalog.oid::pg_catalog.text END)"
         )
     });
-    format!("VALUES {}", settings.chain(tables).collect::<Vec<_>>().join(", "))
+    let writer = format!("('{WRITER}', pg_catalog.txid_current_if_assigned()::pg_catalog.text)");
+    format!("VALUES {}", settings.chain([writer]).chain(tables).collect::<Vec<_>>().join(", "))
 }
 
 impl Vetted {
@@ -76,6 +80,7 @@ impl Vetted {
             zone: zone.unwrap_or_default(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))),
+            has_written: pairs.contains_key(WRITER),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",
             readable: pairs
@@ -90,6 +95,8 @@ impl Vetted {
     pub fn objection(&self, cached: &Cached) -> Option<&str> {
         if !cached.tables.iter().all(|table| self.readable.contains(table)) {
             Some("this role may not read the whole of a table, or its name means another here")
+        } else if self.has_written {
+            Some("this transaction has written")
         } else if cached.prints_intervals && !self.has_plain_intervals {
             Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
         } else if cached.reads_dates && !self.has_plain_dates {

@@ -81,6 +81,81 @@ async fn privileges_and_names_are_postgresqls() {
 }
 
 #[tokio::test]
+async fn a_revoked_built_in_function_is_not_run_by_a_cache() {
+    let pair = Pair::start(1).await;
+    let (app, admin) = (pair.through(0, "app").await, pair.through(0, "postgres").await);
+    run(&app, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)").await;
+    let cases = [
+        ("SELECT abs(n) FROM t", "7", "abs(integer)"),
+        ("SELECT n * n FROM t", "49", "int4mul(integer,integer)"),
+        ("SELECT max(n) FROM t", "7", "max(integer)"),
+    ];
+    for (number, (sql, expected, function)) in cases.into_iter().enumerate() {
+        run(&app, &format!("CREATE CACHE c{number} AS {sql}")).await;
+        pair.expect_cached(&app, sql, expected).await;
+        run(&admin, &format!("REVOKE EXECUTE ON FUNCTION {function} FROM PUBLIC")).await;
+        assert_eq!(answer(&app, sql).await, "42501", "{function}");
+        pair.expect_relayed(&admin, sql, expected, function).await;
+        run(&admin, &format!("GRANT EXECUTE ON FUNCTION {function} TO PUBLIC")).await;
+        pair.expect_cached(&app, sql, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_role_that_is_changed_out_of_sight_is_noticed() {
+    let pair = Pair::start(1).await;
+    let app = pair.through(0, "app").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE ROLE guest; GRANT guest TO app;
+        CREATE FUNCTION demote() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET ROLE guest; RETURN NULL; END';
+        CREATE TABLE at_once (n int); CREATE TRIGGER d AFTER INSERT ON at_once EXECUTE FUNCTION demote();
+        CREATE TABLE later (n int); CREATE CONSTRAINT TRIGGER d AFTER INSERT ON later
+            INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION demote();
+        CREATE VIEW demoting AS SELECT set_config('role', 'guest', false);
+        CREATE VIEW promoting AS SELECT set_config('role', 'app', false); GRANT SELECT ON promoting TO guest;
+        CREATE FUNCTION f(int) RETURNS text RETURN set_config('role', 'guest', false);
+        CREATE OPERATOR ### (FUNCTION = f, RIGHTARG = int);
+        CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&app, setup).await;
+    let changes: [&[&str]; 4] = [
+        &["INSERT INTO at_once VALUES (1)"],
+        &["BEGIN", "INSERT INTO later VALUES (1)", "COMMIT"],
+        &["SELECT * FROM demoting"],
+        &["SELECT ### 1"],
+    ];
+    for statements in changes {
+        run(&app, "RESET ROLE").await;
+        pair.expect_cached(&app, READ, "7").await;
+        for sql in statements {
+            run(&app, sql).await;
+        }
+        assert_eq!(answer(&app, READ).await, "42501", "{statements:?}");
+    }
+    // A rollback undoes such a change, and that is as hard to see.
+    run(&app, "BEGIN").await;
+    run(&app, "SELECT * FROM promoting").await;
+    pair.expect_cached(&app, READ, "7").await;
+    run(&app, "ROLLBACK").await;
+    assert_eq!(answer(&app, READ).await, "42501");
+}
+
+#[tokio::test]
+async fn a_session_sees_what_a_view_wrote_for_it() {
+    let pair = Pair::start(1).await;
+    let app = pair.through(0, "app").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE FUNCTION raise() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n';
+        CREATE VIEW raising AS SELECT raise(); CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&app, setup).await;
+    pair.expect_cached(&app, READ, "7").await;
+    run(&app, "BEGIN").await;
+    run(&app, "SELECT * FROM raising").await;
+    pair.expect_relayed(&app, READ, "8", "has written").await;
+    run(&app, "COMMIT").await;
+    pair.expect_cached(&app, READ, "8").await;
+}
+
+#[tokio::test]
 async fn logins_are_postgresqls_with_or_without_tls() {
     for (is_secure, is_upstream_secure) in [(false, true), (true, false), (true, true)] {
         let pair = Pair::prepare(1, "").await;

@@ -151,6 +151,65 @@ async fn a_type_with_meanings_of_its_own_goes_upstream() {
 }
 
 #[tokio::test]
+async fn built_in_types_with_meanings_of_the_databases_own_go_upstream() {
+    const PLAIN: &str = "SELECT id FROM t WHERE id = 1";
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.through(0, "postgres").await);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, v varchar); INSERT INTO t VALUES (1, 'a');
+        CREATE CACHE plain AS SELECT id FROM t WHERE id = $1";
+    run(&client, setup).await;
+    let cases = [
+        (
+            "SELECT v || v FROM t",
+            "FUNCTION f(varchar, varchar) RETURNS text RETURN 'mine';
+             CREATE OPERATOR || (FUNCTION = f, LEFTARG = varchar, RIGHTARG = varchar)",
+            ["aa", "mine", "an operator || of its own"],
+        ),
+        (
+            "SELECT count(*) FROM t WHERE v IN (v)",
+            "FUNCTION f(varchar, varchar) RETURNS bool RETURN false;
+             CREATE OPERATOR = (FUNCTION = f, LEFTARG = varchar, RIGHTARG = varchar)",
+            ["1", "0", "an operator = of its own"],
+        ),
+        (
+            "SELECT id::text FROM t",
+            "FUNCTION f(int) RETURNS text RETURN 'mine'; CREATE CAST (int AS text) WITH FUNCTION f",
+            ["1", "mine", "a cast of its own from integer to text"],
+        ),
+    ];
+    for (number, (sql, meaning, [before, after, reason])) in cases.into_iter().enumerate() {
+        run(&client, &format!("CREATE CACHE c{number} AS {sql}")).await;
+        pair.expect_cached(&client, sql, before).await;
+        run(&admin, &format!("CREATE {meaning}")).await;
+        pair.expect_relayed(&client, sql, after, reason).await;
+        run(&admin, "DROP FUNCTION f CASCADE").await;
+        pair.expect_cached(&client, sql, before).await;
+    }
+
+    // The cache itself is sound here. Only the way in which a query finds its argument is not.
+    let arguments = [
+        (
+            "SELECT id FROM t WHERE id = 2::int2 % 1::int8 + 1",
+            "CREATE FUNCTION f(int2, int8) RETURNS int8 RETURN 5;
+             CREATE OPERATOR % (FUNCTION = f, LEFTARG = int2, RIGHTARG = int8)",
+        ),
+        (
+            "SELECT id FROM t WHERE id = length /* of */ ('a'::varchar)",
+            "ALTER FUNCTION g RENAME TO length",
+        ),
+    ];
+    run(&client, "CREATE FUNCTION g(varchar) RETURNS int RETURN 5").await;
+    for (sql, meaning) in arguments {
+        assert_eq!(answer(&client, sql).await, "1");
+        run(&client, meaning).await;
+        pair.expect_relayed(&client, sql, "", "of its own").await;
+        pair.expect_cached(&client, PLAIN, "1").await;
+    }
+    run(&admin, "CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm").await;
+    pair.expect_cached(&client, PLAIN, "1").await;
+}
+
+#[tokio::test]
 async fn what_cannot_be_exact_goes_upstream() {
     let pair = Pair::prepare(1, "LOCALE_PROVIDER icu ICU_LOCALE 'en'").await;
     succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
