@@ -422,16 +422,17 @@ impl Node {
         timeline.push(indexed);
         timeline.trim(self.settled.get(), self.config.timeline_bytes);
         drop(timeline);
+        // First, or another thread could be done with the epoch without having heard them.
+        for event in &frame.events {
+            if let Event::Announcement(message) = event {
+                _ = self.announcements.send(message.clone());
+            }
+        }
         self.announce_newest();
         self.epochs.increment();
         for decision in &frame.decisions {
             if let Some(waiter) = self.undecided.lock().remove(&decision.transaction) {
                 _ = waiter.send(decision.outcome(frame.epoch));
-            }
-        }
-        for event in &frame.events {
-            if let Event::Announcement(message) = event {
-                _ = self.announcements.send(message.clone());
             }
         }
         let lines = frame.shards().filter_map(|shard| core.lines.get(&shard)?.upgrade());
