@@ -247,6 +247,13 @@ someone who had not written the code, and "the same review" is the one last name
   had shifted its timings). Another session added a unique index after the row was buffered, so the row had no claim, and a search by
   that column found nothing. The commit would have been refused, but by then the index was gone again. The next statement is now
   refused instead, as after any change that its rows cannot follow. *Why it was missed:* the index has to come and go within one transaction, which also searches in between.
+- **`EVICT CACHE` could return before the key was gone** (epochs; the test of a miss's lookups, on a busy machine). A node showed a
+  new epoch a moment before it handed on that epoch's announcements, so the maintainer could report it done without having evicted.
+  No answer was wrong. Of 1,200 reads after an eviction, 3 were hits before the fix, and none of 2,400 after. *Why it was missed:*
+  it takes two threads, and the simulator has one.
+- **The history check and the simulator went blind to inconsistent results** (the checks; a planted bug that was no longer caught in
+  the expected way). A change that removes an absent row used to be a panic. When it became a logged eviction, a run with
+  one could pass. Both now fail on it.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
