@@ -173,3 +173,30 @@ async fn a_commit_that_postgresql_does_not_show_yet_is_in_no_cache() {
     until("the commit", async || answer(&client, READ).await == "2").await;
     pair.expect_cached(&client, READ, "2").await;
 }
+
+#[tokio::test]
+async fn a_locking_read_of_a_cached_shape_holds_its_lock() {
+    const READ: &str = "SELECT n FROM t WHERE id = 1";
+    let pair = Pair::start(1).await;
+    let (client, rival) = (pair.through(0, "app").await, pair.direct("app").await);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&client, setup).await;
+    let contest = format!("{READ} FOR UPDATE NOWAIT");
+    for lock in ["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE", "FOR KEY SHARE"] {
+        for is_prepared in [false, true] {
+            pair.expect_cached(&client, READ, "7").await;
+            // PostgreSQL hears of this only with the next statement that it is sent.
+            run(&client, "BEGIN ISOLATION LEVEL READ COMMITTED").await;
+            let locking = format!("{READ} {lock}");
+            if is_prepared {
+                client.query_typed(&locking, &[]).await.unwrap();
+            } else {
+                run(&client, &locking).await;
+            }
+            assert_eq!(answer(&rival, &contest).await, "55P03", "{lock}");
+            run(&client, "COMMIT").await;
+            assert_eq!(answer(&rival, &contest).await, "7");
+        }
+    }
+}
