@@ -101,11 +101,18 @@ It found no wrong answer from a cache. It did find:
 - In one run, 23 statements outlived their timeout on a node whose process took seven seconds to end after `kill -9`. We do not know why it did; the machine was overloaded.
 - A mistake of its own. It mixed `SERIALIZABLE` with `FOR UPDATE` at `READ COMMITTED`, and lost increments. Two `psql` sessions lose the same one on PostgreSQL alone.
 
-The last mixed run (`--seconds 420 --seed 2 --huge-rows 300000`) kept every promise, with writes resuming within 1.66 s, but broke `Enough`: a node whose
+The third mixed run (`--seconds 420 --seed 2 --huge-rows 300000`) kept every promise, with writes resuming within 1.66 s, but broke `Enough`: a node whose
 clock was moved for three seconds did not read it meanwhile. Probably a node that only relays writes reads it just to log. That fault needs a workload that
 makes it bite in this mode.
 
 Its logs also showed the turn going back to a node as soon as it returned, which restarted any copy. A follower now stays.
+
+A fourth run, made once at `931fbde` (`--follow --fault mixed --seconds 300 --seed 7301 --huge-rows 300000`), kept every promise through 39 faults, `Enough` among them.
+It had 269,556 acknowledged writes and 554,784 cached reads. Writes showed in 47 ms at p99, and resumed within 1.46 s. Its one jump of a clock was seen and nothing hung, but
+neither of those had been fixed, so either may come back.
+
+An independent review found that making every rival `SERIALIZABLE` was right, but left none that locks at `READ COMMITTED`, where the relay withholds `BEGIN`.
+A test now covers that, though not under faults. That would take a second counter.
 
 ## What is slow
 
