@@ -179,10 +179,12 @@ impl<'a> Leader<'a> {
                 candidate.give_up();
                 Job::Vote(candidate)
             }
-            Job::Vote(candidate) => match self.queue.screen(candidate) {
-                Some(candidate) => Job::Vote(candidate),
-                None => return,
-            },
+            Job::Vote(candidate) => {
+                match self.queue.screen(candidate, &self.context.reader.status()) {
+                    Some(candidate) => Job::Vote(candidate),
+                    None => return,
+                }
+            }
             write => write,
         };
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &job;

@@ -6,6 +6,8 @@
 //! - When a lock is released, the writes that wait for it go first, then the prepares by age.
 //! - A prepare waits only for a younger one and is otherwise refused, so waits form no cycle. A
 //!   patient one waits for anyone, since nobody can be waiting for it.
+//! - A prepare that is sent again, and already has its locks, only fetches its vote and never waits.
+//!   Those that it would wait for may be waiting for it.
 //! - A prepare that waits has a claim on all that it will lock, to which younger ones give way.
 //!   So the oldest transaction gets through, and each comes to be the oldest.
 //! - A write that keeps finding one of its keys locked shuts out all prepares until it is through.
@@ -129,13 +131,14 @@ impl Queue {
     }
 
     /// Returns what to propose for a prepare now, unless it has to wait for its turn.
-    pub fn screen(&mut self, mut candidate: Candidate) -> Option<Candidate> {
+    pub fn screen(&mut self, mut candidate: Candidate, status: &Status) -> Option<Candidate> {
         let outranks =
             |(age, locks): &(Age, Locks)| *age < candidate.age && locks.overlap(&candidate.locks);
         if self.starving == 0 && !self.claims.values().any(outranks) {
             return Some(candidate);
         }
-        if !candidate.patient {
+        let id = candidate.transaction.id;
+        if !candidate.patient || status.pending.values().any(|it| it.transaction.id == id) {
             candidate.give_up();
             return Some(candidate);
         }
@@ -241,5 +244,48 @@ impl Queue {
     fn answer(&mut self, write: Write, results: Results) {
         self.starving -= usize::from(write.setbacks >= MAX_SETBACKS);
         write.responder.reply(Ok(results));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+    use tributary_schema::TableId;
+
+    use super::*;
+    use crate::testing::{Setup, TestCluster};
+    use crate::{Op, Prepare, Verb};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_repeated_prepare_does_not_wait_for_one_that_waits_for_it() {
+        let setup = Setup { nodes: 1, shards: 2, replicas: 1, ..Setup::default() };
+        let cluster = TestCluster::start(setup).await;
+        let node = cluster.node(0).await;
+        let begin = || node.cluster.begin(vec![ShardId(1), ShardId(2)], Duration::from_secs(4));
+        let (older, younger) = (begin(), begin());
+        let canvass = |transaction: &Transaction, began| {
+            let verb = Verb::Delete { key: Default::default(), filter: None };
+            let ops = vec![Op::new(&node.cluster.catalog().tables[&TableId::LOCKS], verb)];
+            let canvass = Canvass {
+                shard: ShardId(1),
+                catalog: node.cluster.catalog_version(),
+                age: Age { began: ClusterTime(began), tiebreak: 0 },
+                locks: Locks::All,
+                patient: true,
+                prepare: Prepare { transaction: transaction.clone(), last_try: false, ops },
+            };
+            let host = node.host.clone();
+            async move {
+                let reply = host.call(host.address(), canvass, Duration::from_secs(1)).await;
+                matches!(reply, Ok(Ok(Ballot { result: Ok(_), .. })))
+            }
+        };
+        assert!(canvass(younger.transaction(), 2).await);
+        let waiting = tokio::spawn(canvass(older.transaction(), 1));
+        sleep(Duration::from_millis(100)).await;
+        assert!(!waiting.is_finished());
+        assert!(canvass(younger.transaction(), 2).await);
     }
 }
