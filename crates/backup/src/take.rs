@@ -48,6 +48,10 @@ async fn freeze(host: &Host, peer: &Address) -> Result<(Manifest, Snapshot)> {
         let manifest = Manifest { id: host.random(), cluster, epoch: epoch.0, definitions };
         attempts += 1;
         match Snapshot::take(host, &membership, (cluster, epoch), tables, Purpose::Backup).await {
+            // The replicas that were behind, or past a `TRUNCATE`, may do for a newer epoch.
+            Ok(snapshot) if attempts < FREEZE_ATTEMPTS && snapshot.is_fragile(&membership) => {
+                snapshot.release().await;
+            }
             Ok(snapshot) => return Ok((manifest, snapshot)),
             Err(why) if attempts == FREEZE_ATTEMPTS => bail!(why),
             Err(_) => sleep(RETRY).await,

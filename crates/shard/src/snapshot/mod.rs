@@ -18,7 +18,7 @@ use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use tributary_epoch::{Epoch, Membership, ShardId};
+use tributary_epoch::{Epoch, Membership, NodeId, NodeState, ShardId};
 use tributary_host::{Address, Host, Lane, Message, Request};
 use tributary_schema::TableId;
 
@@ -148,6 +148,16 @@ impl Snapshot {
         };
         snapshot.release().await;
         Err(format!("no replica of shard {} can be read: {complaint}", shard.0))
+    }
+
+    /// Whether a shard was frozen on one node alone, although another of its replicas is up.
+    pub fn is_fragile(&self, membership: &Membership) -> bool {
+        let is_up =
+            |id: &&NodeId| membership.node(**id).is_some_and(|it| it.state == NodeState::Up);
+        membership.shards().any(|shard| {
+            let holders = self.holders.get(&shard.id).map_or(0, Vec::len);
+            holders < 2 && shard.replication.replicas.iter().filter(is_up).count() >= 2
+        })
     }
 
     pub async fn keep_leases(&self) -> Infallible {
