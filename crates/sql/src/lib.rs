@@ -6,6 +6,11 @@
 //!
 //! Invariant: a statement means what it does in PostgreSQL, or is refused with `0A000`.
 
+// The parser and LZ4 each bundle xxHash under the same names, and only the parser's copy is whole.
+// LLD takes the first copy that it meets, and then fails on the second. Loading LZ4 before the
+// parser puts it later on the linker's command line, in every program that has both.
+extern crate lz4_sys as _;
+
 mod ast;
 mod bind;
 mod build;
