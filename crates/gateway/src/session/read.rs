@@ -64,9 +64,15 @@ impl Session {
         self.start_query();
         match &self.block {
             Some(block) if !block.transaction.may_read_caches() => {
+                // A cache that is too new must not fix the snapshot. The uncached read that follows
+                // may wait its turn, and would then raise the session beyond what it answered at.
+                let cluster = &self.shared.cluster;
+                let published = cluster.schema().published(&cache.sources)?;
+                if published > self.progress.read_epoch(cluster) {
+                    return None;
+                }
                 let now = self.epoch_now(catalog).ok()?;
                 let snapshot = self.block.as_mut()?.transaction.snapshot_for(cache, args, now)?;
-                let published = self.shared.cluster.schema().published(&cache.sources)?;
                 (published <= snapshot).then_some(At::Exactly(snapshot))
             }
             _ if self.shared.host.has_bug(Bug::SessionIgnored) => Some(At::Latest(Epoch(0))),
