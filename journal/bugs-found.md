@@ -254,6 +254,10 @@ someone who had not written the code, and "the same review" is the one last name
 - **The history check and the simulator went blind to inconsistent results** (the checks; a planted bug that was no longer caught in
   the expected way). A change that removes an absent row used to be a panic. When it became a logged eviction, a run with
   one could pass. Both now fail on it.
+- **A session rose one epoch beyond the snapshot that answered it** (gateway; simulator seed 7201628). A transaction's first read
+  fixed the snapshot while it considered a cache that was still being built, waited its turn to read without it, and took a newer
+  epoch for its token. The rows were right for the snapshot. Such a cache is now ruled out first. *Why it was missed:* it took
+  one seed in 77,000.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

@@ -13,6 +13,6 @@ The packing has since been [redone](frames.md). The rows of a [bulk load](bulk-l
 
 ## Not built
 
-**Filtering at relays.** Packing took its place: by the [model](../docs/scale.md),
+**Filtering at relays.** Packing took its place: by the [model](first-large-runs.md#a-capacity-model-this-is-a-projection),
 the bytes of frames no longer saturate first. A relay would have to know its subtree's keys, and a fill would have to
 learn what had been dropped since its epoch.
