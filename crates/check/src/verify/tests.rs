@@ -321,20 +321,6 @@ fn only_a_pause_excuses_a_late_reply() {
 }
 
 #[test]
-fn a_read_behind_a_copy_that_was_given_up_is_timed_from_good_health() {
-    let late = &[Promise::Deadline][..];
-    let cases =
-        [(Reply::Hung, TIMEOUT, &[][..]), (Reply::Hung, 0, late), (Reply::Unknown, TIMEOUT, late)];
-    for (reply, healed, expected) in cases {
-        breaks(expected, |story| {
-            story.events.push(Event::Healthy(Span { start: healed, end: 100 * SECOND }));
-            story.call(1, Request::Copy { batch: 1, rows: 2, atomic: true }, reply).limit = None;
-            story.read(1, Shape::Delivery.of(1), vec![vec![2]]).span.end += 2 * TIMEOUT;
-        });
-    }
-}
-
-#[test]
 fn writes_that_resume_late() {
     breaks(&[Promise::Resumes], |story| {
         story.fault(Effect::Dead, 10 * SECOND);

@@ -1,11 +1,11 @@
 //! The promises about time. These alone are stretched by `--slack`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::History;
 use super::reads::Misses;
 use super::writes::{Line, Writes};
-use crate::history::{Effect, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds};
+use crate::history::{Call, Effect, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds};
 use crate::model::SPLIT_COUNTER;
 use crate::model::archive::{MUTEX_COUNTER, PHANTOM_COUNTER};
 use crate::report::{Promise, Report};
@@ -22,6 +22,10 @@ pub fn check(history: &History, writes: &Writes, misses: &Misses, report: &mut R
     check_resident(history, report);
     check_deadlines(history, report);
     check_resumption(history, report);
+}
+
+fn took(call: &Call) -> Micros {
+    call.span.end - call.span.start
 }
 
 /// A write's lag runs from its acknowledgement to the start of the last cached read that lacks it.
@@ -98,13 +102,8 @@ fn check_resident(history: &History, report: &mut Report) {
 
 fn check_deadlines(history: &History, report: &mut Report) {
     let mut worst = 0;
-    let mut busy = BTreeSet::new();
     for call in history.calls() {
-        let is_queued = busy.remove(&call.session);
-        let Some(limit) = call.limit else {
-            busy.extend((call.reply == Reply::Hung).then_some(call.session));
-            continue;
-        };
+        let Some(limit) = call.limit else { continue };
         let paused = |fault: &&Fault| {
             fault.effect == Effect::Paused
                 && fault.nodes.contains(&call.node)
@@ -115,11 +114,7 @@ fn check_deadlines(history: &History, report: &mut Report) {
         if unexplained || history.faults.iter().any(paused) {
             continue;
         }
-        // It waits behind a `COPY` or DDL that the client gave up on. Those have no timeout, so its
-        // time runs from when the cluster is next healthy.
-        let healed = history.healthy.iter().find(|it| is_queued && it.end >= call.span.start);
-        let start = healed.map_or(0, |it| it.start).max(call.span.start);
-        let over = call.span.end.saturating_sub(start).saturating_sub(limit);
+        let over = took(call).saturating_sub(limit);
         worst = worst.max(over);
         if over > history.allow(GRACE) || call.reply == Reply::Hung {
             report.blame(Promise::Deadline, call, format!("{:.3} s over", seconds(over)));
