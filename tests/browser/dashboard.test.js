@@ -23,7 +23,8 @@ async function traffic(db, signal) {
     await db.query("INSERT INTO notes VALUES ($1, $2)", [`topic ${id % 100}`, id]);
     for (let i = 0; i < 20; i++) await db.query("SELECT count(*) FROM notes WHERE topic = $1", [HOT_TOPIC]);
     await db.query("SELECT id FROM notes WHERE topic = $1 ORDER BY id DESC LIMIT 5", [`cold ${id}`]);
-    await db.query("SELECT topic FROM notes WHERE id = $1", [id]);
+    // A cache is suggested only for a query whose arguments repeat.
+    await db.query("SELECT topic FROM notes WHERE id = $1", [id % 10]);
   }
 }
 
