@@ -406,7 +406,8 @@ impl<'a> Saboteur<'a> {
         let nodes =
             pairs.choose(&mut self.rng).context("the sequencer would be lost too")?.to_vec();
         let lost = status.shards.iter().filter(|shard| !shard.survives(&nodes));
-        let lost = lost.filter_map(|shard| self.load.counter_on(shard.shard?)).collect();
+        let lost: Vec<_> = lost.filter_map(|shard| shard.shard).collect();
+        let lost = self.load.counters_on(&lost).await?;
         self.cluster.kill(&nodes).await?;
         self.hold_millis = LONG_MILLIS;
         let (span, name) = (self.hold().await, self.name.clone());

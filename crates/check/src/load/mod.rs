@@ -58,7 +58,6 @@ pub struct Extras {
 }
 
 struct Counter {
-    shard: u32,
     id: i64,
     /// When the newest increment that was acknowledged had been sent.
     last_sent: AtomicU64,
@@ -277,8 +276,14 @@ impl Load {
         archive::MARKED.into_iter().filter(|_| self.extras.migrations)
     }
 
-    pub fn counter_on(&self, shard: u32) -> Option<i64> {
-        self.counters.iter().find(|counter| counter.shard == shard).map(|counter| counter.id)
+    /// The counters that these shards have now. A split may have moved one.
+    pub async fn counters_on(&self, shards: &[u32]) -> Result<Vec<i64>> {
+        let connection = Connection::open(&self.target(0)).await?;
+        let mut found = Vec::new();
+        for &Counter { id, .. } in &self.counters {
+            found.extend(shards.contains(&shard_of(&connection, id).await?).then_some(id));
+        }
+        Ok(found)
     }
 
     /// Whether every shard has acknowledged a write that was sent after `time`.
@@ -303,22 +308,23 @@ async fn explain(connection: &Connection, shape: Shape, cached: bool) -> Result<
     connection.text(&format!("EXPLAIN {}", shape.sql(cached))).await
 }
 
+async fn shard_of(connection: &Connection, id: i64) -> Result<u32> {
+    let shard = connection.text(&format!("SELECT tributary_shard_of({id})")).await?;
+    Ok(shard.concat().concat().parse()?)
+}
+
 async fn place_counters(connection: &Connection) -> Result<Vec<Counter>> {
     let shards = connection.text("SELECT shard FROM tributary.shards").await?.len();
     let mut ids = BTreeMap::new();
     let mut candidates = 0..100_000;
     while ids.len() < shards {
         let id = candidates.next().context("some shard holds no key")?;
-        let shard = connection.text(&format!("SELECT tributary_shard_of({id})")).await?;
-        ids.entry(shard.concat().concat().parse::<u32>()?).or_insert(id);
+        ids.entry(shard_of(connection, id).await?).or_insert(id);
     }
     for id in ids.values() {
         connection.text(&format!("INSERT INTO counters VALUES ({id}, 0)")).await?;
     }
-    Ok(ids
-        .into_iter()
-        .map(|(shard, id)| Counter { shard, id, last_sent: AtomicU64::new(0) })
-        .collect())
+    Ok(ids.into_values().map(|id| Counter { id, last_sent: AtomicU64::new(0) }).collect())
 }
 
 /// What every kind of client has: its own randomness, and ways to come and go.
