@@ -258,6 +258,13 @@ someone who had not written the code, and "the same review" is the one last name
   fixed the snapshot while it considered a cache that was still being built, waited its turn to read without it, and took a newer
   epoch for its token. The rows were right for the snapshot. Such a cache is now ruled out first. *Why it was missed:* it took
   one seed in 77,000.
+- **Two writes across shards could deadlock until one's deadline** (a shard's queue; the history check with migrations, as a shard that took
+  no writes for 3 s). A prepare whose reply came late was sent again. The repeat queued behind the claim of an older transaction, which was
+  waiting for the locks that the first copy had taken. A repeat that has its locks now only fetches its vote. *Why it was missed:* an
+  ordinary attempt ends after half a second, which looks like contention. One that locks whole shards has 4 s. The first guess, a late prepare of
+  an aborted attempt, was wrong; logging the queue of any lock held for 0.8 s showed the cycle within a minute.
+- **A backup could rest on one replica of a shard** (backups; the history check, when one that began just after packet loss failed with a
+  single node). Replicas that could not be frozen in 2 s were left out without a word. It now freezes again. The cause is inferred.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

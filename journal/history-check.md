@@ -98,3 +98,10 @@ that run also showed flat fills and parked results being woken, for which there 
 **A mistake of the check's.** Seeds 51001 and 52001 broke Errors with one `25P02` each. The migrating client had given up on a migration
 after 10 s of a fault, which is allowed since DDL has no timeout, and then read on that session, still inside the failed transaction. It now
 leaves such a session. No rule changed.
+
+**A correction that was withdrawn.** The client that loads with `COPY` also reads after giving up, and seed 60031 blamed that read for the time
+that it spent behind the `COPY`. Timing it from the next good health was tried, and a second reader showed that this leaves its deadline
+unchecked during a fault. The old rule stands, with its false alarm. Waiting for the `COPY` to end, and timing the read from there, would be as strict.
+
+**Counters move.** `lost-shard` excused the counters that had been on the lost shards when the run began, so after a split it could blame a
+shard that had no majority. It now asks just before the kill.
