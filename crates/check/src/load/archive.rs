@@ -128,7 +128,7 @@ pub async fn stranger(mut client: Client, shape: Shape, keys: Range<i64>) {
 
 /// A call that the client gave up on may have left the session inside its transaction.
 async fn read_back(client: &mut Client, session: &mut Session, query: Query) {
-    if session.is_usable() {
+    if !session.is_broken() {
         session.read(query, client.some_route()).await;
     }
 }

@@ -134,6 +134,10 @@ impl Session {
         })
     }
 
+    pub fn is_broken(&self) -> bool {
+        self.broken
+    }
+
     pub fn is_usable(&self) -> bool {
         let is_member = || self.load.targets().iter().any(|target| target.node == self.node);
         !self.broken && (self.bypasses() || is_member())
