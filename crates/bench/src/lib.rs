@@ -2,12 +2,14 @@
 //!
 //! This crate is only a client. It knows nothing of Tributary but its command line, its SQL and its
 //! metrics, and it treats the rivals the same way. docs/quillhouse.md explains the method.
+//! `apps` runs other applications, which are only data, on the same servers.
 //!
 //! ```text
 //! data, keys, job  <-  model  <-  import, engine, verify  <-  command
 //!                      client <-'                  servers <-'
 //! ```
 
+mod apps;
 mod client;
 mod command;
 mod data;

@@ -199,7 +199,7 @@ pub(super) async fn query_by_key(
 }
 
 /// A column's bytes, which must not be null. Decoding no further keeps the generator cheap.
-pub(super) struct Raw<'a>(pub &'a [u8]);
+pub struct Raw<'a>(pub &'a [u8]);
 
 impl<'a> FromSql<'a> for Raw<'a> {
     fn from_sql(_: &Type, raw: &'a [u8]) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {

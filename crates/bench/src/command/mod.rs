@@ -3,6 +3,7 @@
 //! Versions are compared by running the same command on each, so flags are added and never changed.
 //! Progress goes to standard error, and results to standard output, ending in a one-line summary.
 
+mod apps;
 mod demo;
 mod hits;
 mod quillhouse;
@@ -39,6 +40,8 @@ enum Other {
     Load(setup::Setup),
     /// Run at one rate after another, in step with other machines, and record each second
     Ramp(ramp::Options),
+    /// Measure a shop, an issue tracker and a chat, as ORMs write them, against PostgreSQL
+    Apps(apps::Options),
     /// Measure pure hits on one node, against Redis GET
     Hits(hits::Options),
     /// Measure idling, COPY, single-row writes and votes
@@ -73,6 +76,7 @@ impl Bench {
                 None => self.quillhouse.run().await,
                 Some(Other::Load(setup)) => setup.only_load().await,
                 Some(Other::Ramp(ramp)) => ramp.run().await,
+                Some(Other::Apps(apps)) => apps.run().await,
                 Some(Other::Hits(hits)) => hits.run().await,
                 Some(Other::Writes(writes)) => writes.run().await,
                 Some(Other::Scenario(scenario)) => scenario.run().await,

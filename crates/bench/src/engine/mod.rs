@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 pub use self::mix::{Mix, Reads};
 pub use self::sample::{Latencies, Sample};
+pub use self::timer::Timer;
 use crate::client::{PATIENCE, Target};
 use crate::machine::{Cpus, own_cpu_time, spawn_local_thread};
 use crate::model::Model;

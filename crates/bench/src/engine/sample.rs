@@ -32,6 +32,10 @@ impl Latencies {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
 
+    pub fn mean_millis(&self) -> f64 {
+        self.0.mean() / 1000.0
+    }
+
     pub fn add(&mut self, other: &Latencies) {
         self.0.add(&other.0).expect("all histograms have the same bounds");
     }

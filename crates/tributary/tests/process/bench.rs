@@ -36,6 +36,21 @@ fn the_model_agrees_with_postgresql_and_with_tributary_on_every_key() {
 }
 
 #[test]
+fn every_app_gets_the_answers_that_postgresql_gives() {
+    let ports = Ports::claim();
+    let flags = "--scale 0.01 --seed 1 --connections 12 --generator-cores 2 --replay 300 \
+        --samples 3 --warmup 0 --duration 1 --rate 300 --json";
+    let report = report(&mut tributary(&format!("bench apps --base-port {} {flags}", ports.base)));
+    let apps = report.as_array().unwrap();
+    assert_eq!(apps.len(), 3);
+    for app in apps {
+        assert_eq!(app["wrong"], serde_json::json!([]));
+        assert!(app["compared"].as_u64() > Some(300));
+        assert!(app["tributary"]["checked"].as_u64() > Some(0));
+    }
+}
+
+#[test]
 fn answers_are_right_when_they_come_from_the_disk() {
     let (ports, dir) = (Ports::claim(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     let flags = format!("--base-port {} --dir {} {SMALL}", ports.base, dir.path().display());
