@@ -225,6 +225,13 @@ impl<'a> Binder<'a> {
         Ok(self.within(Scope::default(), Clause::scalar("DEFAULT expressions"), bind)?.0)
     }
 
+    /// A default before it is converted for its column, with its own type.
+    pub(crate) fn unfitted_default(mut self, node: &Node) -> SqlResult<(Expr, Type)> {
+        let clause = Clause::scalar("DEFAULT expressions");
+        let (value, _) = self.within(Scope::default(), clause, |binder| binder.expr(node))?;
+        Ok((value.expr, value.ty))
+    }
+
     pub(crate) fn check(&mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
         let bind = |binder: &mut Self| binder.boolean(node, "CHECK");
         let scope = Scope::of_table(table, &table.name);

@@ -233,14 +233,7 @@ impl Editor {
                 old.name
             );
         }
-        // The default was fitted to the old type.
-        let default = match new.default.clone() {
-            Some(Expr::Cast { input, from, explicit: false, .. }) => {
-                let coercion = if modifier < 0 { Coercion::Explicit } else { Coercion::Assignment };
-                Some(resolve::cast(*input, from, ty, modifier, coercion)?)
-            }
-            other => other,
-        };
+        let default = self.refitted_default(id, index, &new)?;
         self.revise(id).columns[index] = Column { default, ..new };
         for unique in &table.uniques {
             let claims = self
@@ -253,6 +246,29 @@ impl Editor {
                 .for_each(|(copy, _)| (copy.ty, copy.modifier) = (ty, modifier));
         }
         self.rebind_checks(id, index)
+    }
+
+    /// The default as it was written, fitted to the `new` type. The stored one is already rounded
+    /// to the old type, and PostgreSQL's is not.
+    fn refitted_default(&self, id: TableId, index: usize, new: &Column) -> SqlResult<Option<Expr>> {
+        let old = &self.table(id).columns[index];
+        let Some(stored) = old.default.clone() else { return Ok(None) };
+        let fit =
+            |expr, from| resolve::cast(expr, from, new.ty, new.modifier, Coercion::Assignment);
+        let text = self.catalog.texts.defaults.get(&(id, index));
+        // A text keeps the names that sequences and labels had when it was written.
+        let rebound = text.filter(|_| !stored.is_volatile()).and_then(|text| {
+            let node = crate::spelling::read_expression(&text.sql).ok()?;
+            Binder::new(&self.catalog).unfitted_default(&node).ok()
+        });
+        let fitted = match (rebound, stored) {
+            // A quoted literal was read as the type that the column had at first.
+            (Some((_, Type::Unknown)), stored) if old.modifier < 0 => fit(stored, old.ty)?,
+            (Some((expr, from)), _) => fit(expr, from)?,
+            (None, Expr::Cast { input, from, explicit: false, .. }) => fit(*input, from)?,
+            (None, stored) => fit(stored, old.ty)?,
+        };
+        Ok(Some(fitted.fold()))
     }
 
     /// A check means what its text does for the column's new type: `x + 1` may now be a `bigint`.

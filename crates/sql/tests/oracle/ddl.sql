@@ -138,3 +138,9 @@ SELECT * FROM ticket
 DROP SEQUENCE tickets
 DROP SEQUENCE tickets CASCADE
 SELECT * FROM ticket
+CREATE TABLE fitted (a real DEFAULT 0.1, b real DEFAULT '0.1', c real DEFAULT 0.1::real, d numeric(5,1) DEFAULT 1, e numeric(5,1) DEFAULT '1.25', f numeric(5,1) DEFAULT 1.25::numeric(5,1), g timestamp(0) DEFAULT '2020-01-01 00:00:00.678', h varchar(2) DEFAULT 'ab   ', i jsonb DEFAULT '{"b":1,"a":2}', j smallint DEFAULT 2.5, k real DEFAULT 1.0 / 3, l real DEFAULT NULL, m serial)
+INSERT INTO fitted DEFAULT VALUES RETURNING *
+ALTER TABLE fitted ALTER a TYPE float8, ALTER b TYPE float8, ALTER c TYPE float8, ALTER d TYPE numeric, ALTER e TYPE numeric, ALTER f TYPE numeric, ALTER g TYPE timestamp(2), ALTER h TYPE varchar(4), ALTER i TYPE text, ALTER j TYPE int, ALTER k TYPE float8, ALTER l TYPE float8, ALTER m TYPE bigint
+INSERT INTO fitted DEFAULT VALUES RETURNING *
+ALTER TABLE fitted ALTER a TYPE float8, ALTER b TYPE float8, ALTER g TYPE timestamp, ALTER h TYPE text, ALTER i TYPE varchar
+INSERT INTO fitted DEFAULT VALUES RETURNING *
