@@ -28,14 +28,34 @@ of slots, and no difference between shared and exclusive locks: a false conflict
 evaluation. The price is that "update a hot row, then read something else" now takes turns on that
 row, where it used to commute.
 
-**What is left.** A row that plain writes change and change back looks untouched. Closing that needs
-the versions above.
+**What is left.** Under `READ COMMITTED`, a row that plain writes change and change back looks untouched.
 
 ## `REPEATABLE READ`
 
 It used to check the rows that it read, and let `n = n + 1` apply to the newest `n`. That is attractive,
 and loses the update in "copy the row to an archive, delete it". Every write at this level is now a
 compare-and-swap of the whole row, which the draft has in hand, so it costs no extra op.
+
+## A row that is changed and changed back
+
+Guards compare values, so they miss this. We had listed it as a harmless difference. It is harmless only
+where *all* reads are checked: a `SERIALIZABLE` transaction whose reads and searches all hold at its commit
+could have run alone at that moment, whatever happened in between.
+
+`REPEATABLE READ` does not check its searches, and there it was a real anomaly. PostgreSQL's manual advises
+a dummy `UPDATE` of a parent row to make two such transactions conflict. Here both counted the seats, both
+"updated" the event, and both committed. Snapshot isolation forbids two overlapping writers of one row.
+
+**Options** (reasoned).
+
+- *Check the searches too.* That is `SERIALIZABLE`, with its scans of whole tables.
+- *Stamps,* as above. Lone statements write none, and "set the flag that is already set, and add a row" is one.
+- *A version in each row, or the rows' hashes in the change log.* Exact, but a new format on disk, and bytes
+  for every update.
+- *The leader remembers.* Chosen (`shard/src/service/rewrites.rs`). All of a shard's writes pass its leader, which
+  keeps the hashes of the last 28,000 to 56,000 rows that were updated or deleted. It judges an op as it proposes it,
+  and the verdict goes into the log, so the replicas agree without that memory. An insert pays nothing, and an update
+  a hash and three map operations. A new leader knows nothing, so transactions that were open then get `40001`.
 
 ## The check
 

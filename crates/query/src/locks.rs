@@ -14,12 +14,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, TableId, Upsert};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb};
 use tributary_value::{Expr, SqlResult, Value, key};
 
+use crate::engine::serialization_failure;
 use crate::exec::fetch;
 use crate::tables::{Tables, table_of};
+use crate::write::Draft;
 
 const SLOTS: u32 = 1 << 14;
 
@@ -139,4 +142,32 @@ impl Locks {
         };
         Ok(slots.into_iter().map(write).collect())
     }
+}
+
+/// For `REPEATABLE READ`: makes `draft` fail if anyone has written one of the rows that it changes
+/// or locks since `snapshot`, even to what it was. Comparing values is not enough there, because
+/// the transaction's searches are not checked, and so may have missed what that writer added.
+pub(crate) fn forbid_rewrites(
+    draft: &mut Draft,
+    snapshot: Epoch,
+    (cluster, catalog): (&Cluster, &Catalog),
+) -> SqlResult<()> {
+    let membership = cluster.membership();
+    let unwritten = |key: &[Value]| {
+        let shard = membership.shard_of(key.first().map_or(0, key::shard_hash));
+        let moment = cluster.moment(shard, snapshot).map_err(|_| serialization_failure())?;
+        SqlResult::Ok(Some(Expect::Unwritten { shard, position: moment.position, epoch: snapshot }))
+    };
+    for Op { verb, expect, .. } in &mut draft.ops {
+        if let Verb::Swap { key, old: Some(_), .. } = verb {
+            *expect = unwritten(key)?;
+        }
+    }
+    let Locks { rows, guards, .. } = &mut draft.locks;
+    for (table, key, _) in rows.iter().filter(|(.., cause)| *cause == Cause::Selected) {
+        let (table, key) = (table_of(catalog, *table)?, key::decode(key)?);
+        let expect = unwritten(&key)?;
+        guards.push(Op { expect, ..Op::new(table, Verb::Read { key, filter: None }) });
+    }
+    Ok(())
 }

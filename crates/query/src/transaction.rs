@@ -6,7 +6,7 @@
 //! the client as `40001` only if an answer then differs.
 //!
 //! Each level adds guards of its own. `READ COMMITTED` has those of [`Locks`]. `REPEATABLE READ`
-//! writes only rows that are as they were at its snapshot. `SERIALIZABLE` checks all that it read.
+//! writes only rows that nobody has written since its snapshot. `SERIALIZABLE` checks all that it read.
 
 mod hold;
 
@@ -23,7 +23,7 @@ use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::Hold;
 use crate::engine::{Attempts, failed_op, is_outdated, serialization_failure};
 use crate::exec::timed_out;
-use crate::locks::Locks;
+use crate::locks::{Locks, forbid_rewrites};
 use crate::scalar::row_size;
 use crate::tables::{
     Evidence, Frozen, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
@@ -61,7 +61,10 @@ const MAX_KEPT_QUERY_BYTES: usize = 1 << 20;
 pub struct Transaction {
     engine: Engine,
     isolation: Isolation,
+    /// For good, so that it has a snapshot and nothing that it reads from now on needs a guard.
     read_only: bool,
+    /// Only until the innermost savepoint ends. It may write after that, so it reads as before.
+    writes_suspended: bool,
     started: Value,
     /// Whether a statement has run.
     queried: bool,
@@ -122,6 +125,7 @@ impl Step {
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint {
     steps: usize,
+    writes_suspended: bool,
 }
 
 impl Engine {
@@ -131,6 +135,7 @@ impl Engine {
             engine: self.clone(),
             isolation,
             read_only,
+            writes_suspended: false,
             started: clock(self.host()),
             queried: false,
             snapshot: None,
@@ -165,6 +170,25 @@ impl Transaction {
             return late("transaction read-write mode must be set before any query");
         }
         (self.isolation, self.read_only) = (isolation, read_only);
+        Ok(())
+    }
+
+    /// `SET TRANSACTION` under a savepoint, whose end also ends a `READ ONLY`.
+    pub fn set_nested_mode(
+        &mut self,
+        isolation: Option<Isolation>,
+        read_only: Option<bool>,
+    ) -> SqlResult<()> {
+        let refuse = |message| Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        if isolation.is_some_and(|new| new != self.isolation) {
+            return refuse(
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction",
+            );
+        }
+        if read_only == Some(false) && (self.read_only || self.writes_suspended) {
+            return refuse("cannot set transaction read-write mode inside a read-only transaction");
+        }
+        self.writes_suspended |= read_only == Some(true);
         Ok(())
     }
 
@@ -230,7 +254,7 @@ impl Transaction {
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {
-        if !self.read_only {
+        if !self.read_only && !self.writes_suspended {
             return Ok(());
         }
         let message = format!("cannot execute {command} in a read-only transaction");
@@ -321,6 +345,7 @@ impl Transaction {
         draft.locks.take_pinned(locked.guards().unwrap_or_default());
         self.locked.absorb(locked);
         let rows = rows?;
+        self.forbid_rewrites(&mut draft, epoch, context.catalog)?;
         if reach == Reach::OtherRows {
             self.rely_on_locks(epoch, context).await?;
         }
@@ -424,7 +449,17 @@ impl Transaction {
         write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
         let mut draft = draft?;
         self.settle(&mut draft);
+        self.forbid_rewrites(&mut draft, epoch, context.catalog)?;
         self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)
+    }
+
+    fn forbid_rewrites(&self, draft: &mut Draft, epoch: Epoch, catalog: &Catalog) -> SqlResult<()> {
+        match self.isolation {
+            Isolation::RepeatableRead => {
+                forbid_rewrites(draft, epoch, (self.engine.cluster(), catalog))
+            }
+            Isolation::ReadCommitted | Isolation::Serializable => Ok(()),
+        }
     }
 
     fn push(&mut self, statement: Option<Repeatable>, draft: Draft) -> SqlResult<&Affected> {
@@ -440,11 +475,17 @@ impl Transaction {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { steps: self.steps.len() }
+        Savepoint { steps: self.steps.len(), writes_suspended: self.writes_suspended }
+    }
+
+    /// Ends `savepoint` and any later ones, and keeps their writes.
+    pub fn release(&mut self, savepoint: Savepoint) {
+        self.writes_suspended = savepoint.writes_suspended;
     }
 
     /// Forgets the writes since `savepoint`, and with them any later savepoints.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.release(savepoint);
         if savepoint.steps >= self.steps.len() {
             return;
         }

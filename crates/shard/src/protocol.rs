@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_epoch::{ClusterTime, Epoch, Position, Span, Split, Transaction, Unresolved};
+use tributary_epoch::{
+    ClusterTime, Epoch, Position, ShardId, Span, Split, Transaction, Unresolved,
+};
 pub use tributary_schema::KeyChanges;
 use tributary_schema::{
     Blob, Catalog, Definition, Delta, KeyHash, SourceId, Table, TableId, Upsert, Window,
@@ -80,6 +82,15 @@ pub enum Expect {
     Count(u64),
     /// What [`Reply::rows`] would be, in key order.
     Rows(Vec<Row>),
+    /// For a swap or a read of one row: nobody has updated or deleted it since `epoch`, which is at
+    /// `position` in the log of `shard`, not even to what it was. The shard's leader decides that.
+    Unwritten {
+        shard: ShardId,
+        position: Position,
+        epoch: Epoch,
+    },
+    /// What the leader logs in place of an `Unwritten` that does not hold.
+    Never,
 }
 
 impl Op {

@@ -202,11 +202,7 @@ impl Session {
                 "ROLLBACK"
             }
             Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
-            Control::Release(name) => {
-                let block = explicit(&mut self.block, "RELEASE SAVEPOINT")?;
-                block.savepoints.truncate(block.find(name)?);
-                "RELEASE"
-            }
+            Control::Release(name) => self.release(name).map(|()| "RELEASE")?,
             Control::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
         }))
     }
@@ -221,13 +217,11 @@ impl Session {
 
     pub(super) fn set_modes(&mut self, modes: &Modes) -> SqlResult<()> {
         let isolation = modes.isolation.as_deref().and_then(Isolation::from_name);
-        let current = self.locals.settings.isolation();
-        // Rolling back would restore the setting, and not the level.
-        if isolation.is_some_and(|new| new != current) && !self.open_block().savepoints.is_empty() {
-            let message = "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        let Block { transaction, savepoints, .. } = self.open_block();
+        match savepoints.is_empty() {
+            true => transaction.set_mode(isolation, modes.read_only)?,
+            false => transaction.set_nested_mode(isolation, modes.read_only)?,
         }
-        self.open_block().transaction.set_mode(isolation, modes.read_only)?;
         self.record_modes(modes, [settings::ISOLATION, settings::READ_ONLY], true)
     }
 
@@ -266,6 +260,16 @@ impl Session {
         let settings = self.locals.settings.overrides();
         let steps = block.migration.as_ref().map_or(0, |migration| migration.savepoint());
         block.savepoints.push((name.into(), (block.transaction.savepoint(), steps), settings));
+        Ok(())
+    }
+
+    fn release(&mut self, name: &str) -> SqlResult<()> {
+        let block = explicit(&mut self.block, "RELEASE SAVEPOINT")?;
+        let position = block.find(name)?;
+        let (_, (savepoint, _), settings) = &block.savepoints[position];
+        block.transaction.release(*savepoint);
+        self.locals.settings.restore_read_only(settings);
+        block.savepoints.truncate(position);
         Ok(())
     }
 

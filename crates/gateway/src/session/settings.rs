@@ -233,6 +233,8 @@ pub struct Overrides {
     session: Arc<Layer>,
     /// Until the transaction ends.
     local: Arc<Layer>,
+    /// What these made of `transaction_read_only`.
+    read_only: bool,
 }
 
 pub struct Settings {
@@ -252,7 +254,6 @@ pub struct Settings {
     /// Outside a transaction, and in one.
     idle_timeouts: [Option<Duration>; 2],
     waits_until_visible: bool,
-    read_only: bool,
     isolation: Isolation,
     zone: Option<Zone>,
 }
@@ -271,7 +272,6 @@ impl Default for Settings {
             timeout: NO_TIMEOUT,
             idle_timeouts: [None; 2],
             waits_until_visible: true,
-            read_only: false,
             isolation: Isolation::default(),
             zone: None,
         };
@@ -327,7 +327,7 @@ impl Settings {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.read_only
+        self.overrides.read_only
     }
 
     /// `None` for UTC.
@@ -344,7 +344,7 @@ impl Settings {
         let default = definition(name).map_or("", |definition| definition.default);
         let value = value.or(self.startup.get(name).map(|it| &**it)).unwrap_or(default);
         let value = normalize(name, value)?;
-        let Overrides { session, local: locals } = &mut self.overrides;
+        let Overrides { session, local: locals, .. } = &mut self.overrides;
         if session.len() + locals.len() > MAX_OVERRIDES
             || name.len() + value.len() > MAX_SETTING_BYTES
         {
@@ -373,6 +373,14 @@ impl Settings {
         self.refresh();
     }
 
+    /// Alone among the settings, `READ ONLY` ends even with a savepoint that is released.
+    pub fn restore_read_only(&mut self, before: &Overrides) {
+        if self.overrides.read_only && !before.read_only {
+            Arc::make_mut(&mut self.overrides.local).insert(READ_ONLY.into(), "off".into());
+            self.refresh();
+        }
+    }
+
     pub fn end_transaction(&mut self) {
         if !self.overrides.local.is_empty() {
             self.overrides.local = Arc::default();
@@ -386,7 +394,7 @@ impl Settings {
             .map(|it| self.limit(it));
         // Even `off` waits for a majority: no setting may lose an acknowledged write.
         self.waits_until_visible = !matches!(self.get("synchronous_commit"), Some("local" | "off"));
-        self.read_only = self.get(READ_ONLY) == Some("on");
+        self.overrides.read_only = self.get(READ_ONLY) == Some("on");
         self.isolation = self.get(ISOLATION).and_then(Isolation::from_name).unwrap_or_default();
         let zone = self.get("timezone").filter(|name| *name != "UTC");
         if zone != self.zone.as_ref().map(Zone::name) {
@@ -419,7 +427,7 @@ impl Environment for Settings {
 
     fn check_may_move_sequences(&self) -> SqlResult<()> {
         self.login.as_ref().map_or(Ok(()), |login| login.require(Access::ReadWrite))?;
-        if self.read_only {
+        if self.overrides.read_only {
             let message = "cannot move a sequence in a read-only transaction";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }

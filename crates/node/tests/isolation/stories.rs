@@ -125,6 +125,37 @@ async fn repeatable_read_never_writes_a_row_that_has_changed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeatable_read_notices_a_row_that_was_written_and_is_as_it_was() {
+    let ours = [
+        "UPDATE accounts SET balance = balance WHERE id = 1",
+        "DELETE FROM accounts WHERE id = 1",
+        "SELECT FROM accounts WHERE id = 1 FOR UPDATE",
+    ];
+    // Some of these are on one shard, and some on several.
+    let theirs = [
+        "UPDATE accounts SET balance = 100 WHERE id = 1",
+        "UPDATE accounts SET balance = balance",
+        "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 100",
+        "UPDATE accounts SET balance = 0 WHERE id = 1\nb UPDATE accounts SET balance = 100 WHERE id = 1",
+        "DELETE FROM accounts WHERE id = 1\nb INSERT INTO accounts VALUES (1, 100)",
+    ];
+    for (ours, theirs) in ours.iter().flat_map(|ours| theirs.map(|theirs| (ours, theirs))) {
+        let seat = "INSERT INTO entries VALUES (1, 2); COMMIT";
+        tell(&format!(
+            "a BEGIN ISOLATION LEVEL REPEATABLE READ
+             a SELECT count(*) FROM entries WHERE account = 1 => 0
+             b INSERT INTO entries VALUES (1, 1); {theirs}
+             a {ours}; {seat} => 40001
+             a ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; {ours}
+             b UPDATE accounts SET balance = 0 WHERE id = 2; INSERT INTO entries VALUES (1, 3)
+             b UPDATE accounts SET balance = 0 WHERE id = 1 AND balance < 0
+             a {seat}"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pipeline_is_one_transaction_from_its_first_read() {
     for level in &Level::ALL[1..] {
         tell(&format!(
@@ -149,6 +180,34 @@ async fn the_level_cannot_change_once_it_could_have_mattered() {
           a ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT p
           a SET TRANSACTION ISOLATION LEVEL READ COMMITTED => 25001
           a ROLLBACK; SELECT 1; COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE => 1",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_only_ends_with_the_savepoint_under_which_it_was_set() {
+    for end in ["ROLLBACK TO p", "RELEASE p"] {
+        tell(&format!(
+            "a BEGIN; SAVEPOINT p; SET TRANSACTION READ ONLY; SAVEPOINT q
+             a SET TRANSACTION READ WRITE => 25001
+             a ROLLBACK TO q; DELETE FROM accounts => 25006
+             a ROLLBACK TO q; SELECT balance FROM accounts WHERE id = 2 => 100
+             b UPDATE accounts SET balance = 7 WHERE id = 2
+             a {end}; SHOW transaction_read_only => off
+             a DELETE FROM accounts WHERE id = 1; SELECT balance FROM accounts => 7
+             a COMMIT; BEGIN READ ONLY; SAVEPOINT p; {end}; DELETE FROM accounts => 25006"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_read_while_read_only_is_checked_if_a_write_follows() {
+    tell(
+        "a BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT p; SET TRANSACTION READ ONLY
+          a SELECT balance FROM accounts WHERE id = 2; ROLLBACK TO p => 100
+          b UPDATE accounts SET balance = 0 WHERE id = 2
+          a UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT => 40001",
     )
     .await;
 }

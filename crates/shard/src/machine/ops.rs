@@ -142,7 +142,8 @@ impl Run<'_, '_> {
     fn finish(mut self) -> Step<Reply> {
         self.dispatch()?;
         let expected = match &self.op.expect {
-            None => true,
+            None | Some(Expect::Unwritten { .. }) => true,
+            Some(Expect::Never) => false,
             Some(Expect::Count(count)) => *count == self.reply.count,
             Some(Expect::Rows(rows)) => *rows == self.reply.rows,
         };

@@ -24,6 +24,7 @@ use tributary_schema::{Catalog, Delta};
 use super::ingest::Ingester;
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
+use super::rewrites::Rewrites;
 use super::{Context, Task};
 use crate::messages::{Ballot, Declined, Results};
 use crate::{Applied, Command, ReadFailure};
@@ -61,6 +62,7 @@ pub(super) struct Leader<'a> {
     reporter: Reporter,
     proposals: VecDeque<(Proposal<Applied>, Purpose)>,
     queue: Queue,
+    rewrites: Rewrites,
     /// The prepares whose outcomes are proposed, and not yet known to be applied.
     resolving: BTreeSet<Position>,
     /// The newest catalog that is logged or proposed.
@@ -92,6 +94,7 @@ impl<'a> Leader<'a> {
             reporter: context.cluster.reporter(context.shard.id),
             proposals: VecDeque::new(),
             queue: Queue::default(),
+            rewrites: Rewrites::new(context.shard.id, context.reader.status().visible),
             resolving: BTreeSet::new(),
             catalog: context.reader.status().catalog.clone(),
             doubts_catalog: false,
@@ -174,7 +177,7 @@ impl<'a> Leader<'a> {
     }
 
     fn propose_job(&mut self, job: Job) {
-        let job = match job {
+        let mut job = match job {
             Job::Vote(mut candidate) if self.is_doomed(&candidate) || self.is_draining() => {
                 candidate.give_up();
                 Job::Vote(candidate)
@@ -187,7 +190,8 @@ impl<'a> Leader<'a> {
             }
             write => write,
         };
-        let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &job;
+        let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &mut job;
+        self.rewrites.propose(command, &self.catalog);
         let proposal = self.context.group.propose_in_term(self.term, command);
         self.proposals.push_back((proposal, Purpose::Job(job)));
     }
@@ -228,6 +232,7 @@ impl<'a> Leader<'a> {
         let again = match (reply, job) {
             (Ok(Applied::Written { position, mut results }), Job::Write(write)) => {
                 let results = results.pop().expect("the command held one request");
+                self.rewrites.replied(position, &results);
                 self.queue.written(write, Results { position, results }, held)
             }
             (Ok(Applied::Voted { position, result }), Job::Vote(candidate)) => {
@@ -236,6 +241,11 @@ impl<'a> Leader<'a> {
             (Ok(other), _) => unreachable!("{other:?} does not answer its command"),
             (Err(error), job) => {
                 self.queue.withdraw(&job);
+                match (&job, &error) {
+                    (Job::Write(_), ProposeError::OutcomeUnknown) => self.rewrites.lost(),
+                    (Job::Write(_), _) => self.rewrites.replied(Position(0), &[]),
+                    (Job::Vote(_), _) => {}
+                }
                 match error {
                     ProposeError::NotLeader { hint } => job.decline(Declined::NotLeader(hint)),
                     ProposeError::Busy => job.decline(Declined::Busy),
@@ -257,6 +267,7 @@ impl<'a> Leader<'a> {
         if outcomes.is_empty() {
             return;
         }
+        outcomes.iter().for_each(|outcome| self.rewrites.resolve(outcome));
         let prepares: Vec<_> = outcomes.iter().map(|outcome| outcome.prepare).collect();
         let released = self.queue.release(|holder| prepares.contains(&holder));
         self.propose(&Command::Resolve(outcomes), Purpose::Resolve(prepares));
@@ -290,6 +301,7 @@ impl<'a> Leader<'a> {
         if Instant::now() >= self.next_trim {
             self.next_trim = Instant::now() + TRIM_INTERVAL;
             self.trim();
+            self.rewrites.prune(self.context.cluster.now(), &self.context.reader.status());
             self.weigh();
         }
     }

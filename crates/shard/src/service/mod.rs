@@ -9,6 +9,7 @@ mod leader;
 mod queue;
 mod reads;
 mod renew;
+mod rewrites;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

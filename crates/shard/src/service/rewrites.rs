@@ -1,0 +1,240 @@
+//! Which rows have been updated or deleted lately, and when: what decides [`Expect::Unwritten`].
+//!
+//! Rows have no versions, so the store cannot tell that one was changed and changed back. But every
+//! write passes its shard's leader, which remembers this much in memory. It judges each op as it
+//! proposes it, and logs one that fails with an expectation that cannot hold. So the replicas need
+//! no such memory to agree, and a repeated request is still answered as it was the first time.
+//!
+//! Invariant: an op passes only if no write that its snapshot lacks, and that is earlier in the log,
+//! has rewritten its row. Whatever is unknown or forgotten counts as such a write.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tributary_epoch::{
+    ClusterTime, Epoch, Outcome, Position, ShardId, Transaction, TransactionId, Unresolved,
+};
+use tributary_schema::{Catalog, TableId};
+use tributary_value::{Value, key};
+
+use crate::{Command, Expect, OnDuplicate, Op, Status, Verb, WriteResult};
+
+/// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
+/// updates, which is as long as a snapshot can be read there anyway.
+const GENERATION: usize = 28_000;
+
+/// The rows of a table whose keys start with some values, by the hash of those.
+type RowRange = (TableId, u64);
+
+/// A plain write shows from a position on, and one that spans shards from an epoch on.
+#[derive(Clone, Copy, Default)]
+struct ShownFrom {
+    position: Position,
+    epoch: Epoch,
+}
+
+impl ShownFrom {
+    fn raise(&mut self, other: ShownFrom) {
+        self.position = self.position.max(other.position);
+        self.epoch = self.epoch.max(other.epoch);
+    }
+}
+
+/// An op of a request that is proposed, by its place among the request's writes and their ops.
+struct ProposedOp {
+    write: usize,
+    op: usize,
+    rows: RowRange,
+    is_truncation: bool,
+}
+
+pub(super) struct Rewrites {
+    shard: ShardId,
+    young: FxHashMap<RowRange, ShownFrom>,
+    old: FxHashMap<RowRange, ShownFrom>,
+    /// The last rewrite of each table that is in neither.
+    forgotten: FxHashMap<TableId, ShownFrom>,
+    /// The last write whose rows this leader never knew.
+    unknown: ShownFrom,
+    /// For each request whose reply is awaited, oldest first, and how often they name each range.
+    proposed: VecDeque<Vec<ProposedOp>>,
+    in_flight: FxHashMap<RowRange, usize>,
+    /// With their deadlines. Until one is resolved, its locks keep other ops from its rows, and
+    /// those are judged again when they are proposed again.
+    prepared: BTreeMap<TransactionId, (ClusterTime, Vec<RowRange>)>,
+}
+
+fn range<'a>(table: TableId, prefix: impl IntoIterator<Item = &'a Value>) -> RowRange {
+    (table, FxBuildHasher.hash_one(key::encode(prefix)))
+}
+
+/// The rows that `op` may update or delete.
+fn rewritten_by(op: &Op, catalog: &Catalog) -> Option<RowRange> {
+    match &op.verb {
+        Verb::Insert { row, on_duplicate: OnDuplicate::Update(_) } => {
+            let columns = &catalog.tables.get(&op.table)?.key;
+            Some(range(op.table, columns.iter().filter_map(|&column| row.get(column))))
+        }
+        Verb::Insert { .. } | Verb::Read { .. } => None,
+        Verb::Update { key, .. }
+        | Verb::Delete { key, .. }
+        | Verb::Swap { key, .. }
+        | Verb::Put { key, .. } => Some(range(op.table, key)),
+    }
+}
+
+impl Rewrites {
+    /// For a leader that has applied all that earlier ones wrote, which shows from `visible` on.
+    pub fn new(shard: ShardId, visible: Position) -> Self {
+        let unknown = ShownFrom { position: visible, epoch: Epoch(0) };
+        let (young, old, forgotten, proposed, in_flight, prepared) = Default::default();
+        Self { shard, young, old, forgotten, unknown, proposed, in_flight, prepared }
+    }
+
+    /// Judges the ops of a command that is about to be proposed, and notes what they rewrite. Each
+    /// [`Command::Write`] must be followed by [`Rewrites::replied`], in the same order.
+    pub fn propose(&mut self, command: &mut Command, catalog: &Catalog) {
+        match command {
+            Command::Write(requests) => {
+                let mut proposed = Vec::new();
+                for (write, ops) in requests.iter_mut().flat_map(|it| &mut it.writes).enumerate() {
+                    if !self.judge(ops) {
+                        continue;
+                    }
+                    for (at, op) in ops.iter().enumerate() {
+                        let Some(rows) = rewritten_by(op, catalog) else { continue };
+                        *self.in_flight.entry(rows).or_default() += 1;
+                        let is_truncation = op.is_truncation();
+                        proposed.push(ProposedOp { write, op: at, rows, is_truncation });
+                    }
+                }
+                self.proposed.push_back(proposed);
+            }
+            Command::Prepare(prepare) => {
+                self.judge(&mut prepare.ops);
+                let Transaction { id, deadline, .. } = prepare.transaction;
+                let rows = prepare.ops.iter().filter_map(|op| rewritten_by(op, catalog));
+                self.prepared.entry(id).or_insert_with(|| (deadline, rows.collect()));
+            }
+            _ => {}
+        }
+    }
+
+    /// The oldest request has these results, which show from `position` on. One that was never
+    /// logged has none.
+    pub fn replied(&mut self, position: Position, results: &[WriteResult]) {
+        for ProposedOp { write, op, rows, is_truncation } in self.take_oldest() {
+            let count = self.in_flight.get_mut(&rows).expect("it was counted when proposed");
+            *count -= 1;
+            if *count == 0 {
+                self.in_flight.remove(&rows);
+            }
+            if let Some(Ok(replies)) = results.get(write)
+                && (is_truncation || replies.get(op).is_none_or(|reply| reply.count > 0))
+            {
+                self.note(rows, ShownFrom { position, epoch: Epoch(0) });
+            }
+        }
+    }
+
+    /// The oldest request may or may not be applied, so its rows stay in flight for this term.
+    pub fn lost(&mut self) {
+        self.take_oldest();
+    }
+
+    /// Before an outcome is proposed.
+    pub fn resolve(&mut self, unresolved: &Unresolved) {
+        let prepared = self.prepared.remove(&unresolved.transaction);
+        let Outcome::Committed(epoch) = unresolved.outcome else { return };
+        let shown = ShownFrom { position: Position(0), epoch };
+        match prepared {
+            Some((_, ranges)) => ranges.into_iter().for_each(|rows| self.note(rows, shown)),
+            None => self.unknown.raise(shown),
+        }
+    }
+
+    /// Forgets the prepares that never took their locks.
+    pub fn prune(&mut self, now: ClusterTime, status: &Status) {
+        let is_pending = |id| status.pending.values().any(|it| it.transaction.id == id);
+        self.prepared.retain(|id, (deadline, _)| *deadline >= now || is_pending(*id));
+    }
+
+    fn take_oldest(&mut self) -> Vec<ProposedOp> {
+        self.proposed.pop_front().expect("a reply follows a proposal")
+    }
+
+    /// Makes the first op fail whose row has been rewritten since its snapshot. `true` if none has.
+    fn judge(&self, ops: &mut [Op]) -> bool {
+        let outdated = ops.iter_mut().find(|op| self.is_outdated(op));
+        outdated.map(|op| op.expect = Some(Expect::Never)).is_none()
+    }
+
+    fn is_outdated(&self, op: &Op) -> bool {
+        let Some(Expect::Unwritten { shard, position, epoch }) = op.expect else {
+            return op.expect == Some(Expect::Never);
+        };
+        let (Verb::Swap { key, .. } | Verb::Read { key, .. }) = &op.verb else { return true };
+        let is_later = |shown: &ShownFrom| shown.position > position || shown.epoch > epoch;
+        let is_rewritten = |rows| {
+            self.in_flight.contains_key(&rows)
+                || [&self.young, &self.old].iter().any(|it| it.get(&rows).is_some_and(is_later))
+        };
+        shard != self.shard
+            || is_later(&self.unknown)
+            || self.forgotten.get(&op.table).is_some_and(is_later)
+            || (0..=key.len()).any(|length| is_rewritten(range(op.table, &key[..length])))
+    }
+
+    fn note(&mut self, rows: RowRange, shown: ShownFrom) {
+        if self.young.len() == GENERATION {
+            for ((table, _), shown) in self.old.drain() {
+                self.forgotten.entry(table).or_default().raise(shown);
+            }
+            std::mem::swap(&mut self.young, &mut self.old);
+        }
+        self.young.entry(rows).or_default().raise(shown);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn guard(table: u32, key: i64, position: u64) -> Op {
+        let (shard, position, epoch) = (ShardId(1), Position(position), Epoch(1));
+        Op {
+            table: TableId(table),
+            revision: 0,
+            verb: Verb::Read { key: vec![Value::Int(key)], filter: None },
+            returning: false,
+            expect: Some(Expect::Unwritten { shard, position, epoch }),
+            loading: false,
+        }
+    }
+
+    #[test]
+    fn what_is_forgotten_or_was_never_known_counts_as_rewritten() {
+        let mut rewrites = Rewrites::new(ShardId(1), Position(5));
+        assert!(rewrites.is_outdated(&guard(1, -1, 4)));
+        assert!(!rewrites.is_outdated(&guard(1, -1, 5)));
+        for key in 0..=2 * GENERATION as i64 {
+            let shown = ShownFrom { position: Position(6), epoch: Epoch(0) };
+            rewrites.note(range(TableId(1), &[Value::Int(key)]), shown);
+        }
+        assert!(rewrites.is_outdated(&guard(1, 0, 5)));
+        assert!(!rewrites.is_outdated(&guard(1, 0, 6)));
+        assert!(!rewrites.is_outdated(&guard(2, 0, 5)));
+    }
+
+    #[test]
+    fn an_earlier_leaders_transaction_may_have_rewritten_any_row() {
+        let mut rewrites = Rewrites::new(ShardId(1), Position(5));
+        let (transaction, prepare) = (TransactionId(9), Position(5));
+        rewrites.resolve(&Unresolved { transaction, prepare, outcome: Outcome::Aborted });
+        assert!(!rewrites.is_outdated(&guard(1, 0, 5)));
+        let outcome = Outcome::Committed(Epoch(2));
+        rewrites.resolve(&Unresolved { transaction, prepare, outcome });
+        assert!(rewrites.is_outdated(&guard(1, 0, 5)));
+    }
+}
