@@ -71,14 +71,35 @@ after anything relayed. A role with only some columns is relayed.
 
 At first it was asked again only after a statement whose words might change the session. That was wrong: a trigger, a view, a default or an operator can set the
 role, a commit can fire such a trigger, and a rollback undoes it. PostgreSQL reports no change of role. Searching the catalogs for whatever could do so would save
-a round trip, but one omission would show a role another's rows. The same question now asks whether the transaction has written.
+a round trip, but one omission would show a role another's rows.
 
 An operator or a cast of the database's own, or a revoked built-in function, could be judged exactly only by repeating PostgreSQL's resolution of types.
 So an operator counts wherever its symbol appears, which leaves caches in use beside `pg_trgm`. The other two are rare, and take every cache out of use.
 Noticing a revocation means scanning `pg_proc` before each write, which took the fingerprint from 0.3 to 0.7 ms.
 
+A superuser can also redefine what is built in. We have no list of what each version ships, but a row that `initdb` wrote keeps its `xmin`, so a later
+one marks a change, and takes every cache out of use. A grant rewrites a function's row too, and must not do that for good. So a compiled-in function with
+grants of its own is trusted, which leaves one gap: such a function that is also renamed.
+
 A few types that we lack are held as their text. They have a stand-in type that a cast to text changes, because the binder drops casts that change no
 value, and a type's cast to text need not be how it prints.
+
+## Queries that write
+
+`SELECT * FROM a_view` can write, and PostgreSQL's reply does not say so. Its reply has to be held like any commit's, or a pool misses its own write.
+
+| option | |
+| --- | --- |
+| Judge by the words | What we had. It misses views, policies, operators, domains and overloaded names. |
+| Search the catalogs for whatever could write | One omission is a wrong answer, and a node hears of a new view up to a second late. |
+| Hold every relayed read for a barrier | Tens of milliseconds for each read of a busy database. |
+| Ask afterwards | Once a transaction has ended, nothing says whether it had an id. |
+| Run reads `READ ONLY`, and again if that fails | The client may already have been sent rows and notices. |
+| A function call message, which needs no parsing | It ends the transaction with a reply of its own, and is skipped after an error, so its replies are ambiguous. |
+| **A witness: one more statement before the `Sync`** | It asks for the transaction's id, in the same round trip. |
+
+A simple query commits before anything can follow it. Adding to its text would change its errors, so it is sent as `Parse`, `Bind` and `Execute` instead.
+Wherever no witness can go, as after `FETCH` or among several statements, the batch is taken to have written. So the scanner now only saves work.
 
 ## The relay
 

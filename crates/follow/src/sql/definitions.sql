@@ -34,6 +34,20 @@ operators AS (
     GROUP BY o.oid, oprname
     HAVING bool_or(is_plain) AND bool_and(is_plain OR EXISTS (
         SELECT FROM pg_cast WHERE castsource < 16384 AND casttarget = t.oid AND castcontext = 'i'))),
+-- Built-in objects whose rows are not the ones that initdb wrote. It alters a few itself, but makes
+-- its text search dictionaries afterwards. A grant also writes a function's row. That is let pass if the
+-- function is compiled into the server, which then takes its code from there and not from the row.
+altered (catalog, object) AS (
+    SELECT catalog, object FROM (
+        SELECT tableoid, oid, xmin FROM pg_proc WHERE oid < 10000 AND proname !~ '^(pg|lo)_'
+            AND (proacl IS NULL OR prolang <> 12 OR pronamespace <> 11)
+        UNION ALL SELECT 'pg_proc'::regclass, aggfnoid, xmin FROM pg_aggregate WHERE aggfnoid::oid < 10000
+        UNION ALL SELECT tableoid, oid, xmin FROM pg_operator WHERE oid < 10000
+        UNION ALL SELECT tableoid, oid, xmin FROM pg_cast WHERE oid < 16384
+        UNION ALL SELECT tableoid, oid, xmin FROM pg_type WHERE oid < 10000
+    ) AS built_in (catalog, object, writer)
+    WHERE writer <> 1 AND writer::text::int8 > (
+        SELECT coalesce(min(xmin::text::int8), 1) FROM pg_ts_dict WHERE oid < 16384 AND xmin <> 1)),
 -- What may change the meaning of any query, or who may run it, whatever it names: operators, casts
 -- and aggregates all call functions. No query that a cache serves can reach a pg_ or lo_ function.
 doubts (why) AS (
@@ -42,7 +56,9 @@ doubts (why) AS (
     UNION ALL
     SELECT format('not every role may execute the built-in function %s', oid::regprocedure)
     FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL AND proname !~ '^(pg|lo)_'
-        AND NOT has_function_privilege('public', oid, 'EXECUTE')),
+        AND NOT has_function_privilege('public', oid, 'EXECUTE')
+    UNION ALL
+    SELECT format('the built-in %s has been altered', pg_describe_object(catalog, object, 0)) FROM altered),
 locales AS (
     SELECT oid, collisdeterministic AS equality, collprovider = 'c' AS is_libc, collcollate::text AS sort, collctype::text AS ctype
     FROM pg_collation WHERE collprovider <> 'd'

@@ -16,8 +16,10 @@ md5(concat_ws('|',
     (SELECT sum(xmin::text::int8) FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_publication_rel),
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
-    -- Built-in functions have an xmin of 1 until they are altered, as by REVOKE.
+    -- What is built in has an xmin of 1 until it is altered, as by REVOKE.
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_proc WHERE xmin <> 1),
-    (SELECT concat(count(*), '.', max(oid)) FROM pg_cast WHERE oid >= 16384),
-    (SELECT concat(count(*), '.', max(oid)) FROM pg_operator WHERE oid >= 16384),
+    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_cast WHERE xmin <> 1),
+    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_operator WHERE xmin <> 1),
+    (SELECT sum(xmin::text::int8) FROM pg_aggregate WHERE xmin <> 1),
+    (SELECT sum(xmin::text::int8) FROM pg_type WHERE oid < 10000 AND xmin <> 1),
     (SELECT xmin FROM pg_database WHERE datname = current_database())))

@@ -5,8 +5,13 @@
 //! needs them: an unnamed statement that a cache has served, and a `BEGIN`. They are then sent ahead
 //! of the message that needs them, and their replies are hidden.
 //!
-//! Invariant: a named statement is known here only once PostgreSQL has accepted it, and is forgotten
+//! Any query may write, through a view, a policy or an operator, and no reply says so. So a *witness*
+//! is put before the `Sync`: a statement of ours that asks whether the transaction has an id. A simple
+//! query commits by itself, so it is sent in the extended protocol to make room for one.
+//!
+//! Invariants: a named statement is known here only once PostgreSQL has accepted it, and is forgotten
 //! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
+//! A batch that reads is taken to have written, unless its witness says otherwise.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,6 +30,9 @@ use crate::wire::Body;
 const MAX_STATEMENT_BYTES: usize = 64 << 20;
 /// The name of our own statement and portal upstream.
 const OURS: &[u8] = b"tributary\0";
+const WITNESS: &[u8] = b"SELECT pg_catalog.txid_current_if_assigned()";
+/// A `DataRow` of one null.
+const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 
 #[derive(Clone)]
 pub struct Statement {
@@ -67,10 +75,25 @@ enum End {
     Query,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Witness {
+    #[default]
+    Absent,
+    /// Its replies follow those to the client's messages.
+    Called,
+    SawNoWrite,
+}
+
 #[derive(Default)]
 pub struct Batch {
     effects: Effects,
     end: End,
+    /// Whether the last statement that it bound is a query. After anything else, a witness might be
+    /// in another transaction, or fix the snapshot of one too soon.
+    ends_in_query: bool,
+    witness: Witness,
+    /// Whether the client sent it as a simple query, and expects the replies to one.
+    is_translated: bool,
     /// One for each `Parse` that has not been answered.
     parses: VecDeque<Parse>,
     /// How many of its messages of the extended protocol have not been answered.
@@ -81,6 +104,28 @@ pub struct Batch {
     /// If it succeeds, these statements have these columns.
     pub agreements: Vec<(Name, Arc<Route>)>,
     timed: Option<Timed>,
+}
+
+impl Batch {
+    /// Whether a reply is to a message that we added. If so, it is taken note of.
+    fn hides(&mut self, message: &[u8], is_answer: bool) -> bool {
+        let tag = message[0];
+        if self.witness != Witness::Absent && self.unanswered == 0 {
+            if message == NO_ID {
+                self.witness = Witness::SawNoWrite;
+            }
+            return is_answer || tag == b'D';
+        }
+        let is_hidden = self.is_translated && matches!(tag, b'1'..=b'3' | b'n');
+        self.unanswered = self.unanswered.saturating_sub(is_hidden.into());
+        is_hidden
+    }
+
+    fn may_have_written_unseen(&self, in_block: bool) -> bool {
+        let is_undone = self.has_failed && !in_block;
+        let is_cleared = self.witness == Witness::SawNoWrite || is_undone;
+        self.effects.reads && (self.has_said_commit || !is_cleared)
+    }
 }
 
 /// A query that no cache served, so that one can be suggested.
@@ -120,6 +165,8 @@ pub enum Reply {
 #[derive(Default)]
 pub struct Conversation {
     pub to_send: BytesMut,
+    /// Whether there is a cache that could hide a write, so that a witness is worth its cost.
+    pub calls_witnesses: bool,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
     /// Whether PostgreSQL lacks the unnamed statement.
@@ -264,13 +311,28 @@ impl Conversation {
             }
             b'B' => {
                 traits =
-                    body.name().and(body.name()).map_or(Traits::UNKNOWN, |name| self.uses(name))
+                    body.name().and(body.name()).map_or(Traits::UNKNOWN, |name| self.uses(name));
+                self.open_batch().ends_in_query = traits.kind == Kind::Select;
             }
+            b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
             b'D' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.uses(name)),
             b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
                 self.remove(b"");
-                traits = body.name().map_or(Traits::UNKNOWN, Traits::of);
+                let text = body.name();
+                traits = text.as_ref().map_or(Traits::UNKNOWN, |text| Traits::of(text));
+                // PostgreSQL may be skipping to a `Sync` after any other kind of batch.
+                let is_clear = self.batches.back().is_none_or(|batch| batch.end == End::Sync);
+                if let Ok(text) = text
+                    && is_whole
+                    && body.0.is_empty()
+                    && is_clear
+                    && traits.is_preparable
+                    && self.needs_witness(traits.effects)
+                {
+                    self.translate(text, traits.effects);
+                    return traits.kind;
+                }
             }
             b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
             b'c' | b'f' => self.is_copying_in = false,
@@ -280,6 +342,39 @@ impl Conversation {
         self.count(tag, traits.effects);
         self.to_send.extend_from_slice(message);
         traits.kind
+    }
+
+    fn needs_witness(&self, effects: Effects) -> bool {
+        self.calls_witnesses && effects.reads && !effects.writes && !self.block.writes
+    }
+
+    fn call_witness(&mut self) {
+        let effects = self.open_batch().effects;
+        if self.needs_witness(effects) {
+            self.open_batch().witness = Witness::Called;
+            put_own_statement(&mut self.to_send, WITNESS);
+        }
+    }
+
+    /// Sends a simple query as a batch of the extended protocol. As a simple query would, it leaves
+    /// no unnamed statement or portal.
+    fn translate(&mut self, text: &[u8], effects: Effects) {
+        let messages: [(u8, &[&[u8]]); 6] = [
+            (b'P', &[b"\0", text, &[0; 3]]),
+            (b'B', &[&[0; 8]]),
+            (b'D', &[b"P\0"]),
+            (b'E', &[&[0; 5]]),
+            (b'C', &[b"P\0"]),
+            (b'C', &[b"S\0"]),
+        ];
+        let batch = self.open_batch();
+        (batch.effects, batch.unanswered, batch.is_translated) = (effects, messages.len(), true);
+        for (tag, parts) in messages {
+            put_message(&mut self.to_send, tag, parts);
+        }
+        self.call_witness();
+        self.count(b'S', effects);
+        put_message(&mut self.to_send, b'S', &[]);
     }
 
     fn count(&mut self, tag: u8, effects: Effects) {
@@ -331,6 +426,9 @@ impl Conversation {
             return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
         }
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
+        if batch.hides(message, is_answer) {
+            return Reply::Hide;
+        }
         batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
         match tag {
             b'E' => {
@@ -367,7 +465,7 @@ impl Conversation {
     }
 
     fn replaces_unnamed(&mut self) -> bool {
-        self.batches.iter().any(|batch| batch.end == End::Query)
+        self.batches.iter().any(|batch| batch.end == End::Query || batch.is_translated)
             || self.pending_parses().any(|parse| parse.name.is_empty())
     }
 
@@ -377,13 +475,15 @@ impl Conversation {
         let first = &mut self.batches[0];
         first.effects |= next.effects;
         first.parses.extend(next.parses);
+        first.witness = next.witness;
         (first.end, first.unanswered) = (next.end, first.unanswered + next.unanswered);
     }
 
     fn finish(&mut self, status: u8) -> Finished {
         let unforeseen = || Batch { effects: Effects::ANY, ..Batch::default() };
-        let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } =
-            self.batches.pop_front().unwrap_or_else(unforeseen);
+        let batch = self.batches.pop_front().unwrap_or_else(unforeseen);
+        let may_have_written = batch.may_have_written_unseen(status != b'I');
+        let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
                 self.statements.get_mut(&name).filter(|it| route.is_of(&it.definition))
@@ -392,10 +492,10 @@ impl Conversation {
             }
         }
         self.set_status(status);
-        self.block |= effects;
+        self.block |= Effects { writes: effects.writes || may_have_written, ..effects };
         let committed = match self.in_block {
             false => std::mem::take(&mut self.block),
-            true if effects.commits => self.block,
+            true if effects.commits || has_said_commit => self.block,
             true => Effects::default(),
         };
         Finished { effects, committed, has_failed, has_said_commit, timed }

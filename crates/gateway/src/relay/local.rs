@@ -525,7 +525,7 @@ impl<C: Client> Relay<'_, C> {
                 Tag::counted("SELECT", rows)
             }
             Action::Begin(tag, text) => {
-                require(!in_block && !self.shared().cluster.schema().catalog.caches.is_empty())?;
+                require(!in_block && self.has_caches())?;
                 draft.begin = Some(text);
                 Tag::plain(tag)
             }

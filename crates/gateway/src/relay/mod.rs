@@ -269,6 +269,10 @@ impl<'a, C: Client> Relay<'a, C> {
         self.shared().relaying.follow.freshness()
     }
 
+    fn has_caches(&self) -> bool {
+        !self.shared().cluster.schema().catalog.caches.is_empty()
+    }
+
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
         loop {
             self.take_replies()?;
@@ -400,15 +404,13 @@ impl<'a, C: Client> Relay<'a, C> {
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
             self.upstream.mind_silence(true);
         }
-        // What looked like a read may have written, and that shows only from the commit.
-        let has_read = effects.reads || (committed.reads && effects.commits);
-        if effects.writes || committed.writes || (has_read && self.reader.is_monotonic()) {
+        if effects.writes || committed.writes || (effects.reads && self.reader.is_monotonic()) {
             self.seen = freshness.now();
         }
         self.reader.distrust(effects.alters_session);
         // Roles are shared by all databases.
         let matters = committed.defines || (committed.writes && self.following.is_some());
-        if matters && !shared.cluster.schema().catalog.caches.is_empty() {
+        if matters && self.has_caches() {
             self.owed = Some(committed.defines || self.owed == Some(true));
         }
         if let Some(Timed { route, sent, arguments, bytes }) =
@@ -535,6 +537,9 @@ impl<'a, C: Client> Relay<'a, C> {
             && let Ok(name) = body.name().and(body.name())
         {
             self.seek_agreement(name);
+        }
+        if matches!(tag, b'Q' | b'S') {
+            self.talk.calls_witnesses = self.following.is_some() && self.has_caches();
         }
         self.reader.close_portal();
         self.note_sent(message.len());

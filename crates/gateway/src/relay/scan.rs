@@ -15,7 +15,7 @@ const LONGEST_WORD: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Effects {
-    /// It may show the client something that was committed.
+    /// It may show the client something that was committed, or run code of the database's own.
     pub reads: bool,
     pub writes: bool,
     /// It may change definitions or privileges.
@@ -82,27 +82,42 @@ pub struct Traits {
     pub kind: Kind,
     pub effects: Effects,
     pub frees: Frees,
+    /// Whether it is one query that means the same in a `Parse` as in a simple query.
+    pub is_preparable: bool,
 }
 
 impl Traits {
     /// Of a statement whose text is not known.
-    pub const UNKNOWN: Traits =
-        Traits { kind: Kind::Other, effects: Effects::ANY, frees: Frees::None };
+    pub const UNKNOWN: Traits = Traits {
+        kind: Kind::Other,
+        effects: Effects::ANY,
+        frees: Frees::None,
+        is_preparable: false,
+    };
 
     pub fn of(text: &[u8]) -> Traits {
         let mut statements = statements(text).map(|(_, traits)| traits);
-        let first = statements.next().unwrap_or_default();
+        let mut first = statements.next().unwrap_or_default();
+        first.is_preparable = first.is_preparable && !may_hide_statements(text);
         statements.fold(first, |mut all, next| {
             let has_own =
                 [all.kind, next.kind].iter().any(|it| matches!(it, Kind::Own | Kind::Script));
             all.kind = if has_own { Kind::Script } else { Kind::Other };
             all.effects |= next.effects;
+            all.is_preparable = false;
             if next.frees != Frees::None {
                 all.frees = if all.frees == Frees::None { next.frees } else { Frees::All };
             }
             all
         })
     }
+}
+
+/// Where a string ends can depend on the session's settings, if it has a backslash or an odd encoding.
+fn may_hide_statements(text: &[u8]) -> bool {
+    let text = text.trim_ascii_end();
+    text.strip_suffix(b";").unwrap_or(text).contains(&b';')
+        && (text.contains(&b'\\') || str::from_utf8(text).is_err())
 }
 
 /// Splits a script into Tributary's statements, and the runs of others between them.
@@ -253,6 +268,8 @@ struct Words<'a> {
     calls_unknown: bool,
     has_params: bool,
     asks_tributary: bool,
+    /// It would see its own portal there, unless it is a simple query.
+    lists_portals: bool,
 }
 
 fn is_harmless(word: &[u8]) -> bool {
@@ -274,6 +291,8 @@ impl<'a> Words<'a> {
             if let Some(slot) = words.first.get_mut(words.count) {
                 *slot = token;
             }
+            // A name, an operator or a cast may be the database's own, and do anything.
+            words.reads |= words.count > 0 && !matches!(token, Token::Value | Token::Mark(b','));
             words.count += 1;
             match (before[3], token) {
                 (Token::Word(_) | Token::Quoted(_), Token::Mark(b'(')) if !is_target(before) => {
@@ -285,8 +304,6 @@ impl<'a> Words<'a> {
                 }
                 (_, Token::Word(_)) => words.note(token.lower(&mut buffer)),
                 (_, Token::Param) => words.has_params = true,
-                // An operator or a cast may be the database's own, and read a table.
-                (_, Token::Mark(mark)) if !b"(),.".contains(&mark) => words.reads = true,
                 _ => {}
             }
             before = [before[1], before[2], before[3], token];
@@ -296,12 +313,12 @@ impl<'a> Words<'a> {
 
     fn note(&mut self, word: &[u8]) {
         match word {
-            b"from" | b"table" => self.reads = true,
             b"insert" | b"update" | b"delete" | b"merge" => self.writes = true,
             b"into" => self.into = true,
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
             b"execute" => self.calls_unknown = true,
             b"tributary_shard_of" => self.asks_tributary = true,
+            b"pg_cursors" => self.lists_portals = true,
             _ => {}
         }
     }
@@ -310,7 +327,7 @@ impl<'a> Words<'a> {
         let (none, mut buffer) = (Effects::default(), [0; LONGEST_WORD]);
         let [first, second, third, ..] = self.first;
         let verb = if first == Token::Mark(b'(') { b"select" } else { first.lower(&mut buffer) };
-        let of = |kind, effects| Traits { kind, effects, frees: Frees::None };
+        let of = |kind, effects| Traits { kind, effects, ..Traits::default() };
         let session = Effects { alters_session: true, ..none };
         match verb {
             b"create" | b"drop" | b"evict" if second.is("cache") => of(Kind::Own, none),
@@ -319,7 +336,10 @@ impl<'a> Words<'a> {
             }
             b"set" if self.names_ours() => of(Kind::Own, none),
             b"select" | b"with" | b"table" if self.asks_tributary => of(Kind::Own, none),
-            b"select" | b"with" | b"table" | b"values" => of(Kind::Select, self.of_query()),
+            b"select" | b"with" | b"table" | b"values" => Traits {
+                is_preparable: !self.has_params && !self.lists_portals,
+                ..of(Kind::Select, self.of_query())
+            },
             b"explain" if second.is("select") || second.is("with") => {
                 of(Kind::Explain { has_params: self.has_params }, none)
             }
@@ -359,7 +379,7 @@ impl<'a> Words<'a> {
     fn of_query(&self) -> Effects {
         let creates = self.into && !self.writes;
         Effects {
-            reads: self.reads || self.calls_unknown,
+            reads: self.reads,
             writes: self.writes || self.calls_unknown || creates,
             defines: creates,
             alters_session: self.calls_unknown || self.into,

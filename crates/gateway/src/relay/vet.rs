@@ -30,7 +30,6 @@ const REQUIRED: &[(&str, &[&str])] = &[
 ];
 const ZONE: &str = "TimeZone";
 const MONOTONIC: &str = "tributary.monotonic_reads";
-const WRITER: &str = "transaction id";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
 pub struct Vetted {
@@ -42,8 +41,6 @@ pub struct Vetted {
     pub is_monotonic: bool,
     /// A setting with which no cache can answer.
     unfit: Option<String>,
-    /// Whether its transaction has, which a view or an operator can do for a plain query.
-    has_written: bool,
     has_plain_intervals: bool,
     has_plain_dates: bool,
     /// The tables that the session may read, and that their bare names stand for.
@@ -61,8 +58,7 @@ pub fn question(upstream: &Upstream) -> String {
              THEN pg_catalog.to_regclass({name})::pg_catalog.oid::pg_catalog.text END)"
         )
     });
-    let writer = format!("('{WRITER}', pg_catalog.txid_current_if_assigned()::pg_catalog.text)");
-    format!("VALUES {}", settings.chain([writer]).chain(tables).collect::<Vec<_>>().join(", "))
+    format!("VALUES {}", settings.chain(tables).collect::<Vec<_>>().join(", "))
 }
 
 impl Vetted {
@@ -80,7 +76,6 @@ impl Vetted {
             zone: zone.unwrap_or_default(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))),
-            has_written: pairs.contains_key(WRITER),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",
             readable: pairs
@@ -95,8 +90,6 @@ impl Vetted {
     pub fn objection(&self, cached: &Cached) -> Option<&str> {
         if !cached.tables.iter().all(|table| self.readable.contains(table)) {
             Some("this role may not read the whole of a table, or its name means another here")
-        } else if self.has_written {
-            Some("this transaction has written")
         } else if cached.prints_intervals && !self.has_plain_intervals {
             Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
         } else if cached.reads_dates && !self.has_plain_dates {

@@ -156,6 +156,45 @@ async fn a_session_sees_what_a_view_wrote_for_it() {
 }
 
 #[tokio::test]
+async fn a_pool_sees_what_a_query_wrote_out_of_sight() {
+    let pair = Pair::start(1).await;
+    let (reader, writer) = (pair.through(0, "app").await, pair.through(0, "app").await);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+        CREATE FUNCTION raise(int) RETURNS bool LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING true';
+        CREATE VIEW raising AS SELECT raise(1); CREATE OPERATOR ### (FUNCTION = raise, RIGHTARG = int);
+        CREATE TABLE guarded AS SELECT 1 AS n; CREATE POLICY p ON guarded USING (raise(n));
+        ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE FUNCTION lower(int) RETURNS bool RETURN raise(1);
+        CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&writer, setup).await;
+    let mut n = 0;
+    let mut is_seen = async || {
+        n += 1;
+        pair.expect_cached(&reader, READ, &n.to_string()).await;
+    };
+    for query in ["TABLE raising", "SELECT ### 1", "SELECT n FROM guarded", "SELECT lower(1)"] {
+        let scripts: [&[&str]; 5] = [
+            &[query],
+            &["BEGIN", query, "SELECT count(*) FROM pg_am", "COMMIT"],
+            &[&format!("BEGIN; {query}; COMMIT")],
+            &["BEGIN", &format!("{query}; SAVEPOINT s; SELECT 1 / 0"), "ROLLBACK TO s", "COMMIT"],
+            &["BEGIN", &format!("DECLARE d CURSOR FOR {query}"), "FETCH d", "COMMIT"],
+        ];
+        for script in scripts {
+            for sql in script {
+                answer(&writer, sql).await;
+            }
+            is_seen().await;
+        }
+        writer.query_typed(query, &[]).await.unwrap();
+        is_seen().await;
+        let prepared = writer.prepare(query).await.unwrap();
+        writer.query(&prepared, &[]).await.unwrap();
+        is_seen().await;
+    }
+}
+
+#[tokio::test]
 async fn logins_are_postgresqls_with_or_without_tls() {
     for (is_secure, is_upstream_secure) in [(false, true), (true, false), (true, true)] {
         let pair = Pair::prepare(1, "").await;

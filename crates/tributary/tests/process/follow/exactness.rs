@@ -210,6 +210,39 @@ async fn built_in_types_with_meanings_of_the_databases_own_go_upstream() {
 }
 
 #[tokio::test]
+async fn a_built_in_that_a_superuser_has_altered_is_not_run_by_a_cache() {
+    let cases = [
+        (
+            "SELECT abs(n) FROM t",
+            "CREATE OR REPLACE FUNCTION pg_catalog.abs(int) RETURNS int RETURN 42",
+            ["7", "42", "function abs(integer)"],
+        ),
+        (
+            "SELECT n % 4 FROM t",
+            "UPDATE pg_operator SET oprcode = 'int4pl'::regproc WHERE oid = '%(int,int)'::regoperator",
+            ["3", "11", "operator %(integer,integer)"],
+        ),
+        (
+            "SELECT max(n) FROM t",
+            "CREATE OR REPLACE AGGREGATE pg_catalog.max(int) (SFUNC = int4pl, STYPE = int, INITCOND = 1)",
+            ["7", "8", "function max(integer)"],
+        ),
+    ];
+    let check = async |(sql, change, [before, after, reason]): (&str, &str, [&str; 3])| {
+        let pair = Pair::start(1).await;
+        let (client, admin) = (pair.through(0, "app").await, pair.through(0, "postgres").await);
+        run(&client, "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (7)").await;
+        run(&client, &format!("CREATE CACHE c AS {sql}")).await;
+        pair.expect_cached(&client, sql, before).await;
+        run(&admin, change).await;
+        pair.expect_relayed(&client, sql, after, &format!("{reason} has been altered")).await;
+    };
+    for case in cases {
+        check(case).await;
+    }
+}
+
+#[tokio::test]
 async fn what_cannot_be_exact_goes_upstream() {
     let pair = Pair::prepare(1, "LOCALE_PROVIDER icu ICU_LOCALE 'en'").await;
     succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
