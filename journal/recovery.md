@@ -63,6 +63,21 @@ It is not enough that `--join` names *somebody*. The named node could be cut off
 and would later confirm, in good faith, that the cluster is one node. So nobody else is admitted, and no shard grows,
 until the sequencer has its second voter. The price is one restart of the first node.
 
+### If `--join` goes back too
+
+That left one way to fork: take the second node out of `--join` again, which only logged an error. Worse, once the two histories
+met, Raft took their entries for the same, since they had the same terms and indexes. It cannot be closed entirely. A machine that is
+rolled back whole and hears nobody *is* a cluster of one that was restored, to any test that it can make. So we narrowed it to that:
+
+- **The grown cluster's first node refuses to run** with no other in its `--join`. The disk and the command line must now go back together.
+- **A start that nobody witnessed leaves a random mark**, which the cluster inherits when it grows (`epoch/src/solo.rs`). A disk
+  with a mark that the grown cluster lacks is a second history. It stops at the first contact, and notes on its disk that it must not start again.
+- **Such a start hears only greetings from other nodes.** Otherwise a lookup that was queued in a paused node would be answered from
+  the wrong history before the greeting arrived.
+
+We also weighed refusing *every* disk from before the growth, which needs no marks; but an old disk that never ran is harmless, and
+catches up today. Never growing a cluster of one would change nothing: the old machine would still answer at the old address.
+
 ## A live majority
 
 With one machine of three dead, a clean restart of a second stopped the cluster until the dead one returned. So did a power

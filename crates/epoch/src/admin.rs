@@ -343,7 +343,12 @@ async fn init_step(boot: &Boot, init: Init) -> Step {
         }
         let voters = placement::first_voters(&members).into_iter().map(|it| it.address.clone());
         let (cluster, voters) = (boot.host.random().max(1), voters.collect());
-        boot.registry.adopt(Charter { cluster, voters, epoch: Epoch(0) });
+        boot.registry.adopt(Charter {
+            cluster,
+            voters,
+            epoch: Epoch(0),
+            solos: Default::default(),
+        });
         members.iter().for_each(|member| boot.registry.invite(member.address.clone()));
     }
     if let Some(charter) = boot.registry.charter().filter(|_| fresh) {

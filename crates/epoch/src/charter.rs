@@ -4,7 +4,7 @@
 //! takes part in any group. A charter is only a hint about where the sequencer is: a node serves
 //! nothing until a live leader has admitted it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +12,14 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Host, Lane, Message, Request};
 use tributary_replica::GroupId;
 use tributary_store::{Batch, Store};
 
 use crate::relay::HEARTBEAT;
+use crate::sequencer::service::Ask;
+use crate::solo::Solos;
 use crate::{Epoch, Refusal};
 
 /// No group has this id, so its keys are free for the node's own use.
@@ -34,12 +36,21 @@ pub(crate) struct Charter {
     pub voters: Vec<Address>,
     /// The epoch at which that was so. At 0, the voters are those that `init` chose.
     pub epoch: Epoch,
+    pub solos: Solos,
 }
 
 impl Charter {
     /// Only the voters that `init` chose may start the sequencer from nothing.
     pub fn founders(&self) -> &[Address] {
         if self.epoch == Epoch(0) { &self.voters } else { &[] }
+    }
+
+    fn is_only(&self, node: &Address) -> bool {
+        self.voters == std::slice::from_ref(node)
+    }
+
+    fn age(&self) -> (Epoch, u64) {
+        (self.epoch, self.solos.count())
     }
 }
 
@@ -84,7 +95,13 @@ struct Known {
     standing: Standing,
     callers: BTreeSet<Address>,
     /// The identities under which `--join` peers have answered.
-    named: BTreeSet<Address>,
+    named: BTreeMap<Address, Address>,
+    /// The disk says that this node is the whole cluster, and no other node has confirmed that.
+    is_unconfirmed: bool,
+    /// It serves all the same. See [`Solos`].
+    is_solo: bool,
+    /// A voter of the grown cluster from which this disk's history has parted.
+    rival: Option<Address>,
 }
 
 /// Holds the node's charter.
@@ -104,10 +121,23 @@ impl Registry {
         store: Arc<dyn Store>,
         zone: String,
         seeds: Vec<Address>,
+        accepts_loss: bool,
     ) -> Result<Arc<Registry>, Refusal> {
+        let rival = store.get(&LOCAL.key(b"rival")).map_err(|error| unreadable(&error))?;
+        if let Some(rival) = rival.filter(|_| !accepts_loss) {
+            return Err(second_history(&String::from_utf8_lossy(&rival)));
+        }
         let charter = load(&*store, host.address())?;
         let standing = if charter.is_some() { Standing::Unchecked } else { Standing::Checked };
-        let known = Known { charter, standing, callers: BTreeSet::new(), named: BTreeSet::new() };
+        let known = Known {
+            is_unconfirmed: charter.as_ref().is_some_and(|it| it.is_only(host.address())),
+            is_solo: false,
+            rival: None,
+            charter,
+            standing,
+            callers: BTreeSet::new(),
+            named: BTreeMap::new(),
+        };
         let registry = Arc::new(Registry {
             host: host.clone(),
             store,
@@ -132,7 +162,17 @@ impl Registry {
 
     /// Whether `--join` names this node, by its identity or by another name.
     pub fn names(&self, node: &Address) -> bool {
-        self.seeds.contains(node) || self.known.lock().named.contains(node)
+        self.seeds.contains(node) || self.known.lock().named.values().any(|it| it == node)
+    }
+
+    /// Whether `--join` names a node that is not known to be this one.
+    pub fn names_another(&self) -> bool {
+        let named = &self.known.lock().named;
+        self.seeds.iter().any(|seed| named.get(seed).unwrap_or(seed) != self.host.address())
+    }
+
+    pub fn is_solo(&self) -> bool {
+        self.known.lock().is_solo
     }
 
     pub fn set_admitted(&self) {
@@ -141,14 +181,35 @@ impl Registry {
         known.callers.clear();
     }
 
-    /// Takes a first charter, or a later one of the same cluster.
+    /// Takes a first charter, or a later one of the same cluster and the same history.
     pub fn adopt(&self, charter: Charter) {
-        let mut known = self.known.lock();
-        let own = known.charter.as_ref();
-        if own.is_none_or(|own| own.cluster == charter.cluster && own.epoch < charter.epoch) {
-            known.charter = Some(charter);
-            self.changed.notify_one();
+        let (me, mut known) = (self.host.address(), self.known.lock());
+        if let Some(own) = &known.charter {
+            if own.cluster != charter.cluster || known.rival.is_some() {
+                return;
+            }
+            let rival = charter.voters.iter().find(|voter| *voter != me);
+            if known.is_unconfirmed && rival.is_some() && !own.solos.lead_to(&charter.solos) {
+                known.rival = rival.cloned();
+                return rival.into_iter().for_each(|rival| self.give_way(rival.clone()));
+            }
+            // Only this node knows which solo starts are in the past of its disk.
+            let is_hearsay = own.is_only(me) && rival.is_none() && own.solos != charter.solos;
+            if is_hearsay || own.age() >= charter.age() {
+                return;
+            }
         }
+        known.charter = Some(charter);
+        self.changed.notify_one();
+    }
+
+    /// Stops the node, with a note on its disk so that it does not start again.
+    fn give_way(&self, rival: Address) {
+        let (host, store) = (self.host.clone(), self.store.clone());
+        self.host.spawn(async move {
+            let noted = record(&host, store, b"rival", rival.as_str().into()).await;
+            host.fail(noted.err().unwrap_or_else(|| second_history(rival.as_str())));
+        });
     }
 
     fn on_hello(&self, from: &Address, hello: Hello) -> Greeting {
@@ -173,11 +234,11 @@ impl Registry {
         let charter = known.charter.clone().filter(|_| known.standing > Standing::Unchecked);
         drop(known);
         let call = self.host.call(peer, Hello { charter, canvass }, GREETING_TIMEOUT);
-        let is_seed = self.seeds.contains(peer);
+        let seed = self.seeds.contains(peer).then(|| peer.clone());
         async move {
             let greeting = call.await.ok()?;
-            if is_seed {
-                self.known.lock().named.insert(greeting.address.clone());
+            if let Some(seed) = seed {
+                self.known.lock().named.insert(seed, greeting.address.clone());
             }
             let trusted =
                 greeting.charter.clone().filter(|_| greeting.standing > Standing::Unchecked);
@@ -220,16 +281,57 @@ impl Registry {
         Ok(())
     }
 
+    /// Settles whether a disk that says that this node is the whole cluster may be used, and how.
+    pub async fn confirm_solitude(self: &Arc<Self>) {
+        self.ask_witnesses().await;
+        let names_another = self.names_another();
+        if self.take_verdict(names_another) {
+            // `give_way` is stopping the node.
+            std::future::pending().await
+        }
+    }
+
+    /// Starts solo, if there was no witness. Returns whether this disk is a second history.
+    fn take_verdict(self: &Arc<Self>, had_witness: bool) -> bool {
+        let known = &mut *self.known.lock();
+        let own = known.charter.as_mut().filter(|it| it.is_only(self.host.address()));
+        match own.filter(|_| known.is_unconfirmed && !had_witness) {
+            Some(own) => {
+                own.solos.add(self.host.random());
+                known.is_solo = true;
+                self.seclude();
+            }
+            None => known.is_unconfirmed = false,
+        }
+        known.rival.is_some()
+    }
+
+    /// Of other nodes' messages, lets in only those that tell who they are. Whoever sends another
+    /// takes this node for a member of something larger, and is asked for its charter.
+    fn seclude(self: &Arc<Self>) {
+        let (registry, last_asked) = (Arc::downgrade(self), Mutex::new(None::<Instant>));
+        self.host.screen(move |from, name| {
+            if !from.is_a_node() || [Hello::NAME, Ask::NAME].contains(&name) {
+                return true;
+            }
+            let mut last_asked = last_asked.lock();
+            if last_asked.is_none_or(|at| at.elapsed() > HEARTBEAT) {
+                *last_asked = Some(Instant::now());
+                registry.upgrade().into_iter().for_each(|it| it.invite(from.clone()));
+            }
+            false
+        });
+    }
+
     /// If the disk says that this node is the sequencer's only voter, waits until every `--join`
     /// peer has answered, or one has said otherwise. The cluster may have grown since, and then one
     /// of them was the first to join.
-    pub async fn confirm_solitude(&self) {
-        let is_alone =
-            || self.charter().is_some_and(|it| it.voters == [self.host.address().clone()]);
+    async fn ask_witnesses(&self) {
+        let is_alone = || self.charter().is_some_and(|it| it.is_only(self.host.address()));
         let mut silent = self.seeds.clone();
         silent.retain(|seed| seed != self.host.address());
         for round in 0_u64.. {
-            if silent.is_empty() || !is_alone() {
+            if silent.is_empty() || !is_alone() || self.known.lock().rival.is_some() {
                 return;
             }
             if round % ROUNDS_PER_WARNING == 1 {
@@ -252,15 +354,9 @@ impl Registry {
         let mut saved = self.saved.lock().await;
         let Some(charter) = self.charter() else { return Ok(None) };
         if saved.as_ref() != Some(&charter) {
-            let record = postcard::to_stdvec(&(FORMAT, self.host.address(), &charter));
-            let mut batch = Batch::new();
-            batch.put(LOCAL.key(b"charter"), record.expect("a charter can be encoded"));
-            let store = self.store.clone();
-            let written =
-                self.host.blocking(move || store.write(&batch).and_then(|()| store.flush()));
-            written
-                .await
-                .map_err(|error| Refusal(format!("cannot record the cluster: {error}")))?;
+            let value = postcard::to_stdvec(&(FORMAT, self.host.address(), &charter));
+            let value = value.expect("a charter can be encoded");
+            record(&self.host, self.store.clone(), b"charter", value).await?;
             *saved = Some(charter.clone());
         }
         self.host.set_cluster_id(charter.cluster);
@@ -268,12 +364,35 @@ impl Registry {
     }
 }
 
+async fn record(
+    host: &Host,
+    store: Arc<dyn Store>,
+    name: &[u8],
+    value: Vec<u8>,
+) -> Result<(), Refusal> {
+    let mut batch = Batch::new();
+    batch.put(LOCAL.key(name), value);
+    let written = host.blocking(move || store.write(&batch).and_then(|()| store.flush())).await;
+    written.map_err(|error| Refusal(format!("cannot record the cluster: {error}")))
+}
+
+fn second_history(rival: &str) -> Refusal {
+    Refusal(format!(
+        "this data directory is from before the cluster grew to include {rival}, and has run by \
+         itself since, so any writes that it took meanwhile are in no other copy. Move it away, \
+         add {rival} to --join, and start empty; the runbook says how to read those writes"
+    ))
+}
+
+fn unreadable(why: &dyn std::fmt::Display) -> Refusal {
+    Refusal(format!("cannot read the data directory: {why}; empty it, and the node catches up"))
+}
+
 fn load(store: &dyn Store, address: &Address) -> Result<Option<Charter>, Refusal> {
-    let unreadable = |why: &dyn std::fmt::Display| {
-        Refusal(format!("cannot read the data directory: {why}; empty it, and the node catches up"))
-    };
     let record = store.get(&LOCAL.key(b"charter")).map_err(|error| unreadable(&error))?;
-    let Some(record) = record else { return Ok(None) };
+    let Some(mut record) = record.map(Vec::from) else { return Ok(None) };
+    // An older record ends before `solos`, and these bytes say that there were none.
+    record.extend([0, 0]);
     let (format, owner, charter): (u32, Address, Charter) =
         postcard::from_bytes(&record).map_err(|error| unreadable(&error))?;
     if format != FORMAT {

@@ -4,7 +4,8 @@
 //! and starts from a state at least that new. So nothing on its disk, old or missing, can make it
 //! serve the past. The one disk that could admit itself is from when its node was the sequencer's only
 //! voter, so that node first hears from its `--join` peers. While it is the only voter, it admits
-//! nobody else, so one of those knows if the cluster has grown.
+//! nobody else, so one of those knows if the cluster has grown. Once it has, the node refuses to run
+//! without such a peer. `solo` deals with a disk and a `--join` that go back together.
 
 use std::sync::{Arc, OnceLock};
 
@@ -61,7 +62,8 @@ impl Cluster {
         config: Config,
     ) -> Result<Joining, Refusal> {
         let (zone, seeds) = (config.zone.clone(), config.join.clone());
-        let registry = Registry::start(host.clone(), store.clone(), zone, seeds)?;
+        let registry =
+            Registry::start(host.clone(), store.clone(), zone, seeds, replicas.accepts_loss())?;
         let sequencer = Sequencer::start(
             host.clone(),
             store,
@@ -106,6 +108,7 @@ impl Boot {
                     self.sequencer.open(charter.founders()).steer(goal);
                 }
                 if let Some(node) = self.ask_to_join(&charter.voters).await {
+                    self.require_witness(&node)?;
                     return Ok(self.serve(charter.cluster, node));
                 }
             }
@@ -157,7 +160,6 @@ impl Boot {
 
     fn serve(&self, id: u64, node: Arc<Node>) -> Cluster {
         self.registry.set_admitted();
-        self.warn_if_unwitnessed(&node);
         self.host.spawn(fetch::fill_gaps(node.clone()));
         let steward = Steward::start(node.clone(), self.registry.clone(), self.replicas.clone());
         self.cluster.get_or_init(|| Cluster::new(id, node, steward)).clone()
@@ -165,15 +167,17 @@ impl Boot {
 
     /// The node that a cluster grew from must go on naming another, for as long as a disk from
     /// before the growth may exist. By the time that one is put back, nothing can notice.
-    fn warn_if_unwitnessed(&self, node: &Node) {
+    fn require_witness(&self, node: &Node) -> Result<(), Refusal> {
         let membership = node.membership.current.load();
-        let has_grown = membership.founders() == 1 && membership.nodes().len() > 1;
-        let names_another = self.registry.seeds().iter().any(|seed| seed != self.host.address());
-        if has_grown && node.id == NodeId(1) && !names_another {
-            tracing::error!(
-                "the cluster grew from this node, but its --join names no other; put the second \
-                 node back in it, or a disk from before the growth could start a second history"
-            );
+        let is_founder = membership.founders() == 1 && node.id == NodeId(1);
+        let second = membership.nodes().find(|member| member.id != node.id);
+        match second.filter(|_| is_founder && !self.registry.names_another()) {
+            None => Ok(()),
+            Some(second) => Err(Refusal(format!(
+                "the cluster grew from this node, but its --join names no other, so a disk from \
+                 before the growth could start a second history; add {} to --join",
+                second.address
+            ))),
         }
     }
 

@@ -17,7 +17,8 @@
 //! | `relay` | the tree, *done* and *settled*, and who is late | `node`, `trailing` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
-//! `charter`, `join` and `admin` bring a node, and a cluster, into being, and `resume` back.
+//! `charter`, `join` and `admin` bring a node, and a cluster, into being, and `resume` back. `solo`
+//! keeps a cluster of one from mixing two histories.
 
 mod admin;
 mod charter;
@@ -41,6 +42,7 @@ mod report;
 mod reporter;
 mod resume;
 mod sequencer;
+mod solo;
 mod state;
 mod steward;
 mod timeline;

@@ -88,7 +88,7 @@ impl Steward {
             let voters = holders.map(|member| member.address.clone()).collect();
             let outdated = |own: &Charter| own.voters != voters || !own.founders().is_empty();
             if let Some(own) = self.registry.charter().filter(outdated) {
-                self.registry.adopt(Charter { cluster: own.cluster, voters, epoch });
+                self.registry.adopt(Charter { voters, epoch, ..own });
             }
             if let Err(error) = self.registry.save().await {
                 return node.host.fail(error);

@@ -18,6 +18,11 @@ impl Address {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// A command-line tool cannot be called, so it goes by a name without a port.
+    pub fn is_a_node(&self) -> bool {
+        self.0.contains(':')
+    }
 }
 
 impl From<&str> for Address {

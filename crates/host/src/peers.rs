@@ -5,8 +5,8 @@
 
 use std::any::Any;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ const LANES: usize = Lane::Bulk as usize + 1;
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;
 type OnRequest<R> = Arc<dyn Fn(&Address, R, Responder<R>) + Send + Sync>;
 type OnFrame = Box<dyn Fn(&Address, &Arc<Link>, Frame) -> postcard::Result<()> + Send + Sync>;
+type Screen = Box<dyn Fn(&Address, &str) -> bool + Send + Sync>;
 type Decoder = fn(Bytes) -> bool;
 type Delivery = Box<dyn FnOnce() + Send>;
 
@@ -47,6 +48,7 @@ pub(crate) struct Peers {
     handlers: RwLock<FxHashMap<(u32, bool), Arc<Handler>>>,
     links: [RwLock<FxHashMap<Address, Arc<Link>>>; LANES],
     pub casual: Casual,
+    screen: OnceLock<Screen>,
     to_self: mpsc::Sender<Delivery>,
     cluster: AtomicU64,
     stopped: AtomicBool,
@@ -64,6 +66,7 @@ impl Peers {
             handlers: RwLock::default(),
             links: Default::default(),
             casual: Casual::default(),
+            screen: OnceLock::new(),
             dials: metrics.counter("tributary_peer_dials_total", "Connections opened to peers."),
             to_self,
             cluster: AtomicU64::new(0),
@@ -121,7 +124,8 @@ impl Peers {
     pub fn handle(&self, from: &Address, link: &Arc<Link>, frame: Frame) {
         let (request, id) = (frame.kind == Kind::Request, frame.id);
         let handler = self.handlers.read().get(&(frame.tag, request)).cloned();
-        if let Some(handler) = handler {
+        let passes = |it: &Arc<Handler>| self.screen.get().is_none_or(|test| test(from, it.name));
+        if let Some(handler) = handler.filter(passes) {
             handler.received.increment();
             handler.received_bytes.add(frame.body.len() as u64);
             let Err(error) = (handler.on_frame)(from, link, frame) else { return };
@@ -187,6 +191,11 @@ impl Host {
     /// From now on, refuses peers that belong to a cluster with another id. Must not be zero.
     pub fn set_cluster_id(&self, id: u64) {
         self.0.peers.cluster.store(id, Ordering::Relaxed);
+    }
+
+    /// From now on, a peer's message or call is refused unless `passes` its sender and its name.
+    pub fn screen(&self, passes: impl Fn(&Address, &str) -> bool + Send + Sync + 'static) {
+        _ = self.0.peers.screen.set(Box::new(passes));
     }
 
     pub fn cluster_id(&self) -> Option<u64> {

@@ -227,6 +227,11 @@ impl Replicas {
         }
     }
 
+    /// Whether an operator has accepted that acknowledged writes may be missing.
+    pub fn accepts_loss(&self) -> bool {
+        self.node.options.accepts_loss
+    }
+
     /// Why each replica that has neither a leader nor its vote is waiting.
     pub fn obstacles(&self) -> Vec<(GroupId, Obstacle)> {
         let groups = self.node.groups.lock();

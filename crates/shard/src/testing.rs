@@ -67,7 +67,7 @@ impl TestCluster {
         this.slots = (0..this.setup.nodes).map(|node| this.boot_blank(node)).collect();
         let Setup { nodes, shards, replicas, .. } = this.setup;
         let init = Init { nodes, shards: Some(shards), replicas };
-        let operator = this.network.start("operator:1");
+        let operator = this.network.start("operator");
         let initialised = tributary_epoch::init(&operator, &Self::address(0), init, |_| {}).await;
         initialised.expect("a healthy cluster can be initialised");
         this.wait_up().await;

@@ -105,7 +105,7 @@ impl Fleet {
     /// Returns once every node serves SQL. The runtime's time must be paused.
     pub async fn start(seed: u64, layout: Layout) -> Verdict<Fleet> {
         let network = Network::new(seed);
-        let operator = network.start("operator:1");
+        let operator = network.start("operator");
         let fleet = Fleet { network, operator, layout, machines: RefCell::default() };
         let Layout { nodes, shards, replicas, .. } = fleet.layout;
         (0..nodes).for_each(|_| _ = fleet.add());

@@ -136,7 +136,7 @@ impl Sequencer {
             node: OnceLock::new(),
         });
         let this = sequencer.clone();
-        host.on_request(move |_, ask, responder| this.on_ask(ask, responder));
+        host.on_request(move |from, ask, responder| this.on_ask(from, ask, responder));
         sequencer
     }
 
@@ -212,9 +212,12 @@ impl Sequencer {
         is_alone && joiner != me && !self.registry.names(joiner)
     }
 
-    fn on_ask(&self, Ask { request, forwarded }: Ask, responder: Responder<Ask>) {
+    fn on_ask(&self, from: &Address, Ask { request, forwarded }: Ask, responder: Responder<Ask>) {
         let is_unnamed =
             matches!(&request, Request::Join { address, .. } if self.must_turn_away(address));
+        if self.registry.is_solo() && from != self.host.address() && !is_unnamed {
+            return responder.reply(None);
+        }
         if let Some(leader) = &mut *self.leader.lock() {
             if is_unnamed {
                 let (leader, now) = (self.host.address().clone(), leader.clock(Instant::now()));

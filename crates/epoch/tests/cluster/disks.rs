@@ -148,3 +148,73 @@ async fn a_cluster_of_one_restarts_alone_or_once_its_join_peers_know_no_better()
     harness.all_up().await;
     assert!(within(5000, harness.write(2, 1, 2)).await > written);
 }
+
+/// Grows a cluster of one that has restarted by itself. Returns a disk from before the growth.
+async fn grown_from_one() -> (Harness, Disk) {
+    let mut harness = Harness::up(1, 1, Config::default()).await;
+    (2..=3).for_each(|node| harness.start(node, Disk::default()));
+    for _ in 0..2 {
+        harness.start(1, harness.kill(1));
+        until(5000, "the first node is back", || harness.joined(1).is_some()).await;
+    }
+    let old = harness.member(1).disk.crash_image();
+    harness.name_in_join(2);
+    harness.all_up().await;
+    let replicated =
+        || harness.cluster(2).membership().groups().all(|(_, it)| it.replicas.len() == 3);
+    until(60_000, "all have three replicas", replicated).await;
+    (harness, old)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_node_that_a_cluster_grew_from_refuses_to_run_without_another_in_its_join() {
+    let (mut harness, old) = grown_from_one().await;
+    let disk = harness.kill(1);
+    harness.config.join = addresses([1]);
+    harness.start(1, disk);
+    until(5000, "it decides", || harness.joined(1).is_some()).await;
+    let refusal = harness.joined(1).unwrap().err().unwrap().0;
+    assert!(refusal.contains("add node2:1 to --join"), "{refusal}");
+
+    // An old disk that has not run by itself is only old.
+    harness.kill(1);
+    harness.config.join = addresses(1..=2);
+    harness.start(1, old);
+    harness.all_up().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_history_stops_for_good_at_its_first_contact_and_leaves_no_trace() {
+    for restarts_first in [false, true] {
+        let (mut harness, old) = grown_from_one().await;
+        let written = harness.write(2, 1, 1).await;
+        // Its frames are not the others', which the harness would object to.
+        let frames = std::mem::take(&mut harness.frames);
+        harness.kill(1);
+        harness.network.isolate(&address(1));
+        harness.config.join = addresses([1]);
+        harness.start(1, old);
+        within(10_000, harness.write(1, 1, 666)).await;
+        if restarts_first {
+            harness.name_in_join(2);
+        }
+        harness.frames = frames;
+
+        harness.network.heal();
+        until(2000, "it stops", || !harness.network.is_running(&address(1))).await;
+        let (_, reason) = harness.network.take_failures().pop().unwrap();
+        assert!(reason.contains("before the cluster grew"), "{reason}");
+        harness.network.isolate(&address(1));
+        harness.start(1, harness.kill(1));
+        until(100, "it decides", || harness.joined(1).is_some()).await;
+        assert_eq!(harness.joined(1).unwrap().err().unwrap().0, reason);
+
+        harness.kill(1);
+        harness.network.heal();
+        harness.config.join = addresses(1..=2);
+        harness.start(1, Disk::default());
+        harness.all_up().await;
+        assert!(within(5000, harness.write(1, 1, 2)).await > written);
+        assert!(!was_sequenced(&harness, 666));
+    }
+}

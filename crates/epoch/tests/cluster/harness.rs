@@ -68,7 +68,7 @@ impl Harness {
         _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let network = Network::new(seed);
         network.set_conditions(Conditions { delay: millis(1), ..Conditions::default() });
-        let operator = network.start("operator:1");
+        let operator = network.start("operator");
         Harness { network, config, nodes: Mutex::default(), frames: Arc::default(), operator }
     }
 

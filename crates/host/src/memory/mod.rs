@@ -180,6 +180,11 @@ impl Network {
         self.0.lock().failures.clone()
     }
 
+    /// Like [`Network::failures`], for a test that expects them. They are then forgotten.
+    pub fn take_failures(&self) -> Vec<(Address, String)> {
+        std::mem::take(&mut self.0.lock().failures)
+    }
+
     /// The conditions from one node to another, unless they are cut apart.
     fn route(&self, from: &Address, to: &Address) -> Option<Conditions> {
         let state = self.0.lock();
