@@ -35,7 +35,7 @@ pull of changes, equal upqueries within a step, and the cells of [fan-out](fan-o
 Two smaller decisions follow from it.
 
 - **Scans hold no rows.** A change carries the row that leaves, so a leaf needs only its key.
-- **A ranking is a horizon, not a special join.** `ORDER BY … LIMIT` picks a place in the order of
+- **A ranking is a cutoff, not a special join.** `ORDER BY … LIMIT` picks a place in the order of
   one source and maintains the ordinary query over the entries before it. A feed's merge of fifty
   authors, a filter that drops rows, and a join that repeats them all need no further rule. When the
   window runs short or long it is read again, which costs one fill for every few changes.

@@ -9,7 +9,7 @@ use tributary_follow::Status;
 use tributary_gateway::Gateway;
 use tributary_schema::Catalog;
 
-use crate::meter::Reading;
+use crate::rates::Reading;
 
 const SURVEY_PERIOD: Duration = Duration::from_secs(5);
 const SURVEY_PATIENCE: Duration = Duration::from_millis(500);

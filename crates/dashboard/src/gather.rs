@@ -12,7 +12,7 @@ use tributary_epoch::NodeId;
 use tributary_host::{Lane, Message, Request};
 
 use crate::Parts;
-use crate::meter::{self, Reading};
+use crate::rates::{self, Reading};
 
 const FAN_OUT: usize = 32;
 const PATIENCE_PER_LEVEL: Duration = Duration::from_millis(600);
@@ -53,7 +53,7 @@ async fn from(parts: &Parts, others: &[NodeId]) -> Reading {
         Some(parts.host.call(address, Gather(rest.to_vec()), PATIENCE_PER_LEVEL * levels))
     });
     let (mut reading, branches) =
-        join(meter::read(parts), join_all(calls.collect::<Vec<_>>())).await;
+        join(rates::read(parts), join_all(calls.collect::<Vec<_>>())).await;
     branches.into_iter().flatten().for_each(|branch| reading.merge(branch));
     reading
 }

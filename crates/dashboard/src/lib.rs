@@ -7,8 +7,8 @@
 
 mod following;
 mod gather;
-mod meter;
 mod overview;
+mod rates;
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use tributary_gateway::Gateway;
 use tributary_host::Host;
 use tributary_view::Views;
 
-use crate::meter::{Meter, SHORTEST_INTERVAL};
+use crate::rates::{Rates, SHORTEST_INTERVAL};
 
 /// A path, its media type and its content.
 pub const FILES: [(&str, &str, &str); 4] = [
@@ -38,7 +38,7 @@ struct Parts {
     cluster: Cluster,
     views: Views,
     gateway: Gateway,
-    meter: parking_lot::Mutex<Meter>,
+    meter: parking_lot::Mutex<Rates>,
     following: following::Tables,
     /// Viewers share an overview, so that many cost the cluster no more than one.
     latest: Mutex<Option<(Instant, String)>>,

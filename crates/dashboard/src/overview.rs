@@ -9,7 +9,7 @@ use tributary_schema::{Cache, Catalog};
 
 use crate::Parts;
 use crate::following::Following;
-use crate::meter::{Reading, SETTLE_PATIENCE, Series, greatest_first, is_read, sum};
+use crate::rates::{Reading, SETTLE_PATIENCE, Series, greatest_first, is_read, sum};
 
 const KEYS_SHOWN: usize = 8;
 const QUERIES_SHOWN: usize = 6;

@@ -99,12 +99,12 @@ enum Operation {
 
 /// Why an operation is not finished.
 #[derive(Serialize, Deserialize)]
-enum Hold {
+enum Unfinished {
     Waiting(String),
     Refused(String),
 }
 
-type Step = Result<Status, Hold>;
+type Verdict = Result<Status, Unfinished>;
 
 impl Message for Operation {
     const NAME: &str = "epoch.admin";
@@ -112,7 +112,7 @@ impl Message for Operation {
 }
 
 impl Request for Operation {
-    type Response = Step;
+    type Response = Verdict;
 }
 
 /// Initialises the cluster of the node at `peer`, unless that was done before. Waits until there
@@ -129,7 +129,9 @@ pub async fn init(
 /// The cluster as the node at `peer` sees it.
 pub async fn status(host: &Host, peer: &Address) -> Result<Status, Refusal> {
     match host.call(peer, Operation::Status, STEP_TIMEOUT / 6).await {
-        Ok(step) => step.map_err(|(Hold::Waiting(why) | Hold::Refused(why))| Refusal(why)),
+        Ok(step) => {
+            step.map_err(|(Unfinished::Waiting(why) | Unfinished::Refused(why))| Refusal(why))
+        }
         Err(error) => Err(Refusal(format!("no node answers at {peer}: {error}"))),
     }
 }
@@ -192,8 +194,8 @@ async fn complete(
     loop {
         let news = match host.call(peer, operation.clone(), STEP_TIMEOUT).await {
             Ok(Ok(status)) => return Ok(status),
-            Ok(Err(Hold::Refused(why))) => return Err(Refusal(why)),
-            Ok(Err(Hold::Waiting(news))) => {
+            Ok(Err(Unfinished::Refused(why))) => return Err(Refusal(why)),
+            Ok(Err(Unfinished::Waiting(news))) => {
                 answered = Instant::now();
                 news
             }
@@ -216,7 +218,7 @@ pub(crate) fn serve(boot: &Arc<Boot>) {
     });
 }
 
-async fn step(boot: &Boot, operation: Operation) -> Step {
+async fn step(boot: &Boot, operation: Operation) -> Verdict {
     if let Operation::Init(init) = &operation {
         init.validate()?;
     }
@@ -230,9 +232,11 @@ async fn step(boot: &Boot, operation: Operation) -> Step {
         (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
             init_step(boot, init).await
         }
-        (_, None) if boot.registry.charter().is_some() => Err(Hold::Waiting(why_not_joined(boot))),
+        (_, None) if boot.registry.charter().is_some() => {
+            Err(Unfinished::Waiting(why_not_joined(boot)))
+        }
         (_, None) => {
-            Err(Hold::Refused("the node is in no cluster yet; run `tributary init`".into()))
+            Err(Unfinished::Refused("the node is in no cluster yet; run `tributary init`".into()))
         }
     }
 }
@@ -247,7 +251,7 @@ fn why_not_joined(boot: &Boot) -> String {
 }
 
 impl Init {
-    fn validate(&self) -> Result<(), Hold> {
+    fn validate(&self) -> Result<(), Unfinished> {
         let problem = if self.nodes == 0 {
             "--nodes must be at least 1".into()
         } else if self.shards.is_some_and(|shards| !(1..=MAX_SHARDS).contains(&shards)) {
@@ -257,13 +261,13 @@ impl Init {
         } else {
             return Ok(());
         };
-        Err(Hold::Refused(problem))
+        Err(Unfinished::Refused(problem))
     }
 }
 
 /// A busy machine can be slow enough to start that it is taken for down, and a shard's first leader
 /// hands over to the one that was planned. While the cluster `is_young`, both are waited out.
-fn when_serving(status: Status, is_young: bool) -> Step {
+fn when_serving(status: Status, is_young: bool) -> Verdict {
     let membership = &status.membership;
     let is_late = |state| state == NodeState::Recovering || is_young && state == NodeState::Down;
     let recovering = membership.nodes().filter(|it| is_late(it.state)).count();
@@ -273,73 +277,81 @@ fn when_serving(status: Status, is_young: bool) -> Step {
     let leaderless = membership.shards().filter(|it| is_unled(&it.replication)).count();
     match (leaderless, recovering) {
         (0, 0) => Ok(status),
-        (0, _) => Err(Hold::Waiting("waiting for the nodes to catch up".into())),
-        _ => Err(Hold::Waiting("waiting for the shards to elect leaders".into())),
+        (0, _) => Err(Unfinished::Waiting("waiting for the nodes to catch up".into())),
+        _ => Err(Unfinished::Waiting("waiting for the shards to elect leaders".into())),
     }
 }
 
-async fn drain_step(cluster: &Cluster, node: NodeId) -> Step {
+async fn drain_step(cluster: &Cluster, node: NodeId) -> Verdict {
     let status = cluster.status();
     let Some(member) = status.membership.node(node) else {
         let retired = node.0 > 0 && node < status.membership.next_node_id();
         return if retired {
             Ok(status)
         } else {
-            Err(Hold::Refused(format!("there is no node {}", node.0)))
+            Err(Unfinished::Refused(format!("there is no node {}", node.0)))
         };
     };
     if !member.draining {
         let answer = cluster.ask(command::Request::Drain(node)).await;
         if let Ok(Answer::Rejected(_)) = answer {
-            return Err(Hold::Refused(
+            return Err(Unfinished::Refused(
                 "too few nodes would be left to hold the replicas; add one first".into(),
             ));
         }
     }
     match status.membership.groups().filter(|(_, it)| it.involves(node)).count() {
         0 if member.draining => Ok(status),
-        left => Err(Hold::Waiting(format!("node {} still holds {left} replicas", node.0))),
+        left => Err(Unfinished::Waiting(format!("node {} still holds {left} replicas", node.0))),
     }
 }
 
-async fn split_step(cluster: &Cluster, shard: ShardId, end: u32) -> Step {
+async fn split_step(cluster: &Cluster, shard: ShardId, end: u32) -> Verdict {
     let status = cluster.status();
     let membership = &status.membership;
     let Some(info) = membership.shard(shard) else {
-        return Err(Hold::Refused(format!("there is no shard {}", shard.0)));
+        return Err(Unfinished::Refused(format!("there is no shard {}", shard.0)));
     };
     if *info.hashes.end() < end {
         let child = membership.shard(membership.shard_of(info.hashes.end() + 1));
         return match child.and_then(|child| child.replication.leader) {
             Some(_) => Ok(status),
-            None => Err(Hold::Waiting("waiting for the new shard to elect a leader".into())),
+            None => Err(Unfinished::Waiting("waiting for the new shard to elect a leader".into())),
         };
     }
     if info.splitting.is_none()
         && let Ok(Answer::Rejected(_)) = cluster.ask(command::Request::Split { shard, end }).await
     {
-        return Err(Hold::Refused(format!("shard {} is too narrow to split", shard.0)));
+        return Err(Unfinished::Refused(format!("shard {} is too narrow to split", shard.0)));
     }
-    Err(Hold::Waiting(format!("shard {} is splitting", shard.0)))
+    Err(Unfinished::Waiting(format!("shard {} is splitting", shard.0)))
 }
 
-async fn init_step(boot: &Boot, init: Init) -> Step {
+async fn init_step(boot: &Boot, init: Init) -> Verdict {
     let (members, doubtful) = canvass(boot).await;
     let fresh = boot.registry.charter().is_none_or(|charter| !charter.founders().is_empty());
     if fresh && members.len() < init.nodes {
-        return Err(Hold::Waiting(format!("found {} of {} nodes", members.len(), init.nodes)));
+        return Err(Unfinished::Waiting(format!(
+            "found {} of {} nodes",
+            members.len(),
+            init.nodes
+        )));
     }
     if boot.registry.charter().is_none() {
         if let Some(peer) = doubtful {
-            return Err(Hold::Waiting(format!("waiting for {peer}, which may know of a cluster")));
+            return Err(Unfinished::Waiting(format!(
+                "waiting for {peer}, which may know of a cluster"
+            )));
         }
         if members.len() == 1 && boot.started.elapsed() < SOLITUDE {
-            return Err(Hold::Waiting("making sure that no cluster is missing this node".into()));
+            return Err(Unfinished::Waiting(
+                "making sure that no cluster is missing this node".into(),
+            ));
         }
         if members[0].address != *boot.host.address() {
             let step =
                 boot.host.call(&members[0].address, Operation::Init(init), STEP_TIMEOUT).await;
-            return step.unwrap_or_else(|error| Err(Hold::Waiting(error.to_string())));
+            return step.unwrap_or_else(|error| Err(Unfinished::Waiting(error.to_string())));
         }
         let voters = placement::first_voters(&members).into_iter().map(|it| it.address.clone());
         let (cluster, voters) = (boot.host.random().max(1), voters.collect());
@@ -354,7 +366,7 @@ async fn init_step(boot: &Boot, init: Init) -> Step {
     if let Some(charter) = boot.registry.charter().filter(|_| fresh) {
         found(boot, &init, &charter, &members).await;
     }
-    Err(Hold::Waiting("starting the sequencer".into()))
+    Err(Unfinished::Waiting("starting the sequencer".into()))
 }
 
 /// Proposes the first membership, which the sequencer ignores if it has one.

@@ -34,7 +34,7 @@ const LARGEST_BLOCK: u64 = 1 << 13;
 
 /// The numbers of one sequence that this node may give out.
 #[derive(Default)]
-struct Block {
+struct Numbers {
     left: Range<u64>,
     size: u64,
 }
@@ -43,7 +43,7 @@ struct Inner {
     id: u64,
     node: Arc<Node>,
     steward: Arc<Steward>,
-    sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Block>>>>,
+    sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
 }
 
 /// A node's handle on the cluster. Cloning it is cheap. No method that waits has a deadline unless

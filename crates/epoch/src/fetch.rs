@@ -20,7 +20,7 @@ pub(crate) const PAGE_WEIGHT: usize = 1 << 20;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long the next peer is asked too, or one broken link would outlast every caller.
 const HEDGE: Duration = Duration::from_millis(100);
-/// A node that has joined must be on the roll soon after this.
+/// A node that has joined must be in attendance soon after this.
 const DONOR_PATIENCE: Duration = Duration::from_millis(500);
 /// Beyond this many epochs, starting again is cheaper than taking the views through them all.
 const MAX_REPLAY: u64 = 1 << 13;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Catalog, Delta, Placement, SourceId};
+use tributary_schema::{Catalog, Delta, SourceId, SourceKind};
 
 use crate::{Amendment, Epoch, Event, Frame, Membership, Outcome, Position, ShardId, Unresolved};
 
@@ -41,7 +41,7 @@ impl Schema {
 
     pub(crate) fn is_index(&self, source: SourceId) -> bool {
         let source = self.catalog.sources.get(&source);
-        source.is_some_and(|source| source.definition.placement == Placement::Index)
+        source.is_some_and(|source| source.definition.kind == SourceKind::Index)
     }
 
     pub(crate) fn indexes(&self) -> impl Iterator<Item = (SourceId, &SourceState)> {

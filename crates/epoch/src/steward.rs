@@ -16,7 +16,7 @@ use tributary_replica::{Evidence, Goal, Replicas, Status};
 use crate::charter::{Charter, Registry};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
-use crate::relay::messages::{Claim, Parcel};
+use crate::relay::messages::{Correction, Parcel};
 use crate::{Group, Membership, NodeId, NodeState, Replication, ShardId};
 
 /// How many nodes that are down the sequencer's leader calls on at each heartbeat.
@@ -33,7 +33,7 @@ pub(crate) struct Steward {
 
 /// What the steward's loop remembers.
 #[derive(Default)]
-struct Rounds {
+struct Notes {
     revision: u64,
     /// The groups whose voters include this node.
     voting: Vec<Group>,
@@ -115,7 +115,7 @@ impl Steward {
 
     /// Tells the sequencer whatever the membership has wrong about this node, until it is right.
     async fn report(self: Arc<Self>) {
-        let (mut rounds, mut next_call) = (Rounds::default(), Instant::now());
+        let (mut notes, mut next_call) = (Notes::default(), Instant::now());
         let mut membership = Arc::default();
         loop {
             let latest = self.node.membership.current.load_full();
@@ -123,35 +123,35 @@ impl Steward {
                 membership = latest;
                 let voting =
                     membership.groups().filter(|(_, it)| it.replicas.contains(&self.node.id));
-                rounds.voting = voting.map(|(group, _)| group).collect();
+                notes.voting = voting.map(|(group, _)| group).collect();
                 let down = membership.nodes().filter(|member| member.state == NodeState::Down);
-                rounds.down = down.map(|member| member.address.clone()).collect();
+                notes.down = down.map(|member| member.address.clone()).collect();
             }
-            for parcel in self.corrections(&membership, &mut rounds) {
+            for parcel in self.corrections(&membership, &mut notes) {
                 self.node.send(parcel);
             }
             if Instant::now() >= next_call {
                 next_call = Instant::now() + 2 * HEARTBEAT;
-                self.call_on_absentees(&mut rounds);
+                self.call_on_absentees(&mut notes);
             }
             _ = timeout(2 * HEARTBEAT, self.status_changed.notified()).await;
         }
     }
 
-    fn corrections(&self, membership: &Membership, rounds: &mut Rounds) -> Vec<Parcel> {
+    fn corrections(&self, membership: &Membership, notes: &mut Notes) -> Vec<Parcel> {
         let (me, behind) = (self.node.id, self.node.gap().is_some_and(|gap| gap.is_old()));
         let statuses = self.statuses.lock();
         let caught_up = |group| statuses.get(group).is_some_and(|it| !it.borrow().recovering);
-        let up = !behind && rounds.voting.iter().all(caught_up);
+        let up = !behind && notes.voting.iter().all(caught_up);
         let state = if up { NodeState::Up } else { NodeState::Recovering };
         let wrong = membership.node(me).is_some_and(|member| member.state != state);
         let mut parcels = Vec::from_iter(wrong.then_some(Parcel::Presence(me, state)));
         for (group, status) in statuses.iter() {
             let status = status.borrow();
             let Some(voters) = unreported_voters(membership, *group, &status) else { continue };
-            rounds.revision += 1;
-            let (term, revision) = (status.term, rounds.revision);
-            parcels.push(Parcel::Claim(Claim {
+            notes.revision += 1;
+            let (term, revision) = (status.term, notes.revision);
+            parcels.push(Parcel::Correction(Correction {
                 group: *group,
                 leader: me,
                 term,
@@ -163,14 +163,14 @@ impl Steward {
     }
 
     /// A node that lost its disk may know of no other node, and must be told where it belongs.
-    fn call_on_absentees(&self, rounds: &mut Rounds) {
+    fn call_on_absentees(&self, notes: &mut Notes) {
         if self.node.is_cut_off() {
             return self.registry.greet_all();
         }
         if self.statuses.lock().get(&Group::Sequencer).is_some_and(|it| it.borrow().leading) {
-            for _ in 0..rounds.down.len().min(INVITATIONS) {
-                rounds.invited += 1;
-                let address = &rounds.down[rounds.invited % rounds.down.len()];
+            for _ in 0..notes.down.len().min(INVITATIONS) {
+                notes.invited += 1;
+                let address = &notes.down[notes.invited % notes.down.len()];
                 self.registry.invite(address.clone());
                 self.node.nudge(address);
             }

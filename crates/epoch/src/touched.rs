@@ -35,11 +35,11 @@ pub(crate) struct TouchTable {
     sources: Box<[AtomicU64]>,
     /// Nothing is known of the frames up to this epoch.
     since: AtomicU64,
-    window: Mutex<Window>,
+    window: Mutex<Tenure>,
 }
 
 /// How many buckets have been touched after an epoch.
-struct Window {
+struct Tenure {
     after: Epoch,
     started: Instant,
     touched: usize,
@@ -58,7 +58,7 @@ impl TouchTable {
             size: AtomicUsize::new(SEGMENT),
             sources: zeros(SOURCES),
             since: AtomicU64::new(epoch.0),
-            window: Mutex::new(Window { after: epoch, started: now, touched: 0 }),
+            window: Mutex::new(Tenure { after: epoch, started: now, touched: 0 }),
         }
     }
 
@@ -93,7 +93,7 @@ impl TouchTable {
         }
         if now >= window.started + WINDOW {
             self.fit(window.touched);
-            *window = Window { after: epoch, started: now, touched: 0 };
+            *window = Tenure { after: epoch, started: now, touched: 0 };
         }
     }
 

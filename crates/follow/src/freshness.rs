@@ -35,7 +35,7 @@ const RETRY: Duration = Duration::from_millis(20);
 
 /// A time on this node's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Moment(u64);
+pub struct LocalTime(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -49,7 +49,7 @@ pub enum Standing {
 #[derive(Clone)]
 pub struct Freshness(Arc<Inner>);
 
-/// Its times are [`Moment`]s, and 0 is never.
+/// Its times are [`LocalTime`]s, and 0 is never.
 struct Inner {
     host: Host,
     cluster: Cluster,
@@ -69,8 +69,8 @@ impl Freshness {
         Freshness(Arc::new(Inner { host, cluster, started, covered, epoch, silent, heard }))
     }
 
-    pub fn now(&self) -> Moment {
-        Moment(1 + self.0.started.elapsed().as_nanos() as u64)
+    pub fn now(&self) -> LocalTime {
+        LocalTime(1 + self.0.started.elapsed().as_nanos() as u64)
     }
 
     fn age(&self, moment: &AtomicU64) -> Option<Duration> {
@@ -105,12 +105,12 @@ impl Freshness {
     }
 
     /// An epoch that shows all that was committed by `moment`, if one is known.
-    pub fn epoch_after(&self, moment: Moment) -> Option<Epoch> {
+    pub fn epoch_after(&self, moment: LocalTime) -> Option<Epoch> {
         (self.0.covered.load(Acquire) > moment.0).then(|| Epoch(self.0.epoch.load(Acquire)))
     }
 
     /// The same, with a short wait for a barrier if need be.
-    pub async fn catch_up(&self, moment: Moment) -> Option<Epoch> {
+    pub async fn catch_up(&self, moment: LocalTime) -> Option<Epoch> {
         if self.epoch_after(moment).is_none() && self.standing() == Standing::Current {
             _ = timeout(READ_PATIENCE, self.pass(true)).await;
         }

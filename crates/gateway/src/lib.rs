@@ -28,7 +28,7 @@ use tributary_shard::Shards;
 use tributary_view::Views;
 
 pub use advice::{Advice, Adviser};
-pub use sampler::{KeyReads, Tally};
+pub use sampler::{KeyReads, Totals};
 pub use session::{Answer, Session, verifier_of};
 pub use uncached::Cost;
 pub use wire::refuse;

@@ -71,7 +71,7 @@ impl Sampler {
 }
 
 /// Counts since the node started.
-pub struct Tally {
+pub struct Totals {
     pub uncached: u64,
     pub refusals: u64,
     /// Hits are estimated, and only while they are sampled.
@@ -88,13 +88,13 @@ impl Gateway {
         last.map(|(_, keys)| keys).unwrap_or_default()
     }
 
-    pub fn tally(&self) -> Tally {
+    pub fn tally(&self) -> Totals {
         let metrics = &self.0.metrics;
         let (hits, slow) = (self.0.sampler.hits.counts(), metrics.slow_reads.counts());
         let uncached = metrics.uncached_reads.counts();
         let reads =
             |bucket: usize| hits[bucket] * u64::from(ONE_IN) + slow[bucket] + uncached[bucket];
-        Tally {
+        Totals {
             uncached: uncached.iter().sum::<u64>() + self.0.relaying.relayed_reads.get(),
             refusals: metrics.refusals.get(),
             read_times: std::array::from_fn(reads),

@@ -3,7 +3,7 @@
 //! The first to ask for a key is the flight's *leader*, and does the work. The others *follow*.
 //!
 //! A flight lasts until its leader drops it, which may be long after it has an answer. So an answer
-//! may be older than a follower's question, and each follower must check that it suits.
+//! may be older than a passenger's question, and each passenger must check that it suits.
 
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
@@ -23,7 +23,7 @@ pub struct Flights<K, T>([Stripe<K, T>; STRIPES]);
 
 pub enum Role<K: Hash + Eq, T> {
     Leader(Flight<K, T>),
-    Follower(Follower<T>),
+    Passenger(Passenger<T>),
 }
 
 pub struct Flight<K: Hash + Eq, T> {
@@ -32,7 +32,7 @@ pub struct Flight<K: Hash + Eq, T> {
     answer: watch::Sender<Option<T>>,
 }
 
-pub struct Follower<T>(watch::Receiver<Option<T>>);
+pub struct Passenger<T>(watch::Receiver<Option<T>>);
 
 impl<K, T> Default for Flights<K, T> {
     fn default() -> Self {
@@ -45,10 +45,10 @@ impl<K: Hash + Eq + Clone, T> Flights<K, T> {
         // The table inside uses the low bits and the highest.
         let stripe = &self.0[(FxBuildHasher.hash_one(key) >> 32) as usize % STRIPES];
         match stripe.lock().entry(key.clone()) {
-            Entry::Occupied(flight) => Role::Follower(Follower(flight.get().clone())),
+            Entry::Occupied(flight) => Role::Passenger(Passenger(flight.get().clone())),
             Entry::Vacant(gap) => {
-                let (answer, follower) = watch::channel(None);
-                gap.insert(follower);
+                let (answer, passenger) = watch::channel(None);
+                gap.insert(passenger);
                 Role::Leader(Flight { stripe: stripe.clone(), key: key.clone(), answer })
             }
         }
@@ -67,7 +67,7 @@ impl<K: Hash + Eq, T> Drop for Flight<K, T> {
     }
 }
 
-impl<T: Clone> Follower<T> {
+impl<T: Clone> Passenger<T> {
     pub fn is_answered(&self) -> bool {
         self.0.borrow().is_some()
     }

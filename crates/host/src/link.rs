@@ -1,4 +1,4 @@
-//! One end of one connection: its frames, its bounded outgoing queue and its unanswered calls.
+//! One end of one connection: its packets, its bounded outgoing queue and its unanswered calls.
 //!
 //! Invariant: a response travels on the link that carried its request, and call ids mean nothing
 //! elsewhere. A link never reconnects, so an answer meant for an earlier connection or boot cannot
@@ -36,16 +36,16 @@ pub(crate) enum Kind {
 }
 
 #[derive(Clone)]
-pub(crate) struct Frame {
+pub(crate) struct Packet {
     pub kind: Kind,
     pub tag: u32,
     pub id: u64,
     pub body: Bytes,
 }
 
-impl Frame {
-    /// Takes the first frame off `input`, if it is all there.
-    pub fn take(input: &mut BytesMut) -> std::io::Result<Option<Frame>> {
+impl Packet {
+    /// Takes the first packet off `input`, if it is all there.
+    pub fn take(input: &mut BytesMut) -> std::io::Result<Option<Packet>> {
         const KINDS: [Kind; 6] = [
             Kind::Message,
             Kind::Request,
@@ -63,7 +63,7 @@ impl Frame {
             return Ok(None);
         }
         input.advance(HEADER_BYTES);
-        Ok(Some(Frame { kind, tag, id, body: input.split_to(length).freeze() }))
+        Ok(Some(Packet { kind, tag, id, body: input.split_to(length).freeze() }))
     }
 }
 
@@ -120,7 +120,7 @@ impl Link {
         Link { peer, lane, state: Mutex::default(), earlier_deadline: Notify::new() }
     }
 
-    /// Queues a frame, unless the link is closed or full.
+    /// Queues a packet, unless the link is closed or full.
     pub fn send(&self, kind: Kind, tag: u32, id: u64, body: &impl Serialize) -> bool {
         self.send_with(kind, tag, id, |queue| encode(body, queue))
     }

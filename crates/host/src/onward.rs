@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::link::{Frame, Kind, Link, encode};
+use crate::link::{Kind, Link, Packet, encode};
 use crate::{Address, CallError, Host, Lane};
 
 /// This many calls within the window earn a link.
@@ -25,9 +25,9 @@ const WINDOW: Duration = Duration::from_secs(2);
 
 type Router = Box<dyn Fn(&Address) -> Option<Address> + Send + Sync>;
 
-/// Precedes the request in a frame of the kind `Onward`.
+/// Precedes the request in a packet of the kind `Onward`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Label {
+pub(crate) struct Envelope {
     pub from: Address,
     /// Where it is to go next, and for how long the caller waits. `None` once it has arrived.
     pub next: Option<(Address, Duration)>,
@@ -66,8 +66,8 @@ impl Casual {
     }
 }
 
-impl Label {
-    pub fn split(body: &Bytes) -> Option<(Label, Bytes)> {
+impl Envelope {
+    pub fn split(body: &Bytes) -> Option<(Envelope, Bytes)> {
         let (label, request) = postcard::take_from_bytes(body).ok()?;
         Some((label, body.slice_ref(request)))
     }
@@ -82,23 +82,27 @@ impl Host {
         _ = self.0.peers.casual.router.set(Box::new(router));
     }
 
-    /// Acts on a frame of the kind `Onward`.
-    pub(crate) fn take_onward(&self, link: &Arc<Link>, frame: Frame) {
-        let Some((Label { from, next }, body)) = Label::split(&frame.body) else {
-            link.send(Kind::Refused, 0, frame.id, &());
+    /// Acts on a packet of the kind `Onward`.
+    pub(crate) fn take_onward(&self, link: &Arc<Link>, packet: Packet) {
+        let Some((Envelope { from, next }, body)) = Envelope::split(&packet.body) else {
+            link.send(Kind::Refused, 0, packet.id, &());
             return;
         };
         let Some((to, timeout)) = next else {
-            return self.0.peers.handle(&from, link, Frame { kind: Kind::Request, body, ..frame });
+            return self.0.peers.handle(
+                &from,
+                link,
+                Packet { kind: Kind::Request, body, ..packet },
+            );
         };
         let labelled = |queue: &mut Vec<u8>| {
-            encode(&Label { from, next: None }, queue);
+            encode(&Envelope { from, next: None }, queue);
             queue.extend_from_slice(&body);
         };
         let (onward, deadline) = (self.link(&to, link.lane), crate::peers::deadline(timeout));
-        let answer = onward.and_then(|it| it.call(Kind::Onward, frame.tag, labelled, deadline));
+        let answer = onward.and_then(|it| it.call(Kind::Onward, packet.tag, labelled, deadline));
         self.0.peers.count(answer.is_some());
-        let (link, id) = (link.clone(), frame.id);
+        let (link, id) = (link.clone(), packet.id);
         self.spawn(async move {
             let answer = match answer {
                 Some(answer) => answer.await.unwrap_or(Err(CallError::Lost)),

@@ -17,9 +17,9 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Timeout};
 
-use crate::link::{Answer, Frame, Kind, Link, encode};
+use crate::link::{Answer, Kind, Link, Packet, encode};
 use crate::message::tag_of;
-use crate::onward::{Casual, Label};
+use crate::onward::{Casual, Envelope};
 use crate::{Address, CallError, Counter, Host, Lane, Message, Metrics, Request, shared_bytes};
 
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
@@ -27,7 +27,7 @@ const LANES: usize = Lane::Bulk as usize + 1;
 
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;
 type OnRequest<R> = Arc<dyn Fn(&Address, R, Responder<R>) + Send + Sync>;
-type OnFrame = Box<dyn Fn(&Address, &Arc<Link>, Frame) -> postcard::Result<()> + Send + Sync>;
+type OnFrame = Box<dyn Fn(&Address, &Arc<Link>, Packet) -> postcard::Result<()> + Send + Sync>;
 type Screen = Box<dyn Fn(&Address, &str) -> bool + Send + Sync>;
 type Decoder = fn(Bytes) -> bool;
 type Delivery = Box<dyn FnOnce() + Send>;
@@ -121,14 +121,14 @@ impl Peers {
     }
 
     /// Gives a message or a request of `from`'s to its handler. Any answer goes back on `link`.
-    pub fn handle(&self, from: &Address, link: &Arc<Link>, frame: Frame) {
-        let (request, id) = (frame.kind == Kind::Request, frame.id);
-        let handler = self.handlers.read().get(&(frame.tag, request)).cloned();
+    pub fn handle(&self, from: &Address, link: &Arc<Link>, packet: Packet) {
+        let (request, id) = (packet.kind == Kind::Request, packet.id);
+        let handler = self.handlers.read().get(&(packet.tag, request)).cloned();
         let passes = |it: &Arc<Handler>| self.screen.get().is_none_or(|test| test(from, it.name));
         if let Some(handler) = handler.filter(passes) {
             handler.received.increment();
-            handler.received_bytes.add(frame.body.len() as u64);
-            let Err(error) = (handler.on_frame)(from, link, frame) else { return };
+            handler.received_bytes.add(packet.body.len() as u64);
+            let Err(error) = (handler.on_frame)(from, link, packet) else { return };
             tracing::warn!(peer = %from, name = handler.name, %error, "undecodable message");
         }
         if request {
@@ -174,17 +174,17 @@ pub(crate) fn deadline(timeout: Duration) -> Instant {
 }
 
 impl Host {
-    /// Acts on a frame that arrived on `link`.
-    pub(crate) fn receive(&self, link: &Arc<Link>, frame: Frame) {
-        match frame.kind {
+    /// Acts on a packet that arrived on `link`.
+    pub(crate) fn receive(&self, link: &Arc<Link>, packet: Packet) {
+        match packet.kind {
             Kind::Response => {
-                self.0.peers.reply_bytes.add(frame.body.len() as u64);
-                link.complete(frame.id, Ok(frame.body));
+                self.0.peers.reply_bytes.add(packet.body.len() as u64);
+                link.complete(packet.id, Ok(packet.body));
             }
-            Kind::Refused => link.complete(frame.id, Err(CallError::NotDelivered)),
-            Kind::Abandoned => link.complete(frame.id, Err(CallError::Lost)),
-            Kind::Request | Kind::Message => self.0.peers.handle(&link.peer, link, frame),
-            Kind::Onward => self.take_onward(link, frame),
+            Kind::Refused => link.complete(packet.id, Err(CallError::NotDelivered)),
+            Kind::Abandoned => link.complete(packet.id, Err(CallError::Lost)),
+            Kind::Request | Kind::Message => self.0.peers.handle(&link.peer, link, packet),
+            Kind::Onward => self.take_onward(link, packet),
         }
     }
 
@@ -202,25 +202,25 @@ impl Host {
         Some(self.0.peers.cluster()).filter(|id| *id != 0)
     }
 
-    /// For a fuzzer: cuts `input` into frames and decodes their bodies, without acting on them. Any
+    /// For a fuzzer: cuts `input` into packets and decodes their bodies, without acting on them. Any
     /// tag stands for one of the types that this node handles. Returns how many were well formed.
     pub fn decode_frames(&self, mut input: BytesMut) -> usize {
         let mut handlers: Vec<_> = self.0.peers.handlers.read().values().cloned().collect();
         handlers.sort_by_key(|handler| handler.name);
-        let decodes = |frame: &Frame| {
-            let handler = handlers.get(frame.tag as usize % handlers.len().max(1));
-            let decoder = usize::from(frame.kind == Kind::Response);
-            handler.is_some_and(|handler| handler.decoders[decoder](frame.body.clone()))
+        let decodes = |packet: &Packet| {
+            let handler = handlers.get(packet.tag as usize % handlers.len().max(1));
+            let decoder = usize::from(packet.kind == Kind::Response);
+            handler.is_some_and(|handler| handler.decoders[decoder](packet.body.clone()))
         };
-        std::iter::from_fn(|| Frame::take(&mut input).ok()?).filter(decodes).count()
+        std::iter::from_fn(|| Packet::take(&mut input).ok()?).filter(decodes).count()
     }
 
     /// Handles every `M` sent to this node. `handler` must not block.
     pub fn on_message<M: Message>(&self, handler: impl Fn(&Address, M) + Send + Sync + 'static) {
         let typed: OnMessage<M> = Arc::new(handler);
         let handler = typed.clone();
-        let on_frame: OnFrame = Box::new(move |from, _, frame| {
-            handler(from, shared_bytes::decode(frame.body)?);
+        let on_frame: OnFrame = Box::new(move |from, _, packet| {
+            handler(from, shared_bytes::decode(packet.body)?);
             Ok(())
         });
         self.0.peers.register::<M, ()>(self.metrics(), false, on_frame, typed);
@@ -234,9 +234,9 @@ impl Host {
     ) {
         let typed: OnRequest<R> = Arc::new(handler);
         let handler = typed.clone();
-        let on_frame: OnFrame = Box::new(move |from, link, frame| {
-            let request = shared_bytes::decode(frame.body)?;
-            handler(from, request, Responder(Some(Caller::Remote(link.clone(), frame.id))));
+        let on_frame: OnFrame = Box::new(move |from, link, packet| {
+            let request = shared_bytes::decode(packet.body)?;
+            handler(from, request, Responder(Some(Caller::Remote(link.clone(), packet.id))));
             Ok(())
         });
         self.0.peers.register::<R, R::Response>(self.metrics(), true, on_frame, typed);
@@ -308,7 +308,7 @@ impl Host {
         timeout: Duration,
     ) -> Call<R> {
         let (tag, lane) = (const { tag_of::<R>() }, request.lane());
-        let label = Label { from: self.address().clone(), next: Some((to.clone(), timeout)) };
+        let label = Envelope { from: self.address().clone(), next: Some((to.clone(), timeout)) };
         let body = |queue: &mut Vec<u8>| encode(&(label, request), queue);
         let link = self.link(via, lane);
         let answer = link.and_then(|link| link.call(Kind::Onward, tag, body, deadline(timeout)));

@@ -25,7 +25,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
-use crate::link::{Frame, Link};
+use crate::link::{Link, Packet};
 use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
@@ -395,7 +395,7 @@ fn usual_source(target: SocketAddr) -> io::Result<IpAddr> {
     Ok(probe.local_addr()?.ip())
 }
 
-/// Moves frames both ways until the connection ends.
+/// Moves packets both ways until the connection ends.
 async fn carry(
     host: &Host,
     link: &Arc<Link>,
@@ -430,8 +430,8 @@ async fn read_frames(
         }
         // This node may have joined a cluster since the handshake.
         check_cluster(host, hello)?;
-        while let Some(frame) = Frame::take(&mut input)? {
-            host.receive(link, frame);
+        while let Some(packet) = Packet::take(&mut input)? {
+            host.receive(link, packet);
         }
     }
 }

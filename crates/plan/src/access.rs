@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tributary_schema::{
-    Attachment, Catalog, Definition, Input, Placement, Scan, SortKey, Source, SourceId,
+    Attachment, Catalog, Definition, Input, Scan, SortKey, Source, SourceId, SourceKind,
 };
 use tributary_value::{Comparison, Direction, Expr, Value};
 
@@ -106,13 +106,13 @@ impl<'a> Sources<'a> {
         let tally = base.tally.as_ref().expect("only called for tallies");
         let over_table = |expr: &Expr| substitute(expr, &base.key, &tally.groups);
         let mut key: Vec<_> = conditions.key.iter().map(|(inside, _)| over_table(inside)).collect();
-        let placement = match conditions.placement(base) {
+        let kind = match conditions.kind(base) {
             // Each shard has only a part of each group, so the parts must meet in one index.
-            Placement::Scattered if !base.colocated => {
+            SourceKind::Scattered if !base.colocated => {
                 key.push(WHOLE_TALLY);
-                Placement::Index
+                SourceKind::Index
             }
-            placement => placement,
+            kind => kind,
         };
         let filter = tally.filter.iter().cloned().chain(conditions.filter.iter().map(over_table));
         Definition {
@@ -123,7 +123,7 @@ impl<'a> Sources<'a> {
             order: map_order(order, over_table),
             columns: tally.groups.clone(),
             tally: Some(tally.sums.clone()),
-            placement,
+            kind,
         }
     }
 
@@ -150,9 +150,9 @@ impl<'a> Sources<'a> {
             order: map_order(order, by_position),
             columns: columns_of(layout).iter().map(by_position).collect(),
             tally: None,
-            placement: match is_table_order(stored, conditions, order) {
-                true => Placement::Table,
-                false => conditions.placement(&stored.base),
+            kind: match is_table_order(stored, conditions, order) {
+                true => SourceKind::Table,
+                false => conditions.kind(&stored.base),
             },
         }
     }
@@ -195,13 +195,13 @@ impl Conditions {
         Self { key, filter, residual }
     }
 
-    fn placement(&self, base: &Base) -> Placement {
+    fn kind(&self, base: &Base) -> SourceKind {
         match self.key.first() {
-            None => Placement::Scattered,
+            None => SourceKind::Scattered,
             Some((first, _)) if base.colocated && *first == Expr::Column(base.key[0]) => {
-                Placement::Summary
+                SourceKind::Summary
             }
-            Some(_) => Placement::Index,
+            Some(_) => SourceKind::Index,
         }
     }
 

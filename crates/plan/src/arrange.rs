@@ -11,7 +11,7 @@ use crate::logic::*;
 use crate::spelling::{has_spellings, may_see_spelling};
 
 /// One join of a block.
-pub struct Step {
+pub struct JoinStep {
     /// Its `on` holds only what has to be checked for each pair of rows.
     pub item: Item,
     /// Checked after the join, so also against padding.
@@ -21,11 +21,11 @@ pub struct Step {
 }
 
 /// `known` is the environment. `order` is given if only the first rows by it are wanted.
-pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec<Step> {
+pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec<JoinStep> {
     let leader =
         order.filter(|order| !order.is_empty()).and_then(|order| find_leader(&mut block, order));
     let leads = |item: &Item| item.stored().is_some_and(|s| Some(s.base.witness()) == leader);
-    let (all, mut steps) = (block.vars(), Vec::<Step>::new());
+    let (all, mut steps) = (block.vars(), Vec::<JoinStep>::new());
     while !block.items.is_empty() {
         let pending = block.vars();
         let joined = &all - &pending;
@@ -49,10 +49,10 @@ pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec
         if steps.is_empty() {
             filter = std::mem::take(&mut item.on);
         }
-        steps.push(Step { leads: leads(&item), item, filter });
+        steps.push(JoinStep { leads: leads(&item), item, filter });
     }
     if steps.is_empty() {
-        steps.push(Step { filter: block.conditions, ..unit() });
+        steps.push(JoinStep { filter: block.conditions, ..unit() });
     }
     // In no particular order, the rows to read only a few of are the first that may be many.
     if order.is_some_and(<[SortKey]>::is_empty) {
@@ -64,9 +64,9 @@ pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec
     steps
 }
 
-fn unit() -> Step {
+fn unit() -> JoinStep {
     let relation = Relation::Derived { vars: Vec::new(), form: Form::Values(vec![Vec::new()]) };
-    Step { item: Item::inner(relation), filter: Vec::new(), leads: false }
+    JoinStep { item: Item::inner(relation), filter: Vec::new(), leads: false }
 }
 
 /// A left join whose padding a condition rejects is an inner join, and may come first. Its own

@@ -1,13 +1,13 @@
 //! Draws a plan: what is in memory, what is on disk, and whom a miss asks.
 
 use tributary_schema::{
-    Cache, Catalog, Definition, Input, Matching, Operator, Placement, Ranking, Scan, SortKey,
-    SourceId,
+    Cache, Catalog, Definition, Input, Matching, Operator, Ranking, Scan, SortKey, SourceId,
+    SourceKind,
 };
 use tributary_value::{Expr, Value};
 
 /// An operator or a source. Its inputs are the deeper steps that follow it.
-pub struct Step {
+pub struct Explained {
     pub depth: usize,
     pub name: &'static str,
     /// Continues the name.
@@ -19,12 +19,13 @@ pub struct Step {
 pub fn explain(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<String> {
     let title = format!("Cache {} (partial: in memory for resident keys only)", cache.name);
     let list = cache.plan.list.map(|at| format!("Each element of ${} is a key of its own", at + 1));
-    let line = |step: Step| format!("{}-> {}{}", "   ".repeat(step.depth), step.name, step.detail);
+    let line =
+        |step: Explained| format!("{}-> {}{}", "   ".repeat(step.depth), step.name, step.detail);
     let steps = outline(catalog, cache, shards).into_iter().map(line);
     [title].into_iter().chain(list).chain(steps).collect()
 }
 
-pub fn outline(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<Step> {
+pub fn outline(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<Explained> {
     let plan = &cache.plan;
     let mut drawing = Drawing { catalog, cache, shards, steps: Vec::new() };
     drawing.step(0, "Reader", ranking(&plan.ranking, plan.body.is_windowed()));
@@ -40,12 +41,12 @@ struct Drawing<'a> {
     catalog: &'a Catalog,
     cache: &'a Cache,
     shards: usize,
-    steps: Vec<Step>,
+    steps: Vec<Explained>,
 }
 
 impl Drawing<'_> {
     fn step(&mut self, depth: usize, name: &'static str, detail: String) {
-        self.steps.push(Step { depth, name, detail, source: None });
+        self.steps.push(Explained { depth, name, detail, source: None });
     }
 
     fn operator(&mut self, depth: usize, operator: &Operator) {
@@ -85,11 +86,11 @@ impl Drawing<'_> {
 
     fn scan(&mut self, depth: usize, scan: &Scan) {
         let definition = &scan.source.definition;
-        let (kind, asks) = match definition.placement {
-            Placement::Table => ("Table", "1 shard".into()),
-            Placement::Summary => ("Summary", "1 shard".into()),
-            Placement::Index => ("Index", "1 shard".into()),
-            Placement::Scattered => {
+        let (kind, asks) = match definition.kind {
+            SourceKind::Table => ("Table", "1 shard".into()),
+            SourceKind::Summary => ("Summary", "1 shard".into()),
+            SourceKind::Index => ("Index", "1 shard".into()),
+            SourceKind::Scattered => {
                 ("Summary on each shard", format!("all {} shards", self.shards))
             }
         };
@@ -107,7 +108,12 @@ impl Drawing<'_> {
             text +=
                 &format!(", shared with {}", list(sharers.iter().map(|other| other.name.clone())));
         }
-        self.steps.push(Step { depth, name: kind, detail: text, source: Some(scan.source.id) });
+        self.steps.push(Explained {
+            depth,
+            name: kind,
+            detail: text,
+            source: Some(scan.source.id),
+        });
     }
 
     fn describe(&self, definition: &Definition) -> String {

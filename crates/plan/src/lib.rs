@@ -33,7 +33,7 @@ use std::sync::Arc;
 use tributary_schema::{Cache, CacheId, Catalog, Query};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-pub use explain::{Step, explain, outline};
+pub use explain::{Explained, explain, outline};
 pub use footprint::{Excess, describe, excess};
 
 /// The catalog with a new cache for `query`, and the sources that it needs.

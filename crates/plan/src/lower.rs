@@ -5,7 +5,7 @@ use tributary_schema::{Aggregate, Join, Matching, Operator, Plan, Ranking, Scan,
 use tributary_value::{Comparison, Expr};
 
 use crate::access::{Conditions, Sources};
-use crate::arrange::{Step, arrange, push_conditions, tighten_outer_joins};
+use crate::arrange::{JoinStep, arrange, push_conditions, tighten_outer_joins};
 use crate::attempt::storable_order;
 use crate::logic::*;
 use crate::split::{expand_lists, limit_branches, split_alternatives};
@@ -123,7 +123,7 @@ impl Lowering<'_, '_> {
         let steps = arrange(block, &known, order);
         let live = live_after_each(&steps, needed);
         let mut joined: Option<Lowered> = None;
-        for (Step { item, filter, leads }, live) in steps.into_iter().zip(live) {
+        for (JoinStep { item, filter, leads }, live) in steps.into_iter().zip(live) {
             let read = &(&live | &mentions(&filter)) | &mentions(&item.on);
             let order = order.filter(|_| leads).map(|order| varying(order, &item, &known));
             let order = order.as_deref();
@@ -281,9 +281,9 @@ fn prune(vars: &mut Vec<Var>, form: &mut Form, needed: &Vars) {
 }
 
 /// For each step, the variables that are read after it.
-fn live_after_each(steps: &[Step], needed: &Vars) -> Vec<Vars> {
+fn live_after_each(steps: &[JoinStep], needed: &Vars) -> Vec<Vars> {
     let mut live = needed.clone();
-    let mut after = |step: &Step| {
+    let mut after = |step: &JoinStep| {
         let after = live.clone();
         live.extend(step.item.mentions().into_iter().chain(mentions(&step.filter)));
         after

@@ -26,9 +26,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(16);
 
 /// One node's means of running statements. Clones are cheap.
 #[derive(Clone)]
-pub struct Engine(Arc<Node>);
+pub struct Engine(Arc<EngineParts>);
 
-struct Node {
+struct EngineParts {
     host: Host,
     cluster: Cluster,
     shards: Shards,
@@ -94,7 +94,7 @@ impl Engine {
         let help = "Writes that were evaluated again because what they read had changed.";
         let retries = host.metrics().counter("tributary_write_retries_total", help);
         let (budget, reserves) = (Budget::new(NODE_BYTES, None), Reserves::default());
-        Self(Arc::new(Node {
+        Self(Arc::new(EngineParts {
             host,
             cluster,
             shards,
@@ -391,7 +391,7 @@ impl<'a> Attempts<'a> {
 
     /// Waits until the state that caused a conflict can be read, and its rivals have spread out.
     pub async fn again(&mut self, conflict: Option<Commit>) -> SqlResult<()> {
-        let Node { host, shards, retries, .. } = &*self.engine.0;
+        let EngineParts { host, shards, retries, .. } = &*self.engine.0;
         retries.increment();
         let pause = self.backoff.mul_f64((host.random() % 1024) as f64 / 1024.0);
         self.backoff = (self.backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);

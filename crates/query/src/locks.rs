@@ -38,7 +38,7 @@ pub(crate) enum Cause {
 
 /// The rows that one statement locked.
 #[derive(Default)]
-pub(crate) struct Locks {
+pub(crate) struct RowLocks {
     rows: Vec<(TableId, Vec<u8>, Cause)>,
     /// Whether a later statement has read other rows.
     is_relied_on: bool,
@@ -50,7 +50,7 @@ fn slot(table: TableId, key: &[u8]) -> u32 {
     key::shard_hash(&Value::Bytes(key.into())).wrapping_add(table.0) % SLOTS
 }
 
-impl Locks {
+impl RowLocks {
     pub fn take(&mut self, table: TableId, key: Vec<u8>, cause: Cause) {
         self.rows.push((table, key, cause));
     }
@@ -81,7 +81,7 @@ impl Locks {
     /// Notes that other rows were read from `stored` under these locks, and guards them there. Only
     /// the first such read needs that, since later ones see no less.
     pub async fn guard(
-        mut all: Vec<&mut Locks>,
+        mut all: Vec<&mut RowLocks>,
         stored: &dyn Tables,
         catalog: &Catalog,
     ) -> SqlResult<()> {
@@ -121,7 +121,7 @@ impl Locks {
     /// The ops that tell other holders of this commit. A row that it changes tells them itself. But
     /// a mutex is often changed back and forth, so a row that was used as one is stamped as well.
     pub fn stamps<'a>(
-        all: impl Iterator<Item = &'a Locks>,
+        all: impl Iterator<Item = &'a RowLocks>,
         stamp: impl FnOnce() -> i64,
         catalog: &Catalog,
     ) -> SqlResult<Vec<Op>> {
@@ -163,7 +163,7 @@ pub(crate) fn forbid_rewrites(
             *expect = unwritten(key)?;
         }
     }
-    let Locks { rows, guards, .. } = &mut draft.locks;
+    let RowLocks { rows, guards, .. } = &mut draft.locks;
     for (table, key, _) in rows.iter().filter(|(.., cause)| *cause == Cause::Selected) {
         let (table, key) = (table_of(catalog, *table)?, key::decode(key)?);
         let expect = unwritten(&key)?;

@@ -5,7 +5,7 @@
 //! need be, so under `READ COMMITTED` a lost commit is drafted again at a newer epoch, and reaches
 //! the client as `40001` only if an answer then differs.
 //!
-//! Each level adds guards of its own. `READ COMMITTED` has those of [`Locks`]. `REPEATABLE READ`
+//! Each level adds guards of its own. `READ COMMITTED` has those of [`RowLocks`]. `REPEATABLE READ`
 //! writes only rows that nobody has written since its snapshot. `SERIALIZABLE` checks all that it read.
 
 mod hold;
@@ -23,7 +23,7 @@ use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::Hold;
 use crate::engine::{Attempts, failed_op, is_outdated, serialization_failure};
 use crate::exec::timed_out;
-use crate::locks::{Locks, forbid_rewrites};
+use crate::locks::{RowLocks, forbid_rewrites};
 use crate::scalar::row_size;
 use crate::tables::{
     Evidence, Frozen, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
@@ -72,7 +72,7 @@ pub struct Transaction {
     snapshot: Option<Epoch>,
     /// Every table at the snapshot, once it has been asked to last.
     frozen: Option<Arc<Frozen>>,
-    steps: Vec<Step>,
+    steps: Vec<Drafted>,
     hold: Option<Hold>,
     /// The edits of all the steps.
     overlay: Overlay,
@@ -93,7 +93,7 @@ pub struct Transaction {
     room_for_queries: Option<usize>,
 }
 
-struct Step {
+struct Drafted {
     /// `None` for a `SELECT` that cannot be run again.
     statement: Option<Repeatable>,
     /// A `SELECT`'s ops are its guards on the transaction's own writes, and its count is a digest of
@@ -115,7 +115,7 @@ enum Work {
     Select { rel: Rel, locks: bool },
 }
 
-impl Step {
+impl Drafted {
     fn is_write(&self) -> bool {
         matches!(self.statement, Some(Repeatable { work: Work::Write(_), .. }))
     }
@@ -368,7 +368,7 @@ impl Transaction {
     /// A copy of a `SELECT`, if the commit may run it again.
     fn keep(&mut self, rel: &Rel, params: &[Value]) -> Option<Rel> {
         let room = self.room_for_queries.take()?;
-        let (mut bytes, mut is_volatile) = (size_of::<Step>() + row_size(params), false);
+        let (mut bytes, mut is_volatile) = (size_of::<Drafted>() + row_size(params), false);
         rel.each_expression(0, &mut |expr, _| {
             is_volatile |= expr.is_volatile();
             expr.visit(&mut |node| bytes += 64 + node.as_const().map_or(0, Value::heap_size));
@@ -385,14 +385,14 @@ impl Transaction {
         let first = self.steps.partition_point(|step| step.draft.locks.is_relied_on());
         let locks = self.steps[first..].iter_mut().map(|step| &mut step.draft.locks);
         if self.isolation != Isolation::ReadCommitted {
-            locks.for_each(Locks::rely);
+            locks.for_each(RowLocks::rely);
             return Ok(());
         }
         let stored = self.engine.stored(context.catalog, epoch);
         // A guard has to describe its row as the shards have it.
         let committed = self.overlay.holds_any().then(|| self.engine.cluster().catalog());
         let catalog = committed.as_deref().unwrap_or(context.catalog);
-        let guarded = Locks::guard(locks.collect(), &stored, catalog);
+        let guarded = RowLocks::guard(locks.collect(), &stored, catalog);
         tokio::time::timeout_at(context.deadline, guarded).await.map_err(|_| timed_out())?
     }
 
@@ -470,7 +470,7 @@ impl Transaction {
         let holding = self.engine.holdings().resize(&mut self.hold, 2 * total.footprint());
         holding.map_err(SqlError::refused)?;
         self.overlay.apply(&draft.edits);
-        self.steps.push(Step { statement, draft, total });
+        self.steps.push(Drafted { statement, draft, total });
         Ok(&self.steps[self.steps.len() - 1].draft.affected)
     }
 
@@ -494,7 +494,7 @@ impl Transaction {
         self.overlay = Overlay::default();
         self.steps.iter().for_each(|step| self.overlay.apply(&step.draft.edits));
         // The client still knows the rows that it was shown since, which may rest on what remains.
-        let showed = |step: &&Step| !step.is_write() || !step.draft.affected.rows.is_empty();
+        let showed = |step: &&Drafted| !step.is_write() || !step.draft.affected.rows.is_empty();
         let Some(last) = self.steps.last_mut() else { return };
         for step in undone.iter().filter(showed) {
             self.room_for_queries = None;
@@ -562,7 +562,7 @@ impl Transaction {
         for (write, params) in batch.iter().cloned() {
             let statement =
                 Some(Repeatable { work: Work::Write(write), params, tape: Tape::default() });
-            this.steps.push(Step { statement, draft: Draft::default(), total: Size::default() });
+            this.steps.push(Drafted { statement, draft: Draft::default(), total: Size::default() });
         }
         let mut attempts = Attempts::new(engine, context.epoch, context.deadline);
         loop {
@@ -616,10 +616,10 @@ impl Transaction {
         // A lock matters to others only for what else was written under it.
         let protects = match &self.steps[..] {
             [only] => !only.draft.locks.guards.is_empty() && only.is_write(),
-            steps => steps.iter().any(Step::is_write),
+            steps => steps.iter().any(Drafted::is_write),
         };
         if protects {
-            ops.extend(Locks::stamps(locks, || self.engine.host().random() as i64, catalog)?);
+            ops.extend(RowLocks::stamps(locks, || self.engine.host().random() as i64, catalog)?);
         }
         Ok(ops)
     }
@@ -641,7 +641,7 @@ impl Transaction {
     async fn guards(&mut self, catalog: &Catalog, context: &mut Context<'_>) -> SqlResult<Vec<Op>> {
         let mut guards = self.locked.guards().ok_or_else(read_too_much)?.to_vec();
         // If it wrote nothing, it is as if it ran alone at its snapshot.
-        if self.steps.iter().any(Step::is_write) || self.overlay.holds_any() {
+        if self.steps.iter().any(Drafted::is_write) || self.overlay.holds_any() {
             if !self.cached.is_empty() {
                 Box::pin(self.witness_cached(context)).await?;
             }

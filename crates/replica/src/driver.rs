@@ -98,7 +98,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         metrics: Metrics::new(&host),
         groups: Mutex::default(),
         leaving: false.into(),
-        crowd: Arc::default(),
+        company: Arc::default(),
         newborn: Mutex::default(),
         snapshot_permits: Semaphore::new(CONCURRENT_TRANSFERS),
         host,
@@ -296,7 +296,7 @@ impl Driver {
         let latecomers = self.turn.rounds.latecomers();
         self.act(latecomers)?;
         let Turn { number, writes, packets, rounds, .. } = &mut self.turn;
-        let may_gather = !writes.is_empty() && self.node.crowd.is_thick();
+        let may_gather = !writes.is_empty() && self.node.company.is_thick();
         self.gathering = rounds.end_turn().filter(|_| may_gather);
         if !writes.is_empty() && self.gathering.is_none() {
             self.syncing.extend(writes.iter().map(|write| (*number, write.group)));

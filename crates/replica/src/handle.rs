@@ -12,10 +12,10 @@ use tributary_host::watch;
 use tributary_host::{Address, Host};
 use tributary_store::{KeyRange, Store};
 
-use crate::apply::ledger::Ledger;
+use crate::apply::own_keys::OwnKeys;
 use crate::apply::{self, Applier, Job};
-use crate::rounds::{Crowd, Presence};
-use crate::shared::{Departure, Node, Outcome, Proposed, Shared};
+use crate::rounds::{Company, Presence};
+use crate::shared::{Departure, Node, ProposalResult, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
 use crate::{Evidence, Haste, Log, Machine, Obstacle, driver};
@@ -171,13 +171,13 @@ impl Replicas {
         let mut groups = self.node.groups.lock();
         assert!(groups.insert(id, shared.clone()).is_none(), "{id:?} is already open");
         applier.open(shared.clone(), founders.to_vec(), Box::new(machine));
-        Group { shared, crowd: self.node.crowd.clone(), machine: PhantomData }
+        Group { shared, company: self.node.company.clone(), machine: PhantomData }
     }
 
     /// The groups of which the store holds a state, open or not. One that another gave birth to is
     /// among them before it has a log.
     pub fn in_store(&self) -> tributary_store::Result<Vec<GroupId>> {
-        Ledger::groups(&*self.node.store)
+        OwnKeys::groups(&*self.node.store)
     }
 
     /// Waits until all that the machines have written is durable.
@@ -250,13 +250,13 @@ impl Replicas {
 /// This node's replica of one group. Cheap to clone; dropping it does not stop the replica.
 pub struct Group<M> {
     shared: Arc<Shared>,
-    crowd: Arc<Crowd>,
+    company: Arc<Company>,
     machine: PhantomData<fn(M)>,
 }
 
 impl<M> Clone for Group<M> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), crowd: self.crowd.clone(), machine: PhantomData }
+        Self { shared: self.shared.clone(), company: self.company.clone(), machine: PhantomData }
     }
 }
 
@@ -275,7 +275,7 @@ impl<M: Machine> Group<M> {
     fn submit(&self, only_in_term: Option<u64>, command: &M::Command) -> Proposal<M::Reply> {
         let (waiter, outcome) = oneshot::channel();
         let haste = M::haste(command);
-        let _presence = (haste == Haste::Patient).then(|| self.crowd.enter());
+        let _presence = (haste == Haste::Patient).then(|| self.company.enter());
         self.shared.propose(Proposed {
             command: postcard::to_extend(command, Vec::with_capacity(128))
                 .expect("commands can be encoded"),
@@ -319,7 +319,7 @@ impl<M: Machine> Group<M> {
 
 /// The machine's reply, once the command is committed and applied here.
 pub struct Proposal<R> {
-    outcome: oneshot::Receiver<Outcome>,
+    outcome: oneshot::Receiver<ProposalResult>,
     _presence: Option<Presence>,
     reply: PhantomData<fn() -> R>,
 }

@@ -27,19 +27,19 @@ pub type Seats = BTreeMap<Address, Seat>;
 
 /// The default, with no seats, means that none is known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
+pub struct Seating {
     /// The committed entry that set it, or the default for the founders.
     pub entry: EntryId,
     pub seats: Seats,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum SeatChange {
     Reseat(Seats),
     HandOver(Address),
 }
 
-impl Membership {
+impl Seating {
     pub fn founded_by(founders: Vec<Address>) -> Self {
         Self {
             entry: EntryId::default(),
@@ -56,7 +56,7 @@ impl Membership {
     }
 
     /// Becomes `other` if that is newer.
-    pub fn learn(&mut self, other: &Membership) {
+    pub fn learn(&mut self, other: &Seating) {
         if (other.is_known(), other.entry) > (self.is_known(), self.entry) {
             *self = other.clone();
         }
@@ -83,10 +83,10 @@ impl Membership {
         goal: &Goal,
         leader: &Address,
         fit: impl Fn(&Address) -> bool,
-    ) -> Option<Step> {
+    ) -> Option<SeatChange> {
         if !self.is_logged() {
             // Put the founders in the log, for blank replicas that are not told who they were.
-            return Some(Step::Reseat(self.seats.clone()));
+            return Some(SeatChange::Reseat(self.seats.clone()));
         }
         if let Some((node, seat)) = self.next_change(goal, leader, &fit) {
             let mut seats = self.seats.clone();
@@ -94,13 +94,13 @@ impl Membership {
                 Some(seat) => seats.insert(node.clone(), seat),
                 None => seats.remove(node),
             };
-            return Some(Step::Reseat(seats));
+            return Some(SeatChange::Reseat(seats));
         }
         let unwanted = |node: &Address| !goal.voters.is_empty() && !goal.voters.contains(node);
         let any_voter = goal.voters.iter().filter(|_| unwanted(leader));
         let mut heirs = goal.leader.iter().filter(|node| !unwanted(node)).chain(any_voter);
         let heir = heirs.find(|node| self.is_voter(node) && fit(node))?;
-        (heir != leader).then(|| Step::HandOver(heir.clone()))
+        (heir != leader).then(|| SeatChange::HandOver(heir.clone()))
     }
 
     fn next_change<'a>(

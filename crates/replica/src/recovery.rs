@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 
 use crate::EntryId;
-use crate::membership::{Membership, Seat};
+use crate::membership::{Seat, Seating};
 
 /// The parts of the protocol. Tests waive each in turn, to show that they would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,7 +110,7 @@ pub struct Report {
     pub term: u64,
     pub last: EntryId,
     /// The newest that it knows of.
-    pub membership: Membership,
+    pub membership: Seating,
     /// The receiver's earlier boots promised nothing beyond this term and this log.
     pub vouches: bool,
 }
@@ -128,11 +128,11 @@ pub struct Recovery {
     obstacle: Option<Obstacle>,
     barrier: Option<EntryId>,
     /// The newest membership heard of. It may be ahead of our log.
-    pub newest: Membership,
+    pub newest: Seating,
 }
 
 impl Recovery {
-    pub fn new(newest: Membership) -> Self {
+    pub fn new(newest: Seating) -> Self {
         Self {
             phase: Phase::Surveying,
             reports: BTreeMap::new(),

@@ -28,18 +28,18 @@ const GATHERING: Duration = Duration::from_millis(1);
 /// How much company a node's [patient](crate::Haste::Patient) commands have had lately. A rate
 /// could not tell one quick client, whom a beat would only slow down, from many.
 #[derive(Default)]
-pub struct Crowd {
+pub struct Company {
     present: Arc<()>,
     /// A moving average of the others present when one arrives, in units of `1 / Self::ONE`.
     company: AtomicUsize,
 }
 
-/// Counts as one of the crowd until it is dropped.
+/// Counts as one of the company until it is dropped.
 pub struct Presence {
     _counted: Arc<()>,
 }
 
-impl Crowd {
+impl Company {
     const ONE: usize = 1024;
     const MEMORY: usize = 16;
     const MOST_COUNTED: usize = 4;
@@ -244,11 +244,11 @@ mod tests {
 
     #[test]
     fn one_client_is_no_crowd_however_quick() {
-        let crowd = Crowd::default();
-        let many: Vec<_> = (0..20).map(|_| crowd.enter()).collect();
-        assert!(crowd.is_thick());
+        let company = Company::default();
+        let many: Vec<_> = (0..20).map(|_| company.enter()).collect();
+        assert!(company.is_thick());
         drop(many);
-        (0..50).for_each(|_| drop(crowd.enter()));
-        assert!(!crowd.is_thick());
+        (0..50).for_each(|_| drop(company.enter()));
+        assert!(!company.is_thick());
     }
 }

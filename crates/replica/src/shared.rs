@@ -13,7 +13,7 @@ use tributary_store::Store;
 
 use crate::apply::{Applier, Job};
 use crate::driver::Event;
-use crate::rounds::Crowd;
+use crate::rounds::Company;
 use crate::{EntryId, Goal, GroupId, Haste, Log, Obstacle, Options, ProposeError, Status};
 
 /// Past this, a group's proposals are refused.
@@ -35,7 +35,7 @@ pub struct Node {
     pub snapshot_permits: Semaphore,
     pub metrics: Metrics,
     pub leaving: AtomicBool,
-    pub crowd: Arc<Crowd>,
+    pub company: Arc<Company>,
 }
 
 impl Node {
@@ -93,9 +93,9 @@ impl Metrics {
 }
 
 pub type Reply = Box<dyn Any + Send>;
-pub type Outcome = Result<Reply, ProposeError>;
+pub type ProposalResult = Result<Reply, ProposeError>;
 /// Dropping one tells its proposer that the outcome is unknown.
-pub type Waiter = oneshot::Sender<Outcome>;
+pub type Waiter = oneshot::Sender<ProposalResult>;
 
 pub struct Proposed {
     pub command: Vec<u8>,

@@ -17,7 +17,7 @@ use tributary_store::{KeyRange, Order, Reader, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::apply::Job;
-use crate::membership::Membership;
+use crate::membership::Seating;
 use crate::shared::{Node, Shared};
 use crate::{EntryId, GroupId};
 
@@ -30,7 +30,7 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Applied {
     pub entry: EntryId,
-    pub membership: Membership,
+    pub membership: Seating,
 }
 
 pub struct Capture {

@@ -11,7 +11,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use tributary_store::{Error, Result};
 
-use crate::membership::Membership;
+use crate::membership::Seating;
 use crate::shared::{Node, OVERHEAD_BYTES, Shared};
 use crate::{EntryId, GroupId, Log, LogWrite, format};
 
@@ -33,7 +33,7 @@ pub struct LogState {
     pub base: EntryId,
     /// The founders, or what was known at the last removal. It outlives the replica, so that no
     /// survey can be answered by former members who have all forgotten their successors.
-    pub membership: Membership,
+    pub membership: Seating,
     pub removed: bool,
 }
 
@@ -83,7 +83,7 @@ impl Storage {
         replica: &Shared,
         state: LogState,
         applied: EntryId,
-        membership: &Membership,
+        membership: &Seating,
     ) -> Result<(Self, LogWrite)> {
         let group = replica.id;
         let mut storage = Self {
@@ -165,7 +165,7 @@ impl Storage {
         }
     }
 
-    pub fn known_membership(&self) -> &Membership {
+    pub fn known_membership(&self) -> &Seating {
         &self.state.membership
     }
 
@@ -235,7 +235,7 @@ impl Storage {
     }
 
     /// The write that deletes this log, leaving only the newest membership known.
-    pub fn erase(&mut self, membership: Membership) -> LogWrite {
+    pub fn erase(&mut self, membership: Seating) -> LogWrite {
         self.reset(EntryId::default());
         (self.state.membership, self.state.removed) = (membership, true);
         LogWrite { clear: true, ..self.state_write() }

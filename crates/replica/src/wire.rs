@@ -10,7 +10,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tributary_host::Lane;
 
-use crate::membership::Membership;
+use crate::membership::Seating;
 use crate::recovery::Report;
 use crate::{EntryId, GroupId};
 
@@ -46,7 +46,7 @@ pub enum Standing {
 pub enum Body {
     Raft(RaftMessage),
     /// Asks for a report, and passes on the newest membership that the sender knows of.
-    Survey(Membership),
+    Survey(Seating),
     Report(Report),
     /// An entry that the leader appended after learning of the receiver's boot.
     Barrier(EntryId),

@@ -37,14 +37,14 @@ pub struct Definition {
     /// `columns`, which the key and place determine, then the number of rows, then the sum of each
     /// of these integers, with null as 0. A sum is an `Int`, or a `Numeric` if it does not fit.
     pub tally: Option<Vec<Expr>>,
-    pub placement: Placement,
+    pub kind: SourceKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Input {
     /// The first `width` columns of a table.
     Table { table: TableId, width: usize },
-    /// A [`Placement::Summary`] tally over a table. Its `columns` are its key and then its
+    /// A [`SourceKind::Summary`] tally over a table. Its `columns` are its key and then its
     /// ascending order, so it can stand in for a table with that primary key.
     Tally(SourceId),
 }
@@ -60,7 +60,7 @@ pub struct Attachment {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Placement {
+pub enum SourceKind {
     /// Not stored, but read from the base table. The key is a prefix of the table's and the order
     /// is the rest, all ascending or all descending. It has no attachments and is no tally. With
     /// an empty key, a lookup asks every shard.

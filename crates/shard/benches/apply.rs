@@ -168,7 +168,7 @@ fn tally() -> Definition {
         order: Vec::new(),
         columns: vec![Expr::Column(0)],
         tally: Some(Vec::new()),
-        placement: Placement::Summary,
+        kind: SourceKind::Summary,
     }
 }
 
@@ -191,6 +191,6 @@ fn ranking(key: Vec<Expr>) -> Definition {
         ],
         columns: vec![Expr::Column(0), Expr::Column(2), votes],
         tally: None,
-        placement: Placement::Scattered,
+        kind: SourceKind::Scattered,
     }
 }

@@ -14,7 +14,7 @@ use tributary_host::{self as host, Address};
 use tributary_schema::{Definition, SourceId, Window};
 
 use crate::{
-    Extract, KeyChanges, KeyRange, Labelled, Lane, Locks, Page, Prepare, ReadFailure, Request,
+    Extract, KeyChanges, KeyRange, Labelled, Locks, Page, Prepare, ReadClass, ReadFailure, Request,
     Selection, Target, WriteResult,
 };
 
@@ -89,7 +89,7 @@ pub(crate) enum Unanswered {
 /// All that a caller wants from one node.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Read {
-    pub lane: Lane,
+    pub class: ReadClass,
     pub questions: Vec<(ShardId, Arc<Question>)>,
 }
 
@@ -104,10 +104,10 @@ impl host::Message for Read {
     const LANE: host::Lane = host::Lane::Reads;
 
     fn lane(&self) -> host::Lane {
-        match self.lane {
+        match self.class {
             _ if self.is_bulky() => host::Lane::Bulk,
-            Lane::Maintenance => host::Lane::Data,
-            Lane::Fill | Lane::Uncached => host::Lane::Reads,
+            ReadClass::Maintenance => host::Lane::Data,
+            ReadClass::Fill | ReadClass::Uncached => host::Lane::Reads,
         }
     }
 }

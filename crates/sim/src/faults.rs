@@ -1,4 +1,4 @@
-//! The faults, and whom they are aimed at. Each is undone before its lane starts the next.
+//! The faults, and whom they are aimed at. Each is undone before its track starts the next.
 //!
 //! Invariant: however many nodes are down or cut off, at most one has lost data that it had synced
 //! and not yet been called `up` again. Nothing is promised beyond that.
@@ -62,7 +62,7 @@ pub enum Cue {
     Backfill,
 }
 
-/// What the lanes share.
+/// What the tracks share.
 #[derive(Default)]
 pub struct Damage {
     /// The last machine to lose data, until it is known to be up.
@@ -73,14 +73,14 @@ pub struct Damage {
     drained: RefCell<BTreeMap<usize, NodeId>>,
 }
 
-pub struct Lane<'a> {
+pub struct Track<'a> {
     pub world: &'a World,
     pub fleet: &'a Fleet,
     pub damage: &'a Damage,
     pub dice: Dice,
 }
 
-impl Lane<'_> {
+impl Track<'_> {
     pub async fn run(mut self, until: Instant) -> Verdict {
         let faults = &self.world.scenario.faults;
         while !faults.is_empty() && Instant::now() < until {

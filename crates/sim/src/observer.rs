@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tributary_epoch::{Epoch, FetchError, Frame, Notice, Span};
 use tributary_node::Node;
 use tributary_schema::{Catalog, SourceId};
-use tributary_shard::{KeyChanges, KeyRange, Lane, ReadError, Selection};
+use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection};
 use tributary_value::{Expr, Row, row};
 
 use crate::Verdict;
@@ -178,7 +178,8 @@ impl<'a> Observer<'a> {
         for source in &self.sources {
             let (shards, source) = (node.shards.clone(), catalog.sources[source].clone());
             let all = [KeyRange::all(Default::default())];
-            let scan = async move { shards.lookup(&source, epoch, &all, Lane::Maintenance).await };
+            let scan =
+                async move { shards.lookup(&source, epoch, &all, ReadClass::Maintenance).await };
             let Ok(Some(Ok(windows))) = timeout(10 * PATIENCE, node.host.run(scan)).await else {
                 return Ok(());
             };

@@ -16,7 +16,7 @@ use tributary_host::{Bug, watch};
 
 use crate::client::Client;
 use crate::dice::Dice;
-use crate::faults::{self, Cue, Damage, Lane};
+use crate::faults::{self, Cue, Damage, Track};
 use crate::history::{Counts, History};
 use crate::observer::{self, Observer};
 use crate::queries::{self, Query};
@@ -186,7 +186,7 @@ async fn storm(world: &World, dice: &mut Dice) -> Verdict {
     }
     actors.push(Client::new(world, dice.fork(), 0)?.administer(until).boxed_local());
     for _ in 0..scenario.lanes {
-        actors.push(Lane { world, fleet, damage, dice: dice.fork() }.run(until).boxed_local());
+        actors.push(Track { world, fleet, damage, dice: dice.fork() }.run(until).boxed_local());
     }
     actors.push(faults::split_shards(world, dice.fork(), until).map(Ok).boxed_local());
     let ended = timeout(2 * scenario.duration + calm::PATIENCE, actors.try_collect::<()>()).await;

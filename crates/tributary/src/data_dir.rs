@@ -21,7 +21,7 @@ const STORE: &str = "store";
 const LOG: &str = "raft";
 
 #[derive(Serialize, Deserialize)]
-struct Label {
+struct Nameplate {
     format: u32,
     peer: Address,
 }
@@ -124,7 +124,7 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => return write_label(path, peer),
         label => label?,
     };
-    let Ok(label) = serde_json::from_slice::<Label>(&label) else {
+    let Ok(label) = serde_json::from_slice::<Nameplate>(&label) else {
         // It holds nothing that the command line does not.
         tracing::warn!("{LABEL} is damaged, and is written anew");
         return write_label(path, peer);
@@ -146,7 +146,7 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
 
 fn write_label(path: &Path, peer: &Address) -> Result<()> {
     let mut file = File::create(path.join(LABEL))?;
-    file.write_all(&serde_json::to_vec(&Label { format: FORMAT, peer: peer.clone() })?)?;
+    file.write_all(&serde_json::to_vec(&Nameplate { format: FORMAT, peer: peer.clone() })?)?;
     file.sync_all()?;
     Ok(File::open(path)?.sync_all()?)
 }

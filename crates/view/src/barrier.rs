@@ -16,14 +16,14 @@ use crate::Views;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-struct Barrier(Epoch);
+struct Reach(Epoch);
 
-impl Message for Barrier {
+impl Message for Reach {
     const NAME: &'static str = "view.barrier";
     const LANE: Lane = Lane::Reads;
 }
 
-impl Request for Barrier {
+impl Request for Reach {
     type Response = ();
 }
 
@@ -32,14 +32,14 @@ impl Views {
         let membership = self.0.cluster.membership().clone();
         let nodes = membership.live_nodes().iter().filter_map(|node| membership.address(*node));
         let calls: Vec<_> =
-            nodes.map(|node| self.0.host.call(node, Barrier(epoch), PATIENCE)).collect();
+            nodes.map(|node| self.0.host.call(node, Reach(epoch), PATIENCE)).collect();
         join_all(calls).await;
         self.0.inbox.wait_done(epoch).await;
     }
 
     pub(crate) fn answer_barriers(&self) {
         let views = self.clone();
-        self.0.host.on_request(move |_, Barrier(epoch), responder| {
+        self.0.host.on_request(move |_, Reach(epoch), responder| {
             let waiting = views.clone();
             views.0.host.spawn(async move {
                 _ = tokio::time::timeout(PATIENCE, waiting.0.inbox.wait_done(epoch)).await;

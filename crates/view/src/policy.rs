@@ -130,7 +130,7 @@ pub struct Policy {
     /// The bits of the score to beat. Zero while there is room.
     bar: AtomicU32,
     is_overloaded: AtomicBool,
-    pace: Pace,
+    pace: Slowness,
 }
 
 /// What a read of a key costs if it is not resident here, in the microseconds of a typical machine.
@@ -202,9 +202,9 @@ pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Took) {
 
 /// How many microseconds this node really takes for each one that [`Saving::of_fill`] reckons.
 #[derive(Default)]
-struct Pace(Average);
+struct Slowness(Average);
 
-impl Pace {
+impl Slowness {
     fn get(&self) -> f32 {
         Some(self.0.get()).filter(|pace| *pace > 0.0).unwrap_or(1.0)
     }
@@ -244,9 +244,9 @@ impl Upkeep {
 pub struct FillCost {
     work: Average,
     calls: Average,
-    pace: Pace,
+    pace: Slowness,
     /// That pace, less what has been added to this cache's savings for it.
-    unit: Pace,
+    unit: Slowness,
 }
 
 #[derive(Default)]

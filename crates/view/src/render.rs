@@ -19,7 +19,7 @@ const MOST_BYTES: usize = 256 << 20;
 const MOST_STEPS: u64 = 1 << 27;
 
 /// What one reply may still take.
-struct Allowance {
+struct ReplyRoom {
     last_byte: usize,
     meter: Meter,
 }
@@ -38,7 +38,7 @@ pub fn render(
     let mut overrides = overrides.iter().peekable();
     let mut fields = Fields::new();
     let mut allowance =
-        Allowance { last_byte: out.len() + MOST_BYTES, meter: Meter::new(MOST_STEPS) };
+        ReplyRoom { last_byte: out.len() + MOST_BYTES, meter: Meter::new(MOST_STEPS) };
     out.reserve(page.fields.len() * 3 / 2 + 16);
     for row in 0..page.rows {
         fields.clear();
@@ -83,7 +83,7 @@ fn decode(fields: &[Option<Field>]) -> SqlResult<Row> {
 fn write_row(
     request: &Request,
     fields: &[Option<Field>],
-    allowance: &mut Allowance,
+    allowance: &mut ReplyRoom,
     out: &mut BytesMut,
 ) -> SqlResult<()> {
     let cache = &request.cache.definition;

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use super::SILENCE;
-use super::messages::{News, Roll, Stamp};
+use super::messages::{Attendance, News, Stamp};
 use super::pace::{Median, Strikes};
 use crate::{Epoch, Membership, NodeId};
 
@@ -16,7 +16,7 @@ struct Child {
     heard: Instant,
     done: Epoch,
     is_trailing: bool,
-    roll: Option<Roll>,
+    attendance: Option<Attendance>,
     round_trip: Median,
     strikes: Strikes,
 }
@@ -51,11 +51,11 @@ impl Children {
         self.by_id.values().map(|child| child.address.clone()).collect()
     }
 
-    pub fn rolls(&self) -> impl Iterator<Item = &Roll> {
-        self.by_id.values().filter_map(|child| child.roll.as_ref())
+    pub fn rolls(&self) -> impl Iterator<Item = &Attendance> {
+        self.by_id.values().filter_map(|child| child.attendance.as_ref())
     }
 
-    /// Whether a child has sent a roll since this was last asked.
+    /// Whether a child has sent its attendance since this was last asked.
     pub fn take_has_new_roll(&mut self) -> bool {
         std::mem::take(&mut self.has_new_roll)
     }
@@ -67,19 +67,19 @@ impl Children {
     /// Takes in all but the parcels. Returns whether the child is new.
     pub fn hear(&mut self, address: &Address, news: &mut News, now: Instant) -> bool {
         let (is_new, stamp) = (!self.by_id.contains_key(&news.from), self.stamp(now));
-        self.has_new_roll |= news.roll.is_some();
+        self.has_new_roll |= news.attendance.is_some();
         let child = self.by_id.entry(news.from).or_insert_with(|| Child {
             address: address.clone(),
             heard: now,
             done: news.done,
             is_trailing: false,
-            roll: None,
+            attendance: None,
             round_trip: Median::default(),
             strikes: Strikes::default(),
         });
         (child.heard, child.done) = (now, child.done.max(news.done));
-        (child.is_trailing, child.roll) =
-            (news.is_trailing, news.roll.take().or(child.roll.take()));
+        (child.is_trailing, child.attendance) =
+            (news.is_trailing, news.attendance.take().or(child.attendance.take()));
         news.echo.into_iter().for_each(|echo| child.round_trip.add(stamp.since(echo)));
         is_new
     }

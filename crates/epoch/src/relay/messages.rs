@@ -71,7 +71,7 @@ pub(crate) struct News {
     pub is_trailing: bool,
     /// The receiver's latest stamp, plus the time for which the sender held it.
     pub echo: Option<Stamp>,
-    pub roll: Option<Roll>,
+    pub attendance: Option<Attendance>,
     pub parcels: Vec<(Hops, Parcel)>,
 }
 
@@ -88,14 +88,14 @@ pub(crate) enum Parcel {
     Load(ShardId, u32, Load),
     /// The membership has this node's state wrong.
     Presence(NodeId, NodeState),
-    Claim(Claim),
+    Correction(Correction),
     /// This node, or its link, has been slow for a while beside its peers.
     Slow(NodeId),
 }
 
 /// A group's leader says that the membership has its group wrong.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub(crate) struct Correction {
     pub group: Group,
     pub leader: NodeId,
     pub term: u64,
@@ -105,7 +105,7 @@ pub(crate) struct Claim {
 
 /// The nodes of a subtree that are alive and in touch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Roll {
+pub(crate) struct Attendance {
     /// A bit for each id.
     present: Vec<u8>,
     /// They all have the schema changes through this epoch.
@@ -113,18 +113,18 @@ pub(crate) struct Roll {
     pub standard: Standard,
 }
 
-impl Roll {
-    pub fn nobody(schema: Epoch) -> Roll {
-        Roll { present: Vec::new(), schema, standard: Standard::default() }
+impl Attendance {
+    pub fn nobody(schema: Epoch) -> Attendance {
+        Attendance { present: Vec::new(), schema, standard: Standard::default() }
     }
 
-    pub fn of(NodeId(id): NodeId, schema: Epoch, standard: Standard) -> Roll {
+    pub fn of(NodeId(id): NodeId, schema: Epoch, standard: Standard) -> Attendance {
         let mut present = vec![0; id as usize / 8];
         present.push(1 << (id % 8));
-        Roll { present, schema, standard }
+        Attendance { present, schema, standard }
     }
 
-    pub fn merge(&mut self, other: &Roll) {
+    pub fn merge(&mut self, other: &Attendance) {
         self.schema = self.schema.min(other.schema);
         self.standard.merge(other.standard);
         self.present.resize(self.present.len().max(other.present.len()), 0);

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use self::children::Children;
-use self::messages::{Down, Hops, News, Parcel, Pulse, Roll, Stamp, Up};
+use self::messages::{Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up};
 use self::pace::Pace;
 use self::tree::Tree;
 use crate::state::State;
@@ -47,7 +47,7 @@ pub(crate) enum Output {
     Down(Vec<Address>, Down),
     /// For the sequencer's leader, which is this node.
     Parcel(Parcel),
-    Roll(Roll),
+    Attendance(Attendance),
     /// There is a new path to the sequencer, and what was sent along the old one may be lost.
     Rerouted,
 }
@@ -84,7 +84,7 @@ pub(crate) struct Relay {
     hold_parcels_until: Option<Instant>,
     /// The subtree's *done* and schema epoch, as last passed on.
     told: (Epoch, Option<Epoch>),
-    /// How many nodes were on its roll when that was last looked at.
+    /// How many nodes were in its attendance when that was last looked at.
     enrolled: u32,
     next_heartbeat: Instant,
     next_probe: Instant,
@@ -423,15 +423,15 @@ impl Relay {
         self.children.done(self.patience(), now).map_or(own, |done| done.min(own))
     }
 
-    /// A node that is out of touch stays off the roll, so that it is marked down even if its own
+    /// A node that is out of touch stays out of attendance, so that it is marked down even if its own
     /// messages get through.
-    fn roll(&self, now: Instant) -> Roll {
+    fn attendance(&self, now: Instant) -> Attendance {
         if !self.in_touch(now) {
-            return Roll::nobody(self.schema);
+            return Attendance::nobody(self.schema);
         }
-        let mut roll = Roll::of(self.me, self.schema, self.pace.standard());
-        self.children.rolls().for_each(|other| roll.merge(other));
-        roll
+        let mut attendance = Attendance::of(self.me, self.schema, self.pace.standard());
+        self.children.rolls().for_each(|other| attendance.merge(other));
+        attendance
     }
 
     /// A node that is back in touch is close to being marked down, and cannot wait for a heartbeat
@@ -440,23 +440,24 @@ impl Relay {
         if !self.children.take_has_new_roll() && self.in_touch(now) == (self.enrolled > 0) {
             return false;
         }
-        let enrolled = self.roll(now).count();
+        let enrolled = self.attendance(now).count();
         std::mem::replace(&mut self.enrolled, enrolled) < enrolled
     }
 
     /// Passes on what has changed, or with `heartbeat` everything.
     fn pass_up(&mut self, heartbeat: bool, now: Instant) {
         let done = self.subtree_done(now);
-        let schema = self.children.rolls().map(|roll| roll.schema).fold(self.schema, Epoch::min);
+        let schema =
+            self.children.rolls().map(|attendance| attendance.schema).fold(self.schema, Epoch::min);
         let call_roll = self.has_roll_grown(now) || heartbeat || self.told.1 != Some(schema);
-        let roll = call_roll.then(|| self.roll(now));
+        let attendance = call_roll.then(|| self.attendance(now));
         let progressed = done > self.told.0;
         self.told = (done.max(self.told.0), Some(schema));
         if self.leading {
             self.outputs.extend(self.parcels.drain(..).map(|(_, parcel)| Output::Parcel(parcel)));
-            if let Some(roll) = roll {
-                self.pulse.lateness = roll.standard.usual().as_micros() as u32;
-                self.outputs.push(Output::Roll(roll));
+            if let Some(attendance) = attendance {
+                self.pulse.lateness = attendance.standard.usual().as_micros() as u32;
+                self.outputs.push(Output::Attendance(attendance));
             }
             if done > self.pulse.settled {
                 self.pulse.settled = done;
@@ -469,11 +470,11 @@ impl Relay {
         let own = self.parcels.last().is_some_and(|(hops, _)| *hops == 0);
         let parcels_due = own || self.parcels.len() > if held { MAX_HELD } else { 0 };
         if progressed || call_roll || parcels_due {
-            self.send_up(done, roll, now);
+            self.send_up(done, attendance, now);
         }
     }
 
-    fn send_up(&mut self, done: Epoch, roll: Option<Roll>, now: Instant) {
+    fn send_up(&mut self, done: Epoch, attendance: Option<Attendance>, now: Instant) {
         // Children that it still has are not trailing, and must be waited for.
         let (is_trailing, gap) = (self.is_slow() && self.children.is_empty(), self.parcel_gap());
         let Some(parent) = &mut self.parent else { return };
@@ -482,7 +483,7 @@ impl Relay {
         }
         let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
         let parcels = std::mem::take(&mut self.parcels);
-        let news = News { from: self.me, done, is_trailing, echo, roll, parcels };
+        let news = News { from: self.me, done, is_trailing, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
     }
 }

@@ -15,14 +15,14 @@ use super::ledger::Ledger;
 use super::stragglers::Stragglers;
 use crate::growth::Growth;
 use crate::relay::HEARTBEAT;
-use crate::relay::messages::{Claim, Parcel, Roll};
+use crate::relay::messages::{Attendance, Correction, Parcel};
 use crate::state::State;
 use crate::{
     Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Membership, NodeId, NodeState,
     Position, Replication, ShardId, Transaction, TransactionId, placement,
 };
 
-/// How long a node may be off the roll. Mending the tree round a dead relay takes about half that.
+/// How long a node may be out of attendance. Mending the tree round a dead relay takes about half that.
 const DOWN_AFTER: Duration = Duration::from_millis(800);
 /// The clock is logged at least this often, even when there is nothing else to say.
 pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
@@ -52,9 +52,9 @@ pub(super) struct Leader<Caller> {
     next_audit: Instant,
     /// The oldest epoch whose following frames an index needs.
     needed: Epoch,
-    census: Census,
+    census: Liveness,
     stragglers: Stragglers,
-    claims: BTreeMap<Group, Claim>,
+    claims: BTreeMap<Group, Correction>,
     /// The last input for which the planner found nothing to do.
     planned: Option<(Arc<Membership>, BTreeSet<NodeId>)>,
     growth: Growth,
@@ -66,10 +66,10 @@ pub(super) struct Leader<Caller> {
 }
 
 /// Who is alive.
-struct Census {
-    /// When each node was last on the roll, and the schema epoch that it then had.
+struct Liveness {
+    /// When each node was last in attendance, and the schema epoch that it then had.
     heard: BTreeMap<NodeId, (Instant, Epoch)>,
-    roll: Option<Roll>,
+    attendance: Option<Attendance>,
     presences: BTreeMap<NodeId, NodeState>,
     /// When the leader began to listen. Like `heard`, it moves on by the time that it stood still.
     listening_since: Instant,
@@ -77,7 +77,7 @@ struct Census {
     down_since: BTreeMap<NodeId, Instant>,
 }
 
-impl Census {
+impl Liveness {
     fn note(&mut self, node: NodeId, now: Instant) -> &mut Epoch {
         let (heard, schema) = self.heard.entry(node).or_insert((now, Epoch(0)));
         *heard = now;
@@ -94,12 +94,14 @@ impl Census {
                 *time = now.min(*time + (gap - HEARTBEAT));
             }
         }
-        let (roll, presences) = (self.roll.take(), std::mem::take(&mut self.presences));
+        let (attendance, presences) = (self.attendance.take(), std::mem::take(&mut self.presences));
         let mut amendments = Vec::new();
         for member in membership.nodes() {
-            if let Some(roll) = roll.as_ref().filter(|roll| roll.contains(member.id)) {
+            if let Some(attendance) =
+                attendance.as_ref().filter(|attendance| attendance.contains(member.id))
+            {
                 let schema = self.note(member.id, now);
-                *schema = roll.schema.max(*schema);
+                *schema = attendance.schema.max(*schema);
             }
             let heard = self.heard.get(&member.id).map(|(heard, _)| *heard);
             let last = heard.map_or(self.listening_since, |it| it.max(self.listening_since));
@@ -129,9 +131,9 @@ impl<Caller> Leader<Caller> {
             ingestion: BTreeMap::new(),
             next_audit: now,
             needed: Epoch(0),
-            census: Census {
+            census: Liveness {
                 heard: BTreeMap::new(),
-                roll: None,
+                attendance: None,
                 presences: BTreeMap::new(),
                 listening_since: now,
                 reviewed: now,
@@ -169,8 +171,8 @@ impl<Caller> Leader<Caller> {
         schemas.min().unwrap_or_default()
     }
 
-    pub fn take_roll(&mut self, roll: Roll, now: Instant) {
-        self.census.roll = Some(roll);
+    pub fn take_roll(&mut self, attendance: Attendance, now: Instant) {
+        self.census.attendance = Some(attendance);
         self.next_review = now;
     }
 
@@ -222,7 +224,7 @@ impl<Caller> Leader<Caller> {
                 self.review_soon(now);
             }
             Parcel::Slow(node) => self.stragglers.complain(node, now),
-            Parcel::Claim(claim) => {
+            Parcel::Correction(claim) => {
                 let known = self.claims.get(&claim.group).map(|it| (it.term, it.revision));
                 if known < Some((claim.term, claim.revision)) {
                     self.claims.insert(claim.group, claim);
@@ -304,7 +306,7 @@ impl<Caller> Leader<Caller> {
         for (group, claim) in std::mem::take(&mut self.claims) {
             let Some(known) = membership.replication(group) else { continue };
             if (claim.term, claim.revision) > (known.term, known.revision) {
-                let Claim { leader, term, revision, voters: replicas, .. } = claim;
+                let Correction { leader, term, revision, voters: replicas, .. } = claim;
                 let claimed =
                     Replication { leader: Some(leader), term, revision, replicas, ..known.clone() };
                 amendments.push(Amendment::Replication(group, claimed));

@@ -19,7 +19,7 @@ use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
 use crate::charter::Registry;
 use crate::node::Node;
-use crate::relay::messages::{Parcel, Roll};
+use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
 use crate::timeline::Page;
 use crate::{ClusterTime, Config, Epoch, NodeId};
@@ -194,9 +194,9 @@ impl Sequencer {
         self.wake.notify_one();
     }
 
-    pub fn take_roll(&self, roll: Roll, now: Instant) {
+    pub fn take_roll(&self, attendance: Attendance, now: Instant) {
         if let Some(leader) = &mut *self.leader.lock() {
-            leader.take_roll(roll, now);
+            leader.take_roll(attendance, now);
         }
         self.wake.notify_one();
     }

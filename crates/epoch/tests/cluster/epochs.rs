@@ -83,9 +83,9 @@ async fn a_transaction_commits_with_its_last_prepare_or_aborts() {
     }
 }
 
-fn with_sources(placements: &[Placement]) -> Catalog {
+fn with_sources(placements: &[SourceKind]) -> Catalog {
     let mut catalog = Catalog::default();
-    for &placement in placements {
+    for &kind in placements {
         let (id, base) =
             (SourceId(catalog.next_id()), Input::Table { table: TableId(9), width: 1 });
         let definition = Definition {
@@ -96,7 +96,7 @@ fn with_sources(placements: &[Placement]) -> Catalog {
             order: Vec::new(),
             columns: Vec::new(),
             tally: None,
-            placement,
+            kind,
         };
         catalog.sources.insert(id, Arc::new(Source { id, definition }));
     }
@@ -107,7 +107,7 @@ fn with_sources(placements: &[Placement]) -> Catalog {
 async fn sources_are_published_once_every_shard_has_built_them() {
     let harness = Harness::up(1, 4, Config::default()).await;
     let (cluster, sources) = (harness.cluster(4), [SourceId(1), SourceId(2)]);
-    let catalog = with_sources(&[Placement::Summary, Placement::Index]);
+    let catalog = with_sources(&[SourceKind::Summary, SourceKind::Index]);
     within(50, cluster.swap_catalog(0, catalog.clone())).await.unwrap();
     assert!((1..=4).all(|node| harness.cluster(node).catalog().version == 1));
     assert_eq!(harness.cluster(1).swap_catalog(0, catalog).await, Err(CatalogError::Conflict));

@@ -21,7 +21,7 @@ use tributary_value::{SqlError, SqlResult};
 use super::barriers::Barriers;
 use super::copy::{Outcome, write_visibly};
 use super::rows::{Misfit, Translator};
-use super::start::{Position, WRITE_PATIENCE, promptly, slot_bytes};
+use super::start::{Bookmark, WRITE_PATIENCE, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
 use super::superseded;
 use super::tables::Tables;
@@ -46,7 +46,7 @@ pub struct Follower {
     publication: String,
     stream: Stream,
     /// As the shards have it.
-    position: Position,
+    position: Bookmark,
     /// How far the stream is applied, and an epoch that shows that and the catalog.
     applied: Lsn,
     epoch: Epoch,
@@ -68,7 +68,7 @@ impl Follower {
         surveyor: Surveyor,
         publication: String,
         stream: Stream,
-        position: Position,
+        position: Bookmark,
         epoch: Epoch,
     ) -> SqlResult<Follower> {
         let (now, catalog) = (Instant::now(), node.cluster.catalog());

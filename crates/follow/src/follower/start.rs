@@ -24,13 +24,13 @@ const QUERY_PATIENCE: Duration = Duration::from_secs(10);
 const SLOT_POLL: Duration = Duration::from_millis(20);
 
 /// The row that says who follows, and how far the stream has been applied.
-pub struct Position {
+pub struct Bookmark {
     table: Arc<Table>,
     pub term: u64,
     pub lsn: Lsn,
 }
 
-impl Position {
+impl Bookmark {
     fn row(&self, lsn: Lsn) -> Row {
         [0, self.term, lsn.0].map(|number| Value::Int(number as i64)).into()
     }
@@ -42,10 +42,10 @@ impl Position {
     }
 
     /// Puts our term in the row, after which no earlier follower can write.
-    async fn take(node: &Node, term: u64) -> SqlResult<(Position, Epoch)> {
+    async fn take(node: &Node, term: u64) -> SqlResult<(Bookmark, Epoch)> {
         let catalog = node.cluster.catalog();
         let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
-        let mut position = Position { table, term, lsn: Lsn(0) };
+        let mut position = Bookmark { table, term, lsn: Lsn(0) };
         let set = vec![(1, Expr::Const(Value::Int(term as i64)))];
         let on_duplicate = OnDuplicate::Update(Box::new(Upsert { set, condition: None }));
         let insert = Verb::Insert { row: position.row(Lsn(0)), on_duplicate };
@@ -88,7 +88,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         if is_same { Ok(next) } else { Err(superseded()) }
     };
     node.alter(claim).await?;
-    let (mut position, mut epoch) = Position::take(node, term).await?;
+    let (mut position, mut epoch) = Bookmark::take(node, term).await?;
 
     let mut surveyor = promptly(Surveyor::new(connection, &name)).await?;
     let publication = promptly(publish(&mut surveyor, &name)).await?;

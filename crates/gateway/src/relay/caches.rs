@@ -14,7 +14,7 @@ use tributary_schema::Upstream;
 use tributary_upstream::literal;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::local::{Step, Stop};
+use super::local::{Attempt, Stop};
 use super::{Client, Ended, Relay};
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
@@ -68,7 +68,7 @@ impl Ownership {
 }
 
 impl<C: Client> Relay<'_, C> {
-    pub(super) async fn ownership(&mut self, upstream: &Upstream) -> Step<Ownership> {
+    pub(super) async fn ownership(&mut self, upstream: &Upstream) -> Attempt<Ownership> {
         // A null stands for every table. As in vetting, nothing here can be redefined by a user.
         let (user, database) = (literal(&upstream.server.user), literal(&upstream.server.database));
         let question = format!(
@@ -80,7 +80,7 @@ impl<C: Client> Relay<'_, C> {
         Ok(Ownership(self.ask_upstream(&question).await?.into_iter().flatten().collect()))
     }
 
-    pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Step<()> {
+    pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Attempt<()> {
         let earlier = self.put_off.iter().rfind(|(earlier, _)| earlier.name == edit.name);
         let exists =
             earlier.map_or(upstream.caches.contains_key(&edit.name), |(it, _)| it.sql.is_some());
@@ -133,7 +133,7 @@ impl<C: Client> Relay<'_, C> {
         &mut self,
         Edit { name, sql, may_skip }: &Edit,
         ownership: &Ownership,
-    ) -> Step<()> {
+    ) -> Attempt<()> {
         let Some(sql) = sql else {
             self.catalog()?
                 .1
@@ -155,7 +155,7 @@ impl<C: Client> Relay<'_, C> {
     }
 
     /// Tells the client how the copying goes, until the cache is in use or is known not to be.
-    async fn await_cache(&mut self, name: &str) -> Step<()> {
+    async fn await_cache(&mut self, name: &str) -> Attempt<()> {
         let cluster = &self.shared().cluster;
         let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
         let mut cancelled = std::pin::pin!(canceller.next());
@@ -204,7 +204,7 @@ impl<C: Client> Relay<'_, C> {
     }
 
     /// After this, the batch can no longer be relayed.
-    async fn send_now(&mut self) -> Step<()> {
+    async fn send_now(&mut self) -> Attempt<()> {
         self.client.write_all(&self.out.0.split()).await.map_err(|_| Stop::Ended)?;
         self.client.flush().await.map_err(|_| Stop::Ended)
     }

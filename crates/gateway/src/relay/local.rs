@@ -105,7 +105,7 @@ pub enum Stop {
     Ended,
 }
 
-pub type Step<T> = Result<T, Stop>;
+pub type Attempt<T> = Result<T, Stop>;
 
 impl From<Ended> for Stop {
     fn from(Ended: Ended) -> Stop {
@@ -120,22 +120,22 @@ impl From<SqlError> for Stop {
 }
 
 trait OrRelay<T> {
-    fn or_relay(self) -> Step<T>;
+    fn or_relay(self) -> Attempt<T>;
 }
 
 impl<T> OrRelay<T> for Option<T> {
-    fn or_relay(self) -> Step<T> {
+    fn or_relay(self) -> Attempt<T> {
         self.ok_or(Stop::Relay)
     }
 }
 
 impl<T> OrRelay<T> for Result<T, SqlError> {
-    fn or_relay(self) -> Step<T> {
+    fn or_relay(self) -> Attempt<T> {
         self.map_err(|_| Stop::Relay)
     }
 }
 
-fn require(condition: bool) -> Step<()> {
+fn require(condition: bool) -> Attempt<()> {
     condition.then_some(()).or_relay()
 }
 
@@ -260,7 +260,7 @@ impl<C: Client> Relay<'_, C> {
     }
 
     /// Fails unless this session may be served by `route` now.
-    fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Step<&'r Cached> {
+    fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Attempt<&'r Cached> {
         let Some(cached) = &route.cached else {
             self.reader.missed = Some(route.clone());
             return Err(Stop::Relay);
@@ -270,7 +270,7 @@ impl<C: Client> Relay<'_, C> {
         Ok(cached)
     }
 
-    pub(super) fn vetted(&self, route: &Route) -> Step<&Vetted> {
+    pub(super) fn vetted(&self, route: &Route) -> Attempt<&Vetted> {
         let vetted = self.reader.vetted.as_ref().filter(|_| !self.reader.is_distrusted);
         vetted.filter(|it| route.suits(it.version, it.zone.as_ref())).ok_or(Stop::Unvetted)
     }
@@ -357,7 +357,7 @@ impl<C: Client> Relay<'_, C> {
         }
     }
 
-    async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Step<()> {
+    async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
         if self.reader.is_skipping {
             return Ok(());
         }
@@ -385,7 +385,7 @@ impl<C: Client> Relay<'_, C> {
         Ok(())
     }
 
-    async fn query(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Step<()> {
+    async fn query(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
         let text = body.text().or_relay()?;
         require(body.0.is_empty())?;
         let (action, params) = match Traits::of(text.as_bytes()).kind {
@@ -405,7 +405,7 @@ impl<C: Client> Relay<'_, C> {
         self.execute(portal, 0, draft).await
     }
 
-    fn other_action(&self, kind: Kind, text: &str, draft: &mut Draft) -> Step<Action> {
+    fn other_action(&self, kind: Kind, text: &str, draft: &mut Draft) -> Attempt<Action> {
         match kind {
             Kind::Begin(tag) => Ok(Action::Begin(tag, Bytes::copy_from_slice(text.as_bytes()))),
             Kind::End(tag) => Ok(Action::End(tag)),
@@ -418,7 +418,7 @@ impl<C: Client> Relay<'_, C> {
         }
     }
 
-    fn parse(&mut self, mut body: Body, draft: &mut Draft) -> Step<()> {
+    fn parse(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
         let name = body.name().or_relay()?;
         let mut statement = Statement::new(body.0);
         require(self.talk.status() != b'E')?;
@@ -439,7 +439,7 @@ impl<C: Client> Relay<'_, C> {
         Ok(())
     }
 
-    fn action_of(&mut self, name: &[u8], draft: &mut Draft) -> Step<Action> {
+    fn action_of(&mut self, name: &[u8], draft: &mut Draft) -> Attempt<Action> {
         let drafted =
             draft.parsed.iter().find(|(it, _)| **it == *name).map(|(_, statement)| statement);
         if let Some(route) = drafted.and_then(|statement| statement.route.clone()) {
@@ -458,7 +458,7 @@ impl<C: Client> Relay<'_, C> {
         self.other_action(statement.traits.kind, statement.text().or_relay()?, draft)
     }
 
-    fn bind(&mut self, mut body: Body, draft: &mut Draft) -> Step<()> {
+    fn bind(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
         require(body.name().or_relay()?.is_empty())?;
         let action = self.action_of(body.name().or_relay()?, draft)?;
         let (types, columns) = action.signature();
@@ -471,7 +471,7 @@ impl<C: Client> Relay<'_, C> {
         Ok(())
     }
 
-    fn describe(&mut self, mut body: Body, draft: &mut Draft) -> Step<()> {
+    fn describe(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
         let (what, name) = (body.byte().or_relay()?, body.name().or_relay()?);
         let portal = match (what, name) {
             (b'P', b"") => self.reader.portal.take().or_relay()?,
@@ -505,7 +505,7 @@ impl<C: Client> Relay<'_, C> {
         true
     }
 
-    async fn execute(&mut self, portal: Portal, limit: i32, draft: &mut Draft) -> Step<()> {
+    async fn execute(&mut self, portal: Portal, limit: i32, draft: &mut Draft) -> Attempt<()> {
         let Portal { action, params, formats } = portal;
         let in_block = self.talk.in_upstream_block() || draft.begin.is_some();
         let tag = match action {
@@ -547,7 +547,7 @@ impl<C: Client> Relay<'_, C> {
     }
 
     /// Appends the rows of a route that was permitted, and returns how many there are.
-    async fn read(&mut self, route: &Route, params: &[Value], formats: &[Format]) -> Step<u64> {
+    async fn read(&mut self, route: &Route, params: &[Value], formats: &[Format]) -> Attempt<u64> {
         let (shared, freshness) = (self.shared(), self.freshness());
         let Cached { prepared, admitted, .. } = route.cached.as_ref().or_relay()?;
         let is_binary = formats.iter().map(|format| *format == Format::Binary);

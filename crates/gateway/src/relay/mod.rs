@@ -30,7 +30,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_follow::{Follow, Freshness, Moment};
+use tributary_follow::{Follow, Freshness, LocalTime};
 use tributary_host::{Counter, Host};
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Rows, Wire, put_message};
@@ -139,7 +139,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         unread: 0,
         talk: Conversation::default(),
         reader: local::Reader::default(),
-        seen: Moment::default(),
+        seen: LocalTime::default(),
         epoch: Epoch::default(),
         script: VecDeque::new(),
         owed: None,
@@ -243,7 +243,7 @@ struct Relay<'a, C> {
     talk: Conversation,
     reader: local::Reader,
     /// The client may have seen anything that was committed by then, or is in that epoch.
-    seen: Moment,
+    seen: LocalTime,
     epoch: Epoch,
     /// The pieces of a simple query that have yet to run, each as a message.
     script: VecDeque<Bytes>,
@@ -255,7 +255,7 @@ struct Relay<'a, C> {
     /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
     last_words: Option<Bytes>,
     /// When the connection upstream was lost. Caches go on serving until PostgreSQL is back.
-    lost: Option<Moment>,
+    lost: Option<LocalTime>,
     next_sample: Countdown,
     canceller: Arc<Canceller>,
 }
@@ -336,7 +336,7 @@ impl<'a, C: Client> Relay<'a, C> {
         .await
     }
 
-    async fn exchange_alone(&mut self, lost: Moment) -> Result<bool, Ended> {
+    async fn exchange_alone(&mut self, lost: LocalTime) -> Result<bool, Ended> {
         let exchanged = timeout(LOSS_CHECK, self.exchange()).await.unwrap_or(Ok(true));
         if self.freshness().epoch_after(lost).is_some() { Err(Ended) } else { exchanged }
     }

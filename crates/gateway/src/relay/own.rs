@@ -14,7 +14,7 @@ use tributary_upstream::Rows;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value};
 
 use super::caches::Edit;
-use super::local::{Step, Stop};
+use super::local::{Attempt, Stop};
 use super::scan::{Kind, after_first_word};
 use super::{Client, Relay};
 use crate::prepared::Prepared;
@@ -69,13 +69,13 @@ impl<'a, C: Client> Relay<'a, C> {
     }
 
     /// After `unfollow`, a session that is still open only relays.
-    pub(super) fn catalog(&self) -> Step<(Arc<Catalog>, Arc<Upstream>)> {
+    pub(super) fn catalog(&self) -> Attempt<(Arc<Catalog>, Arc<Upstream>)> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.clone().filter(|it| Some(it.position) == self.following);
         Ok((catalog, upstream.ok_or(Stop::Relay)?))
     }
 
-    pub(super) fn understand(&self, kind: Kind, text: &str) -> Step<Own> {
+    pub(super) fn understand(&self, kind: Kind, text: &str) -> Attempt<Own> {
         let (catalog, _) = self.catalog()?;
         let own = |command, description| Own {
             command,
@@ -130,7 +130,7 @@ impl<'a, C: Client> Relay<'a, C> {
         &mut self,
         own: &Own,
         params: &[Value],
-    ) -> Step<(Vec<Row>, String)> {
+    ) -> Attempt<(Vec<Row>, String)> {
         let (_, upstream) = self.catalog()?;
         let nothing = |()| Vec::new();
         let (rows, tag) = match &own.command {
@@ -174,14 +174,14 @@ impl<'a, C: Client> Relay<'a, C> {
         Ok(self.gateway.session().execute(&own.text, params).await?.rows)
     }
 
-    pub(super) async fn ask_upstream(&mut self, sql: &str) -> Step<Rows> {
+    pub(super) async fn ask_upstream(&mut self, sql: &str) -> Attempt<Rows> {
         let mut aside = BytesMut::new();
         let answer = self.ask(sql, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         Ok(answer?)
     }
 
-    async fn evict_cache(&mut self, name: &str, own: &Own, upstream: &Upstream) -> Step<()> {
+    async fn evict_cache(&mut self, name: &str, own: &Own, upstream: &Upstream) -> Attempt<()> {
         let wanted = upstream.caches.get(name);
         if let Some(wanted) = wanted {
             self.ownership(upstream).await?.check(&wanted.tables)?;
@@ -194,7 +194,7 @@ impl<'a, C: Client> Relay<'a, C> {
     }
 
     /// With those that are out of use, and with the lag behind PostgreSQL.
-    async fn show_caches(&mut self, own: &Own, upstream: &Upstream) -> Step<Vec<Row>> {
+    async fn show_caches(&mut self, own: &Own, upstream: &Upstream) -> Attempt<Vec<Row>> {
         let in_use = self.run_here(own, &[]).await?;
         let lag = Value::float(self.freshness().lag().as_millis() as f64 / 1000.0);
         let rows = upstream.caches.iter().map(|(name, wanted)| {
@@ -215,7 +215,7 @@ impl<'a, C: Client> Relay<'a, C> {
         Ok(rows.collect())
     }
 
-    async fn suggest(&mut self, upstream: &Upstream) -> Step<Vec<Row>> {
+    async fn suggest(&mut self, upstream: &Upstream) -> Attempt<Vec<Row>> {
         let ownership = self.ownership(upstream).await?;
         let mut shapes = self.gateway.uncached_costs();
         let scratch =
@@ -250,7 +250,7 @@ impl<'a, C: Client> Relay<'a, C> {
     }
 
     /// A cache's plan, or else PostgreSQL's and then the reason, so that tools find what they expect.
-    async fn explain(&mut self, text: &str, has_params: bool) -> Step<Vec<String>> {
+    async fn explain(&mut self, text: &str, has_params: bool) -> Attempt<Vec<String>> {
         let sql = after_first_word(text).trim().trim_end_matches(';');
         let why = match self.served_by(sql).await? {
             Ok(plan) => return Ok(plan),
@@ -265,7 +265,7 @@ impl<'a, C: Client> Relay<'a, C> {
             .collect())
     }
 
-    async fn served_by(&mut self, sql: &str) -> Step<Result<Vec<String>, String>> {
+    async fn served_by(&mut self, sql: &str) -> Attempt<Result<Vec<String>, String>> {
         let (shared, route) = (self.shared(), self.route_text(sql));
         let Some((route, cached)) = route.as_ref().and_then(|it| Some((it, it.cached.as_ref()?)))
         else {

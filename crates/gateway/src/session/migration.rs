@@ -33,13 +33,13 @@ pub fn is_private(catalog: &Catalog) -> bool {
 }
 
 /// What one statement makes of a catalog.
-pub type Change = Arc<dyn Fn(&Catalog) -> SqlResult<Catalog> + Send + Sync>;
+pub type CatalogEdit = Arc<dyn Fn(&Catalog) -> SqlResult<Catalog> + Send + Sync>;
 
 pub struct Migration {
     tenancy: Tenancy,
     /// What it is known to have been granted.
     lease: Lease,
-    steps: Vec<Step>,
+    steps: Vec<Alteration>,
     /// The cluster's catalog that `private` was made from.
     base: Arc<Catalog>,
     private: Arc<Catalog>,
@@ -47,8 +47,8 @@ pub struct Migration {
     frozen: bool,
 }
 
-struct Step {
-    change: Change,
+struct Alteration {
+    change: CatalogEdit,
     /// Those that it made, changed or dropped. It has to do the same each time that it is applied.
     tables: BTreeSet<TableId>,
     /// If it made tables or sequences, which are used before the commit: the catalog's last id
@@ -67,8 +67,8 @@ fn changed_tables(delta: &Delta) -> BTreeSet<TableId> {
     delta.definitions.tables.iter().map(|(id, _)| *id).collect()
 }
 
-impl Step {
-    fn new(change: Change, old: &Catalog, new: &Catalog) -> Step {
+impl Alteration {
+    fn new(change: CatalogEdit, old: &Catalog, new: &Catalog) -> Alteration {
         let delta = Delta::between(old, new);
         let tables = changed_tables(&delta);
         let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.0);
@@ -78,7 +78,7 @@ impl Step {
         let columns = tables.iter().filter_map(|id| new.tables.get(id)).flat_map(|it| &it.columns);
         let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
         let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
-        Step { change, tables, ids, enums }
+        Alteration { change, tables, ids, enums }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -86,7 +86,7 @@ impl Step {
         catalog.last_id = self.ids.as_ref().map_or(last_id, |ids| *ids.start());
         let mut next =
             (self.change)(&catalog).map_err(|error| overtaken().with_detail(error.message))?;
-        let again = Step::new(self.change.clone(), &catalog, &next);
+        let again = Alteration::new(self.change.clone(), &catalog, &next);
         if again.tables != self.tables || again.ids != self.ids || again.enums != self.enums {
             return Err(overtaken());
         }
@@ -233,7 +233,7 @@ impl Session {
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
         let change = Arc::new(change);
-        let replay: Change = {
+        let replay: CatalogEdit = {
             let change = change.clone();
             Arc::new(move |catalog| Ok(change(catalog)?.0))
         };
@@ -242,7 +242,7 @@ impl Session {
             let last_id = migration.private.last_id.max(migration.base.last_id);
             let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
             let (new, extra) = change(&old)?;
-            let step = Step::new(replay.clone(), &old, &new);
+            let step = Alteration::new(replay.clone(), &old, &new);
             let (lease, ids) = (migration.lease_for(&step.tables, &new), step.ids.clone());
             if self.take_lease(lease, ids.map(|ids| *ids.end())).await? {
                 let migration = self.block.as_mut().and_then(|block| block.migration.as_mut());

@@ -32,7 +32,7 @@ struct Connection {
 }
 
 /// A connection's place in the list.
-pub struct Seat<'a> {
+pub struct Listing<'a> {
     connections: &'a Connections,
     pub key: u64,
 }
@@ -50,7 +50,7 @@ impl Connections {
         }
     }
 
-    pub async fn admit(&self, random: u64, canceller: Arc<Canceller>) -> SqlResult<Seat<'_>> {
+    pub async fn admit(&self, random: u64, canceller: Arc<Canceller>) -> SqlResult<Listing<'_>> {
         let task = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let mut open = self.open.lock();
         if open.len() >= self.limit {
@@ -62,7 +62,7 @@ impl Connections {
         let key = random >> 1;
         open.insert(key, Connection { canceller, task });
         self.count.set(open.len() as f64);
-        Ok(Seat { connections: self, key })
+        Ok(Listing { connections: self, key })
     }
 
     pub fn cancel(&self, key: &[u8]) {
@@ -88,7 +88,7 @@ impl Connections {
     }
 }
 
-impl Drop for Seat<'_> {
+impl Drop for Listing<'_> {
     fn drop(&mut self) {
         let mut open = self.connections.open.lock();
         open.remove(&self.key);

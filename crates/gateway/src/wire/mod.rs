@@ -112,9 +112,9 @@ impl Gateway {
     ) {
         let mut protocol = Protocol::new(self.session());
         _ = hang_up.map(|hang_up| protocol.session.canceller().hang_up.set(hang_up));
-        let mut seat = None;
+        let mut listing = None;
         let served = async {
-            seat = Some(startup::accept(&self.0, &mut stream, &mut protocol.session).await?);
+            listing = Some(startup::accept(&self.0, &mut stream, &mut protocol.session).await?);
             converse(&self.0, &mut stream, &mut protocol).await
         };
         if let Err(Closed::Fatal(error)) = served.await {

@@ -12,7 +12,7 @@ use tributary_system::{DATABASE, USER};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::backend::{Output, put_string};
-use super::connections::Seat;
+use super::connections::Listing;
 use super::frontend::{Body, violation};
 use super::{Closed, login};
 use crate::{Session, Shared};
@@ -57,7 +57,7 @@ pub(super) async fn accept<'a>(
     shared: &'a Shared,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     session: &mut Session,
-) -> Result<Seat<'a>, Closed> {
+) -> Result<Listing<'a>, Closed> {
     let (code, body) =
         timeout(PATIENCE, first_packet(stream, false)).await.or(Err(Closed::ByClient))??;
     if code == CANCEL_REQUEST {
@@ -91,12 +91,13 @@ pub(super) async fn accept<'a>(
             _ => session.set_at_startup(name, value)?,
         }
     }
-    let seat = shared.connections.admit(shared.host.random(), session.canceller().clone()).await?;
+    let listing =
+        shared.connections.admit(shared.host.random(), session.canceller().clone()).await?;
     session.out.message(b'R', |authenticated| authenticated.put_u32(0));
-    session.out.message(b'K', |body| body.put_u64(seat.key));
-    session.set_process_id((seat.key >> 32) as u32);
+    session.out.message(b'K', |body| body.put_u64(listing.key));
+    session.set_process_id((listing.key >> 32) as u32);
     session.ready();
-    Ok(seat)
+    Ok(listing)
 }
 
 /// The code and body of a client's first real packet, if it comes in time.

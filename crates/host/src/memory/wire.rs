@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Network;
 use crate::Host;
-use crate::link::{Frame, Kind, Link};
+use crate::link::{Kind, Link, Packet};
 
 /// A paused node's inbox overflows into loss.
 const MAX_IN_FLIGHT: usize = 1 << 17;
@@ -27,23 +27,23 @@ struct Inbox {
 
 #[derive(Default)]
 struct InFlight {
-    frames: BTreeMap<(Instant, u64), Option<Frame>>,
+    frames: BTreeMap<(Instant, u64), Option<Packet>>,
     posted: u64,
     closed: bool,
 }
 
 impl Inbox {
-    fn post(&self, arrival: Instant, frame: Option<Frame>) {
+    fn post(&self, arrival: Instant, packet: Option<Packet>) {
         let mut state = self.state.lock();
-        if !state.closed && (frame.is_none() || state.frames.len() < MAX_IN_FLIGHT) {
+        if !state.closed && (packet.is_none() || state.frames.len() < MAX_IN_FLIGHT) {
             state.posted += 1;
             let order = (arrival, state.posted);
-            state.frames.insert(order, frame);
+            state.frames.insert(order, packet);
             self.changed.notify_one();
         }
     }
 
-    async fn next(&self) -> Option<Frame> {
+    async fn next(&self) -> Option<Packet> {
         loop {
             let arrival = match self.state.lock().frames.first_entry() {
                 Some(first) if first.key().0 <= Instant::now() => return first.remove(),
@@ -94,8 +94,8 @@ impl End {
     }
 
     async fn receive(&self) {
-        while let Some(frame) = self.inbox.next().await {
-            self.host.receive(&self.link, frame);
+        while let Some(packet) = self.inbox.next().await {
+            self.host.receive(&self.link, packet);
         }
     }
 
@@ -114,18 +114,18 @@ impl End {
                 continue;
             };
             let mut frames = BytesMut::from(&queue[..]);
-            while let Some(frame) = Frame::take(&mut frames).expect("we framed these ourselves") {
+            while let Some(packet) = Packet::take(&mut frames).expect("we framed these ourselves") {
                 let lost = self.network.fraction() < conditions.loss;
                 let twice = self.network.fraction() < conditions.duplication;
                 let copies = if lost {
                     0
                 } else {
-                    1 + u8::from(twice && !matches!(frame.kind, Kind::Request | Kind::Onward))
+                    1 + u8::from(twice && !matches!(packet.kind, Kind::Request | Kind::Onward))
                 };
                 for _ in 0..copies {
                     let delay =
                         conditions.delay + conditions.jitter.mul_f64(self.network.fraction());
-                    remote.post(Instant::now() + delay, Some(frame.clone()));
+                    remote.post(Instant::now() + delay, Some(packet.clone()));
                 }
             }
         }

@@ -30,10 +30,10 @@ pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Socket};
 use self::worker::Worker;
 
-type Task = async_task::Runnable<Placement>;
+type Task = async_task::Runnable<Affinity>;
 
 #[derive(Clone, Copy)]
-struct Placement {
+struct Affinity {
     home: &'static Worker,
     is_client: bool,
 }
@@ -86,7 +86,7 @@ impl Workers {
     /// A task that nothing can wake any more is dropped.
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let home = &self.all[self.next_home.fetch_add(1, Relaxed) % self.all.len()];
-        start(Placement { home, is_client: false }, task);
+        start(Affinity { home, is_client: false }, task);
     }
 
     /// Starts a client's task on the worker that has the fewest. What arrives on its [`Socket`]
@@ -95,7 +95,7 @@ impl Workers {
         let emptiest = self.all.iter().min_by_key(|worker| worker.clients.load(Relaxed));
         let home = emptiest.expect("there is a worker");
         home.clients.fetch_add(1, Relaxed);
-        start(Placement { home, is_client: true }, async move {
+        start(Affinity { home, is_client: true }, async move {
             task.await;
             home.clients.fetch_sub(1, Relaxed);
         });
@@ -116,14 +116,14 @@ impl Workers {
     }
 }
 
-fn start(placement: Placement, task: impl Future<Output = ()> + Send + 'static) {
+fn start(placement: Affinity, task: impl Future<Output = ()> + Send + 'static) {
     let (task, handle) = Builder::new().metadata(placement).spawn(|_| task, WithInfo(schedule));
     handle.detach();
     task.schedule();
 }
 
 fn schedule(task: Task, info: ScheduleInfo) {
-    let Placement { home, is_client } = *task.metadata();
+    let Affinity { home, is_client } = *task.metadata();
     match DOING.get() {
         Doing::Looking if is_client => home.push(task, Cause::Request),
         _ if info.woken_while_running && GOES_LAST.get() => home.push(task, Cause::Last),

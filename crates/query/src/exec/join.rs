@@ -23,10 +23,10 @@ struct Joining<'a, 'e> {
     join: &'a Join,
     /// `None` once it has ended.
     driver: Option<Batches<'a>>,
-    block: Option<Block<'a>>,
+    block: Option<Stretch<'a>>,
 }
 
-struct Block<'a> {
+struct Stretch<'a> {
     rows: Vec<Row>,
     by_key: FxHashMap<Vec<u8>, Vec<usize>>,
     matched: Vec<bool>,
@@ -46,7 +46,7 @@ impl<'a> Operator<'a, '_> {
 }
 
 impl<'a> Joining<'a, '_> {
-    async fn next_block(&mut self) -> SqlResult<Option<Block<'a>>> {
+    async fn next_block(&mut self) -> SqlResult<Option<Stretch<'a>>> {
         let Self { operator, join, .. } = *self;
         let enough = if join.other.is_probed() { 1 } else { BLOCK_BYTES };
         let (mut rows, mut charge) = (Vec::new(), operator.statement().budget.charge());
@@ -74,11 +74,11 @@ impl<'a> Joining<'a, '_> {
         }
         let (other, matched) = (operator.run(&join.other, &probe), vec![false; rows.len()]);
         let (arrived, held) = Default::default();
-        Ok(Some(Block { rows, by_key, matched, other, arrived, held, charge }))
+        Ok(Some(Stretch { rows, by_key, matched, other, arrived, held, charge }))
     }
 
     /// Joins about a batch's worth of the rows that have arrived, and counts the pairs tried.
-    fn advance(&self, block: &mut Block, joined: &mut Vec<(usize, Row)>) -> SqlResult<usize> {
+    fn advance(&self, block: &mut Stretch, joined: &mut Vec<(usize, Row)>) -> SqlResult<usize> {
         let Self { operator, join, .. } = *self;
         let (mut tried, mut key) = (0, Vec::new());
         let mut charge = operator.statement().budget.charge();
@@ -106,7 +106,7 @@ impl<'a> Joining<'a, '_> {
     /// The rows that a block still owes once the other side has ended.
     fn finish(
         &self,
-        Block { rows, matched, mut held, mut charge, .. }: Block,
+        Stretch { rows, matched, mut held, mut charge, .. }: Stretch,
     ) -> SqlResult<Vec<Row>> {
         if let Some(padding) = self.join.padding {
             for (at, mut row) in rows.into_iter().enumerate().filter(|(at, _)| !matched[*at]) {

@@ -20,10 +20,10 @@ pub(crate) struct Frozen {
     engine: Engine,
     epoch: Epoch,
     tables: Vec<TableId>,
-    lease: OnceCell<Lease>,
+    lease: OnceCell<Renewal>,
 }
 
-struct Lease {
+struct Renewal {
     snapshot: Arc<Snapshot>,
     /// Dropping it ends the task that keeps the lease.
     _keeper: oneshot::Sender<()>,
@@ -43,7 +43,7 @@ impl Frozen {
         Ok(&self.lease.get_or_try_init(|| self.freeze()).await?.snapshot)
     }
 
-    async fn freeze(&self) -> SqlResult<Lease> {
+    async fn freeze(&self) -> SqlResult<Renewal> {
         let (host, cluster) = (self.engine.host(), self.engine.cluster());
         let (membership, time) = (Arc::clone(&cluster.membership()), (cluster.id(), self.epoch));
         let taken = Snapshot::take(host, &membership, time, self.tables.clone(), Purpose::Export);
@@ -56,7 +56,7 @@ impl Frozen {
                 never = kept.keep_leases() => match never {},
             }
         });
-        Ok(Lease { snapshot, _keeper })
+        Ok(Renewal { snapshot, _keeper })
     }
 
     /// Every row of `table`, cut to `width`.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
-use tributary_schema::{Catalog, Definition, Index, Input, Placement, SortKey, SourceId, Window};
-use tributary_shard::{KeyRange, Lane, ReadError, Shards};
+use tributary_schema::{Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window};
+use tributary_shard::{KeyRange, ReadClass, ReadError, Shards};
 use tributary_value::{Direction, Expr, Row, Scope, SqlResult, SqlState, Value, meter, row};
 
 use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
@@ -40,7 +40,7 @@ impl Selection {
             order: rest.iter().map(|&c| SortKey { expr: Expr::Column(c), direction }).collect(),
             columns: self.columns.iter().copied().map(Expr::Column).collect(),
             tally: None,
-            placement: Placement::Table,
+            kind: SourceKind::Table,
         })
     }
 
@@ -155,7 +155,8 @@ impl Tables for Stored<'_> {
     fn search<'a>(&'a self, _: &Selection, index: &'a Index, ranges: &'a [KeyRange]) -> Pages<'a> {
         async move {
             let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
-            let windows = self.shards.lookup(source, self.epoch, ranges, Lane::Uncached).await?;
+            let windows =
+                self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await?;
             pages(windows, row::decode)
         }
         .boxed()

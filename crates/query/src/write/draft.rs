@@ -18,7 +18,7 @@ use super::direct::{on_duplicate, resolve_set};
 use super::{Affected, Kind, PreparedWrite, RowWrite, Size, delete_all, with_claims};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
-use crate::locks::{Cause, Locks};
+use crate::locks::{Cause, RowLocks};
 use crate::scalar::{conjoin, is_value, pick, row_size};
 use crate::tables::{Edit, Overlaid, encoded_key, guard};
 
@@ -46,7 +46,7 @@ pub(crate) struct Draft {
     pub edits: Vec<Edit>,
     pub affected: Affected,
     /// The rows that PostgreSQL would have locked.
-    pub locks: Locks,
+    pub locks: RowLocks,
     /// Of the rows that it writes, and of those that it returns.
     bytes: usize,
     returned: usize,
@@ -120,7 +120,7 @@ struct Writer<'a> {
 }
 
 /// An update or a delete of one row.
-struct Change {
+struct RowChange {
     old: Row,
     /// What made the statement choose the row, or `None` if it takes the whole row to tell.
     filter: Option<Expr>,
@@ -301,7 +301,7 @@ impl<'a> Writer<'a> {
                 let pinned = pinned.iter().copied().filter(|column| !table.key.contains(column));
                 Expr::all(pins(&row, pinned).chain([short.clone()]))
             });
-            self.change(Change { old: row, filter, set, optional }, &mut arrivals)?;
+            self.change(RowChange { old: row, filter, set, optional }, &mut arrivals)?;
             Size::check(arrivals.len())?;
             self.pace().await?;
         }
@@ -327,9 +327,9 @@ impl<'a> Writer<'a> {
     }
 
     /// Adds the ops of `change`, but for the inserts, which are left in `arrivals`.
-    fn change(&mut self, change: Change, arrivals: &mut Vec<Arrival<'a>>) -> SqlResult<()> {
+    fn change(&mut self, change: RowChange, arrivals: &mut Vec<Arrival<'a>>) -> SqlResult<()> {
         let (table, target) = (self.table(), &self.write.target);
-        let Change { old, filter, set, optional } = change;
+        let RowChange { old, filter, set, optional } = change;
         let started = meter::taken();
         let new = set.as_ref().map(|set| self.assign(&old, set)).transpose()?;
         let size = row_size(&old) + new.as_deref().map_or(0, row_size);
@@ -494,7 +494,7 @@ impl<'a> Writer<'a> {
         let new = match (&old, &on_duplicate) {
             (None, _) => Some(row.clone()),
             (Some(old), OnDuplicate::Update(upsert)) => {
-                let Change { filter, set, .. } = upserted(old, &row, Upsert::clone(upsert));
+                let RowChange { filter, set, .. } = upserted(old, &row, Upsert::clone(upsert));
                 let applies = filter.map_or(Ok(true), |f| f.holds(old, &Scope::default()))?;
                 set.filter(|_| applies).map(|set| self.assign(old, &set)).transpose()?
             }
@@ -552,11 +552,11 @@ impl<'a> Writer<'a> {
 }
 
 /// What a resolved `upsert` does to `old`, when `excluded` conflicts with it.
-fn upserted(old: &Row, excluded: &Row, upsert: Upsert) -> Change {
+fn upserted(old: &Row, excluded: &Row, upsert: Upsert) -> RowChange {
     let both = [&old[..], excluded].concat();
     let over_old = |expr| narrowed(expr, old.len(), &both);
     let set = upsert.set.into_iter().map(|(column, expr)| (column, over_old(expr))).collect();
-    Change {
+    RowChange {
         old: old.clone(),
         filter: upsert.condition.map(over_old),
         set: Some(set),

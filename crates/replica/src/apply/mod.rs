@@ -5,7 +5,7 @@
 //! The queues have no limit of their own: the driver stops taking entries for a group whose
 //! backlog is large.
 
-pub mod ledger;
+pub mod own_keys;
 mod replay;
 mod slot;
 
@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tributary_host::{Address, Responder};
 use tributary_store::{Batch, KeyRange, Result};
 
-use crate::membership::Membership;
+use crate::membership::Seating;
 use crate::shared::{Node, Reply, Shared, Waiter};
 use crate::snapshot::{Capture, Chunk};
 use crate::{EntryId, GroupId, Machine, Status, format};
@@ -39,7 +39,7 @@ pub enum Job {
 pub struct Committed {
     pub entry: EntryId,
     pub commands: Bytes,
-    pub membership: Option<Membership>,
+    pub membership: Option<Seating>,
     /// One for each command, if they were proposed here.
     pub waiters: Vec<Waiter>,
     /// Its share of the group's backlog.

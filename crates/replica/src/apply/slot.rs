@@ -11,12 +11,12 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use tributary_host::{Address, Responder};
 use tributary_store::{Batch, Result};
 
-use super::ledger::{Ledger, Manifest, Record};
+use super::own_keys::{Manifest, OwnKeys, Record};
 use super::replay::Replay;
 use super::{AnyMachine, Job, Role};
 
 use crate::driver::Event;
-use crate::membership::{Membership, Seat};
+use crate::membership::{Seat, Seating};
 use crate::replica::Replica;
 use crate::shared::{Node, Shared};
 use crate::snapshot::{Applied, Capture, Chunk};
@@ -29,7 +29,7 @@ const TURN_BYTES: usize = 64 << 10;
 pub struct Slot {
     node: Arc<Node>,
     group: Arc<Shared>,
-    ledger: Ledger,
+    own_keys: OwnKeys,
     machine: Box<dyn AnyMachine>,
     applied: Applied,
     role: Role,
@@ -62,9 +62,9 @@ impl Slot {
         machine: Box<dyn AnyMachine>,
     ) -> Result<Self> {
         let mut state = LogState::read(&*node.log, group.id)?;
-        state.membership.learn(&Membership::founded_by(founders));
+        state.membership.learn(&Seating::founded_by(founders));
         let mut slot = Self {
-            ledger: Ledger(group.id),
+            own_keys: OwnKeys(group.id),
             applied: Applied::default(),
             role: Role::default(),
             jobs: VecDeque::new(),
@@ -74,7 +74,7 @@ impl Slot {
             group,
             machine,
         };
-        *slot.group.births.lock() = slot.ledger.births(&*slot.node.store)?;
+        *slot.group.births.lock() = slot.own_keys.births(&*slot.node.store)?;
         slot.load(&mut state)?;
         slot.seat();
 
@@ -94,9 +94,9 @@ impl Slot {
     /// Brings the machine up to the start of its log at least, if the disk allows.
     fn load(&mut self, log: &mut LogState) -> Result<()> {
         let store = self.node.store.clone();
-        let staged = self.ledger.manifest(&*store)?;
-        let Record::Applied(applied) = self.ledger.record(&*store)? else {
-            let manifest = staged.ok_or_else(|| self.ledger.damaged())?;
+        let staged = self.own_keys.manifest(&*store)?;
+        let Record::Applied(applied) = self.own_keys.record(&*store)? else {
+            let manifest = staged.ok_or_else(|| self.own_keys.damaged())?;
             self.incoming = Incoming::Copying { manifest, next: 0 };
             return self.finish_copying();
         };
@@ -111,7 +111,7 @@ impl Slot {
         }
         tracing::warn!(group = ?self.group.id, "the store is older than the log, which is dropped");
         if !log.membership.is_logged() {
-            log.membership = Membership::default();
+            log.membership = Seating::default();
         }
         self.discard_staging()
     }
@@ -209,7 +209,7 @@ impl Slot {
         let Applied { entry, mut membership } = self.applied.clone();
         membership.entry = entry;
         membership.seats.retain(|_, seat| *seat == Seat::Voter);
-        Ledger(offspring).put_record(&Record::Applied(Applied { entry, membership }), batch);
+        OwnKeys(offspring).put_record(&Record::Applied(Applied { entry, membership }), batch);
         self.note_births(&[entry].into(), batch);
         // The entry follows this boot's barrier, so no earlier boot can have met the group.
         if !self.role.recovering {
@@ -221,12 +221,12 @@ impl Slot {
         let mut births = self.group.births.lock();
         if !births.is_superset(news) {
             births.extend(news);
-            self.ledger.put_births(&births, batch);
+            self.own_keys.put_births(&births, batch);
         }
     }
 
     fn write_with_record(&mut self, mut batch: Batch) -> Result<()> {
-        self.ledger.put_record(&Record::Applied(self.applied.clone()), &mut batch);
+        self.own_keys.put_record(&Record::Applied(self.applied.clone()), &mut batch);
         self.node.store.write(&batch)?;
         self.group.written.store(self.applied.entry.index, Release);
         Ok(())
@@ -264,7 +264,7 @@ impl Slot {
         }
         let mut batch = Batch::new();
         self.note_births(&chunk.births, &mut batch);
-        self.ledger.stage(&*self.node.store, &chunk, batch)?;
+        self.own_keys.stage(&*self.node.store, &chunk, batch)?;
         let Chunk { term, transfer, sequence, completes, .. } = chunk;
         let Some(applied) = completes else {
             self.incoming = Incoming::Staging { term, transfer, next: sequence + 1 };
@@ -280,7 +280,7 @@ impl Slot {
     fn discard_staging(&mut self) -> Result<()> {
         self.incoming = Incoming::Nothing;
         let mut batch = Batch::new();
-        self.ledger.delete_staging(&*self.node.store, &mut batch)?;
+        self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
         self.node.store.write(&batch)
     }
 
@@ -294,25 +294,25 @@ impl Slot {
 
     fn start_copying(&mut self) -> Result<()> {
         let manifest =
-            self.ledger.manifest(&*self.node.store)?.ok_or_else(|| self.ledger.damaged())?;
+            self.own_keys.manifest(&*self.node.store)?.ok_or_else(|| self.own_keys.damaged())?;
         self.incoming = Incoming::Copying { manifest, next: 0 };
         self.publish_status();
         let mut batch = self.unload();
-        self.ledger.put_record(&Record::Replacing, &mut batch);
+        self.own_keys.put_record(&Record::Replacing, &mut batch);
         self.node.store.write(&batch)
     }
 
     fn copy_chunk(&mut self) -> Result<()> {
         let Incoming::Copying { manifest, next } = &mut self.incoming else { return Ok(()) };
         let mut batch = Batch::new();
-        self.ledger.copy_chunk(&*self.node.store, *next, &mut batch)?;
+        self.own_keys.copy_chunk(&*self.node.store, *next, &mut batch)?;
         *next += 1;
         if *next < manifest.chunks {
             return self.node.store.write(&batch);
         }
         self.applied = manifest.applied.clone();
         self.incoming = Incoming::Nothing;
-        self.ledger.delete_staging(&*self.node.store, &mut batch)?;
+        self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
         self.write_with_record(batch)?;
         self.machine.load(self.applied.entry)?;
         self.seat();
@@ -333,8 +333,8 @@ impl Slot {
         self.role = Role { term: self.role.term, ..Role::default() };
         self.publish_status();
         let mut batch = self.unload();
-        self.ledger.delete_record(&mut batch);
-        self.ledger.delete_staging(&*self.node.store, &mut batch)?;
+        self.own_keys.delete_record(&mut batch);
+        self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
         self.node.store.write(&batch)?;
         self.node.after_flush(Event::Emptied(self.group.id));
         Ok(())

@@ -9,7 +9,7 @@ use tributary_host::Address;
 
 use super::{LEASE_TICKS, MAX_MESSAGE_BYTES, MAX_UNSYNCED_TURNS, Replica, SILENCE_TICKS, Transfer};
 use crate::driver::{Event, Turn};
-use crate::membership::{Seat, Step, raft_id};
+use crate::membership::{Seat, SeatChange, raft_id};
 use crate::shared::Proposed;
 use crate::wire::{Body, Standing};
 use crate::{Evidence, ProposeError, format, snapshot};
@@ -48,7 +48,7 @@ impl Replica {
     pub(super) fn propose_queued(&mut self, turn: &mut Turn) {
         let term = self.raft.raft.term;
         while self.group.has_proposals() && (!self.is_leader() || self.has_room()) {
-            let awaits_beat = self.node.crowd.is_thick() && !self.group.is_pressing();
+            let awaits_beat = self.node.company.is_thick() && !self.group.is_pressing();
             let paced = self.is_leader() && !self.group.urgent;
             if paced && !turn.rounds.admit(self.group.id, awaits_beat) {
                 return;
@@ -207,17 +207,17 @@ impl Replica {
         });
         drop(goal);
         match step {
-            Some(Step::Reseat(seats)) => {
+            Some(SeatChange::Reseat(seats)) => {
                 // The seats ride in the context. The change itself only marks the entry's kind.
                 _ = self.raft.propose_conf_change(format::encode(&seats), ConfChange::default());
             }
-            Some(Step::HandOver(heir))
+            Some(SeatChange::HandOver(heir))
                 if self.now >= self.next_hand_over && self.may_inherit(&heir) =>
             {
                 self.next_hand_over = self.now + HAND_OVER_RETRY_TICKS;
                 self.raft.transfer_leader(raft_id(&heir));
             }
-            Some(Step::HandOver(_)) | None => {}
+            Some(SeatChange::HandOver(_)) | None => {}
         }
     }
 

@@ -20,7 +20,7 @@ use tributary_host::{AbortHandle, Address, Bug};
 
 use crate::apply::Role;
 use crate::driver::Turn;
-use crate::membership::{Membership, raft_id};
+use crate::membership::{Seating, raft_id};
 use crate::recovery::{Obstacle, Recovery};
 use crate::shared::{Node, Shared, Waiter};
 use crate::snapshot::Applied;
@@ -145,7 +145,7 @@ impl Replica {
         group: Arc<Shared>,
         storage: Storage,
         entry: EntryId,
-        membership: Membership,
+        membership: Seating,
     ) -> Self {
         let config = Config {
             id: raft_id(node.host.address()),
@@ -214,7 +214,7 @@ impl Replica {
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
             peer.acknowledged = None;
-            let seated = |membership: &Membership| membership.seats.contains_key(&peer.address);
+            let seated = |membership: &Seating| membership.seats.contains_key(&peer.address);
             peer.in_touch(now, SILENCE_TICKS) || seated(newest) || seated(applied)
         });
         if self.is_leader() {

@@ -13,7 +13,7 @@ use tributary_store::{Error, Result};
 use super::{Replica, Unsynced};
 use crate::apply::{Committed, Job, Role};
 use crate::driver::Turn;
-use crate::membership::{Membership, Seat, raft_id};
+use crate::membership::{Seat, Seating, raft_id};
 use crate::recovery::Rule;
 use crate::shared::Waiter;
 use crate::wire::{Body, Envelope, RaftMessage};
@@ -128,7 +128,7 @@ impl Replica {
         let id = EntryId { term: entry.term, index: entry.index };
         let mut membership = None;
         if entry.entry_type == EntryType::EntryConfChange {
-            let next = Membership { entry: id, seats: format::decode(&entry.context)? };
+            let next = Seating { entry: id, seats: format::decode(&entry.context)? };
             self.reseat(&next)?;
             membership = Some(next);
         }
@@ -159,7 +159,7 @@ impl Replica {
     }
 
     /// Switches Raft to `next`. That is one change, except for a replica that knew no membership.
-    fn reseat(&mut self, next: &Membership) -> Result<()> {
+    fn reseat(&mut self, next: &Seating) -> Result<()> {
         let previous = std::mem::replace(&mut self.applied.membership, next.clone());
         let gains = |seat, change| {
             let seats = &previous.seats;

@@ -8,7 +8,7 @@ use tributary_host::memory::Conditions;
 
 use super::WAIVED;
 use super::cluster::{Cluster, Disk, HEALTHY, MS, SECOND, simulate};
-use crate::membership::Membership;
+use crate::membership::Seating;
 use crate::recovery::Rule;
 use crate::storage::LogState;
 use crate::{EntryId, GroupId, Log, LogWrite, Obstacle, Replicas, format};
@@ -278,7 +278,7 @@ fn a_learner_with_the_best_log_finds_out_that_it_was_promoted() {
         let entries = log.read(GroupId(0), 1..u64::MAX, usize::MAX).unwrap();
         let promotion = entries.iter().rfind(|entry| !entry.context.is_empty()).unwrap();
         let entry = EntryId { term: promotion.term, index: promotion.index };
-        let membership = Membership { entry, seats: format::decode(&promotion.context).unwrap() };
+        let membership = Seating { entry, seats: format::decode(&promotion.context).unwrap() };
 
         cluster.network.partition(&cluster.addresses(&[0, 3]), &cluster.addresses(&[1, 2]));
         drop(cluster.propose(0, 0));
@@ -306,7 +306,7 @@ fn a_removed_replica_reports_to_those_who_forgot_that_it_left() {
         for node in 0..3 {
             restage(&mut cluster, node, |state| state.commit -= 1).await;
         }
-        restage(&mut cluster, 3, |state| state.membership = Membership::default()).await;
+        restage(&mut cluster, 3, |state| state.membership = Seating::default()).await;
         let (host, Disk { store, log }) =
             (cluster.network.start(cluster.address(3)), cluster.nodes[3].disk.clone());
         let _none_open =

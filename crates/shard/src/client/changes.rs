@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use tributary_epoch::{Advance, Notice, Span};
 use tributary_schema::{KeyHash, SourceId};
 
-use super::{Lane, ReadError, Shards};
+use super::{ReadClass, ReadError, Shards};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, Selection};
 
@@ -85,7 +85,7 @@ impl Shards {
         selection: Selection,
     ) -> Result<Vec<KeyChanges>, ReadError> {
         let question = Question::Changes { span: span.clone(), selection };
-        let mut answers = self.0.fetch([(span.shard, question)], Lane::Maintenance).await?;
+        let mut answers = self.0.fetch([(span.shard, question)], ReadClass::Maintenance).await?;
         answers.remove(0).into_changes()
     }
 }

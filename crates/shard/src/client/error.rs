@@ -16,7 +16,7 @@ pub enum ReadError {
     Owed,
     #[error("no replica of a shard answered in time")]
     Unavailable,
-    /// Never for [`Lane::Maintenance`](super::Lane::Maintenance).
+    /// Never for [`ReadClass::Maintenance`](super::ReadClass::Maintenance).
     #[error("a node is overloaded")]
     Overloaded,
     #[error("a table or cache was dropped while it was being read")]

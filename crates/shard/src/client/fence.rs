@@ -6,7 +6,7 @@ use std::time::Duration;
 use tributary_epoch::{Epoch, Position, ShardId};
 use tributary_schema::Catalog;
 
-use super::{Client, Lane, Shards};
+use super::{Client, ReadClass, Shards};
 use crate::messages::{Answer, Question};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ impl Client {
     async fn pass(&self, shard: ShardId, catalog: u64, through: Position) -> (Position, Position) {
         loop {
             let question = Question::Fence { catalog, through };
-            let answers = self.fetch([(shard, question)], Lane::Maintenance).await;
+            let answers = self.fetch([(shard, question)], ReadClass::Maintenance).await;
             if let Ok([Answer::Fence { applied, visible }]) = answers.as_deref() {
                 return (*applied, *visible);
             }

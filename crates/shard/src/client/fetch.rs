@@ -17,7 +17,7 @@ use tributary_epoch::{NodeId, NodeState, ShardId};
 use tributary_host::CallError;
 
 use super::cover::Cover;
-use super::{Client, Lane, ReadError};
+use super::{Client, ReadClass, ReadError};
 use crate::ReadFailure;
 use crate::messages::{Answer, Question, Read, Unanswered};
 
@@ -67,11 +67,11 @@ impl Client {
     pub(super) async fn fetch(
         &self,
         questions: impl IntoIterator<Item = (ShardId, Question)>,
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<Vec<Answer>, ReadError> {
-        let (mut answers, open) = self.ask_locally(questions, lane)?;
+        let (mut answers, open) = self.ask_locally(questions, class)?;
         if !open.is_empty() {
-            Box::pin(Search { client: self, lane, open }.run(&mut answers)).await?;
+            Box::pin(Search { client: self, class, open }.run(&mut answers)).await?;
         }
         Ok(answers.into_iter().map(|answer| answer.expect("every slot was filled")).collect())
     }
@@ -79,13 +79,13 @@ impl Client {
     fn ask_locally(
         &self,
         questions: impl IntoIterator<Item = (ShardId, Question)>,
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<(Vec<Option<Answer>>, Vec<Inquiry>), ReadError> {
         let questions = questions.into_iter();
         let mut answers = Vec::with_capacity(questions.size_hint().0);
         let mut open = Vec::new();
         for (slot, (shard, question)) in questions.enumerate() {
-            match self.service.answer(shard, &question, lane) {
+            match self.service.answer(shard, &question, class) {
                 Ok(answer) => answers.push(Some(answer)),
                 Err(unanswered) => {
                     verdict(unanswered)?;
@@ -129,7 +129,7 @@ impl Inquiry {
 
 struct Search<'a> {
     client: &'a Client,
-    lane: Lane,
+    class: ReadClass,
     open: Vec<Inquiry>,
 }
 
@@ -214,7 +214,7 @@ impl Search<'_> {
         patience: Patience,
     ) -> impl Future<Output = Reply> + use<> {
         let question = |&index: &usize| (self.open[index].shard, self.open[index].question.clone());
-        let read = Read { lane: self.lane, questions: inquiries.iter().map(question).collect() };
+        let read = Read { class: self.class, questions: inquiries.iter().map(question).collect() };
         let membership = self.client.cluster.membership();
         let call =
             membership.address(node).map(|to| self.client.host.call(to, read, patience.call));

@@ -16,7 +16,7 @@ use tributary_host::flights::{Flights, Role};
 use tributary_host::{self as host, Responder};
 use tributary_schema::{SourceId, Window};
 
-use super::{Client, Lane, Shards};
+use super::{Client, ReadClass, Shards};
 use crate::KeyRange;
 
 /// Up to this many nodes, the extra hop costs more than it saves.
@@ -33,7 +33,7 @@ struct Gather {
     source: SourceId,
     epoch: Epoch,
     range: KeyRange,
-    lane: Lane,
+    class: ReadClass,
 }
 
 impl host::Message for Gather {
@@ -59,7 +59,7 @@ impl Client {
         source: SourceId,
         epoch: Epoch,
         range: &KeyRange,
-        lane: Lane,
+        class: ReadClass,
     ) -> Option<Gathered> {
         let (gatherer, patience) = {
             let membership = self.cluster.membership();
@@ -68,7 +68,7 @@ impl Client {
             let gatherer = membership.address(gatherer).filter(|it| !self.health.is_suspect(it))?;
             (gatherer.clone(), PATIENCE + PATIENCE_PER_SHARD * membership.shards().len() as u32)
         };
-        let gather = Gather { source, epoch, range: range.clone(), lane };
+        let gather = Gather { source, epoch, range: range.clone(), class };
         let gathered = self.host.call(&gatherer, gather, patience).await;
         gathered.inspect_err(|_| self.health.failed(&gatherer)).ok()?
     }
@@ -85,7 +85,7 @@ impl Shards {
     async fn gather_once(self, gather: Gather, responder: Responder<Gather>) {
         let key = (gather.source, gather.range.clone(), gather.epoch.0 / MOST_ROLLED);
         match self.0.gatherings.join(&key) {
-            Role::Follower(follower) => responder.reply(follower.wait(|_| true).await),
+            Role::Passenger(passenger) => responder.reply(passenger.wait(|_| true).await),
             Role::Leader(flight) => {
                 let gathered = self.gather(gather).await;
                 responder.reply(gathered.clone());
@@ -96,9 +96,9 @@ impl Shards {
         }
     }
 
-    async fn gather(&self, Gather { source, epoch, range, lane }: Gather) -> Option<Gathered> {
+    async fn gather(&self, Gather { source, epoch, range, class }: Gather) -> Option<Gathered> {
         self.0.reach(epoch).await.ok()?;
         let source = self.0.cluster.catalog().sources.get(&source)?.clone();
-        Some((epoch, self.scatter(&source, epoch, range, lane).await.ok()?))
+        Some((epoch, self.scatter(&source, epoch, range, class).await.ok()?))
     }
 }

@@ -1,4 +1,4 @@
-//! Lookups that are exact at one epoch, for every placement.
+//! Lookups that are exact at one epoch, for every kind.
 //!
 //! A table or summary is read at the epoch by the key's shard. A scattered source is read at the
 //! epoch by every shard, and the windows are merged. An index answers at its own label, and the
@@ -16,12 +16,12 @@ use smallvec::SmallVec;
 use tokio::time::timeout;
 use tributary_epoch::{Epoch, FetchError, Moment, ShardId, Touch};
 use tributary_schema::{
-    Change, Definition, Entry, Input, KeyHash, Placement, Source, SourceId, Window,
+    Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
 use tributary_value::key;
 
 use super::mirror::{Mirror, Probed};
-use super::{Client, Lane, ReadError, Shards, Trail};
+use super::{Client, ReadClass, ReadError, Shards, Trail};
 use crate::machine::{Bucket, Sheet};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, KeyRange, Selection, Target};
@@ -45,10 +45,10 @@ impl Shards {
         source: &Source,
         epoch: Epoch,
         ranges: &[KeyRange],
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<Vec<Window>, ReadError> {
         let (target, definition) = (Target::Source(source.id), &source.definition);
-        Lookup { client: &self.0, target, definition, epoch, lane }.run(ranges).await
+        Lookup { client: &self.0, target, definition, epoch, class }.run(ranges).await
     }
 
     /// [`Shards::lookup`] for a definition placed in its table, which need not be in the catalog.
@@ -59,7 +59,7 @@ impl Shards {
         ranges: &[KeyRange],
     ) -> Result<Vec<Window>, ReadError> {
         let target = Target::Table(definition.clone());
-        Lookup { client: &self.0, target, definition, epoch, lane: Lane::Uncached }
+        Lookup { client: &self.0, target, definition, epoch, class: ReadClass::Uncached }
             .run(ranges)
             .await
     }
@@ -71,11 +71,11 @@ impl Shards {
         source: &Source,
         epoch: Epoch,
         range: KeyRange,
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<Window, ReadError> {
         let (target, definition) = (Target::Source(source.id), &source.definition);
         let kept = KeyRange { limit: range.limit.saturating_mul(2), ..range.clone() };
-        let lookup = Lookup { client: &self.0, target, definition, epoch, lane };
+        let lookup = Lookup { client: &self.0, target, definition, epoch, class };
         let mut window = lookup.scatter(&[range]).await?.remove(0);
         fit(&mut window, &kept);
         Ok(window)
@@ -121,7 +121,7 @@ struct Lookup<'a> {
     target: Target,
     definition: &'a Definition,
     epoch: Epoch,
-    lane: Lane,
+    class: ReadClass,
 }
 
 /// A range's shard, and its position among the ranges.
@@ -159,12 +159,12 @@ impl Lookup<'_> {
 
     /// Exact windows, which may be shorter or longer than their limits.
     async fn read(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
-        match self.definition.placement {
-            Placement::Scattered => self.gather(ranges).boxed().await,
-            Placement::Table if self.definition.key.is_empty() => {
+        match self.definition.kind {
+            SourceKind::Scattered => self.gather(ranges).boxed().await,
+            SourceKind::Table if self.definition.key.is_empty() => {
                 self.scatter(ranges).boxed().await
             }
-            Placement::Table | Placement::Summary | Placement::Index => {
+            SourceKind::Table | SourceKind::Summary | SourceKind::Index => {
                 self.read_keys(ranges).await
             }
         }
@@ -183,7 +183,7 @@ impl Lookup<'_> {
 
     /// If an index is being read: which, and the oldest label that will do.
     fn index(&self, shard: ShardId) -> Result<Option<(SourceId, Epoch)>, ReadError> {
-        let (&Target::Source(source), Placement::Index) = (&self.target, self.definition.placement)
+        let (&Target::Source(source), SourceKind::Index) = (&self.target, self.definition.kind)
         else {
             return Ok(None);
         };
@@ -198,7 +198,7 @@ impl Lookup<'_> {
     /// Asks mirrors if the source has any, and otherwise the shards.
     async fn read_keys(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         if let Target::Source(source) = self.target {
-            if ranges.len() > 1 && self.lane != Lane::Uncached {
+            if ranges.len() > 1 && self.class != ReadClass::Uncached {
                 self.client.mirrors.note_demand(source, ranges.len() as u64);
             }
             if let Some(mirror) = self.client.mirrors.of(source)
@@ -217,10 +217,10 @@ impl Lookup<'_> {
         mirror: &Mirror,
         ranges: &[KeyRange],
     ) -> Result<Option<Vec<Window>>, ReadError> {
-        let Self { client, epoch, lane, .. } = *self;
-        let mut probed = client.probe(mirror, epoch, ranges, lane);
+        let Self { client, epoch, class, .. } = *self;
+        let mut probed = client.probe(mirror, epoch, ranges, class);
         if !probed.open.is_empty() {
-            Box::pin(client.probe_pod((source, mirror), epoch, ranges, lane, &mut probed)).await;
+            Box::pin(client.probe_pod((source, mirror), epoch, ranges, class, &mut probed)).await;
         }
         let Probed { mut windows, elsewhen: mut stale, open } = probed;
         // The frames after a source was dropped are silent about it, whatever changed.
@@ -276,7 +276,7 @@ impl Lookup<'_> {
         sheet: &mut Sheet,
     ) -> Option<Epoch> {
         let (shard, slots) = (group[0].0, group.iter().map(|(_, slot)| *slot));
-        self.client.service.look_up(shard, self.lane, group.len(), |reader| match index {
+        self.client.service.look_up(shard, self.class, group.len(), |reader| match index {
             Some((source, floor)) => {
                 reader.fill_in_index(source, sheet, slots).ok().filter(|label| *label >= floor)
             }
@@ -299,7 +299,7 @@ impl Lookup<'_> {
             let ranges = group.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
             questions.push((group[0].0, self.question(group[0].0, ranges)?));
         }
-        for (group, answer) in groups.iter().zip(self.client.fetch(questions, self.lane).await?) {
+        for (group, answer) in groups.iter().zip(self.client.fetch(questions, self.class).await?) {
             let (label, found) = answer.into_windows(group.len())?;
             group.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
             self.note_stale(group, label.unwrap_or(self.epoch), ranges, stale);
@@ -322,8 +322,8 @@ impl Lookup<'_> {
 
     /// Sorted, so that each shard's form one *group*. The store gets ready for them meanwhile.
     fn homes(&self, ranges: &[KeyRange]) -> SmallVec<[Home; 4]> {
-        let space = match (self.definition.placement, self.definition.base, &self.target) {
-            (Placement::Table, Input::Table { table, .. }, _) => table.0,
+        let space = match (self.definition.kind, self.definition.base, &self.target) {
+            (SourceKind::Table, Input::Table { table, .. }, _) => table.0,
             (.., Target::Source(source)) => source.0,
             (.., Target::Table(_)) => 0,
         };
@@ -350,7 +350,7 @@ impl Lookup<'_> {
     async fn borrow_window(&self, ranges: &[KeyRange]) -> Option<Vec<Window>> {
         let (Target::Source(source), [range]) = (&self.target, ranges) else { return None };
         let (label, window) =
-            self.client.ask_gatherer(*source, self.epoch, range, self.lane).await?;
+            self.client.ask_gatherer(*source, self.epoch, range, self.class).await?;
         let mut windows = vec![window];
         self.roll(&[(0, label)], ranges, &mut windows).await.ok()?;
         Some(windows)
@@ -362,7 +362,7 @@ impl Lookup<'_> {
             questions.push((shard.id, self.question(shard.id, ranges.to_vec())?));
         }
         let mut windows = vec![Window::default(); ranges.len()];
-        for answer in self.client.fetch(questions, self.lane).await? {
+        for answer in self.client.fetch(questions, self.class).await? {
             for (window, part) in windows.iter_mut().zip(answer.into_windows(ranges.len())?.1) {
                 window.entries.extend(part.entries);
                 window.boundary = window.boundary.take().into_iter().chain(part.boundary).min();
@@ -420,7 +420,7 @@ impl Lookup<'_> {
             let span = roll.trail.span.clone();
             pulls.push((span.shard, Question::Changes { span, selection }));
         }
-        let mut pulled = self.client.fetch(pulls, self.lane).await?.into_iter();
+        let mut pulled = self.client.fetch(pulls, self.class).await?.into_iter();
         for Roll { slot, backward, trail } in rolls {
             let found = match trail.inline {
                 Some(inline) => inline,

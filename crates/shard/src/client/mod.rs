@@ -44,7 +44,7 @@ use crate::{Frozen, ReadFailure};
 
 /// Who a read is for, which decides how it is counted and whether it may be shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum ReadClass {
     /// An upquery for a key that a reader missed.
     Fill,
     /// Keeping resident keys or indexes current. Never shed.

@@ -111,7 +111,7 @@ impl Client {
         loop {
             let Some((sequence, batch)) = outbox.lock().take_batch() else { return };
             self.host
-                .spawn(Flight::new(self.clone(), shard, outbox.clone(), sequence, batch).run());
+                .spawn(Delivery::new(self.clone(), shard, outbox.clone(), sequence, batch).run());
         }
     }
 }
@@ -145,7 +145,7 @@ impl Outbox {
 }
 
 /// One request, from its first call to its last.
-struct Flight {
+struct Delivery {
     client: Arc<Client>,
     shard: ShardId,
     outbox: Arc<Mutex<Outbox>>,
@@ -162,7 +162,7 @@ struct Flight {
     locked: usize,
 }
 
-impl Flight {
+impl Delivery {
     fn new(
         client: Arc<Client>,
         shard: ShardId,

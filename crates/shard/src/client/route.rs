@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tributary_epoch::{NodeId, NodeState, ShardId};
 use tributary_host::{Address, CallError};
 
-use super::{Client, Lane};
+use super::{Client, ReadClass};
 use crate::messages::{Declined, ForLeader, Read, Relayed};
 
 /// Doubles whenever it passes, so that a leader that is only slow is not buried in repeats.
@@ -104,7 +104,7 @@ impl<'a> Route<'a> {
             (Some(CallError::NotDelivered), None) => health.set_detour(to, true),
             (Some(CallError::TimedOut), None) => {
                 // It may only have been slow, or have queued the call on a lock.
-                let probe = Read { lane: Lane::Maintenance, questions: Vec::new() };
+                let probe = Read { class: ReadClass::Maintenance, questions: Vec::new() };
                 health.set_detour(to, host.call(to, probe, PROBE_TIMEOUT).await.is_err());
             }
             (Some(_), Some(_)) => health.set_detour(to, false),

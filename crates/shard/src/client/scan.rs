@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tributary_epoch::{Epoch, Membership, ShardId};
 use tributary_schema::Definition;
 
-use super::{Lane, ReadError, Shards};
+use super::{ReadClass, ReadError, Shards};
 use crate::messages::{Answer, Question};
 
 /// How many shards are asked at once.
@@ -70,7 +70,7 @@ impl Scan {
                 (self.definition.clone(), client.moment(*shard, self.epoch)?);
             questions.push((*shard, Question::Scan { definition, moment, from: from.clone() }));
         }
-        let answers = client.fetch(questions, Lane::Uncached).await?;
+        let answers = client.fetch(questions, ReadClass::Uncached).await?;
         let mut rows = Vec::new();
         for ((hashes, _), answer) in self.remaining.split_off(first).into_iter().zip(answers) {
             let Answer::Scan(page) = answer else { return Err(ReadError::Unavailable) };

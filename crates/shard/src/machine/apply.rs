@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tributary_epoch::{ClusterTime, Position, TransactionId};
-use tributary_schema::{Map, Placement, SourceId};
+use tributary_schema::{Map, SourceId, SourceKind};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 
 use super::allowance::{Allowance, Effort};
@@ -193,7 +193,7 @@ impl<'a> Applier<'a> {
     fn ingest(&mut self, ingest: Ingest) -> Result<()> {
         let status = &self.state.status;
         let source = status.catalog.sources.get(&ingest.source);
-        let Some(source) = source.filter(|it| it.definition.placement == Placement::Index) else {
+        let Some(source) = source.filter(|it| it.definition.kind == SourceKind::Index) else {
             return Ok(());
         };
         let Progress { label, debts, .. } = &status.sources[&source.id];

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Placement, SourceId};
+use tributary_schema::{SourceId, SourceKind};
 use tributary_store::{KeyRange, Order, Reader, Result};
 
 use super::State;
@@ -31,7 +31,7 @@ impl Applier<'_> {
             if !self.is_filling(id) || tallies(definition).any(|tally| self.is_filling(tally)) {
                 continue;
             }
-            if definition.placement == Placement::Table || self.is_vacant(&deriver.base.range)? {
+            if definition.kind == SourceKind::Table || self.is_vacant(&deriver.base.range)? {
                 self.set_stage(id, Stage::Filled { at: self.position });
             }
         }
@@ -48,7 +48,7 @@ impl Applier<'_> {
         let Some((deriver, through)) = next else { return self.fill_half(most) };
 
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let (id, step) = (deriver.source.id, Step { through, most, at: self.position });
+        let (id, step) = (deriver.source.id, Stride { through, most, at: self.position });
         let Some((changes, stage)) = step.take(deriver, &self.shared.layout, &mut edits)? else {
             self.lapse(&[id]);
             return Ok(());
@@ -102,13 +102,13 @@ impl Applier<'_> {
 }
 
 /// One step of a backfill: at `most` the next so many base rows after `through`.
-pub(super) struct Step<'a> {
+pub(super) struct Stride<'a> {
     pub through: &'a Option<Bytes>,
     pub most: usize,
     pub at: Position,
 }
 
-impl Step<'_> {
+impl Stride<'_> {
     /// Returns the changes, and the stage that they take the source to. `None` if it cannot go on.
     pub fn take(
         self,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tributary_schema::{Amount, Catalog, Change, Definition, Input, Placement, Source};
+use tributary_schema::{Amount, Catalog, Change, Definition, Input, Source, SourceKind};
 use tributary_store::{KeyRange, PREFIX_LEN, Result};
 use tributary_value::{Direction, Expr, Meter, Row, Scope, SqlResult, Value, key, meter, row};
 
@@ -117,7 +117,7 @@ impl Deriver {
     }
 
     pub fn is_index(&self) -> bool {
-        self.source.definition.placement == Placement::Index
+        self.source.definition.kind == SourceKind::Index
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = &Relation> {
@@ -271,7 +271,7 @@ impl Deriver {
 
     fn store(&self, deltas: Deltas, layout: &Layout, edits: &mut Edits) -> Result<Vec<KeyChanges>> {
         let changes = deltas.finish(&self.source);
-        if matches!(self.source.definition.placement, Placement::Summary | Placement::Scattered) {
+        if matches!(self.source.definition.kind, SourceKind::Summary | SourceKind::Scattered) {
             changes.iter().try_for_each(|it| store(&self.source, it, layout, edits))?;
         }
         Ok(changes)
@@ -305,12 +305,12 @@ pub(super) fn store(
 struct Deltas<'a> {
     definition: &'a Definition,
     /// By key and then place, concatenated.
-    places: BTreeMap<Bytes, Delta>,
+    places: BTreeMap<Bytes, EntryEdit>,
     scratch: Vec<u8>,
 }
 
 #[derive(Default)]
-struct Delta {
+struct EntryEdit {
     key_bytes: usize,
     old: Option<Bytes>,
     new: Option<Bytes>,
@@ -329,7 +329,7 @@ impl<'a> Deltas<'a> {
         let delta = match self.places.get_mut(&self.scratch[..]) {
             Some(delta) => delta,
             None => (self.places.entry(Bytes::copy_from_slice(&self.scratch)))
-                .or_insert(Delta { key_bytes, ..Delta::default() }),
+                .or_insert(EntryEdit { key_bytes, ..EntryEdit::default() }),
         };
         let columns = &mut self.scratch;
         columns.clear();
@@ -370,7 +370,7 @@ impl<'a> Deltas<'a> {
 
     fn finish(self, source: &Source) -> Vec<KeyChanges> {
         let mut keys: Vec<KeyChanges> = Vec::new();
-        for (mut key, Delta { key_bytes, old, new, amount }) in self.places {
+        for (mut key, EntryEdit { key_bytes, old, new, amount }) in self.places {
             let place = key.split_off(key_bytes);
             let change = match self.definition.tally {
                 Some(_) => amount.change(place),

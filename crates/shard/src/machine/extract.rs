@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use tributary_epoch::{Epoch, Moment, Position};
-use tributary_schema::{Blob, Entry, Placement, SourceId, Window};
+use tributary_schema::{Blob, Entry, SourceId, SourceKind, Window};
 use tributary_value::key;
 
 use super::lookup::AsOf;
@@ -38,16 +38,16 @@ impl Reader {
                 return Err(ReadFailure::TooOld);
             }
             let (definition, progress) = (&known.definition, &status.sources[&source]);
-            let (shape, replica, epoch) = match (definition.placement, moment) {
-                (Placement::Index, None) if !progress.debts.is_empty() => {
+            let (shape, replica, epoch) = match (definition.kind, moment) {
+                (SourceKind::Index, None) if !progress.debts.is_empty() => {
                     return Err(ReadFailure::Owed);
                 }
-                (Placement::Index, None) => {
+                (SourceKind::Index, None) => {
                     let replica =
                         AsOf::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
                     (Shape::Stored(known), replica, progress.label)
                 }
-                (Placement::Table | Placement::Summary, Some(moment)) => {
+                (SourceKind::Table | SourceKind::Summary, Some(moment)) => {
                     (shape_at(source, moment.position, status)?, self.as_of(moment)?, moment.epoch)
                 }
                 _ => return Err(nonsense("a source cannot be mirrored")),

@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_replica::GroupId;
-use tributary_schema::{Placement, Source, SourceId, TableId};
+use tributary_schema::{Source, SourceId, SourceKind, TableId};
 use tributary_store::{Error, KeyRange, PREFIX_LEN, Reader, Result};
 use tributary_value::key;
 
@@ -149,8 +149,8 @@ impl Layout {
 
     /// Where the entries of `key` are stored, or would be by the shard that owns it.
     pub fn bucket(&self, source: &Source, key: &[u8]) -> Bucket {
-        let hash = match source.definition.placement {
-            Placement::Scattered => self.home(),
+        let hash = match source.definition.kind {
+            SourceKind::Scattered => self.home(),
             _ => key::shard_hash_encoded(key),
         };
         Bucket::new(source.id.0, hash)

@@ -30,7 +30,7 @@ pub(super) struct Record {
     pub bulk: Vec<SourceId>,
     /// Whether `changes` are mostly a bulk load's.
     pub loading: bool,
-    pub prepared: Option<Prepared>,
+    pub prepared: Option<PreparedRows>,
     pub refused: Vec<Transaction>,
     pub resolved: Vec<TransactionId>,
     pub backfilled: Vec<SourceId>,
@@ -41,7 +41,7 @@ pub(super) struct Record {
 
 /// What a transaction will do here if it commits.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Prepared {
+pub(super) struct PreparedRows {
     pub transaction: Transaction,
     pub locks: Locks,
     /// The new table rows, in order of key.

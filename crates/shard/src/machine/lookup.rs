@@ -15,7 +15,7 @@ use tributary_store::{Order, PREFIX_LEN};
 use tributary_value::key;
 
 use super::layout::Bucket;
-use super::log::{Prepared, Record};
+use super::log::{PreparedRows, Record};
 use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
 use super::shape::{Scratch, Shape};
@@ -65,7 +65,7 @@ impl<'a> AsOf<'a> {
         Self { shared, undo, position, committed }
     }
 
-    fn prepared(&self) -> impl Iterator<Item = &Prepared> {
+    fn prepared(&self) -> impl Iterator<Item = &PreparedRows> {
         self.committed.iter().flat_map(|record| &record.prepared)
     }
 

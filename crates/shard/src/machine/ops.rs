@@ -29,7 +29,7 @@ enum Stop {
     Disk(store::Error),
 }
 
-type Step<T> = Result<T, Stop>;
+type OpResult<T> = Result<T, Stop>;
 
 impl From<SqlError> for Stop {
     fn from(error: SqlError) -> Self {
@@ -139,7 +139,7 @@ struct Found {
 }
 
 impl Run<'_, '_> {
-    fn finish(mut self) -> Step<Reply> {
+    fn finish(mut self) -> OpResult<Reply> {
         self.dispatch()?;
         let expected = match &self.op.expect {
             None | Some(Expect::Unwritten { .. }) => true,
@@ -156,7 +156,7 @@ impl Run<'_, '_> {
         Ok(self.reply)
     }
 
-    fn dispatch(&mut self) -> Step<()> {
+    fn dispatch(&mut self) -> OpResult<()> {
         match &self.op.verb {
             Verb::Insert { row, on_duplicate } => self.insert(row, on_duplicate),
             Verb::Swap { key, old, new } => self.swap(key, old.as_ref(), new.as_ref()),
@@ -179,7 +179,7 @@ impl Run<'_, '_> {
         }
     }
 
-    fn is_small(&self) -> Step<bool> {
+    fn is_small(&self) -> OpResult<bool> {
         let mut work = 0;
         let rows = self.edits.scan(&self.layout.space(self.table.id.0), |bytes| {
             work += ROW + bytes;
@@ -189,13 +189,13 @@ impl Run<'_, '_> {
         Ok(rows.is_some())
     }
 
-    fn wipe(&mut self) -> Step<()> {
+    fn wipe(&mut self) -> OpResult<()> {
         let table = self.table.id;
         let edited = self.edits.wipe_tentatively(Wipe { table, range: self.layout.space(table.0) });
         Ok(meter::make(edited * ROW / 4)?)
     }
 
-    fn insert(&mut self, row: &Row, on_duplicate: &OnDuplicate) -> Step<()> {
+    fn insert(&mut self, row: &Row, on_duplicate: &OnDuplicate) -> OpResult<()> {
         let key = self.check(row)?;
         if self.starts_run {
             self.edits.look_ahead(&key)?;
@@ -211,7 +211,7 @@ impl Run<'_, '_> {
         }
     }
 
-    fn upsert(&mut self, found: Found, excluded: &Row, upsert: &Upsert) -> Step<()> {
+    fn upsert(&mut self, found: Found, excluded: &Row, upsert: &Upsert) -> OpResult<()> {
         let both = [&found.row[..], excluded].concat();
         if !passes(upsert.condition.as_ref(), &both)? {
             return Ok(());
@@ -220,7 +220,7 @@ impl Run<'_, '_> {
         self.replace(found, &new)
     }
 
-    fn swap(&mut self, key: &Row, old: Option<&Row>, new: Option<&Row>) -> Step<()> {
+    fn swap(&mut self, key: &Row, old: Option<&Row>, new: Option<&Row>) -> OpResult<()> {
         if key.len() != self.table.key.len() {
             return Err(SqlError::internal("a swap names only part of a key").into());
         }
@@ -241,7 +241,7 @@ impl Run<'_, '_> {
         Ok(())
     }
 
-    fn overwrite(&mut self, key: &Row, row: Option<&Row>) -> Step<()> {
+    fn overwrite(&mut self, key: &Row, row: Option<&Row>) -> OpResult<()> {
         let key = self.stored_key(key)?;
         let current = self.edits.get(&key)?;
         read_row(current.as_ref().map_or(0, Bytes::len))?;
@@ -252,7 +252,7 @@ impl Run<'_, '_> {
         Ok(())
     }
 
-    fn find(&self, prefix: &Row, filter: Option<&Expr>) -> Step<Vec<Found>> {
+    fn find(&self, prefix: &Row, filter: Option<&Expr>) -> OpResult<Vec<Found>> {
         let rows: Vec<(Bytes, Bytes)> = if prefix.len() >= self.table.key.len() {
             let key = self.stored_key(prefix)?;
             let stored = self.edits.get(&key)?;
@@ -281,7 +281,7 @@ impl Run<'_, '_> {
         Ok(matches)
     }
 
-    fn found(&self, key: Bytes, stored: Bytes) -> Step<Found> {
+    fn found(&self, key: Bytes, stored: Bytes) -> OpResult<Found> {
         let mut row = Vec::with_capacity(self.table.columns.len());
         row::decode_into(&stored, &mut row).map_err(corrupt)?;
         let added = self.table.columns.iter().skip(row.len());
@@ -291,12 +291,12 @@ impl Run<'_, '_> {
         Ok(Found { key, stored, row })
     }
 
-    fn replace(&mut self, found: Found, new: &Row) -> Step<()> {
+    fn replace(&mut self, found: Found, new: &Row) -> OpResult<()> {
         self.check_at(&found.key, new)?;
         self.put(found.key, Some(found.stored), new)
     }
 
-    fn put(&mut self, key: Bytes, current: Option<Bytes>, row: &Row) -> Step<()> {
+    fn put(&mut self, key: Bytes, current: Option<Bytes>, row: &Row) -> OpResult<()> {
         // Before it is encoded, which copies a value as often as the row holds it.
         meter::make(row::check_size(row)?)?;
         let stored = row::encode(row);
@@ -317,7 +317,7 @@ impl Run<'_, '_> {
         }
     }
 
-    fn stored_key<'v>(&self, values: impl IntoIterator<Item = &'v Value>) -> Step<Bytes> {
+    fn stored_key<'v>(&self, values: impl IntoIterator<Item = &'v Value>) -> OpResult<Bytes> {
         let mut key = Vec::with_capacity(32);
         key.resize(PREFIX_LEN, 0);
         key::write_all(&mut key, values);
@@ -330,12 +330,12 @@ impl Run<'_, '_> {
     }
 
     /// The key under which `row` may be stored.
-    fn check(&self, row: &Row) -> Step<Bytes> {
+    fn check(&self, row: &Row) -> OpResult<Bytes> {
         check_constraints(self.table, row)?;
         self.stored_key(self.table.key.iter().map(|&column| &row[column]))
     }
 
-    fn check_at(&self, key: &Bytes, row: &Row) -> Step<()> {
+    fn check_at(&self, key: &Bytes, row: &Row) -> OpResult<()> {
         if self.check(row)? != key {
             return Err(SqlError::unsupported("changing a primary key in place").into());
         }

@@ -14,14 +14,14 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tributary_epoch::{Epoch, Moment, Position, Report, Span};
-use tributary_schema::{Blob, Change, Definition, KeyHash, Placement, Source, SourceId, Window};
+use tributary_schema::{Blob, Change, Definition, KeyHash, Source, SourceId, SourceKind, Window};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
 use super::layout::{Layout, decode};
 use super::log::{Record, Tail};
 use super::lookup::{AsOf, Sheet};
-use super::report::Reporter;
+use super::report::ReportMaker;
 use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
@@ -275,7 +275,7 @@ impl Reader {
             if status.visible <= after {
                 return Ok(None);
             }
-            let mut reporter = Reporter::new(after, status.visible);
+            let mut reporter = ReportMaker::new(after, status.visible);
             self.visit_records(after, status.visible, |record| reporter.add(record))?;
             Ok(Some(reporter.finish(&status.catalog, inline)))
         })
@@ -371,10 +371,10 @@ pub(super) fn known(id: SourceId, status: &Status) -> Answer<&Source> {
 
 pub(super) fn shape_at(id: SourceId, position: Position, status: &Status) -> Answer<Shape<'_>> {
     let source = known(id, status)?;
-    match (source.definition.placement, &status.sources[&id].stage) {
+    match (source.definition.kind, &status.sources[&id].stage) {
         (_, Stage::Lapsed) => Err(ReadFailure::Behind),
-        (Placement::Table, _) => Shape::source_in_table(source, &status.catalog),
-        (Placement::Index, _) => Err(nonsense("an index cannot be read at a moment")),
+        (SourceKind::Table, _) => Shape::source_in_table(source, &status.catalog),
+        (SourceKind::Index, _) => Err(nonsense("an index cannot be read at a moment")),
         (_, Stage::Ready { at }) if *at <= position => Ok(Shape::Stored(source)),
         _ => Err(ReadFailure::TooOld),
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tributary_epoch::{Notice, Notices, Position, Prepare, Report, Vote};
-use tributary_schema::{Catalog, Change, KeyHash, Placement, Source, SourceId};
+use tributary_schema::{Catalog, Change, KeyHash, Source, SourceId, SourceKind};
 
 use super::log::Record;
 use crate::KeyChanges;
@@ -37,19 +37,19 @@ struct Riding {
 impl Riding {
     /// The most bytes for each of a source's changed `keys`.
     fn limit(self, source: &Source, keys: usize) -> usize {
-        let is_sparse = source.definition.placement == Placement::Index && keys <= FEW_KEYS;
+        let is_sparse = source.definition.kind == SourceKind::Index && keys <= FEW_KEYS;
         if self.loading && !is_sparse { 0 } else { self.bytes }
     }
 }
 
-pub(super) struct Reporter {
+pub(super) struct ReportMaker {
     after: Position,
     through: Position,
     records: Vec<Arc<Record>>,
     changes: usize,
 }
 
-impl Reporter {
+impl ReportMaker {
     pub fn new(after: Position, through: Position) -> Self {
         Self { after, through, records: Vec::new(), changes: 0 }
     }

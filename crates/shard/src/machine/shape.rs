@@ -4,7 +4,7 @@
 //! values.
 
 use bytes::BytesMut;
-use tributary_schema::{Blob, Catalog, Definition, Entry, Input, Placement, Source, Table};
+use tributary_schema::{Blob, Catalog, Definition, Entry, Input, Source, SourceKind, Table};
 use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, row};
 
 use super::reader::{Answer, nonsense};
@@ -48,8 +48,7 @@ impl<'a> Shape<'a> {
         catalog: &'a Catalog,
         is_ad_hoc: bool,
     ) -> Answer<Self> {
-        let (Input::Table { table, width }, Placement::Table) =
-            (definition.base, definition.placement)
+        let (Input::Table { table, width }, SourceKind::Table) = (definition.base, definition.kind)
         else {
             return Err(nonsense("a definition is not placed in its table"));
         };
@@ -64,7 +63,7 @@ impl<'a> Shape<'a> {
     /// Whether one key has entries from all of the shard's hashes.
     pub fn is_shard_wide(&self) -> bool {
         match self {
-            Shape::Stored(source) => source.definition.placement == Placement::Scattered,
+            Shape::Stored(source) => source.definition.kind == SourceKind::Scattered,
             Shape::Table(it) => it.definition.key.is_empty(),
             Shape::Empty => false,
         }

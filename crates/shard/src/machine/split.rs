@@ -12,11 +12,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tributary_epoch::{Birth, Split};
-use tributary_schema::{Placement, SourceId};
+use tributary_schema::{SourceId, SourceKind};
 use tributary_store::{KeyRange, Result};
 
 use super::apply::Applier;
-use super::backfill::Step;
+use super::backfill::Stride;
 use super::derive::Deriver;
 use super::derivers::Derivers;
 use super::edits::{Edits, HotRows};
@@ -97,8 +97,7 @@ impl Applier<'_> {
         let sources = &status.catalog.sources;
         let is_live = |id: &_| status.sources.get(id).is_some_and(|it| it.stage != Stage::Lapsed);
         division.halves.retain(|id, _| is_live(id));
-        let scattered =
-            sources.values().filter(|it| it.definition.placement == Placement::Scattered);
+        let scattered = sources.values().filter(|it| it.definition.kind == SourceKind::Scattered);
         for it in scattered.filter(|it| is_live(&it.id)) {
             division.halves.entry(it.id).or_insert([const { Stage::Filling { through: None } }; 2]);
         }
@@ -115,7 +114,7 @@ impl Applier<'_> {
         });
         let Some((Half { side, layout, deriver }, through)) = next else { return Ok(()) };
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let (id, step) = (deriver.source.id, Step { through, most, at: self.position });
+        let (id, step) = (deriver.source.id, Stride { through, most, at: self.position });
         let Some((_, stage)) = step.take(deriver, layout, &mut edits)? else {
             self.lapse(&[id]);
             return Ok(());

@@ -17,7 +17,7 @@ use super::apply::Applier;
 use super::edits::{Edits, Wipe};
 use super::lapse::Following;
 use super::layout::{Private, corrupt, encode, space_of};
-use super::log::{Prepared, Record};
+use super::log::{PreparedRows, Record};
 use super::status::{Pending, Stage};
 use super::{State, ops};
 use crate::{Applied, Failure, Prepare, WriteResult};
@@ -53,7 +53,7 @@ impl Applier<'_> {
         let locks = ops::locks(&ops, status);
         let pending = Pending { transaction: transaction.clone(), locks: locks.clone() };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
-        self.record.prepared = Some(Prepared {
+        self.record.prepared = Some(PreparedRows {
             transaction: transaction.clone(),
             locks,
             rows,

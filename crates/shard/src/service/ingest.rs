@@ -18,7 +18,7 @@ use tributary_epoch::{
     Advance, Epoch, FetchError, Frame, Ingestion, Notice, ShardId, SourceState, Span,
 };
 use tributary_host::watch;
-use tributary_schema::{KeyHash, Placement, SourceId};
+use tributary_schema::{KeyHash, SourceId, SourceKind};
 
 use super::Context;
 use crate::client::Trail;
@@ -49,7 +49,7 @@ pub(super) struct Ingester {
     pub labels: watch::Sender<Vec<Ingestion>>,
 }
 
-struct Index {
+struct Ingesting {
     source: SourceId,
     progress: Progress,
     /// The label, or for a new index the epoch that added it.
@@ -59,7 +59,7 @@ struct Index {
 
 /// What some frames say about the indexes here that have got equally far.
 #[derive(Default)]
-struct Survey {
+struct Gleaning {
     through: Epoch,
     /// Of the frames, and the notices of the index that has the most.
     weight: usize,
@@ -113,7 +113,8 @@ impl Ingester {
             // Between the rounds of all indexes come those of the few that someone is waiting for.
             let (settled, is_round) = (cluster.settled(), Instant::now() >= next_round);
             let indexes = self.indexes(is_round);
-            let lagging = |index: &Index| index.start < settled || !index.progress.debts.is_empty();
+            let lagging =
+                |index: &Ingesting| index.start < settled || !index.progress.debts.is_empty();
             let pause = match indexes.iter().any(lagging) {
                 true => Some(self.ingest(&indexes, settled).await),
                 false => None,
@@ -146,21 +147,21 @@ impl Ingester {
     }
 
     /// `all` of them, or those that are not published.
-    fn indexes(&self, all: bool) -> Vec<Index> {
+    fn indexes(&self, all: bool) -> Vec<Ingesting> {
         let (status, schema) = (self.context.reader.status(), self.context.cluster.schema());
         let index = |(&source, state): (&SourceId, &SourceState)| {
             status.catalog.sources.get(&source).filter(|it| is_index(it))?;
             let progress = status.sources[&source].clone();
             let (start, published) = (progress.label.max(state.added), state.published.is_some());
-            Some(Index { source, progress, start, published })
+            Some(Ingesting { source, progress, start, published })
         };
         let sources = schema.sources.iter();
         sources.filter(|(_, state)| all || state.published.is_none()).filter_map(index).collect()
     }
 
     /// `indexes` are in order of id.
-    fn report(&self, indexes: &[Index], are_all: bool) {
-        let ingestion = |Index { source, progress, start, .. }: &Index| {
+    fn report(&self, indexes: &[Ingesting], are_all: bool) {
+        let ingestion = |Ingesting { source, progress, start, .. }: &Ingesting| {
             let debts = progress.debts.iter().map(|debt| Epoch(debt.epoch.0 - 1));
             Ingestion {
                 source: *source,
@@ -187,8 +188,8 @@ impl Ingester {
     }
 
     /// Logs one batch, and says how long to wait before the next.
-    async fn ingest(&self, indexes: &[Index], settled: Epoch) -> Pauses {
-        let mut groups = BTreeMap::<Epoch, Vec<&Index>>::new();
+    async fn ingest(&self, indexes: &[Ingesting], settled: Epoch) -> Pauses {
+        let mut groups = BTreeMap::<Epoch, Vec<&Ingesting>>::new();
         indexes.iter().for_each(|index| groups.entry(index.start).or_default().push(index));
         let batches = join_all(groups.values().map(|group| self.batches(group, settled))).await;
         let (mut ingests, mut pauses) = (Vec::new(), Pauses::QUIET);
@@ -228,13 +229,13 @@ impl Ingester {
     /// One for each of `indexes`, which start at the same epoch and are in order of id.
     async fn batches(
         &self,
-        indexes: &[&Index],
+        indexes: &[&Ingesting],
         settled: Epoch,
     ) -> Vec<Result<Ingest, PastRetention>> {
-        let Ok(Survey { through, mut findings, .. }) = self.survey(indexes, settled).await else {
+        let Ok(Gleaning { through, mut findings, .. }) = self.survey(indexes, settled).await else {
             return indexes.iter().map(|_| Err(PastRetention)).collect();
         };
-        let bare = |index: &Index| Ingest {
+        let bare = |index: &Ingesting| Ingest {
             source: index.source,
             after: index.progress.label,
             through,
@@ -255,7 +256,7 @@ impl Ingester {
 
     async fn batch(
         &self,
-        index: &Index,
+        index: &Ingesting,
         mut ingest: Ingest,
         mut news: BTreeMap<ShardId, News>,
     ) -> Result<Ingest, PastRetention> {
@@ -293,8 +294,12 @@ impl Ingester {
     }
 
     /// Reads frames from the indexes' label on, until they are enough for a batch or run out.
-    async fn survey(&self, indexes: &[&Index], settled: Epoch) -> Result<Survey, PastRetention> {
-        let mut survey = Survey { through: indexes[0].start, ..Survey::default() };
+    async fn survey(
+        &self,
+        indexes: &[&Ingesting],
+        settled: Epoch,
+    ) -> Result<Gleaning, PastRetention> {
+        let mut survey = Gleaning { through: indexes[0].start, ..Gleaning::default() };
         let hashes = self.hashes();
         let concerns = |notice: &Notice| {
             indexes.binary_search_by_key(&notice.source(), |index| index.source).is_ok()
@@ -318,7 +323,7 @@ impl Ingester {
 
     async fn haul(
         &self,
-        index: &Index,
+        index: &Ingesting,
         shard: ShardId,
         news: Option<News>,
     ) -> Result<Haul, PastRetention> {
@@ -361,7 +366,7 @@ impl Ingester {
     }
 
     /// Has the index built afresh from its tables, under a new id.
-    async fn rebuild(&self, index: &Index) {
+    async fn rebuild(&self, index: &Ingesting) {
         // A leader that was deposed while it was paused has an old label, but the shard does not.
         if !self.log(Vec::new()).await {
             return;
@@ -376,10 +381,10 @@ impl Ingester {
 }
 
 fn is_index(source: &tributary_schema::Source) -> bool {
-    source.definition.placement == Placement::Index
+    source.definition.kind == SourceKind::Index
 }
 
-impl Survey {
+impl Gleaning {
     fn add(&mut self, frame: &Frame, concerns: impl Fn(&Notice) -> bool) {
         self.through = frame.epoch;
         self.weight += 1;

@@ -39,13 +39,13 @@ const UNDO_SECONDS: usize = 5;
 pub(crate) struct Service {
     host: Host,
     cluster: Cluster,
-    replicas: ArcSwap<FxHashMap<ShardId, Arc<Replica>>>,
+    replicas: ArcSwap<FxHashMap<ShardId, Arc<LocalReplica>>>,
     pub admission: Admission,
     disk_readers: Semaphore,
     counters: ReadCounters,
 }
 
-struct Replica {
+struct LocalReplica {
     reader: Reader,
     status: watch::Receiver<Status>,
     inbox: mpsc::Sender<Job>,
@@ -174,7 +174,7 @@ impl ShardHost for Hosting {
         };
         let (inbox, jobs) = mpsc::channel(INBOX);
         let _supervisor = Task(host.spawn(supervise(context, jobs)));
-        let replica = Arc::new(Replica { reader, status: group.watch(), inbox, _supervisor });
+        let replica = Arc::new(LocalReplica { reader, status: group.watch(), inbox, _supervisor });
         self.amend(|replicas| replicas.insert(shard.id, replica));
         group
     }
@@ -189,7 +189,7 @@ impl ShardHost for Hosting {
 }
 
 impl Hosting {
-    fn amend<T>(&mut self, change: impl FnOnce(&mut FxHashMap<ShardId, Arc<Replica>>) -> T) {
+    fn amend<T>(&mut self, change: impl FnOnce(&mut FxHashMap<ShardId, Arc<LocalReplica>>) -> T) {
         let mut replicas = FxHashMap::clone(&self.service.replicas.load());
         change(&mut replicas);
         self.service.replicas.store(Arc::new(replicas));

@@ -16,9 +16,9 @@ use tributary_host::{Counter, Metrics, Responder};
 use tributary_store::without_waiting;
 use tributary_value::SqlState;
 
-use super::{Replica, Service, Work, Worth};
+use super::{LocalReplica, Service, Work, Worth};
 use crate::messages::{Answer, Question, Read, Unanswered};
-use crate::{Lane, ReadFailure, Reader, Status};
+use crate::{ReadClass, ReadFailure, Reader, Status};
 
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
@@ -49,16 +49,16 @@ impl ReadCounters {
         }
     }
 
-    fn lookups(&self, lane: Lane) -> &Counter {
-        match lane {
-            Lane::Fill => &self.fills,
-            Lane::Maintenance => &self.maintenance,
-            Lane::Uncached => &self.uncached,
+    fn lookups(&self, class: ReadClass) -> &Counter {
+        match class {
+            ReadClass::Fill => &self.fills,
+            ReadClass::Maintenance => &self.maintenance,
+            ReadClass::Uncached => &self.uncached,
         }
     }
 
-    fn count(&self, question: &Question, lane: Lane) {
-        let lookups = self.lookups(lane);
+    fn count(&self, question: &Question, class: ReadClass) {
+        let lookups = self.lookups(class);
         match question {
             Question::Lookup { ranges, .. } | Question::Index { ranges, .. } => {
                 lookups.add(ranges.len() as u64);
@@ -80,8 +80,8 @@ impl Service {
     }
 
     /// For keys that something here other than a replica looked up.
-    pub fn count_lookups(&self, lane: Lane, keys: usize) {
-        self.counters.lookups(lane).add(keys as u64);
+    pub fn count_lookups(&self, class: ReadClass, keys: usize) {
+        self.counters.lookups(class).add(keys as u64);
     }
 
     /// Answers on the calling thread, if a replica here can without waiting.
@@ -89,12 +89,12 @@ impl Service {
         &self,
         shard: ShardId,
         question: &Question,
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<Answer, Unanswered> {
         let replicas = self.replicas.load();
         let replica = replicas.get(&shard).ok_or(Unanswered::Absent)?;
         let answer = without_waiting(|| ask(&replica.reader, question));
-        self.account(replica, question, lane, answer.unwrap_or(Err(ReadFailure::Behind)))
+        self.account(replica, question, class, answer.unwrap_or(Err(ReadFailure::Behind)))
     }
 
     /// Has the replica here, if there is one, look up this many keys without waiting. If it could
@@ -102,23 +102,23 @@ impl Service {
     pub fn look_up<T>(
         &self,
         shard: ShardId,
-        lane: Lane,
+        class: ReadClass,
         keys: usize,
         read: impl FnOnce(&Reader) -> Option<T>,
     ) -> Option<T> {
         let replicas = self.replicas.load();
         let replica = replicas.get(&shard)?;
         let found = without_waiting(|| read(&replica.reader))??;
-        self.counters.lookups(lane).add(keys as u64);
+        self.counters.lookups(class).add(keys as u64);
         Some(found)
     }
 
     /// Counts an answer, or says what a failure means to the caller.
     fn account(
         &self,
-        replica: &Replica,
+        replica: &LocalReplica,
         question: &Question,
-        lane: Lane,
+        class: ReadClass,
         answer: Result<Answer, ReadFailure>,
     ) -> Result<Answer, Unanswered> {
         let answer = answer.map_err(|failure| match failure {
@@ -131,12 +131,12 @@ impl Service {
             }
             failure => Unanswered::Failed(failure),
         })?;
-        self.counters.count(question, lane);
+        self.counters.count(question, class);
         Ok(answer)
     }
 
     pub(super) fn on_read(self: &Arc<Self>, read: Read, responder: Responder<Read>) {
-        let (count, may_shed) = (read.questions.len(), read.lane != Lane::Maintenance);
+        let (count, may_shed) = (read.questions.len(), read.class != ReadClass::Maintenance);
         let shed = move || (0..count).map(|_| Err(Unanswered::Overloaded)).collect();
         let permit = may_shed.then(|| self.admission.place_for_call());
         if let Some(None) = permit {
@@ -146,7 +146,7 @@ impl Service {
         let service = self.clone();
         // A fill was let in by the node that makes it. To refuse one of its calls would waste all
         // the others, and if each node refused a few, no wide fill would ever end.
-        let worth = if read.lane == Lane::Fill { Worth::ManyReads } else { Worth::OneRead };
+        let worth = if read.class == ReadClass::Fill { Worth::ManyReads } else { Worth::OneRead };
         self.host.spawn(async move {
             let answering = service.answer_all(&read);
             responder.reply(match may_shed {
@@ -167,7 +167,7 @@ impl Service {
             // Without a majority, a replica has no leader to catch up with.
             let may_catch_up = self.cluster.membership().is_available(*shard);
             let until = if may_catch_up { now + CATCH_UP } else { now };
-            self.answer_by(until, *shard, question, read.lane)
+            self.answer_by(until, *shard, question, read.class)
         });
         join_all(answers).await
     }
@@ -177,16 +177,16 @@ impl Service {
         until: Instant,
         shard: ShardId,
         question: &Arc<Question>,
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<Answer, Unanswered> {
         let replica = self.replicas.load().get(&shard).cloned().ok_or(Unanswered::Absent)?;
         loop {
             let progress = replica.reader.progress();
             let answer = match without_waiting(|| ask(&replica.reader, question)) {
                 Some(answer) => answer,
-                None => Box::pin(self.ask_disk(&replica.reader, question, lane)).await?,
+                None => Box::pin(self.ask_disk(&replica.reader, question, class)).await?,
             };
-            let answer = self.account(&replica, question, lane, answer);
+            let answer = self.account(&replica, question, class, answer);
             let behind = matches!(answer, Err(Unanswered::Failed(ReadFailure::Behind)));
             if !behind || Instant::now() >= until || timeout_at(until, progress).await.is_err() {
                 return answer;
@@ -198,12 +198,12 @@ impl Service {
         &self,
         reader: &Reader,
         question: &Arc<Question>,
-        lane: Lane,
+        class: ReadClass,
     ) -> Result<Result<Answer, ReadFailure>, Unanswered> {
         // Maintenance makes few calls at a time, and must not queue behind a flood of misses.
-        let _turn = match lane {
-            Lane::Maintenance => None,
-            Lane::Fill | Lane::Uncached => {
+        let _turn = match class {
+            ReadClass::Maintenance => None,
+            ReadClass::Fill | ReadClass::Uncached => {
                 let turn = timeout(DISK_PATIENCE, self.disk_readers.acquire()).await;
                 Some(turn.map_err(|_| Unanswered::Overloaded)?)
             }

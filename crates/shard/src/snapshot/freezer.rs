@@ -27,7 +27,7 @@ const PAGE_BYTES: usize = 128 << 10;
 const READS: usize = 8;
 const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
 
-struct Hold {
+struct Keeping {
     purpose: Purpose,
     replicas: BTreeMap<ShardId, Arc<Frozen>>,
     until: Instant,
@@ -38,11 +38,11 @@ struct Freezer {
     host: Host,
     cluster: Cluster,
     shards: Shards,
-    holds: Arc<Mutex<BTreeMap<u64, Hold>>>,
+    holds: Arc<Mutex<BTreeMap<u64, Keeping>>>,
     reads: Arc<Semaphore>,
 }
 
-fn count(holds: &BTreeMap<u64, Hold>, purpose: Purpose) -> usize {
+fn count(holds: &BTreeMap<u64, Keeping>, purpose: Purpose) -> usize {
     holds.values().filter(|hold| hold.purpose == purpose).count()
 }
 
@@ -106,8 +106,10 @@ impl Freezer {
         if count(&holds, purpose) >= limit {
             return Err(format!("{limit} {readers} are already running"));
         }
-        holds
-            .insert(id, Hold { purpose, replicas: BTreeMap::new(), until: Instant::now() + LEASE });
+        holds.insert(
+            id,
+            Keeping { purpose, replicas: BTreeMap::new(), until: Instant::now() + LEASE },
+        );
         self.host.spawn(self.clone().expire(id));
         Ok(())
     }

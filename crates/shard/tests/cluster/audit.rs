@@ -9,7 +9,7 @@ use tributary_epoch::Epoch;
 use tributary_schema::Blob;
 use tributary_schema::{Definition, Entry, Input, Source, Window};
 use tributary_shard::testing::TestNode;
-use tributary_shard::{KeyRange, Lane, ReadError};
+use tributary_shard::{KeyRange, ReadClass, ReadError};
 use tributary_value::{Expr, Row, Scope, Value, key, row};
 
 use crate::bank::*;
@@ -92,7 +92,7 @@ impl Books {
             ranges.push(KeyRange { key: key.clone(), after, through, limit });
             ranges.push(KeyRange::all(key.clone()));
         }
-        let windows = node.shards.lookup(source, self.epoch, &ranges, Lane::Fill).await?;
+        let windows = node.shards.lookup(source, self.epoch, &ranges, ReadClass::Fill).await?;
         assert_eq!(windows.len(), ranges.len());
         for (range, window) in ranges.iter().zip(windows) {
             let context = format!("{:?} at {:?}, {range:?}", source.id, self.epoch);

@@ -1,4 +1,4 @@
-//! A small bank, with a source of every placement over its accounts.
+//! A small bank, with a source of every kind over its accounts.
 //!
 //! `accounts(id, branch, balance)` holds the money. Every write also leaves a row in
 //! `marks(account, write, amount, times)` beside each account that it touches, so the tables alone
@@ -81,25 +81,20 @@ pub fn all_rows(table: TableId) -> Definition {
         order: (0..key_length).map(|column| sorted(column, Direction::ASCENDING)).collect(),
         columns: (0..width).map(Expr::Column).collect(),
         tally: None,
-        placement: Placement::Table,
+        kind: SourceKind::Table,
     }
 }
 
 /// Each branch's accounts, richest first.
-pub fn ranking(placement: Placement) -> Definition {
+pub fn ranking(kind: SourceKind) -> Definition {
     let order = vec![sorted(2, Direction::DESCENDING), sorted(0, Direction::ASCENDING)];
-    Definition { key: columns(&[1]), order, placement, ..all_rows(ACCOUNTS) }
+    Definition { key: columns(&[1]), order, kind, ..all_rows(ACCOUNTS) }
 }
 
 /// For each branch and balance, the number of accounts and the sum of their ids.
-fn histogram(placement: Placement) -> Definition {
+fn histogram(kind: SourceKind) -> Definition {
     let order = vec![sorted(2, Direction::ASCENDING)];
-    Definition {
-        order,
-        columns: columns(&[1, 2]),
-        tally: Some(columns(&[0])),
-        ..ranking(placement)
-    }
+    Definition { order, columns: columns(&[1, 2]), tally: Some(columns(&[0])), ..ranking(kind) }
 }
 
 pub fn definitions() -> Vec<Definition> {
@@ -109,12 +104,12 @@ pub fn definitions() -> Vec<Definition> {
         order: Vec::new(),
         columns: columns(&[0]),
         tally: Some(columns(&[2])),
-        placement: Placement::Summary,
+        kind: SourceKind::Summary,
         ..all_rows(MARKS)
     };
     let mut definitions = vec![by_account, all_rows(ACCOUNTS), turnover];
-    for placement in [Placement::Index, Placement::Scattered] {
-        definitions.extend([ranking(placement), histogram(placement)]);
+    for kind in [SourceKind::Index, SourceKind::Scattered] {
+        definitions.extend([ranking(kind), histogram(kind)]);
     }
     definitions
 }

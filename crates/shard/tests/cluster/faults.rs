@@ -15,9 +15,9 @@ use tributary_epoch::{Epoch, NodeState};
 use tributary_host::Host;
 use tributary_host::memory::Conditions;
 use tributary_replica::Options;
-use tributary_schema::{KeyHash, Placement, Source};
+use tributary_schema::{KeyHash, Source, SourceKind};
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
-use tributary_shard::{Lane, ReadError, WriteError};
+use tributary_shard::{ReadClass, ReadError, WriteError};
 
 use crate::audit::Books;
 use crate::bank::*;
@@ -128,7 +128,7 @@ impl Clients {
 
     /// Keeps one key current from the frames, as a view would.
     async fn follow(self, mut rng: StdRng) {
-        let source = self.bank.source(&ranking(Placement::Index));
+        let source = self.bank.source(&ranking(SourceKind::Index));
         while self.is_open() {
             self.follow_a_while(&source, rng.random_range(0..BRANCHES)).await;
             sleep(millis(&mut rng, 10..50)).await;
@@ -139,7 +139,7 @@ impl Clients {
         let TestNode { cluster, shards, .. } = &self.node;
         let (key, mut epoch) = ([whole_key(&[branch])], cluster.newest().max(self.opened));
         let wanted = [(source.id, KeyHash::of(source.id, &key[0].key))];
-        let mut window = shards.lookup(source, epoch, &key, Lane::Fill).await.ok()?.remove(0);
+        let mut window = shards.lookup(source, epoch, &key, ReadClass::Fill).await.ok()?.remove(0);
         for _ in 0..20 {
             let frame = cluster.next_frame(epoch).await.ok()?;
             for advance in &frame.advances {
@@ -148,7 +148,8 @@ impl Clients {
                 changes.for_each(|change| window.apply(&source.definition, change));
             }
             epoch = frame.epoch;
-            let looked_up = shards.lookup(source, epoch, &key, Lane::Maintenance).await.ok()?;
+            let looked_up =
+                shards.lookup(source, epoch, &key, ReadClass::Maintenance).await.ok()?;
             assert_eq!(window, looked_up[0], "branch {branch} at {epoch:?}");
             self.history.lock().followed_epochs += 1;
         }

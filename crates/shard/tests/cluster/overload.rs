@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use tributary_epoch::ShardId;
 use tributary_host::memory::Conditions;
 use tributary_shard::testing::{Setup, TestCluster};
-use tributary_shard::{Lane, ReadError, WriteError};
+use tributary_shard::{ReadClass, ReadError, WriteError};
 use tributary_value::row;
 
 use crate::audit::Books;
@@ -85,7 +85,7 @@ async fn what_is_left_of_a_lost_shard_answers_or_refuses_without_waiting() {
         sleep(Duration::from_secs(4)).await;
 
         let (source, asked) = (bank.source(&all_rows(ACCOUNTS)), Instant::now());
-        let found = node.shards.lookup(&source, epoch, &[whole_key(&[])], Lane::Fill).await;
+        let found = node.shards.lookup(&source, epoch, &[whole_key(&[])], ReadClass::Fill).await;
         assert!(asked.elapsed() < Duration::from_millis(10), "seed {seed}: {:?}", asked.elapsed());
         match found {
             Err(ReadError::Unavailable) if seed % 2 == 0 => refusals += 1,

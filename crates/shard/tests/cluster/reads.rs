@@ -7,9 +7,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Config, Epoch, ShardId};
-use tributary_schema::Placement;
+use tributary_schema::SourceKind;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
-use tributary_shard::{KeyRange, Lane, ReadError};
+use tributary_shard::{KeyRange, ReadClass, ReadError};
 
 use crate::audit::Books;
 use crate::bank::*;
@@ -30,15 +30,15 @@ async fn local_lookups_never_wait_and_are_counted_by_lane() {
     let ranges: Vec<_> = (0..BRANCHES).map(|branch| whole_key(&[branch])).collect();
     for source in bank.catalog.sources.values().filter(|it| !it.definition.key.is_empty()) {
         node.shards
-            .lookup(source, epoch, &ranges, Lane::Maintenance)
+            .lookup(source, epoch, &ranges, ReadClass::Maintenance)
             .now_or_never()
             .unwrap()
             .unwrap();
     }
     let upqueries = || node.host.metrics().total("tributary_upqueries_total");
     assert_eq!(upqueries(), 0.0);
-    let index = bank.source(&ranking(Placement::Index));
-    node.shards.lookup(&index, epoch, &ranges, Lane::Fill).now_or_never().unwrap().unwrap();
+    let index = bank.source(&ranking(SourceKind::Index));
+    node.shards.lookup(&index, epoch, &ranges, ReadClass::Fill).now_or_never().unwrap().unwrap();
     assert_eq!(upqueries(), 3.0);
 }
 
@@ -66,7 +66,8 @@ async fn a_silent_replica_costs_one_hedge() {
         cluster.network.pause(&victim);
         let (started, epoch) = (Instant::now(), node.cluster.newest());
         for _ in 0..100 {
-            let windows = node.shards.lookup(&source, epoch, &[whole_key(&[])], Lane::Fill).await;
+            let windows =
+                node.shards.lookup(&source, epoch, &[whole_key(&[])], ReadClass::Fill).await;
             assert_eq!(windows.unwrap()[0].entries.len(), 24);
         }
         assert!(started.elapsed() < Duration::from_millis(30), "{:?}", started.elapsed());
@@ -79,7 +80,7 @@ async fn a_silent_replica_costs_one_hedge() {
 async fn a_large_cluster_asks_each_shard_once_for_a_ranking_that_every_node_wants() {
     const NODES: usize = 12;
     let setup = Setup { nodes: NODES, shards: 20, ..Setup::default() };
-    let definitions = vec![ranking(Placement::Index), ranking(Placement::Scattered)];
+    let definitions = vec![ranking(SourceKind::Index), ranking(SourceKind::Scattered)];
     let (cluster, bank) = Bank::open(setup, 40, definitions).await;
     let (mut nodes, mut epochs) = (Vec::new(), Vec::new());
     for index in 0..NODES {
@@ -88,13 +89,17 @@ async fn a_large_cluster_asks_each_shard_once_for_a_ranking_that_every_node_want
         nodes.push(node);
     }
     let [index, scattered] =
-        [Placement::Index, Placement::Scattered].map(|placement| bank.source(&ranking(placement)));
+        [SourceKind::Index, SourceKind::Scattered].map(|kind| bank.source(&ranking(kind)));
     // Starting in the middle makes some nodes roll the window forward, and others backward.
     epochs.rotate_left(NODES / 2);
     let ranges = [KeyRange { limit: 100, ..whole_key(&[0]) }];
     for (node, epoch) in nodes.iter().zip(epochs.clone()) {
-        let expected = node.shards.lookup(&index, epoch, &ranges, Lane::Maintenance).await.unwrap();
-        assert_eq!(node.shards.lookup(&scattered, epoch, &ranges, Lane::Fill).await, Ok(expected));
+        let expected =
+            node.shards.lookup(&index, epoch, &ranges, ReadClass::Maintenance).await.unwrap();
+        assert_eq!(
+            node.shards.lookup(&scattered, epoch, &ranges, ReadClass::Fill).await,
+            Ok(expected)
+        );
     }
     let upqueries = nodes.iter().map(|node| node.host.metrics().total("tributary_upqueries_total"));
     assert_eq!(upqueries.sum::<f64>(), 20.0);
@@ -141,7 +146,7 @@ impl Outage {
     /// Loses a shard after it has changed an index, and before that has ingested the change.
     async fn begin(config: Config) -> Outage {
         let setup = Setup { nodes: 4, shards: 4, replicas: 1, config, ..Setup::default() };
-        let (cluster, bank) = Bank::open(setup, 24, vec![ranking(Placement::Index)]).await;
+        let (cluster, bank) = Bank::open(setup, 24, vec![ranking(SourceKind::Index)]).await;
         let node = cluster.node(0).await;
         let lost = (1..=4).map(ShardId).find(|shard| leader(&node, *shard) != 0).unwrap();
         let (victim, account) = (leader(&node, lost), bank.accounts_on(&node, lost)[0]);
@@ -162,9 +167,9 @@ impl Outage {
     }
 
     async fn count(&self, branch: i64) -> Result<usize, ReadError> {
-        let index = self.bank.source(&ranking(Placement::Index));
+        let index = self.bank.source(&ranking(SourceKind::Index));
         let (epoch, ranges) = (self.node.cluster.newest(), [whole_key(&[branch])]);
-        Ok(self.node.shards.lookup(&index, epoch, &ranges, Lane::Fill).await?[0].entries.len())
+        Ok(self.node.shards.lookup(&index, epoch, &ranges, ReadClass::Fill).await?[0].entries.len())
     }
 
     async fn move_one(&self, write: i64, branch: i64) {
@@ -192,7 +197,7 @@ async fn an_index_refuses_only_owed_keys_and_is_repaid() {
 async fn an_index_that_falls_past_retention_is_rebuilt() {
     let config = Config { retained_bytes: 4 << 10, timeline_bytes: 64 << 10, ..Config::default() };
     let setup = Setup { nodes: 4, shards: 4, replicas: 1, config, ..Setup::default() };
-    let (mut cluster, bank) = Bank::open(setup, 24, vec![ranking(Placement::Index)]).await;
+    let (mut cluster, bank) = Bank::open(setup, 24, vec![ranking(SourceKind::Index)]).await;
     let node = cluster.node(0).await;
     let lost = (1..=4).map(ShardId).find(|shard| leader(&node, *shard) != 0).unwrap();
     let victim = leader(&node, lost);
@@ -214,7 +219,7 @@ async fn an_index_that_falls_past_retention_is_rebuilt() {
 #[tokio::test(start_paused = true)]
 async fn inline_changes_do_not_overtake_a_debt() {
     let setup = Setup { nodes: 3, shards: 3, replicas: 1, ..Setup::default() };
-    let (cluster, bank) = Bank::open(setup, 24, vec![ranking(Placement::Index)]).await;
+    let (cluster, bank) = Bank::open(setup, 24, vec![ranking(SourceKind::Index)]).await;
     let (source, index) = (ShardId(2), ShardId(3));
     let node = cluster.node(leader(&cluster.node(0).await, ShardId(1))).await;
     let [from, to] = [source, index].map(|shard| [TestCluster::address(leader(&node, shard))]);
@@ -228,8 +233,11 @@ async fn inline_changes_do_not_overtake_a_debt() {
     sleep(Duration::from_secs(10)).await;
     let epoch = bank.commit(&node, bank.relocate(1, accounts[0], 0)).await;
     sleep(Duration::from_secs(10)).await;
-    let (index, ranges) = (bank.source(&ranking(Placement::Index)), [whole_key(&[branch])]);
-    assert_eq!(node.shards.lookup(&index, epoch, &ranges, Lane::Fill).await, Err(ReadError::Owed));
+    let (index, ranges) = (bank.source(&ranking(SourceKind::Index)), [whole_key(&[branch])]);
+    assert_eq!(
+        node.shards.lookup(&index, epoch, &ranges, ReadClass::Fill).await,
+        Err(ReadError::Owed)
+    );
 
     cluster.network.heal();
     sleep(Duration::from_secs(10)).await;

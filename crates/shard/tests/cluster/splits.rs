@@ -7,9 +7,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Config, Membership, ShardId, Splitting};
 use tributary_host::memory::Conditions;
 use tributary_replica::Options;
-use tributary_schema::Placement;
+use tributary_schema::SourceKind;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
-use tributary_shard::{Lane, ReadError, Verb};
+use tributary_shard::{ReadClass, ReadError, Verb};
 
 use crate::bank::*;
 use crate::reads::audit;
@@ -117,7 +117,7 @@ async fn a_scan_is_refused_before_a_split_and_whole_after_it() {
     const ACCOUNT_COUNT: i64 = 3000;
     let setup = Setup { shards: 1, ..Setup::default() };
     let (cluster, bank) =
-        Bank::open(setup, ACCOUNT_COUNT, vec![ranking(Placement::Scattered)]).await;
+        Bank::open(setup, ACCOUNT_COUNT, vec![ranking(SourceKind::Scattered)]).await;
     let node = cluster.node(0).await;
     let mut scan = node.shards.scan(Arc::new(all_rows(ACCOUNTS)), node.cluster.newest());
     let mut rows = scan.next_page().await.unwrap().unwrap();
@@ -138,7 +138,7 @@ async fn a_scan_is_refused_before_a_split_and_whole_after_it() {
 #[tokio::test(start_paused = true)]
 async fn a_childs_changes_do_not_overtake_its_parents_debt() {
     let setup = Setup { nodes: 4, shards: 3, replicas: 1, ..Setup::default() };
-    let (cluster, bank) = Bank::open(setup, 60, vec![ranking(Placement::Index)]).await;
+    let (cluster, bank) = Bank::open(setup, 60, vec![ranking(SourceKind::Index)]).await;
     let (node, parent, index) = (cluster.node(0).await, ShardId(2), ShardId(3));
     let address = |shard| [TestCluster::address(leader(&node, shard))];
     let branch = (100..).find(|branch| home(&node, *branch) == index).unwrap();
@@ -157,12 +157,16 @@ async fn a_childs_changes_do_not_overtake_its_parents_debt() {
     sleep(Duration::from_secs(3)).await;
     let epoch = bank.commit(&node, relocate(1, 0)).await;
     sleep(Duration::from_secs(10)).await;
-    let (source, ranges) = (bank.source(&ranking(Placement::Index)), [whole_key(&[branch])]);
-    assert_eq!(node.shards.lookup(&source, epoch, &ranges, Lane::Fill).await, Err(ReadError::Owed));
+    let (source, ranges) = (bank.source(&ranking(SourceKind::Index)), [whole_key(&[branch])]);
+    assert_eq!(
+        node.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await,
+        Err(ReadError::Owed)
+    );
 
     cluster.network.heal();
     sleep(Duration::from_secs(10)).await;
-    let windows = node.shards.lookup(&source, node.cluster.newest(), &ranges, Lane::Fill).await;
+    let windows =
+        node.shards.lookup(&source, node.cluster.newest(), &ranges, ReadClass::Fill).await;
     assert_eq!(windows.unwrap()[0].entries[..], []);
 }
 
@@ -187,13 +191,13 @@ async fn only_a_large_shard_splits_by_itself() {
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_has_not_heard_of_a_split_gets_all_rows_or_none() {
     let setup = Setup { shards: 1, ..Setup::default() };
-    let (cluster, bank) = Bank::open(setup, 40, vec![ranking(Placement::Scattered)]).await;
+    let (cluster, bank) = Bank::open(setup, 40, vec![ranking(SourceKind::Scattered)]).await;
     let node = cluster.node(leader(&cluster.node(0).await, ShardId(1))).await;
     cluster
         .network
         .set_conditions(Conditions { delay: Duration::from_millis(5), ..Conditions::default() });
-    let (source, ranges) = (bank.source(&ranking(Placement::Scattered)), [whole_key(&[0])]);
-    let look_up = || node.shards.lookup(&source, node.cluster.newest(), &ranges, Lane::Fill);
+    let (source, ranges) = (bank.source(&ranking(SourceKind::Scattered)), [whole_key(&[0])]);
+    let look_up = || node.shards.lookup(&source, node.cluster.newest(), &ranges, ReadClass::Fill);
     let (whole, mut refusals) = (look_up().await.unwrap(), 0);
     let reading = async {
         while node.cluster.membership().shards().len() == 1 {
@@ -213,16 +217,16 @@ async fn a_reader_that_has_not_heard_of_a_split_gets_all_rows_or_none() {
 #[tokio::test(start_paused = true)]
 async fn an_index_rolls_back_across_a_split() {
     let setup = Setup { shards: 1, ..Setup::default() };
-    let (cluster, bank) = Bank::open(setup, 40, vec![ranking(Placement::Index)]).await;
+    let (cluster, bank) = Bank::open(setup, 40, vec![ranking(SourceKind::Index)]).await;
     let node = cluster.node(0).await;
-    let (source, epoch) = (bank.source(&ranking(Placement::Index)), node.cluster.newest());
+    let (source, epoch) = (bank.source(&ranking(SourceKind::Index)), node.cluster.newest());
     let ranges: Vec<_> = (0..BRANCHES).map(|branch| whole_key(&[branch])).collect();
-    let before = node.shards.lookup(&source, epoch, &ranges, Lane::Fill).await.unwrap();
+    let before = node.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await.unwrap();
     pay_everyone(&bank, &node).await;
     split(&node, ShardId(1)).await;
     pay_everyone(&bank, &node).await;
     sleep(Duration::from_secs(1)).await;
-    assert_eq!(node.shards.lookup(&source, epoch, &ranges, Lane::Fill).await, Ok(before));
+    assert_eq!(node.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await, Ok(before));
 }
 
 /// Its parent has much to replay, and its child nothing that it could not take at once.
@@ -278,7 +282,7 @@ async fn the_halves_of_a_large_scattered_source_follow_writes_while_they_fill() 
 async fn a_follower_that_holds_a_split_applies_it_before_it_takes_a_snapshot() {
     let options = Options { flush_bytes: 1 << 10, retained_bytes: 1 << 10, ..Options::default() };
     let setup = Setup { nodes: 5, shards: 1, options, ..Setup::default() };
-    let (mut cluster, bank) = Bank::open(setup, 40, vec![ranking(Placement::Scattered)]).await;
+    let (mut cluster, bank) = Bank::open(setup, 40, vec![ranking(SourceKind::Scattered)]).await;
     sleep(Duration::from_secs(2)).await;
     let (parent, delay) = (ShardId(1), Duration::from_millis(5));
     let keeper = leader(&cluster.node(0).await, parent);
@@ -300,8 +304,9 @@ async fn a_follower_that_holds_a_split_applies_it_before_it_takes_a_snapshot() {
 
     cluster.network.set_conditions(Conditions { delay, ..Conditions::default() });
     let has_split = async {
-        let (source, ranges) = (bank.source(&ranking(Placement::Scattered)), [whole_key(&[0])]);
-        let look_up = || node.shards.lookup(&source, node.cluster.newest(), &ranges, Lane::Fill);
+        let (source, ranges) = (bank.source(&ranking(SourceKind::Scattered)), [whole_key(&[0])]);
+        let look_up =
+            || node.shards.lookup(&source, node.cluster.newest(), &ranges, ReadClass::Fill);
         while look_up().await != Err(ReadError::TooOld) {
             sleep(Duration::from_millis(1)).await;
         }

@@ -75,7 +75,7 @@ fn crowded() -> (Replica, Table, Table) {
     let ranked = Definition {
         attachments: attach(Input::Tally(SourceId(4))),
         columns: columns([4]),
-        placement: Placement::Summary,
+        kind: SourceKind::Summary,
         ..rows_of(&threads, 1)
     };
     let sources = [tally_of(&votes, &[]), weighed, ranked];
@@ -113,7 +113,7 @@ fn a_new_source_over_one_that_has_lapsed_is_never_ready() {
     let mut catalog = Catalog { version: 2, ..Catalog::clone(&replica.reader.status().catalog) };
     let attachments =
         vec![Attachment { input: Input::Tally(SourceId(3)), key_length: 1, required: true }];
-    let late = Definition { attachments, placement: Placement::Summary, ..rows_of(&threads, 1) };
+    let late = Definition { attachments, kind: SourceKind::Summary, ..rows_of(&threads, 1) };
     let late = add_source(&mut catalog, late);
     replica.commit(Command::Catalog(Arc::new(catalog)));
     assert!(lapsed(&replica).contains(&late));
@@ -206,8 +206,8 @@ fn costly_writes_share_one_reserve_and_leave_ordinary_ones_alone() {
 
 /// Makes source 2 the rows of `notes` by id, in the `order` and with the `filter` given.
 fn add_copy(replica: &mut Replica, notes: &Table, order: usize, filter: Option<Expr>) {
-    let (order, placement) = (vec![ascending(1); order], Placement::Summary);
-    let copy = Definition { order, filter, placement, columns: columns([0]), ..rows_of(notes, 1) };
+    let (order, kind) = (vec![ascending(1); order], SourceKind::Summary);
+    let copy = Definition { order, filter, kind, columns: columns([0]), ..rows_of(notes, 1) };
     let catalog = Catalog { version: 2, ..catalog(std::slice::from_ref(notes), &[copy]) };
     replica.commit(Command::Catalog(Arc::new(catalog)));
 }

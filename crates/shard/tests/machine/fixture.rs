@@ -161,7 +161,7 @@ pub fn rows_of(table: &Table, prefix: usize) -> Definition {
         order: (prefix..table.key.len()).map(ascending).collect(),
         columns: columns(0..table.columns.len()),
         tally: None,
-        placement: Placement::Table,
+        kind: SourceKind::Table,
     }
 }
 
@@ -171,7 +171,7 @@ pub fn tally_of(table: &Table, sums: &[usize]) -> Definition {
         order: Vec::new(),
         columns: columns([0]),
         tally: Some(columns(sums.iter().copied())),
-        placement: Placement::Summary,
+        kind: SourceKind::Summary,
         ..rows_of(table, 1)
     }
 }

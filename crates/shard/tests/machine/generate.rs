@@ -139,14 +139,14 @@ impl Generator {
     }
 
     pub fn definition(&mut self, catalog: &Catalog) -> Definition {
-        use Placement::*;
-        let placement = self.pick([Table, Summary, Summary, Index, Scattered]).unwrap();
-        if placement == Table {
+        use SourceKind::*;
+        let kind = self.pick([Table, Summary, Summary, Index, Scattered]).unwrap();
+        if kind == Table {
             return self.table_definition(catalog);
         }
         let readable = catalog.sources.values().filter(|source| {
-            let Definition { placement, tally, .. } = &source.definition;
-            *placement == Summary && tally.is_some()
+            let Definition { kind, tally, .. } = &source.definition;
+            *kind == Summary && tally.is_some()
         });
         let tallies: Vec<SourceId> = readable.map(|source| source.id).collect();
         let base = self.input(catalog, &tallies);
@@ -162,7 +162,7 @@ impl Generator {
         attachments.retain(|attachment| attachment.key_length <= base_key);
         width += attachments.iter().map(|it| model::shape(it.input, catalog).0).sum::<usize>();
 
-        let key = match placement {
+        let key = match kind {
             Summary => columns([0]),
             Index => vec![self.expr(width)],
             _ => self.some(1, |it| it.expr(width)),
@@ -177,7 +177,7 @@ impl Generator {
             self.some(3, |it| it.expr(width))
         };
         let tally = tally.then(|| self.some(2, |it| it.expr(width)));
-        Definition { base, attachments, filter, key, order, columns, tally, placement }
+        Definition { base, attachments, filter, key, order, columns, tally, kind }
     }
 
     pub fn range(&mut self, definition: &Definition, entries: &Entries) -> KeyRange {

@@ -374,7 +374,7 @@ impl World {
         self.replica.end_turn();
         let status = self.replica.reader.status();
         let is_index =
-            |id: &SourceId| self.catalog.sources[id].definition.placement == Placement::Index;
+            |id: &SourceId| self.catalog.sources[id].definition.kind == SourceKind::Index;
         let indexes = status.sources.iter().filter(|(id, _)| is_index(id));
         let needed = indexes.map(|(_, it)| it.debts.first().map_or(it.label, |debt| debt.epoch).0);
         let oldest = needed.fold(self.generator.below(self.eras.len()), |a, b| a.min(b as usize));
@@ -404,7 +404,7 @@ impl World {
 
     fn some_source(&mut self, index: bool) -> Option<Arc<Source>> {
         let sources = self.catalog.sources.values();
-        let sources = sources.filter(|it| (it.definition.placement == Placement::Index) == index);
+        let sources = sources.filter(|it| (it.definition.kind == SourceKind::Index) == index);
         self.generator.pick(sources).cloned()
     }
 
@@ -422,7 +422,7 @@ impl World {
         let at = self.some_era();
         let ready = |source: &Arc<Source>| self.eras[at].backfilled.contains(&source.id);
         let source = self.catalog.sources.values().filter(|source| ready(source));
-        let source = source.filter(|source| source.definition.placement != Placement::Index);
+        let source = source.filter(|source| source.definition.kind != SourceKind::Index);
         let (target, definition) = match self.generator.pick(source) {
             Some(it) if self.generator.chance(0.7) => {
                 (Target::Source(it.id), it.definition.clone())
@@ -441,7 +441,7 @@ impl World {
             windows => (windows.unwrap().iter().zip(&ranges))
                 .for_each(|(window, range)| model::check_window(window, range, &entries)),
         }
-        if !is_old && definition.placement == Placement::Table {
+        if !is_old && definition.kind == SourceKind::Table {
             self.check_scan(&definition, moment, &entries);
         }
     }

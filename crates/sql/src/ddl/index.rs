@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use pg_query::protobuf::SortBy;
 use tributary_schema::{
-    Catalog, Definition, Index, IndexKey, IndexPart, IndexText, Input, Placement, SortKey, Source,
-    SourceId, Table, TableId,
+    Catalog, Definition, Index, IndexKey, IndexPart, IndexText, Input, SortKey, Source, SourceId,
+    SourceKind, Table, TableId,
 };
 use tributary_value::{Direction, Expr, SqlResult};
 
@@ -188,6 +188,6 @@ fn definition(table: &Table, elements: &[(usize, Direction)]) -> Definition {
             .collect(),
         columns: table.key.iter().copied().map(Expr::Column).collect(),
         tally: None,
-        placement: Placement::Index,
+        kind: SourceKind::Index,
     }
 }

@@ -247,7 +247,7 @@ fn options(cache: &Cache) -> Result<Options> {
     table.set_bloom_filter(10.0, false);
     table.set_whole_key_filtering(true);
     table.set_cache_index_and_filter_blocks(true);
-    // A whole filter is megabytes, which no read should have to fetch. `Upkeep` bounds their sum.
+    // A whole filter is megabytes, which no read should have to fetch. `Housekeeper` bounds their sum.
     table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
     table.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);

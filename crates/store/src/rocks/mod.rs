@@ -32,7 +32,7 @@ use self::cursors::{Iterators, seeks_within_prefix};
 use self::disk::{Disk, DiskSnapshot};
 use self::pace::Hurry;
 use self::reclaim::Deleted;
-use self::upkeep::Upkeep;
+use self::upkeep::Housekeeper;
 use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, corruption};
 
 /// A batch this large is a bulk write, if enough of them come.
@@ -115,7 +115,7 @@ impl Drop for RocksStore {
 impl Shared {
     fn run_saver(&self) {
         pace::lower_priority();
-        let (mut upkeep, mut last_chores) = (Upkeep::default(), Instant::now());
+        let (mut upkeep, mut last_chores) = (Housekeeper::default(), Instant::now());
         while !self.is_closing() {
             let mut done = Ok(());
             if self.layers.read().active.bytes() >= self.buffer_bytes {
@@ -133,7 +133,7 @@ impl Shared {
         }
     }
 
-    fn do_chores(&self, upkeep: &mut Upkeep) -> Result<()> {
+    fn do_chores(&self, upkeep: &mut Housekeeper) -> Result<()> {
         let mut layers = self.layers.write();
         layers.bulk = layers.bulk.saturating_sub(self.buffer_bytes / 2);
         let is_bulk = self.is_bulk(&layers);

@@ -15,7 +15,7 @@ const ROUNDS_BETWEEN_SUMS: u64 = 3;
 const QUIET_ROUNDS: u32 = 3;
 
 #[derive(Default)]
-pub struct Upkeep {
+pub struct Housekeeper {
     phase: Phase,
     is_paged: bool,
     rounds: u64,
@@ -33,7 +33,7 @@ enum Phase {
     Settling { files: u64 },
 }
 
-impl Upkeep {
+impl Housekeeper {
     /// Called every second or so. Says whether background work has to hurry.
     pub fn round(&mut self, disk: &Disk, is_bulk: bool) -> Result<bool> {
         disk.check()?;
@@ -94,7 +94,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::open(dir.path(), 30 << 10, &Hurry::default()).unwrap();
         add_file(&disk, 0);
-        Upkeep::default().round(&disk, false).unwrap();
+        Housekeeper::default().round(&disk, false).unwrap();
         let whole = disk.pinned_share();
         add_file(&disk, 1);
         let both = disk.pinned_share();

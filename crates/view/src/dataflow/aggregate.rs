@@ -10,7 +10,7 @@ use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
 use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, row};
 
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
-use super::{Env, Horizon, Opened, State, Stepping, Upstream};
+use super::{Cutoff, Env, Opened, State, Stepping, Upstream};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Groups {
@@ -46,7 +46,7 @@ pub async fn open(
     envs: &[Env],
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let inputs = super::open(input, envs, &mut Horizon::default(), upstream).await?;
+    let inputs = super::open(input, envs, &mut Cutoff::default(), upstream).await?;
     let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
         let mut rows = groups.apply(operator, input.rows, env)?;
@@ -66,7 +66,7 @@ impl Groups {
         stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<Rows> {
         let delta =
-            super::step(input, &mut self.input, env, &mut Horizon::default(), stepping).await?;
+            super::step(input, &mut self.input, env, &mut Cutoff::default(), stepping).await?;
         self.apply(operator, delta, env)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Most results that are filled are read once and never kept. If the plan is a chain of lookups,
 //! filters and projections, as those of most pages are, such a fill needs no operators. Rows are
-//! lists of [`Span`]s into one buffer, so joining and picking columns copy no values.
+//! lists of [`Encoded`]s into one buffer, so joining and picking columns copy no values.
 //!
 //! Invariant: it makes the same lookups as [`Circuit::open`](super::Circuit::open), and gives the
 //! same rows in the same order.
@@ -18,25 +18,25 @@ use tributary_value::{Expr, Scope, SqlResult, Value, key, meter, row};
 use super::circuit::Found;
 use super::join::{more_than_one_row, right_env};
 use super::rows::{Decoder, count_row, evaluate, write_nulls};
-use super::top::{Horizon, shown_range, spare};
+use super::top::{Cutoff, shown_range, spare};
 use super::{Env, Page, Upstream, key_of, scan};
 
 /// Where one encoded value lies in the buffer. The meter ends a fill long before this overflows.
 #[derive(Clone, Copy)]
-struct Span {
+struct Encoded {
     start: u32,
     end: u32,
 }
 
 /// The buffer starts with a null.
-const NULL: Span = Span { start: 0, end: 1 };
+const NULL: Encoded = Encoded { start: 0, end: 1 };
 
 struct Buffer(Vec<u8>);
 
 /// Rows of one width.
 struct Table {
     width: usize,
-    fields: Vec<Span>,
+    fields: Vec<Encoded>,
     /// For each row, the position of its environment.
     envs: Vec<usize>,
 }
@@ -73,18 +73,18 @@ pub async fn fill(plan: &Plan, args: &[Value], upstream: &impl Upstream) -> SqlR
     let shown = shown_range(&plan.ranking, args)?;
     let (envs, mut wanted) = ([Env::from(args)], shown.end.saturating_add(spare(shown.end)));
     loop {
-        let (mut buffer, mut horizon) = (Buffer::new(), Horizon { wanted, ..Horizon::default() });
+        let (mut buffer, mut cutoff) = (Buffer::new(), Cutoff { wanted, ..Cutoff::default() });
         let mut table = Table::new(0, 0);
         for operator in chain(&plan.body) {
             table = match operator {
-                Operator::Scan(scan) => buffer.scan(scan, &envs, &mut horizon, upstream).await?,
+                Operator::Scan(scan) => buffer.scan(scan, &envs, &mut cutoff, upstream).await?,
                 Operator::Join(join) => {
-                    buffer.join(join, &table, args, &mut horizon, upstream).await?
+                    buffer.join(join, &table, args, &mut cutoff, upstream).await?
                 }
                 stateless => buffer.map(stateless, &table, &envs)?,
             };
         }
-        if table.len() >= shown.end || horizon.through.is_none() {
+        if table.len() >= shown.end || cutoff.through.is_none() {
             let ranked = buffer.rank(&table, &plan.ranking.order, args)?;
             let rows = &ranked[shown.start.min(ranked.len())..shown.end.min(ranked.len())];
             return buffer.decorate(plan, &table, rows, args, upstream).await;
@@ -102,19 +102,19 @@ impl Table {
         self.envs.len()
     }
 
-    fn row(&self, at: usize) -> &[Span] {
+    fn row(&self, at: usize) -> &[Encoded] {
         &self.fields[at * self.width..][..self.width]
     }
 
     /// The fields that have been added since the last whole row.
-    fn unfinished(&self) -> &[Span] {
+    fn unfinished(&self) -> &[Encoded] {
         &self.fields[self.len() * self.width..]
     }
 
     fn finish_row(&mut self, env: usize) -> SqlResult<()> {
         self.envs.push(env);
         assert_eq!(self.fields.len(), self.len() * self.width, "a row has its operator's width");
-        count_row(self.width * size_of::<Span>())
+        count_row(self.width * size_of::<Encoded>())
     }
 }
 
@@ -125,29 +125,29 @@ impl Buffer {
         Self(bytes)
     }
 
-    fn get(&self, span: Span) -> &[u8] {
+    fn get(&self, span: Encoded) -> &[u8] {
         &self.0[span.start as usize..span.end as usize]
     }
 
-    fn decode<'d>(&self, decoder: &'d mut Decoder, row: &[Span]) -> SqlResult<&'d [Value]> {
+    fn decode<'d>(&self, decoder: &'d mut Decoder, row: &[Encoded]) -> SqlResult<&'d [Value]> {
         decoder.decode_fields(row.iter().map(|span| self.get(*span)))
     }
 
-    fn add(&mut self, value: &Value) -> SqlResult<Span> {
+    fn add(&mut self, value: &Value) -> SqlResult<Encoded> {
         meter::make(value.weight())?;
         let start = self.0.len() as u32;
         row::write(&mut self.0, value);
-        Ok(Span { start, end: self.0.len() as u32 })
+        Ok(Encoded { start, end: self.0.len() as u32 })
     }
 
     async fn scan(
         &mut self,
         scan: &Scan,
         envs: &[Env],
-        horizon: &mut Horizon,
+        cutoff: &mut Cutoff,
         upstream: &impl Upstream,
     ) -> SqlResult<Table> {
-        let cursors = scan::read(scan, envs, horizon, upstream).await?;
+        let cursors = scan::read(scan, envs, cutoff, upstream).await?;
         let entries = || cursors.iter().flat_map(|cursor| &cursor.entries);
         let mut table = Table::new(scan.width(), entries().count());
         self.0.reserve(entries().map(|entry| entry.row.len()).sum());
@@ -157,7 +157,7 @@ impl Buffer {
                 self.0.extend_from_slice(&entry.row);
                 for field in row::fields(&entry.row) {
                     let end = start + field?.encoded().len() as u32;
-                    table.fields.push(Span { start: std::mem::replace(&mut start, end), end });
+                    table.fields.push(Encoded { start: std::mem::replace(&mut start, end), end });
                 }
                 table.finish_row(env)?;
             }
@@ -218,14 +218,14 @@ impl Buffer {
         join: &Join,
         left: &Table,
         args: &[Value],
-        horizon: &mut Horizon,
+        cutoff: &mut Cutoff,
         upstream: &impl Upstream,
     ) -> SqlResult<Table> {
         let (envs, chosen) = self.keys(join, left, args)?;
         let mut right = Table::new(join.right.width(), 0);
         for operator in chain(&join.right).into_iter().filter(|_| !envs.is_empty()) {
             right = match operator {
-                Operator::Scan(scan) => self.scan(scan, &envs, horizon, upstream).await?,
+                Operator::Scan(scan) => self.scan(scan, &envs, cutoff, upstream).await?,
                 stateless => self.map(stateless, &right, &envs)?,
             };
         }
@@ -243,7 +243,7 @@ impl Buffer {
     fn pair(
         &self,
         join: &Join,
-        (left, right, matches): (&[Span], &Table, Range<usize>),
+        (left, right, matches): (&[Encoded], &Table, Range<usize>),
         args: &[Value],
         decoder: &mut Decoder,
         joined: &mut Table,

@@ -20,7 +20,7 @@ use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, meter, row};
 
 use super::rows::{Bag, Builder, Decoder, Rows, consolidate, require_present};
 use super::rows::{size_of_rows, write_nulls};
-use super::{Env, Horizon, Opened, Sorted, State, Stepping, Upstream};
+use super::{Cutoff, Env, Opened, Sorted, State, Stepping, Upstream};
 
 /// More right rows than this are not kept for one key, if they can simply be read again.
 const MOST_RIGHT_ROWS: usize = if cfg!(test) { 2 } else { 32 };
@@ -255,10 +255,10 @@ impl Group {
 pub async fn open(
     join: &Join,
     envs: &[Env],
-    horizon: &mut Horizon,
+    cutoff: &mut Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let lefts = super::open(&join.left, envs, horizon, upstream).await?;
+    let lefts = super::open(&join.left, envs, cutoff, upstream).await?;
     let mut grouped = Vec::with_capacity(lefts.len());
     let mut inner = Vec::new();
     for (left, env) in lefts.into_iter().zip(envs) {
@@ -267,7 +267,7 @@ pub async fn open(
         inner.extend(groups.iter().map(|(key, _)| right_env(env, key)));
         grouped.push((left.state, groups));
     }
-    let mut rights = super::open(&join.right, &inner, horizon, upstream).await?.into_iter();
+    let mut rights = super::open(&join.right, &inner, cutoff, upstream).await?.into_iter();
     let mut pairing = Pairing::new(join);
     let mut instances = Vec::with_capacity(envs.len());
     for ((left, groups), env) in grouped.into_iter().zip(envs) {
@@ -295,7 +295,7 @@ impl JoinState {
         &mut self,
         join: &Join,
         env: &[Value],
-        horizon: &mut Horizon,
+        cutoff: &mut Cutoff,
         stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<Rows> {
         let mut pairing = Pairing::new(join);
@@ -308,16 +308,16 @@ impl JoinState {
             let group = self.groups.get_mut(at.ok().expect("only its own groups are touched"));
             let (inner, mark) = (right_env(env, &key), stepping.reroutes.len());
             let delta =
-                super::step(&join.right, &mut group.right, &inner, horizon, stepping).await?;
+                super::step(&join.right, &mut group.right, &inner, cutoff, stepping).await?;
             if !delta.is_empty() {
                 group.apply_right(&mut pairing, delta, env, &mut out)?;
             }
             self.reindex(&key, &stepping.reroutes[mark..]);
         }
-        let mut delta = super::step(&join.left, &mut self.left, env, horizon, stepping).await?;
+        let mut delta = super::step(&join.left, &mut self.left, env, cutoff, stepping).await?;
         consolidate(&mut delta);
         if !delta.is_empty() {
-            self.apply_left(&mut pairing, delta, env, horizon, stepping, &mut out).await?;
+            self.apply_left(&mut pairing, delta, env, cutoff, stepping, &mut out).await?;
         }
         let mut rows = Rows::new();
         out.finish(&mut rows);
@@ -330,7 +330,7 @@ impl JoinState {
         pairing: &mut Pairing<'_>,
         delta: Rows,
         env: &[Value],
-        horizon: &mut Horizon,
+        cutoff: &mut Cutoff,
         stepping: &mut Stepping<'_, impl Upstream>,
         out: &mut Builder,
     ) -> SqlResult<()> {
@@ -342,7 +342,7 @@ impl JoinState {
         let lacking = deltas.iter().filter(|(key, _)| !has_rows(key));
         let inner: Vec<Env> = lacking.map(|(key, _)| right_env(env, key)).collect();
         let mut opened =
-            super::open(&join.right, &inner, horizon, stepping.upstream).await?.into_iter();
+            super::open(&join.right, &inner, cutoff, stepping.upstream).await?.into_iter();
         let mut next_opened = || opened.next().expect("one instance for each key that lacks rows");
         for (key, delta) in deltas {
             let mark = stepping.reroutes.len();

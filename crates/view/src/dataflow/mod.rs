@@ -44,7 +44,7 @@ pub use self::circuit::{Circuit, Page};
 use self::rows::Rows;
 pub use self::scan::key_of;
 pub use self::sorted::Sorted;
-use self::top::Horizon;
+use self::top::Cutoff;
 
 /// What an instance's expressions read as their parameters.
 type Env = SmallVec<[Value; 3]>;
@@ -114,19 +114,19 @@ struct Opened {
 fn open<'a>(
     operator: &'a Operator,
     envs: &'a [Env],
-    horizon: &'a mut Horizon,
+    cutoff: &'a mut Cutoff,
     upstream: &'a impl Upstream,
 ) -> BoxFuture<'a, SqlResult<Vec<Opened>>> {
     match operator {
         _ if envs.is_empty() => async { Ok(Vec::new()) }.boxed(),
-        Operator::Scan(scan) => scan::open(scan, envs, horizon, upstream).boxed(),
+        Operator::Scan(scan) => scan::open(scan, envs, cutoff, upstream).boxed(),
         Operator::Values { rows } => async { map::values(rows, envs) }.boxed(),
         Operator::Unnest { array, distinct } => {
             async { map::unnest(array, *distinct, envs) }.boxed()
         }
         Operator::Numbered { array } => async { map::numbered(array, envs) }.boxed(),
         Operator::Map { input, filter, columns } => async move {
-            let mut opened = open(input, envs, horizon, upstream).await?;
+            let mut opened = open(input, envs, cutoff, upstream).await?;
             let mut map = map::Map::new(filter.as_ref(), columns);
             for (instance, env) in opened.iter_mut().zip(envs) {
                 map.apply(&mut instance.rows, env)?;
@@ -134,7 +134,7 @@ fn open<'a>(
             Ok(opened)
         }
         .boxed(),
-        Operator::Join(join) => join::open(join, envs, horizon, upstream).boxed(),
+        Operator::Join(join) => join::open(join, envs, cutoff, upstream).boxed(),
         Operator::Aggregate { input, .. } | Operator::First { input, .. } => {
             aggregate::open(operator, input, envs, upstream).boxed()
         }
@@ -150,7 +150,7 @@ async fn open_union(
 ) -> SqlResult<Vec<Opened>> {
     let mut instances: Vec<(Vec<State>, Rows)> = envs.iter().map(|_| Default::default()).collect();
     for input in inputs {
-        let opened = open(input, envs, &mut Horizon::default(), upstream).await?;
+        let opened = open(input, envs, &mut Cutoff::default(), upstream).await?;
         for ((states, rows), branch) in instances.iter_mut().zip(opened) {
             states.push(branch.state);
             rows.extend(branch.rows);
@@ -166,26 +166,26 @@ fn step<'a>(
     operator: &'a Operator,
     state: &'a mut State,
     env: &'a [Value],
-    horizon: &'a mut Horizon,
+    cutoff: &'a mut Cutoff,
     stepping: &'a mut Stepping<'_, impl Upstream>,
 ) -> BoxFuture<'a, SqlResult<Rows>> {
     async move {
         match (operator, state) {
             (Operator::Scan(scan), state) => {
-                scan::step(scan, state, env, horizon, stepping.upstream)
+                scan::step(scan, state, env, cutoff, stepping.upstream)
             }
             (Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. }, _) => {
                 Ok(Rows::new())
             }
             (Operator::Map { input, filter, columns }, state) => {
-                let mut delta = step(input, state, env, horizon, stepping).await?;
+                let mut delta = step(input, state, env, cutoff, stepping).await?;
                 if !delta.is_empty() {
                     map::Map::new(filter.as_ref(), columns).apply(&mut delta, env)?;
                 }
                 Ok(delta)
             }
             (Operator::Join(join), State::Join(state)) => {
-                state.step(join, env, horizon, stepping).await
+                state.step(join, env, cutoff, stepping).await
             }
             (
                 Operator::Aggregate { input, .. } | Operator::First { input, .. },
@@ -197,7 +197,7 @@ fn step<'a>(
             (Operator::Union { inputs }, State::Union(states)) => {
                 let mut delta = Rows::new();
                 for (input, state) in inputs.iter().zip(states) {
-                    delta.extend(step(input, state, env, horizon, stepping).await?);
+                    delta.extend(step(input, state, env, cutoff, stepping).await?);
                 }
                 Ok(delta)
             }

@@ -3,7 +3,7 @@
 //! A scan keeps no rows, since a change carries the row that leaves as well as the one that
 //! arrives. Only a tally's changes are amounts, so its scan keeps the totals to add them to.
 //!
-//! Invariant: a windowed scan yields exactly the entries up to its ranking's horizon, and ignores
+//! Invariant: a windowed scan yields exactly the entries up to its ranking's cutoff, and ignores
 //! changes beyond it.
 
 use std::cell::Cell;
@@ -14,7 +14,7 @@ use tributary_shard::KeyRange;
 use tributary_value::{Expr, Scope, SqlResult, Value, key, meter};
 
 use super::rows::{Rows, consolidate, evaluate};
-use super::{Env, Horizon, Opened, State, Upstream};
+use super::{Cutoff, Env, Opened, State, Upstream};
 
 /// A tally's rows, by place.
 pub type Totals = BTreeMap<Blob, Blob>;
@@ -42,7 +42,7 @@ pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blo
     Ok(Some(blob))
 }
 
-/// The places of an instance, whatever the horizon. None if it can have no entries.
+/// The places of an instance, whatever the cutoff. None if it can have no entries.
 fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
     let Some(key) = key_of(scan, &[], env)? else { return Ok(None) };
     let mut range = KeyRange::all(key);
@@ -92,10 +92,10 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// What it may have up to `horizon` and has not read.
-    fn request(&self, horizon: &Option<Blob>, limit: usize) -> Option<KeyRange> {
+    /// What it may have up to `cutoff` and has not read.
+    fn request(&self, cutoff: &Option<Blob>, limit: usize) -> Option<KeyRange> {
         let rest = self.rest.as_ref()?;
-        let through = rest.through.iter().chain(horizon).min().cloned();
+        let through = rest.through.iter().chain(cutoff).min().cloned();
         let is_past = rest.after.as_ref().zip(through.as_ref()).is_some_and(|(a, t)| a >= t);
         (!is_past).then(|| KeyRange {
             key: rest.key.clone(),
@@ -109,10 +109,10 @@ impl Cursor {
 pub async fn open(
     scan: &Scan,
     envs: &[Env],
-    horizon: &mut Horizon,
+    cutoff: &mut Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let cursors = read(scan, envs, horizon, upstream).await?;
+    let cursors = read(scan, envs, cutoff, upstream).await?;
     Ok(cursors.into_iter().map(|cursor| instance(scan, cursor.entries)).collect())
 }
 
@@ -120,7 +120,7 @@ pub async fn open(
 pub async fn read(
     scan: &Scan,
     envs: &[Env],
-    horizon: &mut Horizon,
+    cutoff: &mut Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Cursor>> {
     let mut cursors = Vec::with_capacity(envs.len());
@@ -129,11 +129,11 @@ pub async fn read(
     }
     if !scan.windowed {
         while read_more(scan, &mut cursors, &None, PAGE, upstream).await? {}
-    } else if horizon.is_chosen {
-        read_more(scan, &mut cursors, &horizon.through, horizon.most(), upstream).await?;
-        horizon.is_crowded |= cursors.iter().any(|c| c.request(&horizon.through, 1).is_some());
+    } else if cutoff.is_chosen {
+        read_more(scan, &mut cursors, &cutoff.through, cutoff.most(), upstream).await?;
+        cutoff.is_crowded |= cursors.iter().any(|c| c.request(&cutoff.through, 1).is_some());
     } else {
-        horizon.through = merge(scan, &mut cursors, horizon.wanted, upstream).await?;
+        cutoff.through = merge(scan, &mut cursors, cutoff.wanted, upstream).await?;
     }
     Ok(cursors)
 }
@@ -149,35 +149,35 @@ async fn merge(
 ) -> SqlResult<Option<Blob>> {
     let most = wanted.min(PAGE);
     let mut limit = (most * 2 / cursors.len() + 2).min(most);
-    let mut horizon = None;
-    while read_more(scan, cursors, &horizon, limit, upstream).await? {
+    let mut cutoff = None;
+    while read_more(scan, cursors, &cutoff, limit, upstream).await? {
         let mut places: Vec<&Blob> =
             cursors.iter().flat_map(|c| &c.entries).map(|e| &e.place).collect();
         if places.len() >= wanted {
-            horizon = Some((*places.select_nth_unstable(wanted - 1).1).clone());
+            cutoff = Some((*places.select_nth_unstable(wanted - 1).1).clone());
         }
-        // Once there is a horizon, few keys have more within it, so one more round takes it all.
-        limit = if horizon.is_some() { most } else { (limit * 4).min(most) };
+        // Once there is a cutoff, few keys have more within it, so one more round takes it all.
+        limit = if cutoff.is_some() { most } else { (limit * 4).min(most) };
     }
     for cursor in cursors {
-        let within = cursor.entries.partition_point(|entry| is_within(&entry.place, &horizon));
+        let within = cursor.entries.partition_point(|entry| is_within(&entry.place, &cutoff));
         cursor.entries.truncate(within);
     }
-    Ok(horizon)
+    Ok(cutoff)
 }
 
 /// One round of upqueries. Returns whether there was anything to ask.
 async fn read_more(
     scan: &Scan,
     cursors: &mut [Cursor],
-    horizon: &Option<Blob>,
+    cutoff: &Option<Blob>,
     limit: usize,
     upstream: &impl Upstream,
 ) -> SqlResult<bool> {
     let (mut ranges, mut asked) =
         (Vec::with_capacity(cursors.len()), Vec::with_capacity(cursors.len()));
     for cursor in cursors {
-        if let Some(range) = cursor.request(horizon, limit) {
+        if let Some(range) = cursor.request(cutoff, limit) {
             ranges.push(range);
             asked.push(cursor);
         }
@@ -210,7 +210,7 @@ pub fn step(
     scan: &Scan,
     state: &mut State,
     env: &[Value],
-    horizon: &Horizon,
+    cutoff: &Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Rows> {
     let mut delta = Rows::new();
@@ -218,7 +218,7 @@ pub fn step(
     let holds = |place: &Blob| {
         range.after.as_ref().is_none_or(|after| place > after)
             && is_within(place, &range.through)
-            && (!scan.windowed || is_within(place, &horizon.through))
+            && (!scan.windowed || is_within(place, &cutoff.through))
     };
     for change in upstream.changes(scan.source.id, &range.key) {
         let place = Blob::from(&change.place);

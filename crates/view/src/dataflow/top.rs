@@ -1,13 +1,13 @@
 //! `ORDER BY … LIMIT`.
 //!
 //! Where the input has a scan in the same order, a top reads only a window at its start. It picks
-//! a *horizon*, a place in that order, and from then on maintains the query over the entries up to
-//! the horizon. Filters and joins in between need no rule of their own for this.
+//! a *cutoff*, a place in that order, and from then on maintains the query over the entries up to
+//! the cutoff. Filters and joins in between need no rule of their own for this.
 //!
-//! Invariant: it holds exactly the input's rows from entries up to the horizon, and either there
-//! are at least `offset + limit` of them or there is no horizon. No unseen row can outrank a held
+//! Invariant: it holds exactly the input's rows from entries up to the cutoff, and either there
+//! are at least `offset + limit` of them or there is no cutoff. No unseen row can outrank a held
 //! one, so the first rows held are the first rows of all. When too few are left, or far too many
-//! have gathered, the window is read again around a new horizon.
+//! have gathered, the window is read again around a new cutoff.
 
 use std::ops::Range;
 
@@ -20,17 +20,17 @@ use super::rows::{Bag, Rows, Sorter, consolidate, count_copies};
 use super::{Env, Opened, State, Stepping, Upstream};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Horizon {
+pub struct Cutoff {
     /// `None` holds everything.
     pub through: Option<Blob>,
     /// Until it is chosen, the windowed scan sets `through` to take in this many entries.
     pub wanted: usize,
     pub is_chosen: bool,
-    /// Set by a scan that found more entries within the horizon than it was willing to read.
+    /// Set by a scan that found more entries within the cutoff than it was willing to read.
     pub is_crowded: bool,
 }
 
-impl Horizon {
+impl Cutoff {
     /// How many entries a key may bring into a chosen window.
     pub fn most(&self) -> usize {
         self.wanted.saturating_mul(2)
@@ -40,7 +40,7 @@ impl Horizon {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Top {
     pub input: State,
-    horizon: Horizon,
+    cutoff: Cutoff,
     /// The rows up to the last that is shown, in order, less any that are [taken](Top::take_shown).
     head: Vec<Blob>,
     /// The rows after those, in order. They may be far more, and most changes touch only them.
@@ -69,16 +69,16 @@ impl Top {
         let mut wanted = needed.saturating_add(spare(needed));
         let envs = [env.into()];
         loop {
-            let mut horizon = Horizon { wanted, ..Horizon::default() };
-            let opened = super::open(input, &envs, &mut horizon, upstream).await?.remove(0);
+            let mut cutoff = Cutoff { wanted, ..Cutoff::default() };
+            let opened = super::open(input, &envs, &mut cutoff, upstream).await?.remove(0);
             let length = total(&opened.rows) as usize;
-            if length >= needed || horizon.through.is_none() {
+            if length >= needed || cutoff.through.is_none() {
                 let (head, tail) = Sorter::new(&ranking.order, env).split(opened.rows, needed)?;
-                horizon.is_chosen = true;
+                cutoff.is_chosen = true;
                 let capacity = length.max(needed).saturating_add(spare(needed).saturating_mul(3));
                 return Ok(Top {
                     input: opened.state,
-                    horizon,
+                    cutoff,
                     head,
                     tail,
                     length,
@@ -100,7 +100,7 @@ impl Top {
         stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<Option<Rows>> {
         let mut delta =
-            super::step(input, &mut self.input, env, &mut self.horizon, stepping).await?;
+            super::step(input, &mut self.input, env, &mut self.cutoff, stepping).await?;
         self.length = self.length.saturating_add_signed(total(&delta) as isize);
         if self.must_read_again(input) {
             return Ok(Some(Rows::new()));
@@ -151,9 +151,9 @@ impl Top {
     }
 
     fn must_read_again(&self, input: &Operator) -> bool {
-        let is_short = self.length < self.shown.end && self.horizon.through.is_some();
+        let is_short = self.length < self.shown.end && self.cutoff.through.is_some();
         let is_long = self.length > self.capacity && input.is_windowed();
-        is_short || is_long || self.horizon.is_crowded
+        is_short || is_long || self.cutoff.is_crowded
     }
 
     fn shown_positions(&self) -> Range<usize> {
@@ -198,7 +198,7 @@ fn counted(rows: &[Blob], count: i64) -> impl Iterator<Item = (Blob, i64)> {
     rows.iter().map(move |row| (row.clone(), count))
 }
 
-/// Each instance has a horizon of its own, so they open side by side and not as a batch.
+/// Each instance has a cutoff of its own, so they open side by side and not as a batch.
 pub async fn open(
     input: &Operator,
     ranking: &Ranking,

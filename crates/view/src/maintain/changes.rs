@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Advance, Epoch, Frame, Notice};
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
-use tributary_shard::{KeyChanges, KeyRange, Lane, ReadError, Selection, Shards};
+use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection, Shards};
 use tributary_value::{SqlResult, meter};
 
 use crate::dataflow::{Upstream, count_read};
@@ -180,12 +180,15 @@ impl Upqueries {
         ranges: &[KeyRange],
     ) -> SqlResult<Vec<Window>> {
         if self.shards.calls_for(source.id, ranges.len()) == 0.0 {
-            return Ok(self.shards.lookup(source, self.epoch, ranges, Lane::Maintenance).await?);
+            return Ok(self
+                .shards
+                .lookup(source, self.epoch, ranges, ReadClass::Maintenance)
+                .await?);
         }
         let make = |(_, ranges): &(SourceId, Vec<KeyRange>)| {
             let (shards, source, epoch, ranges) =
                 (self.shards.clone(), source.clone(), self.epoch, ranges.clone());
-            async move { shards.lookup(&source, epoch, &ranges, Lane::Maintenance).await }
+            async move { shards.lookup(&source, epoch, &ranges, ReadClass::Maintenance).await }
                 .boxed()
                 .shared()
         };

@@ -11,7 +11,7 @@ use tributary_value::{Meter, SqlError, SqlResult, row};
 
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
-use super::ledger::Slot;
+use super::inventory::Slot;
 use crate::dataflow::{Page, Reroutes};
 use crate::history::Step;
 use crate::policy::{Price, timed};
@@ -43,7 +43,7 @@ pub struct Job {
     pub upqueries: Arc<Upqueries>,
 }
 
-pub struct Outcome {
+pub struct JobResult {
     pub slot: Slot,
     pub resident: Arc<Resident>,
     pub step: Step,
@@ -64,19 +64,19 @@ pub struct Update {
 }
 
 impl Job {
-    pub async fn run(self) -> Outcome {
+    pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
         let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
         let in_time = tokio::time::timeout(PATIENCE, self.update());
         let (update, took) = timed(in_time).await;
         let update = update.unwrap_or_else(|_| Err(SqlError::refused("a shard does not answer")));
-        Outcome { slot, resident, step, rows, price: took.price(), is_typical, update }
+        JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
-    pub fn give_up(self) -> Outcome {
+    pub fn give_up(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident, self.step);
         let update = Err(SqlError::refused("too many results are catching up"));
-        Outcome { slot, resident, step, rows: 0, price: Price(0.0), is_typical: false, update }
+        JobResult { slot, resident, step, rows: 0, price: Price(0.0), is_typical: false, update }
     }
 
     async fn update(self) -> SqlResult<Update> {
@@ -112,8 +112,8 @@ impl Job {
 }
 
 /// Runs jobs on the thread that polls it, each for as long as it need not wait.
-pub fn run_all(jobs: Vec<Job>) -> BoxStream<'static, Outcome> {
-    let take_turns = async |(count, outcome): (usize, Outcome)| {
+pub fn run_all(jobs: Vec<Job>) -> BoxStream<'static, JobResult> {
+    let take_turns = async |(count, outcome): (usize, JobResult)| {
         if count % TURN == TURN - 1 || outcome.update.is_err() {
             tokio::task::yield_now().await;
         }

@@ -6,8 +6,8 @@
 //! readers only follow atomic pointers, it blocks none of them.
 
 mod changes;
+mod inventory;
 mod job;
-mod ledger;
 #[cfg(test)]
 mod races;
 mod resting;
@@ -29,7 +29,7 @@ use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{CacheId, KeyHash};
 
-use self::ledger::{Held, Ledger, Slot, size_of_result};
+use self::inventory::{Held, Inventory, Slot, size_of_result};
 pub use self::resting::Resting;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
@@ -151,7 +151,7 @@ impl Inbox {
 
 pub struct Maintainer {
     views: Views,
-    ledger: Ledger,
+    inventory: Inventory,
     offers: Offers,
     announcements: broadcast::Receiver<Bytes>,
     schema: Arc<Schema>,
@@ -167,7 +167,7 @@ impl Maintainer {
     pub fn new(views: Views, offers: Offers) -> Self {
         let (host, cluster) = (&views.0.host, &views.0.cluster);
         Self {
-            ledger: Ledger::new(
+            inventory: Inventory::new(
                 views.0.residents.clone(),
                 Routes::new(8 * views.0.config.eager_results),
             ),
@@ -204,7 +204,7 @@ impl Maintainer {
                 offer = self.offers.0.recv() => offer,
                 () = tokio::time::sleep(TIDY_AFTER), if !is_tidy => {
                     self.tidy();
-                    self.ledger.shrink();
+                    self.inventory.shrink();
                     is_tidy = true;
                     continue;
                 }
@@ -267,10 +267,10 @@ impl Maintainer {
         };
         residents.set_done(step.end);
         if has_lost_changes {
-            self.ledger.forget_before(step.end);
+            self.inventory.forget_before(step.end);
         }
         let new = arrivals.results.iter().filter(|(_, arrival)| arrival.unheard.is_none());
-        for held in new.filter_map(|(slot, _)| self.ledger.results().get(*slot)) {
+        for held in new.filter_map(|(slot, _)| self.inventory.results().get(*slot)) {
             residents.insert(held.resident.clone());
         }
         let unparked = arrivals.unparked.iter().map(|resident| &resident.parking);
@@ -285,7 +285,7 @@ impl Maintainer {
     }
 
     /// Those whose results are still here. One from before `oldest` cannot be rolled forward.
-    fn late_outcomes(&mut self, oldest: Epoch) -> Vec<job::Outcome> {
+    fn late_outcomes(&mut self, oldest: Epoch) -> Vec<job::JobResult> {
         let mut late = std::mem::take(&mut self.elsewhere.late);
         late.extend(std::iter::from_fn(|| self.elsewhere.outcomes.try_recv().ok()));
         late.retain(|outcome| !outcome.resident.parking.is_evicted());
@@ -305,14 +305,14 @@ impl Maintainer {
     }
 
     fn enter(&mut self, candidate: Candidate, step: Step, arrivals: &mut Arrivals) {
-        if self.ledger.slot_of(candidate.key.hash).is_some() {
+        if self.inventory.slot_of(candidate.key.hash).is_some() {
             return;
         }
         let is_unrolled = self.views.0.host.has_bug(Bug::FillNotRolledForward);
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
         let reads = self.views.0.policy.estimate(candidate.key.hash);
         arrivals.listen_since(epoch, step, candidate.keys.iter().chain(&candidate.page.slots));
-        let slot = self.ledger.add(Candidate { epoch, ..candidate }, reads, step);
+        let slot = self.inventory.add(Candidate { epoch, ..candidate }, reads, step);
         arrivals.results.insert(slot, Arrival { exact_at: epoch, unheard: None });
     }
 
@@ -322,7 +322,7 @@ impl Maintainer {
         if schema.catalog.version != self.schema.catalog.version {
             let caches = &schema.catalog.caches;
             self.evict_where(|held| !caches.contains_key(&held.resident.cache.definition.id));
-            self.ledger.forget_before(self.views.0.residents.done());
+            self.inventory.forget_before(self.views.0.residents.done());
             self.views.forget_dropped(&schema.catalog);
         }
         self.schema = schema;
@@ -333,7 +333,7 @@ impl Maintainer {
             match self.announcements.try_recv().map(|message| postcard::from_bytes(&message)) {
                 Ok(Ok(Eviction { hashes: Some(hashes), .. })) => {
                     for hash in hashes {
-                        self.ledger.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
+                        self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
                     }
                 }
                 Ok(Ok(Eviction { cache, hashes: None })) => {
@@ -347,7 +347,7 @@ impl Maintainer {
     }
 
     fn evict(&mut self, slot: Slot) {
-        let resident = self.ledger.remove(slot);
+        let resident = self.inventory.remove(slot);
         self.views
             .0
             .policy
@@ -356,7 +356,7 @@ impl Maintainer {
     }
 
     fn evict_where(&mut self, is_doomed: impl Fn(&Held) -> bool) {
-        let doomed = self.ledger.results().iter().filter(|(_, held)| is_doomed(held));
+        let doomed = self.inventory.results().iter().filter(|(_, held)| is_doomed(held));
         let doomed: Vec<Slot> = doomed.map(|(slot, _)| slot).collect();
         doomed.into_iter().for_each(|slot| self.evict(slot));
     }
@@ -366,44 +366,45 @@ impl Maintainer {
         let views = self.views.clone();
         let (residents, policy, budget) =
             (&views.0.residents, &views.0.policy, views.0.config.budget);
-        self.ledger.forget_before(views.0.cluster.settled().min(residents.done()));
+        self.inventory.forget_before(views.0.cluster.settled().min(residents.done()));
         let mut now = residents.now();
         let is_halved = policy.age(&mut now);
         residents.set_now(now);
         if is_halved {
             let cooled = self
-                .ledger
+                .inventory
                 .results()
                 .iter()
                 .filter(|(_, held)| held.resident.reads.count.halve() < HOT / 2);
             cooled.for_each(|(_, held)| held.resident.history.latest().value.drop_reply());
-            self.ledger.results().iter().for_each(|(_, held)| _ = held.steps.halve());
+            self.inventory.results().iter().for_each(|(_, held)| _ = held.steps.halve());
         }
         let fixed = policy.fixed_size() + residents.cells.fixed_size();
-        let used = |ledger: &Ledger| fixed + ledger.bytes() + residents.reply_bytes();
+        let used = |inventory: &Inventory| fixed + inventory.bytes() + residents.reply_bytes();
         // What is left over is for the replies that readers keep before the next step.
         let limit = budget - budget / 64;
         // A post that reaches many feeds doubles them until it is settled. Letting their readers see
         // it a little early is cheaper than evicting for that moment.
-        if used(&self.ledger) > limit && self.ledger.superseded_bytes() > budget / 64 {
-            self.ledger.forget_before(residents.done());
+        if used(&self.inventory) > limit && self.inventory.superseded_bytes() > budget / 64 {
+            self.inventory.forget_before(residents.done());
         }
-        while used(&self.ledger) > limit {
+        while used(&self.inventory) > limit {
             let Some((victim, score)) = self.sample_worst() else {
-                self.ledger.forget_before(residents.done());
+                self.inventory.forget_before(residents.done());
                 break;
             };
             policy.set_bar(policy.bar() * 0.9 + score * 0.1);
             let victim = self.look_further(victim, score);
             self.evict(victim);
         }
-        if used(&self.ledger) < limit - limit / 16 {
+        if used(&self.inventory) < limit - limit / 16 {
             policy.set_bar(0.0);
         } else if let Some((_, score)) = self.sample_worst() {
             policy.set_bar(policy.bar() * 0.95 + score * 0.05);
         }
-        residents.allow_replies(budget.saturating_sub(fixed + self.ledger.bytes()).min(budget / 4));
-        self.bytes.set(used(&self.ledger) as f64);
+        residents
+            .allow_replies(budget.saturating_sub(fixed + self.inventory.bytes()).min(budget / 4));
+        self.bytes.set(used(&self.inventory) as f64);
     }
 
     /// Now and then a whole sample is of results that are well worth keeping.
@@ -419,7 +420,7 @@ impl Maintainer {
     }
 
     fn sample_worst(&mut self) -> Option<(Slot, f32)> {
-        let results = self.ledger.results();
+        let results = self.inventory.results();
         let (first, _) = results.iter().next()?;
         let (last, _) = results.iter().next_back()?;
         let mut draw = || {

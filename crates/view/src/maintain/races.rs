@@ -1,4 +1,4 @@
-//! Hits on real threads, against a ledger that parks, publishes, trims and evicts as fast as it can.
+//! Hits on real threads, against an inventory that parks, publishes, trims and evicts as fast as it can.
 //!
 //! The result has two numbers, one in its page and one in a cell. One write at each odd epoch sets
 //! both to that epoch, so every answer can be checked against its label.
@@ -14,8 +14,8 @@ use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Value, key, row};
 
 use super::changes::Backlog;
+use super::inventory::{Inventory, Slot};
 use super::job::Update;
-use super::ledger::{Ledger, Slot};
 use super::routes::Routes;
 use super::{Candidate, Resting};
 use crate::dataflow::Page;
@@ -50,7 +50,7 @@ fn cache() -> CacheHandle {
 struct Writer {
     cache: CacheHandle,
     residents: Arc<Residents>,
-    ledger: Ledger,
+    inventory: Inventory,
 }
 
 impl Writer {
@@ -80,15 +80,15 @@ impl Writer {
             saving: Saving::of_hop(0),
             flight: None,
         };
-        let slot = self.ledger.add(candidate, 0, Step { start: epoch, end: epoch });
-        self.residents.insert(self.ledger.results()[slot].resident.clone());
+        let slot = self.inventory.add(candidate, 0, Step { start: epoch, end: epoch });
+        self.residents.insert(self.inventory.results()[slot].resident.clone());
         slot
     }
 
     fn update(&mut self, slot: Slot, n: u64, end: u64) {
         let (step, page) = (Step { start: Epoch(n - 1), end: Epoch(end) }, Some(self.page(n)));
         let (state, reroutes) = (Resting::Packed(Box::default()), Vec::new());
-        self.ledger.update(slot, step, Update { state, reroutes, page, stands_alone: false });
+        self.inventory.update(slot, step, Update { state, reroutes, page, stands_alone: false });
     }
 
     /// The steps to epoch `n` and to the one after it, in the maintainer's order.
@@ -96,19 +96,19 @@ impl Writer {
         let (is_put_off, is_lost) = (!n.is_multiple_of(3), n.is_multiple_of(23));
         let step = Step { start: Epoch(n - 1), end: Epoch(n) };
         match is_put_off {
-            true => self.ledger.park(slot, step.start, Backlog::default()),
+            true => self.inventory.park(slot, step.start, Backlog::default()),
             false => self.update(slot, n, n),
         }
         let (mut key, body) = (Vec::new(), self.cache.definition.plan.body.width());
         key::write_all(&mut key, &ARGS);
-        self.ledger.set_cell(CELL, &key, step, Some(&row::encode(&self.fields(n)[body..])));
+        self.inventory.set_cell(CELL, &key, step, Some(&row::encode(&self.fields(n)[body..])));
         self.residents.set_done(step.end);
-        self.ledger.forget_before(step.end);
+        self.inventory.forget_before(step.end);
 
-        let resident = self.ledger.results()[slot].resident.clone();
+        let resident = self.inventory.results()[slot].resident.clone();
         if is_lost {
-            self.ledger.remove(slot);
-        } else if self.ledger.unpark(slot).is_some() {
+            self.inventory.remove(slot);
+        } else if self.inventory.unpark(slot).is_some() {
             self.update(slot, n, n + 1);
         }
         self.residents.set_done(Epoch(n + 1));
@@ -140,8 +140,8 @@ fn read_until(is_over: &AtomicBool, cache: &CacheHandle, residents: &Residents) 
 #[test]
 fn a_hit_that_maintenance_overtakes_is_still_exact_at_its_label() {
     let (cache, residents) = (cache(), Arc::new(Residents::new(1 << 20, Epoch(2))));
-    let ledger = Ledger::new(residents.clone(), Routes::new(0));
-    let mut writer = Writer { cache: cache.clone(), residents: residents.clone(), ledger };
+    let inventory = Inventory::new(residents.clone(), Routes::new(0));
+    let mut writer = Writer { cache: cache.clone(), residents: residents.clone(), inventory };
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let read = || scope.spawn(|| read_until(&is_over, &cache, &residents));

@@ -17,7 +17,7 @@ use tributary_epoch::Epoch;
 use tributary_schema::KeyHash;
 
 use super::changes::{Changes, Dated, size_of_changes};
-use super::ledger::Slot;
+use super::inventory::Slot;
 use crate::parking::Signal;
 
 /// A member that is further behind than a log goes is filled again.

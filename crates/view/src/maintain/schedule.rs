@@ -20,8 +20,8 @@ use tributary_value::SqlState;
 
 use super::Maintainer;
 use super::changes::{Backlog, Upqueries};
-use super::job::{Job, Outcome, Update, run_all};
-use super::ledger::Slot;
+use super::inventory::Slot;
+use super::job::{Job, JobResult, Update, run_all};
 use super::step::{Arrival, Arrivals, Work};
 use crate::history::Step;
 use crate::policy::Price;
@@ -48,11 +48,11 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 /// Jobs that run elsewhere than in the maintainer's task.
 pub struct Elsewhere {
     lanes: Arc<Semaphore>,
-    sender: mpsc::UnboundedSender<Outcome>,
+    sender: mpsc::UnboundedSender<JobResult>,
     /// Bounded, since a result has at most one job.
-    pub outcomes: mpsc::UnboundedReceiver<Outcome>,
+    pub outcomes: mpsc::UnboundedReceiver<JobResult>,
     /// Outcomes that came during a step that did not wait for them.
-    pub late: Vec<Outcome>,
+    pub late: Vec<JobResult>,
 }
 
 impl Elsewhere {
@@ -62,7 +62,7 @@ impl Elsewhere {
         Self { lanes, sender, outcomes, late: Vec::new() }
     }
 
-    fn run(&self, host: &Host, outcomes: impl StreamExt<Item = Outcome> + Send + 'static) {
+    fn run(&self, host: &Host, outcomes: impl StreamExt<Item = JobResult> + Send + 'static) {
         let sender = self.sender.clone();
         host.spawn(outcomes.for_each(move |outcome| std::future::ready(_ = sender.send(outcome))));
     }
@@ -100,7 +100,7 @@ impl Maintainer {
         let (host, now) = (self.views.0.host.clone(), self.views.0.residents.now());
         let mut plan: Vec<_> =
             work.iter().map(|(slot, it)| (*slot, self.when(*slot, it))).collect();
-        let reads = |slot: Slot| self.ledger.results()[slot].resident.reads.get(now);
+        let reads = |slot: Slot| self.inventory.results()[slot].resident.reads.get(now);
         let mut perhaps: Vec<_> = plan.iter_mut().filter(|(_, it)| *it == When::Perhaps).collect();
         perhaps.sort_by_cached_key(|(slot, _)| std::cmp::Reverse(reads(*slot)));
         let eager = self.views.0.config.eager_results * host.threads();
@@ -112,15 +112,16 @@ impl Maintainer {
             match when {
                 When::Never => self.evict(slot),
                 When::OnceWanted if host.has_bug(Bug::ParkedChangesLost) => {
-                    self.ledger.park(slot, work.start, Backlog::default());
+                    self.inventory.park(slot, work.start, Backlog::default());
                 }
-                When::OnceWanted => self.ledger.park(slot, work.start, work.backlog),
+                When::OnceWanted => self.inventory.park(slot, work.start, work.backlog),
                 When::Now | When::Perhaps | When::InBackground => {
                     let Some(mut job) = self.job(slot, work, end, upqueries, arrivals) else {
                         continue;
                     };
                     // Its crowds' changes are known only now.
-                    let own = self.ledger.results()[slot].price_of(&job.state, job.backlog.rows());
+                    let own =
+                        self.inventory.results()[slot].price_of(&job.state, job.backlog.rows());
                     job.is_awaited = when != When::InBackground && own <= self.most_awaited();
                     if job.is_awaited {
                         price.0 += own.0;
@@ -141,7 +142,7 @@ impl Maintainer {
     }
 
     fn when(&self, slot: Slot, work: &Work) -> When {
-        let held = &self.ledger.results()[slot];
+        let held = &self.inventory.results()[slot];
         let (put_off, rows) = held.put_off();
         let (put_off, rows) = (put_off + work.backlog.len(), rows + work.backlog.rows());
         let Some(state) = &held.state else {
@@ -169,15 +170,15 @@ impl Maintainer {
         upqueries: &Arc<Upqueries>,
         arrivals: &mut Arrivals,
     ) -> Option<Job> {
-        if !self.ledger.hear_crowds(slot, end) {
+        if !self.inventory.hear_crowds(slot, end) {
             self.evict(slot);
             return None;
         }
-        if let Some((start, mut backlog)) = self.ledger.unpark(slot) {
+        if let Some((start, mut backlog)) = self.inventory.unpark(slot) {
             backlog.append(work.backlog);
             work = Work { start: start.min(work.start), is_blurred: true, backlog, ..work };
         }
-        let held = &self.ledger.results()[slot];
+        let held = &self.inventory.results()[slot];
         let (resident, is_busy) = (held.resident.clone(), held.is_busy());
         if work.backlog.is_empty() {
             arrivals.unparked.push(resident);
@@ -185,7 +186,7 @@ impl Maintainer {
         }
         resident.reads.count_step(work.is_wanted.then(|| self.views.0.residents.now()));
         let Work { start, is_blurred, backlog, .. } = work;
-        let (state, step) = (self.ledger.take_state(slot)?, Step { start, end });
+        let (state, step) = (self.inventory.take_state(slot)?, Step { start, end });
         let (is_awaited, upqueries) = (true, upqueries.clone());
         Some(Job {
             slot,
@@ -202,8 +203,8 @@ impl Maintainer {
 
     /// Parks a result whose job will take it to `end`, so that later changes are kept for it.
     fn leave_behind(&mut self, slot: Slot, end: Epoch) {
-        self.ledger.park(slot, end, Backlog::default());
-        let held = &self.ledger.results()[slot];
+        self.inventory.park(slot, end, Backlog::default());
+        let held = &self.inventory.results()[slot];
         let fills = Duration::from_micros((held.price_without().0 * FILLS_WAITED) as u64);
         held.resident.parking.set_away(Some(fills.min(LONGEST_WAIT)));
     }
@@ -234,7 +235,7 @@ impl Maintainer {
             let (slot, step) = (outcome.slot, outcome.step);
             all.unparked.extend(waiting.remove(&slot));
             match self.account_for(outcome) {
-                Some(update) => _ = self.ledger.update(slot, step, update),
+                Some(update) => _ = self.inventory.update(slot, step, update),
                 None => _ = all.unparked.pop(),
             }
         }
@@ -245,7 +246,7 @@ impl Maintainer {
     }
 
     /// Takes back a result whose job ended after its step, and has it rolled forward in this one.
-    pub(super) fn take_back(&mut self, outcome: Outcome, step: Step, arrivals: &mut Arrivals) {
+    pub(super) fn take_back(&mut self, outcome: JobResult, step: Step, arrivals: &mut Arrivals) {
         let (slot, resident, own) = (outcome.slot, outcome.resident.clone(), outcome.step);
         resident.parking.set_away(None);
         let Some(mut update) = self.account_for(outcome) else { return };
@@ -255,18 +256,18 @@ impl Maintainer {
             resident.parking.hand_out((own.end, page.clone()));
         }
         // Before it joins any crowd, whose changes until now it gets as a newcomer does.
-        if !self.ledger.hear_crowds(slot, step.start) {
+        if !self.inventory.hear_crowds(slot, step.start) {
             return self.evict(slot);
         }
-        let unheard = self.ledger.update(slot, Step { start: own.start, end: step.end }, update);
+        let unheard = self.inventory.update(slot, Step { start: own.start, end: step.end }, update);
         arrivals.listen_since(own.end, step, unheard.iter().chain(&page.slots));
         arrivals.results.insert(slot, Arrival { exact_at: own.end, unheard: Some(unheard) });
     }
 
     /// Notes what a job took. If it failed, evicts its result.
-    fn account_for(&mut self, outcome: Outcome) -> Option<Update> {
-        let Outcome { slot, resident, rows, price, is_typical, update, .. } = outcome;
-        self.ledger.charge(slot, price, is_typical.then_some(rows));
+    fn account_for(&mut self, outcome: JobResult) -> Option<Update> {
+        let JobResult { slot, resident, rows, price, is_typical, update, .. } = outcome;
+        self.inventory.charge(slot, price, is_typical.then_some(rows));
         if let Err(error) = &update {
             if error.state == SqlState::INTERNAL_ERROR {
                 let cache = &resident.cache.definition.name;

@@ -22,7 +22,7 @@ use tributary_shard::KeyRange;
 
 use super::Maintainer;
 use super::changes::{Backlog, Changes, Dated, Interest, Upqueries};
-use super::ledger::{Ledger, Slot, distinct};
+use super::inventory::{Inventory, Slot, distinct};
 use super::routes::raise;
 use crate::history::Step;
 use crate::resident::Resident;
@@ -84,7 +84,7 @@ impl Work {
 }
 
 struct Wanted<'a> {
-    ledger: &'a Ledger,
+    inventory: &'a Inventory,
     arrivals: &'a Arrivals,
     start: Epoch,
     sources: &'a BTreeSet<SourceId>,
@@ -95,7 +95,7 @@ impl Interest for Wanted<'_> {
         if epoch <= self.start {
             return self.arrivals.keys.get(&hash).is_some_and(|filled| epoch > *filled);
         }
-        self.ledger.is_watched(hash) || self.ledger.routes.is_read(hash)
+        self.inventory.is_watched(hash) || self.inventory.routes.is_read(hash)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
@@ -117,9 +117,9 @@ impl Maintainer {
         catalog: &Catalog,
     ) -> bool {
         let sources =
-            if self.ledger.is_empty() { BTreeSet::new() } else { self.views.sources_in_use() };
+            if self.inventory.is_empty() { BTreeSet::new() } else { self.views.sources_in_use() };
         let wanted =
-            Wanted { ledger: &self.ledger, arrivals, start: step.start, sources: &sources };
+            Wanted { inventory: &self.inventory, arrivals, start: step.start, sources: &sources };
         let shards = self.views.0.shards.clone();
         let mut changes =
             Changes::gather(&shards, frames, &wanted, Instant::now() + PATIENCE).await;
@@ -128,9 +128,9 @@ impl Maintainer {
         }
         let mut lost = changes.lost_keys.clone();
         let readers: BTreeSet<Slot> =
-            lost.iter().flat_map(|hash| self.ledger.routes.readers(*hash)).collect();
+            lost.iter().flat_map(|hash| self.inventory.routes.readers(*hash)).collect();
         readers.into_iter().for_each(|slot| self.evict(slot));
-        let signals = self.ledger.routes.log(&changes, step.start, step.end);
+        let signals = self.inventory.routes.log(&changes, step.start, step.end);
         for source in &changes.lost_sources {
             self.evict_where(|held| held.uses(*source));
         }
@@ -143,11 +143,11 @@ impl Maintainer {
             futures::join!(cells, self.schedule(work, step.end, &upqueries, arrivals));
         for (hash, update) in cells {
             match update {
-                Some((key, row)) => self.ledger.set_cell(hash, &key, step, row.as_deref()),
+                Some((key, row)) => self.inventory.set_cell(hash, &key, step, row.as_deref()),
                 None => _ = lost.insert(hash),
             }
         }
-        if lost.iter().any(|hash| self.ledger.is_watched(*hash)) {
+        if lost.iter().any(|hash| self.inventory.is_watched(*hash)) {
             self.evict_where(|held| held.shows_any(|hash| lost.contains(hash)));
         }
         raise(signals);
@@ -158,7 +158,7 @@ impl Maintainer {
     fn work_for(&self, step: Step, changes: &Changes, arrivals: &Arrivals) -> BTreeMap<Slot, Work> {
         let mut work = BTreeMap::<Slot, Work>::new();
         for (slot, Arrival { exact_at, unheard }) in &arrivals.results {
-            let Some(held) = self.ledger.results().get(*slot) else { continue };
+            let Some(held) = self.inventory.results().get(*slot) else { continue };
             let work = work.entry(*slot).or_insert(Work::new(*exact_at));
             let all = distinct(held.keys()).take_while(|_| unheard.is_none());
             let keys = all.chain(unheard.iter().flatten().copied());
@@ -168,7 +168,7 @@ impl Maintainer {
             }
         }
         for hash in changes.by_hash.keys() {
-            for slot in self.ledger.routes.readers(*hash) {
+            for slot in self.inventory.routes.readers(*hash) {
                 let exact_at = arrivals.results.get(&slot).map_or(step.start, |it| it.exact_at);
                 for dated in changes.since(*hash, exact_at.max(step.start)) {
                     work.entry(slot)
@@ -177,7 +177,7 @@ impl Maintainer {
                 }
             }
         }
-        for slot in arrivals.wanted.iter().filter_map(|hash| self.ledger.slot_of(*hash)) {
+        for slot in arrivals.wanted.iter().filter_map(|hash| self.inventory.slot_of(*hash)) {
             work.entry(slot).or_insert_with(|| Work::new(step.start)).is_wanted = true;
         }
         work
@@ -196,7 +196,8 @@ impl Maintainer {
         let guard = cells.guard();
         let mut updates = Vec::new();
         let mut unknown: BTreeMap<SourceId, Vec<(KeyHash, Bytes)>> = BTreeMap::new();
-        for (hash, all) in changes.by_hash.iter().filter(|(hash, _)| self.ledger.is_watched(**hash))
+        for (hash, all) in
+            changes.by_hash.iter().filter(|(hash, _)| self.inventory.is_watched(**hash))
         {
             let (source, key) = (all[0].1.source, &all[0].1.key);
             let cell = cells.get(*hash, &guard);

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
 use tributary_schema::{Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lane, Shards, Work, Worth};
+use tributary_shard::{KeyRange, ReadClass, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
@@ -56,7 +56,7 @@ impl Upqueries<'_> {
         let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
-            let found = self.shards.lookup(source, self.epoch, part, Lane::Fill).await?;
+            let found = self.shards.lookup(source, self.epoch, part, ReadClass::Fill).await?;
             let read = count_read(&found)?;
             if windows.is_empty() {
                 windows = found
@@ -132,10 +132,10 @@ impl Views {
                 return self.read_once(request, fresh.max(self.0.cluster.settled()), out).await;
             }
             let filled = match self.0.fills.join(key) {
-                Role::Follower(follower) => {
+                Role::Passenger(passenger) => {
                     // A result that is only waiting to be let in is as good as resident.
-                    was_resident &= follower.is_answered();
-                    follower.wait(|(filled, _)| *filled >= fresh).await
+                    was_resident &= passenger.is_answered();
+                    passenger.wait(|(filled, _)| *filled >= fresh).await
                 }
                 Role::Leader(flight) => {
                     was_resident = false;

@@ -116,8 +116,8 @@ impl Views {
         for _ in 0..if reads >= POPULAR { 2 } else { 0 } {
             let owner = self.other_owner(request, key)?;
             match self.0.forwarding.flights.join(key) {
-                Role::Follower(follower) => {
-                    if let Some((_, reply)) = follower.wait(suits).await {
+                Role::Passenger(passenger) => {
+                    if let Some((_, reply)) = passenger.wait(suits).await {
                         return Some(Ok(reply));
                     }
                 }

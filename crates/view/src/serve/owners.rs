@@ -17,7 +17,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use tokio::time::Instant;
 use tributary_epoch::{Amendment, Membership, NodeId, NodeState};
-use tributary_schema::{Cache, Operator, Placement, Plan, Scan};
+use tributary_schema::{Cache, Operator, Plan, Scan, SourceKind};
 use tributary_value::{Expr, Value, key};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -65,7 +65,7 @@ pub fn start_of(cache: &Cache) -> Option<usize> {
     let param = params.next().filter(|_| params.next().is_none())?;
     let scan = first_scan(body).or(decorations.first())?;
     let is_keyed = *list == Some(param) || scan.key.first() == Some(&Expr::Param(param));
-    (is_keyed && scan.source.definition.placement != Placement::Scattered).then_some(param)
+    (is_keyed && scan.source.definition.kind != SourceKind::Scattered).then_some(param)
 }
 
 fn first_scan(operator: &Operator) -> Option<&Scan> {

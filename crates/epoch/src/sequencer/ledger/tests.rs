@@ -15,7 +15,7 @@ const TRANSACTIONS: usize = 6;
 const SOURCE: SourceId = SourceId(1);
 
 #[derive(Clone, Debug)]
-enum Step {
+enum Move {
     Write {
         shard: usize,
     },
@@ -42,17 +42,17 @@ enum Step {
     },
 }
 
-fn step() -> impl Strategy<Value = Step> {
+fn step() -> impl Strategy<Value = Move> {
     let (shard, transaction) = (0..SHARDS, 0..TRANSACTIONS);
     let offset = prop_oneof![6 => Just(0), 1 => -2..3_i64];
     prop_oneof![
-        3 => shard.clone().prop_map(|shard| Step::Write { shard }),
+        3 => shard.clone().prop_map(|shard| Move::Write { shard }),
         6 => (shard.clone(), transaction.clone(), prop::bool::weighted(0.9))
-            .prop_map(|(shard, transaction, prepare)| Step::Vote { shard, transaction, prepare }),
-        3 => shard.clone().prop_map(|shard| Step::Resolve { shard }),
-        8 => (shard, offset, 1..9_u64).prop_map(|(shard, offset, length)| Step::Report { shard, offset, length }),
-        1 => transaction.prop_map(|transaction| Step::Abort { transaction }),
-        5 => (-300..900_i64).prop_map(|millis| Step::Commit { millis }),
+            .prop_map(|(shard, transaction, prepare)| Move::Vote { shard, transaction, prepare }),
+        3 => shard.clone().prop_map(|shard| Move::Resolve { shard }),
+        8 => (shard, offset, 1..9_u64).prop_map(|(shard, offset, length)| Move::Report { shard, offset, length }),
+        1 => transaction.prop_map(|transaction| Move::Abort { transaction }),
+        5 => (-300..900_i64).prop_map(|millis| Move::Commit { millis }),
     ]
 }
 
@@ -108,10 +108,10 @@ impl Model {
         model
     }
 
-    fn run(&mut self, step: Step) {
+    fn run(&mut self, step: Move) {
         match step {
-            Step::Write { shard } => self.logs[shard].push(Entry::Write),
-            Step::Vote { shard, transaction: id, prepare } => {
+            Move::Write { shard } => self.logs[shard].push(Entry::Write),
+            Move::Vote { shard, transaction: id, prepare } => {
                 let id = TransactionId(id as u128);
                 let votes = [Entry::Refusal(id), Entry::Prepare(id)];
                 let voted = votes.iter().any(|vote| self.logs[shard].contains(vote));
@@ -119,18 +119,18 @@ impl Model {
                     self.logs[shard].push(votes[usize::from(prepare)]);
                 }
             }
-            Step::Resolve { shard } => {
+            Move::Resolve { shard } => {
                 for unresolved in &self.ledger.state.shards[&shard_id(shard)].unresolved {
                     if !self.logs[shard].contains(&Entry::Outcome(unresolved.transaction)) {
                         self.logs[shard].push(Entry::Outcome(unresolved.transaction));
                     }
                 }
             }
-            Step::Report { shard, offset, length } => self.report(shard, offset, length),
-            Step::Abort { transaction: id } => {
+            Move::Report { shard, offset, length } => self.report(shard, offset, length),
+            Move::Abort { transaction: id } => {
                 self.next.aborts.push(transaction(TransactionId(id as u128)))
             }
-            Step::Commit { millis } => _ = self.commit(millis),
+            Move::Commit { millis } => _ = self.commit(millis),
         }
     }
 

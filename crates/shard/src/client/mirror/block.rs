@@ -232,14 +232,14 @@ pub fn apply(
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
-    use tributary_schema::{Input, Placement, TableId};
+    use tributary_schema::{Input, SourceKind, TableId};
 
     use super::*;
 
     fn definition() -> Definition {
         let (attachments, filter, key, order, columns, tally) = Default::default();
-        let (base, placement) = (Input::Table { table: TableId(1), width: 1 }, Placement::Index);
-        Definition { base, attachments, filter, key, order, columns, tally, placement }
+        let (base, kind) = (Input::Table { table: TableId(1), width: 1 }, SourceKind::Index);
+        Definition { base, attachments, filter, key, order, columns, tally, kind }
     }
 
     fn random_change(rng: &mut SmallRng, model: &Window, longest: usize) -> Change {

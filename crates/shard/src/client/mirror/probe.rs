@@ -16,7 +16,7 @@ use tributary_value::key;
 use super::Mirror;
 use super::copy::{Edits, Unanswered};
 use crate::client::Client;
-use crate::{KeyRange, Lane, Shards};
+use crate::{KeyRange, ReadClass, Shards};
 
 /// A mirror that is further from the epoch than this would cost more to roll than it saves.
 const MOST_ROLLED: u64 = 256;
@@ -26,7 +26,7 @@ struct Probe {
     source: SourceId,
     epoch: Epoch,
     ranges: Vec<KeyRange>,
-    lane: Lane,
+    class: ReadClass,
 }
 
 impl host::Message for Probe {
@@ -55,10 +55,10 @@ impl Client {
         mirror: &Mirror,
         epoch: Epoch,
         ranges: &[KeyRange],
-        lane: Lane,
+        class: ReadClass,
     ) -> Probed {
         let mut windows: Vec<_> = ranges.iter().map(|_| Window::default()).collect();
-        let (label, open) = self.read_copy(mirror, epoch, ranges, &mut windows, lane);
+        let (label, open) = self.read_copy(mirror, epoch, ranges, &mut windows, class);
         let answered = (0..ranges.len()).filter(|slot| open.binary_search(slot).is_err());
         let elsewhen =
             if label == epoch { Vec::new() } else { answered.map(|it| (it, label)).collect() };
@@ -72,7 +72,7 @@ impl Client {
         epoch: Epoch,
         ranges: &[KeyRange],
         windows: &mut [Window],
-        lane: Lane,
+        class: ReadClass,
     ) -> (Epoch, SmallVec<[usize; 8]>) {
         let hashes: SmallVec<[u32; 64]> = ranges.iter().map(hash_of).collect();
         let copy = mirror.copy.read();
@@ -91,7 +91,7 @@ impl Client {
         }
         let answered = ranges.len() - slots.len();
         self.mirrors.meters.lookups.add(answered as u64);
-        self.service.count_lookups(lane, answered);
+        self.service.count_lookups(class, answered);
         (label, slots)
     }
 
@@ -101,7 +101,7 @@ impl Client {
         (source, mirror): (SourceId, &Mirror),
         epoch: Epoch,
         ranges: &[KeyRange],
-        lane: Lane,
+        class: ReadClass,
         probed: &mut Probed,
     ) {
         let mut slices = BTreeMap::<usize, Vec<usize>>::new();
@@ -112,7 +112,7 @@ impl Client {
             let holder = self.holder(mirror, *slice, slots.iter().map(|slot| &ranges[*slot]))?;
             let ranges = slots.iter().map(|slot| ranges[*slot].clone()).collect();
             let reply =
-                self.call_promptly(&holder, Probe { source, epoch, ranges, lane }).await??;
+                self.call_promptly(&holder, Probe { source, epoch, ranges, class }).await??;
             (reply.1.len() == slots.len()).then_some(reply)
         };
         let mut asking = Vec::with_capacity(slices.len());
@@ -166,10 +166,11 @@ impl Shards {
     pub(super) fn answer_probes(&self) {
         let shards = self.clone();
         self.0.host.on_request(move |_, probe: Probe, responder: Responder<Probe>| {
-            let Probe { source, epoch, ranges, lane } = probe;
+            let Probe { source, epoch, ranges, class } = probe;
             responder.reply(shards.0.mirrors.of(source).map(|mirror| {
                 let mut windows = vec![Window::default(); ranges.len()];
-                let (label, open) = shards.0.read_copy(&mirror, epoch, &ranges, &mut windows, lane);
+                let (label, open) =
+                    shards.0.read_copy(&mirror, epoch, &ranges, &mut windows, class);
                 (label, windows, open.to_vec())
             }));
         });

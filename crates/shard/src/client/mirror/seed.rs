@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
 use tributary_host::{self as host, Address, Responder};
-use tributary_schema::{Placement, Source, SourceId};
+use tributary_schema::{Source, SourceId, SourceKind};
 use tributary_value::key;
 
 use super::block::{Block, Builder};
@@ -24,7 +24,7 @@ use super::copy::{Copy, Edits};
 use super::plan::Layout;
 use crate::client::Client;
 use crate::messages::{Answer, Question};
-use crate::{Extract, Lane, Shards};
+use crate::{Extract, ReadClass, Shards};
 
 /// About what a seed takes of a thread.
 const REST: Duration = Duration::from_millis(1);
@@ -159,8 +159,8 @@ impl Client {
             let shard = membership.shard(membership.shard_of(*hashes.start()))?;
             (shard.id, *hashes.start()..=*hashes.end().min(shard.hashes.end()))
         };
-        let moment = match source.definition.placement {
-            Placement::Index => None,
+        let moment = match source.definition.kind {
+            SourceKind::Index => None,
             _ => Some(self.moment(shard, epoch).ok()?),
         };
         // The feeder must still have the frames from an index's label on.
@@ -168,7 +168,7 @@ impl Client {
         let floor = floor.max(self.cluster.oldest());
         let question =
             Question::Extract { source: source.id, moment, floor, hashes: hashes.clone() };
-        match self.fetch([(shard, question)], Lane::Uncached).await.ok()?.pop()? {
+        match self.fetch([(shard, question)], ReadClass::Uncached).await.ok()?.pop()? {
             Answer::Extract(label, it) if hashes.contains(&it.through) => Some((label, it)),
             _ => None,
         }

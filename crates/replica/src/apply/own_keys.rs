@@ -37,9 +37,9 @@ pub struct Manifest {
 
 /// The keys that belong to a replica, rather than to its machine.
 #[derive(Clone, Copy)]
-pub struct Ledger(pub GroupId);
+pub struct OwnKeys(pub GroupId);
 
-impl Ledger {
+impl OwnKeys {
     /// The groups of which the store holds a state.
     pub fn groups(store: &dyn Store) -> Result<Vec<GroupId>> {
         let all = GroupId(u32::MAX).range();
@@ -54,7 +54,7 @@ impl Ledger {
             })?;
             let Some((group, has_record)) = found else { return Ok(groups) };
             groups.extend(has_record.then_some(group));
-            start = tributary_store::successor(&Ledger(group).key(&[]));
+            start = tributary_store::successor(&OwnKeys(group).key(&[]));
         }
     }
 

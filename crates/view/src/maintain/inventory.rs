@@ -39,7 +39,7 @@ const BUSY: u8 = 8;
 
 pub type Slot = usize;
 
-pub struct Ledger {
+pub struct Inventory {
     residents: Arc<Residents>,
     results: Slab<Held>,
     by_hash: FxHashMap<u64, Slot>,
@@ -152,7 +152,7 @@ pub fn size_of_result(state: &Resting, keys: usize, page: &Page) -> usize {
     least_size(page) + state.size() + keys * ROUTE_SIZE
 }
 
-impl Ledger {
+impl Inventory {
     pub fn new(residents: Arc<Residents>, routes: Routes) -> Self {
         let (results, by_hash, watched, superseding) = Default::default();
         Self {

@@ -107,7 +107,7 @@ pub fn is_read(series: Series) -> bool {
 }
 
 #[derive(Default)]
-pub struct Meter {
+pub struct Rates {
     read_at: Option<Instant>,
     counts: BTreeMap<Series, f64>,
     /// How many intervals it has measured since it started afresh.
@@ -116,7 +116,7 @@ pub struct Meter {
     hot_keys: BTreeMap<(CacheId, String), f64>,
 }
 
-impl Meter {
+impl Rates {
     fn advance(&mut self, parts: &Parts) {
         let interval = self.read_at.map_or(Duration::MAX, |at| at.elapsed());
         if interval < SHORTEST_INTERVAL {
