@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use tributary_epoch::{Advance, Notice, Span};
 use tributary_schema::{KeyHash, SourceId};
 
-use super::{ReadClass, ReadError, Shards};
+use super::{Fetcher, ReadClass, ReadError};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, Selection};
 
@@ -46,46 +46,40 @@ impl Answer {
     }
 }
 
-impl Shards {
-    /// What `advance` changed of the keys with the `wanted` hashes.
-    ///
-    /// Inline notices answer for themselves. All other keys that it may have changed are pulled
-    /// with one request.
-    pub async fn advance_changes(
-        &self,
-        advance: &Advance,
-        wanted: &[(SourceId, KeyHash)],
-    ) -> Result<Vec<KeyChanges>, ReadError> {
-        let name = |notice: &Notice| (notice.source(), notice.hash());
-        let bare = advance.notices.iter().filter(|notice| !notice.is_inline());
-        let bare: FxHashSet<_> = bare.map(name).collect();
-        let (mut hashes, mut inline): (Vec<_>, Vec<_>) =
-            wanted.iter().partition(|(source, hash)| {
-                bare.contains(&(*source, Some(*hash))) || bare.contains(&(*source, None))
-            });
-        inline.sort_unstable();
-        let is_riding = |notice: &Notice| {
-            notice.hash().is_some_and(|hash| inline.binary_search(&(notice.source(), hash)).is_ok())
-        };
-        let mut changes = advance.notices.riders(is_riding).unwrap_or_else(|| {
-            hashes.extend(&inline);
-            Vec::new()
-        });
-        if !hashes.is_empty() {
-            let selection = Selection::Named { hashes, sources: Vec::new() };
-            changes.extend(self.changes(&advance.span, selection).await?);
-        }
-        Ok(changes)
+/// See [`Shards::advance_changes`](super::Shards::advance_changes).
+pub(super) async fn of_advance(
+    fetcher: &Fetcher,
+    advance: &Advance,
+    wanted: &[(SourceId, KeyHash)],
+) -> Result<Vec<KeyChanges>, ReadError> {
+    let name = |notice: &Notice| (notice.source(), notice.hash());
+    let bare = advance.notices.iter().filter(|notice| !notice.is_inline());
+    let bare: FxHashSet<_> = bare.map(name).collect();
+    let (mut hashes, mut inline): (Vec<_>, Vec<_>) = wanted.iter().partition(|(source, hash)| {
+        bare.contains(&(*source, Some(*hash))) || bare.contains(&(*source, None))
+    });
+    inline.sort_unstable();
+    let is_riding = |notice: &Notice| {
+        notice.hash().is_some_and(|hash| inline.binary_search(&(notice.source(), hash)).is_ok())
+    };
+    let mut changes = advance.notices.riders(is_riding).unwrap_or_else(|| {
+        hashes.extend(&inline);
+        Vec::new()
+    });
+    if !hashes.is_empty() {
+        let selection = Selection::Named { hashes, sources: Vec::new() };
+        changes.extend(pull(fetcher, &advance.span, selection).await?);
     }
+    Ok(changes)
+}
 
-    /// Pulls what `span` changed of `selection`, without looking at notices.
-    pub async fn changes(
-        &self,
-        span: &Span,
-        selection: Selection,
-    ) -> Result<Vec<KeyChanges>, ReadError> {
-        let question = Question::Changes { span: span.clone(), selection };
-        let mut answers = self.0.fetch([(span.shard, question)], ReadClass::Maintenance).await?;
-        answers.remove(0).into_changes()
-    }
+/// Pulls what `span` changed of `selection`, without looking at notices.
+pub(crate) async fn pull(
+    fetcher: &Fetcher,
+    span: &Span,
+    selection: Selection,
+) -> Result<Vec<KeyChanges>, ReadError> {
+    let question = Question::Changes { span: span.clone(), selection };
+    let mut answers = fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?;
+    answers.remove(0).into_changes()
 }

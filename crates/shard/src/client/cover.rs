@@ -11,10 +11,8 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use rustc_hash::FxHashMap;
-use tributary_epoch::{Membership, NodeId, NodeState, ShardId};
+use tributary_epoch::{Cluster, Membership, NodeId, NodeState, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::Client;
 
 #[derive(Default)]
 pub(super) struct Covers(ArcSwapOption<Cover>);
@@ -70,13 +68,14 @@ impl Cover {
     }
 }
 
-impl Client {
-    pub(super) fn cover(&self) -> Arc<Cover> {
-        let membership = self.cluster.membership();
-        let known = self.covers.0.load_full().filter(|it| Arc::ptr_eq(&it.membership, &membership));
+impl Covers {
+    /// For the membership as it is now.
+    pub fn current(&self, cluster: &Cluster) -> Arc<Cover> {
+        let membership = cluster.membership();
+        let known = self.0.load_full().filter(|it| Arc::ptr_eq(&it.membership, &membership));
         known.unwrap_or_else(|| {
-            let cover = Arc::new(Cover::new(membership.clone(), self.cluster.node_id()));
-            self.covers.0.store(Some(cover.clone()));
+            let cover = Arc::new(Cover::new(membership.clone(), cluster.node_id()));
+            self.0.store(Some(cover.clone()));
             cover
         })
     }

@@ -6,43 +6,43 @@ use std::time::Duration;
 use tributary_epoch::{Epoch, Position, ShardId};
 use tributary_schema::Catalog;
 
-use super::{Client, ReadClass, Shards};
+use super::{Fetcher, ReadClass};
 use crate::messages::{Answer, Question};
 
 const RETRY: Duration = Duration::from_millis(100);
 
-impl Shards {
-    /// An epoch that shows every write that any shard took before it had `catalog`. This waits for
-    /// as long as a shard is out of reach, so the caller bounds it.
-    pub async fn fence(&self, catalog: &Catalog) -> Epoch {
-        let cluster = &self.0.cluster;
-        let mut passed = BTreeSet::new();
-        let pass = |shard| async move {
-            let (installed, _) = self.0.pass(shard, catalog.version, Position(0)).await;
-            let (_, visible) = self.0.pass(shard, catalog.version, installed).await;
-            cluster.wait_covered(shard, visible).await;
-        };
-        // A shard may have split before it had the catalog. The cut then has its child by now.
-        loop {
-            let shards = cluster.membership().shards().map(|info| info.id).collect::<Vec<_>>();
-            let shards: Vec<_> = shards.into_iter().filter(|shard| passed.insert(*shard)).collect();
-            if shards.is_empty() {
-                return cluster.newest();
-            }
-            futures::future::join_all(shards.into_iter().map(pass)).await;
+/// See [`Shards::fence`](super::Shards::fence).
+pub(super) async fn fence(fetcher: &Fetcher, catalog: &Catalog) -> Epoch {
+    let cluster = &fetcher.cluster;
+    let mut passed = BTreeSet::new();
+    let clear = |shard| async move {
+        let (installed, _) = pass(fetcher, shard, catalog.version, Position(0)).await;
+        let (_, visible) = pass(fetcher, shard, catalog.version, installed).await;
+        cluster.wait_covered(shard, visible).await;
+    };
+    // A shard may have split before it had the catalog. The cut then has its child by now.
+    loop {
+        let shards = cluster.membership().shards().map(|info| info.id).collect::<Vec<_>>();
+        let shards: Vec<_> = shards.into_iter().filter(|shard| passed.insert(*shard)).collect();
+        if shards.is_empty() {
+            return cluster.newest();
         }
+        futures::future::join_all(shards.into_iter().map(clear)).await;
     }
 }
 
-impl Client {
-    async fn pass(&self, shard: ShardId, catalog: u64, through: Position) -> (Position, Position) {
-        loop {
-            let question = Question::Fence { catalog, through };
-            let answers = self.fetch([(shard, question)], ReadClass::Maintenance).await;
-            if let Ok([Answer::Fence { applied, visible }]) = answers.as_deref() {
-                return (*applied, *visible);
-            }
-            tokio::time::sleep(RETRY).await;
+async fn pass(
+    fetcher: &Fetcher,
+    shard: ShardId,
+    catalog: u64,
+    through: Position,
+) -> (Position, Position) {
+    loop {
+        let question = Question::Fence { catalog, through };
+        let answers = fetcher.fetch([(shard, question)], ReadClass::Maintenance).await;
+        if let Ok([Answer::Fence { applied, visible }]) = answers.as_deref() {
+            return (*applied, *visible);
         }
+        tokio::time::sleep(RETRY).await;
     }
 }

@@ -13,13 +13,14 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until};
-use tributary_epoch::{NodeId, NodeState, ShardId};
-use tributary_host::CallError;
+use tributary_epoch::{Cluster, NodeId, NodeState, ShardId};
+use tributary_host::{CallError, Counter, Host};
 
-use super::cover::Cover;
-use super::{Client, ReadClass, ReadError};
+use super::cover::{Cover, Covers};
+use super::{Health, ReadClass, ReadError};
 use crate::ReadFailure;
 use crate::messages::{Answer, Question, Read, Unanswered};
+use crate::service::Service;
 
 /// The first pause after every replica has been asked in vain. It doubles.
 const PAUSE: Duration = Duration::from_millis(4);
@@ -62,7 +63,28 @@ struct Inquiry {
 
 type Reply = (NodeId, Vec<usize>, Result<Vec<Result<Answer, Unanswered>>, CallError>);
 
-impl Client {
+/// Gets answers from replicas, wherever they are. It knows nothing of what the answers mean.
+pub(crate) struct Fetcher {
+    pub host: Host,
+    pub cluster: Cluster,
+    /// This node's own replicas.
+    pub service: Arc<Service>,
+    pub health: Arc<Health>,
+    covers: Covers,
+    hedges: Counter,
+}
+
+impl Fetcher {
+    pub fn new(host: Host, cluster: Cluster, service: Arc<Service>, health: Arc<Health>) -> Self {
+        let help = "Reads repeated at a second replica because the first was slow.";
+        let hedges = host.metrics().counter("tributary_hedges_total", help);
+        Self { host, cluster, service, health, covers: Covers::default(), hedges }
+    }
+
+    pub(super) fn cover(&self) -> Arc<Cover> {
+        self.covers.current(&self.cluster)
+    }
+
     /// One answer for each question. Ready at once if local replicas can give them all.
     pub(super) async fn fetch(
         &self,
@@ -71,7 +93,7 @@ impl Client {
     ) -> Result<Vec<Answer>, ReadError> {
         let (mut answers, open) = self.ask_locally(questions, class)?;
         if !open.is_empty() {
-            Box::pin(Search { client: self, class, open }.run(&mut answers)).await?;
+            Box::pin(Search { fetcher: self, class, open }.run(&mut answers)).await?;
         }
         Ok(answers.into_iter().map(|answer| answer.expect("every slot was filled")).collect())
     }
@@ -95,6 +117,24 @@ impl Client {
             }
         }
         Ok((answers, open))
+    }
+
+    /// The most promising replica that has not been asked. This node comes first, where a replica
+    /// that is only just behind is waited for. Then comes the cover's choice, and among the others an
+    /// order of this node's own spreads the load.
+    fn best_replica(&self, cover: &Cover, inquiry: &Inquiry) -> Option<NodeId> {
+        let (me, membership) = (self.cluster.node_id(), &cover.membership);
+        let replicas = &membership.shard(inquiry.shard)?.replication.replicas;
+        let candidates = replicas.iter().copied().filter(|node| !inquiry.asked.contains(node));
+        candidates.min_by_key(|&node| {
+            let member = membership.node(node);
+            let state = member.map(|member| member.state);
+            let order = (node.0 ^ me.0).wrapping_mul(0x9e37_79b9);
+            let suspect = membership.is_slow(node)
+                || member.is_some_and(|member| self.health.is_suspect(&member.address));
+            let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
+            (health, node != me, !cover.prefers(inquiry.shard, node), order)
+        })
     }
 }
 
@@ -128,7 +168,7 @@ impl Inquiry {
 }
 
 struct Search<'a> {
-    client: &'a Client,
+    fetcher: &'a Fetcher,
     class: ReadClass,
     open: Vec<Inquiry>,
 }
@@ -136,7 +176,7 @@ struct Search<'a> {
 impl Search<'_> {
     async fn run(mut self, answers: &mut [Option<Answer>]) -> Result<(), ReadError> {
         let bulky = self.open.iter().any(|inquiry| inquiry.question.is_bulky());
-        let patience = if bulky { BULKY } else { Patience::brief(self.client.health.patience()) };
+        let patience = if bulky { BULKY } else { Patience::brief(self.fetcher.health.patience()) };
         let deadline = Instant::now() + patience.total;
         let mut calls = FuturesUnordered::new();
         loop {
@@ -149,7 +189,7 @@ impl Search<'_> {
                 biased;
                 Some((sent, reply)) = calls.next() => {
                     if !bulky && reply.2.is_ok() {
-                        self.client.health.answered(sent.elapsed());
+                        self.fetcher.health.answered(sent.elapsed());
                     }
                     self.hear(reply, answers)?;
                 }
@@ -170,8 +210,8 @@ impl Search<'_> {
 
     /// Picks a node for each inquiry that is due.
     fn assign(&mut self, patience: Patience) -> Result<Vec<(NodeId, Vec<usize>)>, ReadError> {
-        let (client, now) = (self.client, Instant::now());
-        let cover = client.cover();
+        let (fetcher, now) = (self.fetcher, Instant::now());
+        let cover = fetcher.cover();
         let membership = &cover.membership;
         let mut messages: Vec<(NodeId, Vec<usize>)> = Vec::new();
         for (index, inquiry) in self.open.iter_mut().enumerate() {
@@ -180,7 +220,7 @@ impl Search<'_> {
             }
             // What is left of a shard without a majority is asked once, since it cannot catch up.
             let is_lost = !membership.is_available(inquiry.shard);
-            let node = client.best_replica(&cover, inquiry);
+            let node = fetcher.best_replica(&cover, inquiry);
             // Once the others have said why they cannot answer, one that is down is not worth a wait.
             let may_be_down = !is_lost && inquiry.verdict.is_none();
             let Some(node) = node.filter(|node| may_be_down || membership.is_live(*node)) else {
@@ -195,7 +235,7 @@ impl Search<'_> {
                 inquiry.pause = MAX_PAUSE.min(2 * inquiry.pause);
                 continue;
             };
-            client.hedges.add(u64::from(!inquiry.working.is_empty()));
+            fetcher.hedges.add(u64::from(!inquiry.working.is_empty()));
             inquiry.asked.push(node);
             inquiry.working.push(node);
             inquiry.due = now + patience.hedge * inquiry.working.len().pow(2) as u32;
@@ -215,9 +255,9 @@ impl Search<'_> {
     ) -> impl Future<Output = Reply> + use<> {
         let question = |&index: &usize| (self.open[index].shard, self.open[index].question.clone());
         let read = Read { class: self.class, questions: inquiries.iter().map(question).collect() };
-        let membership = self.client.cluster.membership();
+        let membership = self.fetcher.cluster.membership();
         let call =
-            membership.address(node).map(|to| self.client.host.call(to, read, patience.call));
+            membership.address(node).map(|to| self.fetcher.host.call(to, read, patience.call));
         async move {
             match call {
                 Some(call) => (node, inquiries, call.await),
@@ -228,7 +268,7 @@ impl Search<'_> {
 
     fn hear(&mut self, reply: Reply, answers: &mut [Option<Answer>]) -> Result<(), ReadError> {
         let (node, inquiries, results) = reply;
-        let (health, membership) = (&self.client.health, self.client.cluster.membership());
+        let (health, membership) = (&self.fetcher.health, self.fetcher.cluster.membership());
         if let (Err(_), Some(address)) = (&results, membership.address(node)) {
             health.failed(address);
         }
@@ -255,25 +295,5 @@ impl Search<'_> {
             }
         }
         Ok(())
-    }
-}
-
-impl Client {
-    /// The most promising replica that has not been asked. This node comes first, where a replica
-    /// that is only just behind is waited for. Then comes the cover's choice, and among the others an
-    /// order of this node's own spreads the load.
-    fn best_replica(&self, cover: &Cover, inquiry: &Inquiry) -> Option<NodeId> {
-        let (me, membership) = (self.cluster.node_id(), &cover.membership);
-        let replicas = &membership.shard(inquiry.shard)?.replication.replicas;
-        let candidates = replicas.iter().copied().filter(|node| !inquiry.asked.contains(node));
-        candidates.min_by_key(|&node| {
-            let member = membership.node(node);
-            let state = member.map(|member| member.state);
-            let order = (node.0 ^ me.0).wrapping_mul(0x9e37_79b9);
-            let suspect = membership.is_slow(node)
-                || member.is_some_and(|member| self.health.is_suspect(&member.address));
-            let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
-            (health, node != me, !cover.prefers(inquiry.shard, node), order)
-        })
     }
 }

@@ -8,6 +8,7 @@
 //! Invariant: an answer is exact at its label, like an index's, and the caller rolls it to its own
 //! epoch. A gatherer that fails costs time and nothing else: the caller asks the shards itself.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,9 @@ use tributary_host::flights::{Flights, Role};
 use tributary_host::{self as host, Responder};
 use tributary_schema::{SourceId, Window};
 
-use super::{Client, ReadClass, Shards};
+use super::epochs::reach;
+use super::lookup::Lookups;
+use super::{Fetcher, ReadClass};
 use crate::KeyRange;
 
 /// Up to this many nodes, the extra hop costs more than it saves.
@@ -50,41 +53,46 @@ type Gathered = (Epoch, Window);
 
 /// The latest lookups that this node made for others, finished or not. Callers share one if their
 /// epochs lie in the same stretch of [`MOST_ROLLED`].
-pub(super) type Gatherings = Flights<(SourceId, KeyRange, u64), Gathered>;
+type Gatherings = Flights<(SourceId, KeyRange, u64), Gathered>;
 
-impl Client {
-    /// `None` if this node should ask the shards itself.
-    pub(super) async fn ask_gatherer(
-        &self,
-        source: SourceId,
-        epoch: Epoch,
-        range: &KeyRange,
-        class: ReadClass,
-    ) -> Option<Gathered> {
-        let (gatherer, patience) = {
-            let membership = self.cluster.membership();
-            let is_worth = membership.live_nodes().len() > FEW_NODES && range.limit <= MOST_ENTRIES;
-            let gatherer = is_worth.then(|| membership.owner(source.0.into()))??;
-            let gatherer = membership.address(gatherer).filter(|it| !self.health.is_suspect(it))?;
-            (gatherer.clone(), PATIENCE + PATIENCE_PER_SHARD * membership.shards().len() as u32)
-        };
-        let gather = Gather { source, epoch, range: range.clone(), class };
-        let gathered = self.host.call(&gatherer, gather, patience).await;
-        gathered.inspect_err(|_| self.health.failed(&gatherer)).ok()?
-    }
+/// `None` if this node should ask the shards itself.
+pub(super) async fn ask_gatherer(
+    Fetcher { host, cluster, health, .. }: &Fetcher,
+    source: SourceId,
+    epoch: Epoch,
+    range: &KeyRange,
+    class: ReadClass,
+) -> Option<Gathered> {
+    let (gatherer, patience) = {
+        let membership = cluster.membership();
+        let is_worth = membership.live_nodes().len() > FEW_NODES && range.limit <= MOST_ENTRIES;
+        let gatherer = is_worth.then(|| membership.owner(source.0.into()))??;
+        let gatherer = membership.address(gatherer).filter(|it| !health.is_suspect(it))?;
+        (gatherer.clone(), PATIENCE + PATIENCE_PER_SHARD * membership.shards().len() as u32)
+    };
+    let gather = Gather { source, epoch, range: range.clone(), class };
+    let gathered = host.call(&gatherer, gather, patience).await;
+    gathered.inspect_err(|_| health.failed(&gatherer)).ok()?
 }
 
-impl Shards {
-    pub(super) fn gather_for_peers(&self) {
-        let shards = self.clone();
-        self.0.host.on_request(move |_, gather, responder| {
-            shards.0.host.spawn(shards.clone().gather_once(gather, responder));
+/// Makes scattered lookups for other nodes.
+pub(super) struct Gatherer {
+    lookups: Arc<Lookups>,
+    gatherings: Gatherings,
+}
+
+impl Gatherer {
+    pub fn start(lookups: Arc<Lookups>) {
+        let host = lookups.fetcher.host.clone();
+        let gatherer = Arc::new(Gatherer { lookups, gatherings: Gatherings::default() });
+        host.clone().on_request(move |_, gather, responder| {
+            host.spawn(gatherer.clone().gather_once(gather, responder));
         });
     }
 
-    async fn gather_once(self, gather: Gather, responder: Responder<Gather>) {
+    async fn gather_once(self: Arc<Self>, gather: Gather, responder: Responder<Gather>) {
         let key = (gather.source, gather.range.clone(), gather.epoch.0 / MOST_ROLLED);
-        match self.0.gatherings.join(&key) {
+        match self.gatherings.join(&key) {
             Role::Passenger(passenger) => responder.reply(passenger.wait(|_| true).await),
             Role::Leader(flight) => {
                 let gathered = self.gather(gather).await;
@@ -97,8 +105,9 @@ impl Shards {
     }
 
     async fn gather(&self, Gather { source, epoch, range, class }: Gather) -> Option<Gathered> {
-        self.0.reach(epoch).await.ok()?;
-        let source = self.0.cluster.catalog().sources.get(&source)?.clone();
-        Some((epoch, self.scatter(&source, epoch, range, class).await.ok()?))
+        let cluster = &self.lookups.fetcher.cluster;
+        reach(cluster, epoch).await.ok()?;
+        let source = cluster.catalog().sources.get(&source)?.clone();
+        Some((epoch, self.lookups.scatter(&source, epoch, range, class).await.ok()?))
     }
 }

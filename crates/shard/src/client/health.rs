@@ -16,9 +16,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use tributary_host::{Address, CallError, Lane, Message, Request, Responder};
-
-use super::{Client, Shards};
+use tributary_host::{Address, CallError, Host, Lane, Message, Request, Responder};
 
 /// The usual wait is a moving average of about this many calls.
 const SMOOTHING: u64 = 32;
@@ -132,30 +130,29 @@ impl Request for Ping {
     type Response = ();
 }
 
-impl Shards {
-    pub(super) fn answer_pings(&self) {
-        self.0.host.on_request(|_, Ping, responder: Responder<Ping>| responder.reply(()));
-    }
-
-    /// Whether a peer answers as promptly as others do.
-    pub async fn is_alert(&self, peer: &Address) -> bool {
-        self.0.call_promptly(peer, Ping).await.is_some()
-    }
+pub(super) fn answer_pings(host: &Host) {
+    host.on_request(|_, Ping, responder: Responder<Ping>| responder.reply(()));
 }
 
-impl Client {
+impl Health {
+    /// Whether a peer answers as promptly as others do.
+    pub async fn is_alert(&self, host: &Host, peer: &Address) -> bool {
+        self.call_promptly(host, peer, Ping).await.is_some()
+    }
+
     /// Makes a call that takes the peer next to no work, and holds it against the peer if that is late.
     pub(super) async fn call_promptly<R: Request>(
         &self,
+        host: &Host,
         peer: &Address,
         request: R,
     ) -> Option<R::Response> {
-        let (health, sent) = (&self.health, Instant::now());
-        let response = self.host.call(peer, request, health.patience()).await;
+        let sent = Instant::now();
+        let response = host.call(peer, request, self.patience()).await;
         match response {
-            Ok(_) => health.answered(sent.elapsed()),
-            Err(CallError::TimedOut) => health.was_late(peer),
-            Err(CallError::NotDelivered | CallError::Lost) => health.failed(peer),
+            Ok(_) => self.answered(sent.elapsed()),
+            Err(CallError::TimedOut) => self.was_late(peer),
+            Err(CallError::NotDelivered | CallError::Lost) => self.failed(peer),
         }
         response.ok()
     }

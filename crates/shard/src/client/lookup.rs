@@ -9,37 +9,39 @@
 //! Rolling may leave it short, and it is then extended from that boundary.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use smallvec::SmallVec;
-use tokio::time::timeout;
-use tributary_epoch::{Epoch, FetchError, Moment, ShardId, Touch};
+use tributary_epoch::{Cluster, Epoch, ShardId};
 use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
+use tributary_store::Store;
 use tributary_value::key;
 
-use super::mirror::{Mirror, Probed};
-use super::{Client, ReadClass, ReadError, Shards, Trail};
+use super::epochs::{moment, reach, touches};
+use super::gather::ask_gatherer;
+use super::mirror::{Mirror, Mirrors, Probed, Prober};
+use super::{Fetcher, ReadClass, ReadError, Trail};
 use crate::machine::{Bucket, Sheet};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, KeyRange, Selection, Target};
 
-/// How long to wait for an epoch, or for old frames.
-const FRAME_WAIT: Duration = Duration::from_secs(1);
 /// An index replica that is more epochs behind than this would cost too much to roll forward.
 const MAX_ROLL: u64 = 4096;
 /// A longer window is read in pieces, so that no one call holds a thread or a link for long.
 const MAX_ENTRIES: usize = 4096;
 
-impl Shards {
-    /// One window for each of `ranges`, exact at `epoch`, at which `source` must be published.
-    ///
-    /// A window has the first `limit` entries of its range, or all if there are fewer. Its boundary
-    /// is its last place if there may be more. When every shard asked has a replica on this node
-    /// that has caught up, and no window has thousands of entries, the future is ready at its first
-    /// poll. No step waits for long.
+/// Reads keys of sources at an epoch, from mirrors and replicas.
+pub(super) struct Lookups {
+    pub fetcher: Arc<Fetcher>,
+    pub mirrors: Arc<Mirrors>,
+    /// Only so that it can get ready for the keys.
+    pub store: Arc<dyn Store>,
+}
+
+impl Lookups {
+    /// See [`Shards::lookup`](super::Shards::lookup).
     pub async fn lookup(
         &self,
         source: &Source,
@@ -48,10 +50,10 @@ impl Shards {
         class: ReadClass,
     ) -> Result<Vec<Window>, ReadError> {
         let (target, definition) = (Target::Source(source.id), &source.definition);
-        Lookup { client: &self.0, target, definition, epoch, class }.run(ranges).await
+        Lookup { lookups: self, target, definition, epoch, class }.run(ranges).await
     }
 
-    /// [`Shards::lookup`] for a definition placed in its table, which need not be in the catalog.
+    /// See [`Shards::lookup_table`](super::Shards::lookup_table).
     pub async fn lookup_table(
         &self,
         definition: &Arc<Definition>,
@@ -59,7 +61,7 @@ impl Shards {
         ranges: &[KeyRange],
     ) -> Result<Vec<Window>, ReadError> {
         let target = Target::Table(definition.clone());
-        Lookup { client: &self.0, target, definition, epoch, class: ReadClass::Uncached }
+        Lookup { lookups: self, target, definition, epoch, class: ReadClass::Uncached }
             .run(ranges)
             .await
     }
@@ -75,49 +77,15 @@ impl Shards {
     ) -> Result<Window, ReadError> {
         let (target, definition) = (Target::Source(source.id), &source.definition);
         let kept = KeyRange { limit: range.limit.saturating_mul(2), ..range.clone() };
-        let lookup = Lookup { client: &self.0, target, definition, epoch, class };
+        let lookup = Lookup { lookups: self, target, definition, epoch, class };
         let mut window = lookup.scatter(&[range]).await?.remove(0);
         fit(&mut window, &kept);
         Ok(window)
     }
 }
 
-impl Client {
-    /// Waits a little for this node to hear of `epoch`.
-    pub(super) async fn reach(&self, epoch: Epoch) -> Result<(), ReadError> {
-        if epoch <= self.cluster.newest() {
-            return Ok(());
-        }
-        let arrival = Box::pin(timeout(FRAME_WAIT, self.cluster.wait_epoch(epoch)));
-        arrival.await.map_err(|_| ReadError::Unavailable)
-    }
-
-    pub(super) fn moment(&self, shard: ShardId, epoch: Epoch) -> Result<Moment, ReadError> {
-        self.cluster.moment(shard, epoch).map_err(|_| ReadError::TooOld)
-    }
-
-    /// The advances in `(after, through]` that may have changed a key, oldest first.
-    async fn touches(
-        &self,
-        source: SourceId,
-        hash: KeyHash,
-        after: Epoch,
-        through: Epoch,
-    ) -> Result<Vec<Touch>, ReadError> {
-        if let Ok(touches) = self.cluster.touches(source, hash, after, through) {
-            return Ok(touches);
-        }
-        let fetching = self.cluster.fetch_touches(source, hash, after, through);
-        match Box::pin(timeout(FRAME_WAIT, fetching)).await {
-            Ok(Ok(touches)) => Ok(touches),
-            Ok(Err(FetchError::Gone)) => Err(ReadError::TooOld),
-            Ok(Err(FetchError::Unreachable)) | Err(_) => Err(ReadError::Unavailable),
-        }
-    }
-}
-
 struct Lookup<'a> {
-    client: &'a Client,
+    lookups: &'a Lookups,
     target: Target,
     definition: &'a Definition,
     epoch: Epoch,
@@ -137,8 +105,12 @@ struct Roll {
 }
 
 impl Lookup<'_> {
+    fn cluster(&self) -> &Cluster {
+        &self.lookups.fetcher.cluster
+    }
+
     async fn run(self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
-        self.client.reach(self.epoch).await?;
+        reach(self.cluster(), self.epoch).await?;
         let mut windows = self.read(ranges).await?;
         loop {
             let (slots, rests): (Vec<_>, Vec<_>) = (windows.iter_mut().zip(ranges).enumerate())
@@ -175,7 +147,7 @@ impl Lookup<'_> {
         Ok(match self.index(shard)? {
             Some((source, floor)) => Question::Index { source, floor, ranges },
             None => {
-                let moment = self.client.moment(shard, self.epoch)?;
+                let moment = moment(self.cluster(), shard, self.epoch)?;
                 Question::Lookup { target: self.target.clone(), moment, ranges }
             }
         })
@@ -187,10 +159,10 @@ impl Lookup<'_> {
         else {
             return Ok(None);
         };
-        let schema = self.client.cluster.schema();
+        let schema = self.cluster().schema();
         let built = schema.sources.get(&source).and_then(|state| state.backfilled);
         // A replica that has lost touch with its leader may be too old to roll at all.
-        let retained = self.client.cluster.horizon(shard).epoch;
+        let retained = self.cluster().horizon(shard).epoch;
         let recent = Epoch(self.epoch.0.saturating_sub(MAX_ROLL)).max(retained);
         Ok(Some((source, built.ok_or(ReadError::Gone)?.max(recent))))
     }
@@ -199,9 +171,9 @@ impl Lookup<'_> {
     async fn read_keys(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         if let Target::Source(source) = self.target {
             if ranges.len() > 1 && self.class != ReadClass::Uncached {
-                self.client.mirrors.note_demand(source, ranges.len() as u64);
+                self.lookups.mirrors.note_demand(source, ranges.len() as u64);
             }
-            if let Some(mirror) = self.client.mirrors.of(source)
+            if let Some(mirror) = self.lookups.mirrors.of(source)
                 && let Some(windows) = self.read_mirrors(source, &mirror, ranges).await?
             {
                 return Ok(windows);
@@ -217,14 +189,15 @@ impl Lookup<'_> {
         mirror: &Mirror,
         ranges: &[KeyRange],
     ) -> Result<Option<Vec<Window>>, ReadError> {
-        let Self { client, epoch, class, .. } = *self;
-        let mut probed = client.probe(mirror, epoch, ranges, class);
+        let Self { lookups: Lookups { fetcher, mirrors, .. }, epoch, class, .. } = *self;
+        let prober = Prober { fetcher, mirrors };
+        let mut probed = prober.probe(mirror, epoch, ranges, class);
         if !probed.open.is_empty() {
-            Box::pin(client.probe_pod((source, mirror), epoch, ranges, class, &mut probed)).await;
+            Box::pin(prober.probe_pod((source, mirror), epoch, ranges, class, &mut probed)).await;
         }
         let Probed { mut windows, elsewhen: mut stale, open } = probed;
         // The frames after a source was dropped are silent about it, whatever changed.
-        if !stale.is_empty() && !client.cluster.schema().sources.contains_key(&source) {
+        if !stale.is_empty() && !fetcher.cluster.schema().sources.contains_key(&source) {
             return Err(ReadError::Gone);
         }
         stale.retain(|(slot, label)| self.may_differ(source, &ranges[*slot], *label));
@@ -243,7 +216,7 @@ impl Lookup<'_> {
     /// Whether a key may have changed between `label` and the epoch. Nearly always, it has not.
     fn may_differ(&self, source: SourceId, range: &KeyRange, label: Epoch) -> bool {
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
-        !self.client.cluster.is_untouched(source, KeyHash::of(source, &range.key), after, through)
+        !self.cluster().is_untouched(source, KeyHash::of(source, &range.key), after, through)
     }
 
     /// Asks each key's own shard.
@@ -276,12 +249,12 @@ impl Lookup<'_> {
         sheet: &mut Sheet,
     ) -> Option<Epoch> {
         let (shard, slots) = (group[0].0, group.iter().map(|(_, slot)| *slot));
-        self.client.service.look_up(shard, self.class, group.len(), |reader| match index {
+        self.lookups.fetcher.service.look_up(shard, self.class, group.len(), |reader| match index {
             Some((source, floor)) => {
                 reader.fill_in_index(source, sheet, slots).ok().filter(|label| *label >= floor)
             }
             None => {
-                let moment = self.client.moment(shard, self.epoch).ok()?;
+                let moment = moment(self.cluster(), shard, self.epoch).ok()?;
                 reader.fill_in(&self.target, &moment, sheet, slots).ok().map(|()| self.epoch)
             }
         })
@@ -299,7 +272,9 @@ impl Lookup<'_> {
             let ranges = group.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
             questions.push((group[0].0, self.question(group[0].0, ranges)?));
         }
-        for (group, answer) in groups.iter().zip(self.client.fetch(questions, self.class).await?) {
+        for (group, answer) in
+            groups.iter().zip(self.lookups.fetcher.fetch(questions, self.class).await?)
+        {
             let (label, found) = answer.into_windows(group.len())?;
             group.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
             self.note_stale(group, label.unwrap_or(self.epoch), ranges, stale);
@@ -330,9 +305,9 @@ impl Lookup<'_> {
         let bucket = |range: &KeyRange| Bucket::new(space, key::shard_hash_encoded(&range.key)).0;
         let buckets: SmallVec<[u64; 4]> = ranges.iter().map(bucket).collect();
         if buckets.len() > 1 {
-            self.client.store.for_lookups().prefetch(&buckets);
+            self.lookups.store.for_lookups().prefetch(&buckets);
         }
-        let membership = self.client.cluster.membership();
+        let membership = self.cluster().membership();
         let home = |bucket: &u64| membership.shard_of(Bucket(*bucket).hash());
         let mut homes: SmallVec<_> = buckets.iter().map(home).zip(0..).collect();
         homes.sort_unstable_by_key(|(shard, _)| *shard);
@@ -350,7 +325,7 @@ impl Lookup<'_> {
     async fn borrow_window(&self, ranges: &[KeyRange]) -> Option<Vec<Window>> {
         let (Target::Source(source), [range]) = (&self.target, ranges) else { return None };
         let (label, window) =
-            self.client.ask_gatherer(*source, self.epoch, range, self.class).await?;
+            ask_gatherer(&self.lookups.fetcher, *source, self.epoch, range, self.class).await?;
         let mut windows = vec![window];
         self.roll(&[(0, label)], ranges, &mut windows).await.ok()?;
         Some(windows)
@@ -358,11 +333,11 @@ impl Lookup<'_> {
 
     async fn scatter(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         let mut questions = Vec::new();
-        for shard in self.client.cluster.membership().shards() {
+        for shard in self.cluster().membership().shards() {
             questions.push((shard.id, self.question(shard.id, ranges.to_vec())?));
         }
         let mut windows = vec![Window::default(); ranges.len()];
-        for answer in self.client.fetch(questions, self.class).await? {
+        for answer in self.lookups.fetcher.fetch(questions, self.class).await? {
             for (window, part) in windows.iter_mut().zip(answer.into_windows(ranges.len())?.1) {
                 window.entries.extend(part.entries);
                 window.boundary = window.boundary.take().into_iter().chain(part.boundary).min();
@@ -383,11 +358,11 @@ impl Lookup<'_> {
         let (Target::Source(source), false) = (&self.target, label == self.epoch) else {
             return Ok(());
         };
-        self.client.reach(label).await?;
+        reach(self.cluster(), label).await?;
         let hash = KeyHash::of(*source, key);
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
         let first = rolls.len();
-        for touch in self.client.touches(*source, hash, after, through).await? {
+        for touch in touches(self.cluster(), *source, hash, after, through).await? {
             let span = &touch.advance().span;
             let known = rolls[first..].iter().position(|roll| roll.trail.span.shard == span.shard);
             let at = known.map_or(rolls.len(), |known| first + known);
@@ -420,7 +395,7 @@ impl Lookup<'_> {
             let span = roll.trail.span.clone();
             pulls.push((span.shard, Question::Changes { span, selection }));
         }
-        let mut pulled = self.client.fetch(pulls, self.class).await?.into_iter();
+        let mut pulled = self.lookups.fetcher.fetch(pulls, self.class).await?.into_iter();
         for Roll { slot, backward, trail } in rolls {
             let found = match trail.inline {
                 Some(inline) => inline,

@@ -1,15 +1,23 @@
 //! [`Shards`], through which everything above reads and writes the durable half.
 //!
-//! Reads go to a [`mirror`], or through [`fetch`], which finds a replica that can answer.
-//! [`lookup`] turns answers into
-//! windows that are exact at one epoch, and [`changes`] turns notices into deltas. Writes go through
-//! [`route`], which finds a leader: by way of an [`outbox`] if they stay on one shard, and otherwise
-//! as a [`transaction`].
+//! It only hands each call to one of its parts. Each knows those below it, and no other.
+//!
+//! ```text
+//!  Lookups ──> Mirrors ──> Fetcher <── changes, fence, Scan       Writer ──> Outboxes, Spanning
+//!                            │                                                    │
+//!                            └───────> Health, this node's Service <────────── Leaders
+//! ```
+//!
+//! A [`Fetcher`] finds a replica that can answer. [`Lookups`] turns its answers, and [`Mirrors`]',
+//! into windows that are exact at one epoch, and [`changes`] turns notices into deltas. A [`Writer`]
+//! goes by way of an [`outbox`] if a write stays on one shard, and otherwise makes it a
+//! [`transaction`]. [`Leaders`] finds whom to send it to.
 //!
 //! Invariant: an answer is exact at the epoch asked for, whichever replica gave it.
 
-mod changes;
+pub(crate) mod changes;
 mod cover;
+mod epochs;
 mod error;
 mod fence;
 mod fetch;
@@ -27,20 +35,27 @@ mod write;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tributary_epoch::{Cluster, Epoch, ShardId};
-use tributary_host::{Counter, Host};
+use tokio::time::Instant;
+use tributary_epoch::{Advance, Cluster, Epoch, Span};
+use tributary_host::Host;
 use tributary_replica::Replicas;
-use tributary_schema::TableId;
+use tributary_schema::{Catalog, Definition, KeyHash, Source, SourceId, Window};
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
 pub use self::error::{ReadError, WriteError};
+pub(crate) use self::fetch::Fetcher;
+use self::gather::Gatherer;
 pub use self::health::Health;
+use self::lookup::Lookups;
 pub use self::mirror::MirrorConfig;
+use self::mirror::Mirrors;
+use self::route::Leaders;
 pub use self::scan::Scan;
 pub use self::write::{Commit, Written};
+use self::write::{Replacement, Writer};
 use crate::service::{self, Admission, Service};
-use crate::{Frozen, ReadFailure};
+use crate::{KeyChanges, KeyRange, Op, Selection};
 
 /// Who a read is for, which decides how it is counted and whether it may be shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,22 +70,12 @@ pub enum ReadClass {
 
 /// One node's handle on all the shards of the cluster. Clones are cheap.
 #[derive(Clone)]
-pub struct Shards(Arc<Client>);
+pub struct Shards(Arc<Parts>);
 
-struct Client {
-    host: Host,
-    cluster: Cluster,
-    /// This node's own replicas.
-    service: Arc<Service>,
-    store: Arc<dyn Store>,
-    covers: cover::Covers,
-    health: Health,
-    mirrors: mirror::Mirrors,
-    gatherings: gather::Gatherings,
-    outboxes: outbox::Outboxes,
-    writes: Counter,
-    retried_transactions: Counter,
-    hedges: Counter,
+struct Parts {
+    fetcher: Arc<Fetcher>,
+    lookups: Arc<Lookups>,
+    writer: Writer,
 }
 
 impl Shards {
@@ -83,63 +88,136 @@ impl Shards {
         mirrors: MirrorConfig,
     ) -> Self {
         let service = Service::start(host.clone(), cluster.clone());
-        let metrics = host.metrics();
-        let shards = Shards(Arc::new(Client {
-            service: service.clone(),
-            store: store.clone(),
-            covers: cover::Covers::default(),
-            health: Health::default(),
-            mirrors: mirror::Mirrors::new(mirrors, store.clone(), metrics),
-            gatherings: gather::Gatherings::default(),
-            outboxes: outbox::Outboxes::new(host.random()),
-            writes: metrics.counter("tributary_writes_total", "Writes that this node committed."),
-            retried_transactions: metrics.counter(
-                "tributary_transaction_retries_total",
-                "Attempts at writes across shards that lost a conflict or ran out of time.",
-            ),
-            hedges: metrics.counter(
-                "tributary_hedges_total",
-                "Reads repeated at a second replica because the first was slow.",
-            ),
+        let health = Arc::new(Health::default());
+        health::answer_pings(&host);
+        let fetcher = Fetcher::new(host.clone(), cluster.clone(), service.clone(), health.clone());
+        let fetcher = Arc::new(fetcher);
+        let leaders = Leaders {
+            host: host.clone(),
             cluster: cluster.clone(),
-            host,
-        }));
-        shards.gather_for_peers();
-        shards.answer_pings();
-        shards.start_mirrors();
-        crate::snapshot::serve(shards.0.host.clone(), cluster.clone(), shards.clone());
-        cluster.host_shards(service::Hosting { service, shards: shards.clone(), store, replicas });
-        shards
+            service: service.clone(),
+            health,
+        };
+        let writer = Writer::new(leaders);
+        let mirrors = Mirrors::start(mirrors, store.clone(), &fetcher);
+        let lookups = Arc::new(Lookups { fetcher: fetcher.clone(), mirrors, store: store.clone() });
+        Gatherer::start(lookups.clone());
+        crate::snapshot::serve(host, cluster.clone(), service.clone());
+        cluster.host_shards(service::Hosting {
+            service,
+            fetcher: fetcher.clone(),
+            store,
+            replicas,
+        });
+        Shards(Arc::new(Parts { fetcher, lookups, writer }))
     }
 
+    /// Where this node's fills and uncached reads wait for their turn.
     pub fn admission(&self) -> &Admission {
-        &self.0.service.admission
+        &self.0.fetcher.service.admission
     }
 
-    pub fn health(&self) -> &Health {
-        &self.0.health
+    /// Which peers are slow, for anyone who has a choice of them.
+    pub fn health(&self) -> &Arc<Health> {
+        &self.0.fetcher.health
     }
 
-    /// This node's replica of a shard as it was at a recent epoch, if it has one that still knows.
-    /// The caller bounds the wait for a replica that is behind.
-    pub(crate) async fn freeze(
+    /// One window for each of `ranges`, exact at `epoch`, at which `source` must be published.
+    ///
+    /// A window has the first `limit` entries of its range, or all if there are fewer. Its boundary
+    /// is its last place if there may be more. When every shard asked has a replica on this node
+    /// that has caught up, and no window has thousands of entries, the future is ready at its first
+    /// poll. No step waits for long.
+    pub fn lookup(
         &self,
-        shard: ShardId,
+        source: &Source,
         epoch: Epoch,
-        tables: &[TableId],
-    ) -> Option<Frozen> {
-        self.0.cluster.wait_epoch(epoch).await;
-        let (reader, moment) = (self.0.service.reader(shard)?, self.0.moment(shard, epoch).ok()?);
-        loop {
-            let progress = reader.progress();
-            match reader.freeze(&moment, tables) {
-                Err(ReadFailure::Behind) => progress.await,
-                frozen => return frozen.ok(),
-            }
-        }
+        ranges: &[KeyRange],
+        class: ReadClass,
+    ) -> impl Future<Output = Result<Vec<Window>, ReadError>> {
+        self.0.lookups.lookup(source, epoch, ranges, class)
     }
 
-    pub(crate) fn local_replicas(&self) -> usize {
-        self.0.service.replica_count()
+    /// [`Shards::lookup`] for a definition placed in its table, which need not be in the catalog.
+    pub fn lookup_table(
+        &self,
+        definition: &Arc<Definition>,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+    ) -> impl Future<Output = Result<Vec<Window>, ReadError>> {
+        self.0.lookups.lookup_table(definition, epoch, ranges)
+    }
+
+    /// How many other nodes a lookup of this many keys calls, on average.
+    pub fn calls_for(&self, source: SourceId, keys: usize) -> f32 {
+        self.0.lookups.mirrors.calls_for(source, keys, &self.0.fetcher)
+    }
+
+    /// Every row of a definition placed in its table, in pages and in no useful order.
+    pub fn scan(&self, definition: Arc<Definition>, epoch: Epoch) -> Scan {
+        Scan::new(self.0.fetcher.clone(), definition, epoch)
+    }
+
+    /// What `advance` changed of the keys with the `wanted` hashes.
+    ///
+    /// Inline notices answer for themselves. All other keys that it may have changed are pulled
+    /// with one request.
+    pub fn advance_changes(
+        &self,
+        advance: &Advance,
+        wanted: &[(SourceId, KeyHash)],
+    ) -> impl Future<Output = Result<Vec<KeyChanges>, ReadError>> {
+        changes::of_advance(&self.0.fetcher, advance, wanted)
+    }
+
+    /// Pulls what `span` changed of `selection`, without looking at notices.
+    pub fn changes(
+        &self,
+        span: &Span,
+        selection: Selection,
+    ) -> impl Future<Output = Result<Vec<KeyChanges>, ReadError>> {
+        changes::pull(&self.0.fetcher, span, selection)
+    }
+
+    /// An epoch that shows every write that any shard took before it had `catalog`. This waits for
+    /// as long as a shard is out of reach, so the caller bounds it.
+    pub async fn fence(&self, catalog: &Catalog) -> Epoch {
+        fence::fence(&self.0.fetcher, catalog).await
+    }
+
+    /// Applies `ops`, which were planned against `catalog`, in order and all or nothing.
+    ///
+    /// An op with an empty key runs on every shard: its reply is their sum, and its `expect` must
+    /// hold on each. The call ends by `deadline`. Dropping it leaves the outcome unknown.
+    pub fn write(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        deadline: Instant,
+    ) -> impl Future<Output = Written> {
+        self.0.writer.write(catalog, ops, None, deadline)
+    }
+
+    /// Like [`Shards::write`] of at least one op, but the epoch that commits it also makes the
+    /// `replacement`. It is `Stale` if the catalog is changed first.
+    pub fn write_with(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Replacement<'_>,
+        deadline: Instant,
+    ) -> impl Future<Output = Written> {
+        self.0.writer.write(catalog, ops, Some(replacement), deadline)
+    }
+
+    /// Waits until this node holds an epoch at which `commit` is visible, and returns it. That
+    /// epoch need not be settled yet. The caller bounds the wait.
+    pub async fn visible(&self, commit: Commit) -> Epoch {
+        match commit {
+            Commit::Logged { shard, position } => {
+                self.0.fetcher.cluster.wait_covered(shard, position).await
+            }
+            Commit::Sequenced(epoch) => epoch,
+        }
     }
 }

@@ -17,9 +17,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::ShardId;
 
-use super::route::{Miss, Route};
+use super::route::{Leaders, Miss, Route};
 use super::write::{Moved, Routed};
-use super::{Client, Commit, WriteError, Written};
+use super::{Commit, WriteError, Written};
 use crate::messages::{Results, Submit};
 use crate::{Failure, Op, Request, RequestId};
 
@@ -35,20 +35,11 @@ const MAX_SEARCH: Duration = Duration::from_secs(2);
 /// How long a leader may queue a call on a lock, which is less than the call's timeout.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// One outbox for each shard that this node has written to.
 pub(super) struct Outboxes {
+    leaders: Arc<Leaders>,
     gateway: u64,
     by_shard: RwLock<FxHashMap<ShardId, Arc<Mutex<Outbox>>>>,
-}
-
-impl Outboxes {
-    pub fn new(gateway: u64) -> Self {
-        Self { gateway, by_shard: RwLock::default() }
-    }
-
-    fn get(&self, shard: ShardId) -> Arc<Mutex<Outbox>> {
-        let known = self.by_shard.read().get(&shard).cloned();
-        known.unwrap_or_else(|| self.by_shard.write().entry(shard).or_default().clone())
-    }
 }
 
 #[derive(Default)]
@@ -71,7 +62,16 @@ struct Queued {
     caller: oneshot::Sender<Routed>,
 }
 
-impl Client {
+impl Outboxes {
+    pub fn new(leaders: Arc<Leaders>) -> Self {
+        Self { gateway: leaders.host.random(), leaders, by_shard: RwLock::default() }
+    }
+
+    fn get(&self, shard: ShardId) -> Arc<Mutex<Outbox>> {
+        let known = self.by_shard.read().get(&shard).cloned();
+        known.unwrap_or_else(|| self.by_shard.write().entry(shard).or_default().clone())
+    }
+
     pub(super) async fn submit(
         self: &Arc<Self>,
         shard: ShardId,
@@ -79,10 +79,10 @@ impl Client {
         ops: Vec<Op>,
         deadline: Instant,
     ) -> Routed {
-        if let Err(error) = self.check_reachable(shard) {
+        if let Err(error) = self.leaders.check_reachable(shard) {
             return Ok(error.into());
         }
-        let outbox = self.outboxes.get(shard);
+        let outbox = self.get(shard);
         let (caller, mut written) = oneshot::channel();
         let now = Instant::now();
         let ticket = {
@@ -110,7 +110,8 @@ impl Client {
     fn launch(self: &Arc<Self>, shard: ShardId, outbox: &Arc<Mutex<Outbox>>) {
         loop {
             let Some((sequence, batch)) = outbox.lock().take_batch() else { return };
-            self.host
+            self.leaders
+                .host
                 .spawn(Delivery::new(self.clone(), shard, outbox.clone(), sequence, batch).run());
         }
     }
@@ -146,7 +147,7 @@ impl Outbox {
 
 /// One request, from its first call to its last.
 struct Delivery {
-    client: Arc<Client>,
+    outboxes: Arc<Outboxes>,
     shard: ShardId,
     outbox: Arc<Mutex<Outbox>>,
     catalog: u64,
@@ -164,7 +165,7 @@ struct Delivery {
 
 impl Delivery {
     fn new(
-        client: Arc<Client>,
+        outboxes: Arc<Outboxes>,
         shard: ShardId,
         outbox: Arc<Mutex<Outbox>>,
         sequence: u64,
@@ -173,10 +174,10 @@ impl Delivery {
         let catalog = batch.iter().map(|write| write.catalog).max().unwrap_or(0);
         let split = |write: Queued| (write.ops, Some((write.deadline, write.caller)));
         let (writes, waiting) = batch.into_iter().map(split).unzip();
-        let (gateway, issued) = (client.outboxes.gateway, client.cluster.newest());
+        let (gateway, issued) = (outboxes.gateway, outboxes.leaders.cluster.newest());
         let id = RequestId { gateway, sequence, issued };
         Self {
-            client,
+            outboxes,
             shard,
             outbox,
             catalog,
@@ -204,9 +205,9 @@ impl Delivery {
 
     /// Calls until it is pointless, and returns the error for any write that is left.
     async fn deliver(&mut self) -> WriteError {
-        let client = self.client.clone();
+        let outboxes = self.outboxes.clone();
         let ops = self.request.writes.iter().map(Vec::len).sum();
-        let mut route = Route::new(&client, self.shard, ops);
+        let mut route = Route::new(&outboxes.leaders, self.shard, ops);
         while let Some(first_deadline) = self.deadlines().min() {
             // Early enough for the caller to be told for certain.
             let last_call = self.started + first_deadline.duration_since(self.started) * 4 / 5;
@@ -296,7 +297,7 @@ impl Delivery {
     fn make_way(&mut self) {
         if std::mem::take(&mut self.leading) {
             self.outbox.lock().leading -= 1;
-            self.client.launch(self.shard, &self.outbox);
+            self.outboxes.launch(self.shard, &self.outbox);
         }
     }
 }

@@ -1,88 +1,90 @@
 //! The [planted bugs](Bug) of the write path. No normal build can reach any of this.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::ShardId;
-use tributary_host::Bug;
+use tributary_host::{Bug, Host};
 
 use super::transaction::{Part, Spanning};
-use super::write::{Destination, Routed};
-use super::{Client, Commit, WriteError, Written};
+use super::write::{Destination, Routed, Writer};
+use super::{Commit, WriteError, Written};
 use crate::{Op, Reply};
 
 const BUGS: [Bug; 3] = [Bug::AckBeforeMajority, Bug::HalfWriteVisible, Bug::MinorityAcceptsWrites];
 
-impl Client {
-    pub(super) fn is_planted_to_miswrite(&self) -> bool {
-        BUGS.into_iter().any(|bug| self.host.has_bug(bug))
-    }
+pub(super) fn is_to_miswrite(host: &Host) -> bool {
+    BUGS.into_iter().any(|bug| host.has_bug(bug))
+}
 
-    pub(super) async fn miswrite(
-        self: &Arc<Self>,
-        destination: Destination,
-        catalog: u64,
-        ops: usize,
-        deadline: Instant,
-    ) -> Routed {
-        match destination {
-            Destination::One(shard, ops) => self.pretend(shard, catalog, ops, deadline).await,
-            Destination::Several(parts) if self.host.has_bug(Bug::HalfWriteVisible) => {
-                Ok(self.write_in_turn(parts, catalog, ops, deadline).await)
-            }
-            Destination::Several(parts) => {
-                Spanning { client: self, catalog, replacement: None, parts, ops, deadline }
-                    .run()
-                    .await
-            }
+pub(super) async fn miswrite(
+    writer: &Writer,
+    destination: Destination,
+    catalog: u64,
+    ops: usize,
+    deadline: Instant,
+) -> Routed {
+    match destination {
+        Destination::One(shard, ops) => pretend(writer, shard, catalog, ops, deadline).await,
+        Destination::Several(parts) if writer.leaders.host.has_bug(Bug::HalfWriteVisible) => {
+            Ok(write_in_turn(writer, parts, catalog, ops, deadline).await)
         }
-    }
-
-    async fn pretend(
-        self: &Arc<Self>,
-        shard: ShardId,
-        catalog: u64,
-        ops: Vec<Op>,
-        deadline: Instant,
-    ) -> Routed {
-        let replies = vec![Reply { count: 1, ..Reply::default() }; ops.len()];
-        let pretence = Ok(Written { result: Ok(replies), commit: None });
-        if self.host.has_bug(Bug::MinorityAcceptsWrites) && self.check_reachable(shard).is_err() {
-            return pretence;
-        }
-        let written = self.submit(shard, catalog, ops, deadline);
-        match self.host.has_bug(Bug::AckBeforeMajority) {
-            true => timeout(Duration::from_millis(100), written).await.unwrap_or(pretence),
-            false => written.await,
+        Destination::Several(parts) => {
+            let (leaders, retries) = (&*writer.leaders, &writer.retried_transactions);
+            Spanning { leaders, retries, catalog, replacement: None, parts, ops, deadline }
+                .run()
+                .await
         }
     }
+}
 
-    async fn write_in_turn(
-        self: &Arc<Self>,
-        parts: Vec<Part>,
-        catalog: u64,
-        ops: usize,
-        deadline: Instant,
-    ) -> Written {
-        let mut replies = vec![Reply::default(); ops];
-        for part in parts {
-            let written = self.submit(part.shard, catalog, part.ops, deadline).await;
-            let Ok(Written {
-                result: Ok(shares),
-                commit: Some(Commit::Logged { shard, position }),
-            }) = written
-            else {
-                return WriteError::Unknown.into();
-            };
-            if timeout_at(deadline, self.cluster.wait_covered(shard, position)).await.is_err() {
-                return WriteError::Unknown.into();
-            }
-            for (&index, share) in part.indexes.iter().zip(shares) {
-                replies[index].count += share.count;
-                replies[index].rows.extend(share.rows);
-            }
+async fn pretend(
+    writer: &Writer,
+    shard: ShardId,
+    catalog: u64,
+    ops: Vec<Op>,
+    deadline: Instant,
+) -> Routed {
+    let replies = vec![Reply { count: 1, ..Reply::default() }; ops.len()];
+    let pretence = Ok(Written { result: Ok(replies), commit: None });
+    if writer.leaders.host.has_bug(Bug::MinorityAcceptsWrites)
+        && writer.leaders.check_reachable(shard).is_err()
+    {
+        return pretence;
+    }
+    let written = writer.outboxes.submit(shard, catalog, ops, deadline);
+    match writer.leaders.host.has_bug(Bug::AckBeforeMajority) {
+        true => timeout(Duration::from_millis(100), written).await.unwrap_or(pretence),
+        false => written.await,
+    }
+}
+
+async fn write_in_turn(
+    writer: &Writer,
+    parts: Vec<Part>,
+    catalog: u64,
+    ops: usize,
+    deadline: Instant,
+) -> Written {
+    let mut replies = vec![Reply::default(); ops];
+    for part in parts {
+        let written = writer.outboxes.submit(part.shard, catalog, part.ops, deadline).await;
+        let Ok(Written { result: Ok(shares), commit: Some(Commit::Logged { shard, position }) }) =
+            written
+        else {
+            return WriteError::Unknown.into();
+        };
+        if timeout_at(deadline, writer.leaders.cluster.wait_covered(shard, position)).await.is_err()
+        {
+            return WriteError::Unknown.into();
         }
-        Written { result: Ok(replies), commit: Some(Commit::Sequenced(self.cluster.newest())) }
+        for (&index, share) in part.indexes.iter().zip(shares) {
+            replies[index].count += share.count;
+            replies[index].rows.extend(share.rows);
+        }
+    }
+    Written {
+        result: Ok(replies),
+        commit: Some(Commit::Sequenced(writer.leaders.cluster.newest())),
     }
 }

@@ -4,14 +4,16 @@
 //! it is abandoned as soon as this node hears of another leader. If only the link from here is
 //! broken, there will be no other, so the next call goes by way of a third node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tributary_epoch::{NodeId, NodeState, ShardId};
-use tributary_host::{Address, CallError};
+use tributary_epoch::{Cluster, NodeId, NodeState, ShardId};
+use tributary_host::{Address, CallError, Host};
 
-use super::{Client, ReadClass};
+use super::{Health, ReadClass, WriteError};
 use crate::messages::{Declined, ForLeader, Read, Relayed};
+use crate::service::Service;
 
 /// Doubles whenever it passes, so that a leader that is only slow is not buried in repeats.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
@@ -34,9 +36,31 @@ pub(super) enum Miss {
     Unknown,
 }
 
+/// What it takes to find any shard's leader and call it.
+pub(super) struct Leaders {
+    pub host: Host,
+    pub cluster: Cluster,
+    /// A replica here knows its leader before the membership does.
+    pub service: Arc<Service>,
+    pub health: Arc<Health>,
+}
+
+impl Leaders {
+    /// Refuses a write that could not be acknowledged, before it can have any effect.
+    pub fn check_reachable(&self, shard: ShardId) -> Result<(), WriteError> {
+        if self.cluster.is_cut_off() {
+            Err(WriteError::Refused("this node cannot reach the sequencer"))
+        } else if !self.cluster.membership().is_available(shard) {
+            Err(WriteError::Refused("most of a shard's replicas are down"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 /// The calls for one write or prepare.
 pub(super) struct Route<'a> {
-    client: &'a Client,
+    leaders: &'a Leaders,
     shard: ShardId,
     /// Who this node last took for the leader.
     believed: Option<Address>,
@@ -48,10 +72,10 @@ pub(super) struct Route<'a> {
 }
 
 impl<'a> Route<'a> {
-    pub fn new(client: &'a Client, shard: ShardId, ops: usize) -> Self {
+    pub fn new(leaders: &'a Leaders, shard: ShardId, ops: usize) -> Self {
         let timeout =
             FIRST_TIMEOUT + TIME_PER_OP.saturating_mul(ops.try_into().unwrap_or(u32::MAX));
-        Self { client, shard, believed: None, hint: None, misses: 0, timeout }
+        Self { leaders, shard, believed: None, hint: None, misses: 0, timeout }
     }
 
     /// Makes one call, at the likeliest node.
@@ -88,7 +112,7 @@ impl<'a> Route<'a> {
 
     /// Goes by way of another replica if the direct way has lately failed, until that fails too.
     async fn send<R: ForLeader>(&self, to: &Address, request: R) -> Result<R::Response, CallError> {
-        let Client { host, health, .. } = self.client;
+        let Leaders { host, health, .. } = self.leaders;
         let is_third = |node: &Address| node != host.address() && !health.needs_detour(node);
         let detour = to != host.address() && health.needs_detour(to);
         let via = detour.then(|| self.live_replicas().into_iter().find(is_third)).flatten();
@@ -129,8 +153,8 @@ impl<'a> Route<'a> {
 
     /// The leader, if this node has changed its mind about that.
     fn news(&self) -> Option<Address> {
-        let leader = self.client.service.leader(self.shard).or_else(|| {
-            let membership = self.client.cluster.membership();
+        let leader = self.leaders.service.leader(self.shard).or_else(|| {
+            let membership = self.leaders.cluster.membership();
             membership.address(membership.shard(self.shard)?.replication.leader?).cloned()
         });
         leader.filter(|leader| self.believed.as_ref() != Some(leader))
@@ -146,14 +170,14 @@ impl<'a> Route<'a> {
 
     /// Whether all of the shard's replicas are up, as far as a node that is in touch knows.
     pub fn are_all_up(&self) -> bool {
-        let (cluster, membership) = (&self.client.cluster, self.client.cluster.membership());
+        let (cluster, membership) = (&self.leaders.cluster, self.leaders.cluster.membership());
         let is_up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
         let shard = membership.shard(self.shard).filter(|_| !cluster.is_cut_off());
         shard.is_some_and(|shard| shard.replication.replicas.iter().all(is_up))
     }
 
     fn live_replicas(&self) -> Vec<Address> {
-        let membership = self.client.cluster.membership();
+        let membership = self.leaders.cluster.membership();
         let replicas =
             membership.shard(self.shard).into_iter().flat_map(|it| &it.replication.replicas);
         let live = replicas.filter(|node| membership.is_live(**node));

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use tributary_epoch::{Epoch, Membership, ShardId};
 use tributary_schema::Definition;
 
-use super::{ReadClass, ReadError, Shards};
+use super::epochs::{moment, reach};
+use super::{Fetcher, ReadClass, ReadError};
 use crate::messages::{Answer, Question};
 
 /// How many shards are asked at once.
@@ -17,7 +18,7 @@ const WIDTH: usize = 4;
 
 /// A scan in progress.
 pub struct Scan {
-    shards: Shards,
+    fetcher: Arc<Fetcher>,
     definition: Arc<Definition>,
     epoch: Epoch,
     /// The hashes that have more, and where that starts. They are read from the back.
@@ -25,15 +26,12 @@ pub struct Scan {
     started: bool,
 }
 
-impl Shards {
-    /// Every row of a definition placed in its table, in pages and in no useful order.
-    pub fn scan(&self, definition: Arc<Definition>, epoch: Epoch) -> Scan {
-        let remaining = vec![(0..=u32::MAX, None)];
-        Scan { shards: self.clone(), definition, epoch, remaining, started: false }
-    }
-}
-
 impl Scan {
+    pub(super) fn new(fetcher: Arc<Fetcher>, definition: Arc<Definition>, epoch: Epoch) -> Scan {
+        let remaining = vec![(0..=u32::MAX, None)];
+        Scan { fetcher, definition, epoch, remaining, started: false }
+    }
+
     /// Reads the remaining pages at `epoch`. A row that is there throughout is still seen once.
     pub fn continue_at(&mut self, epoch: Epoch) {
         self.epoch = epoch;
@@ -60,17 +58,17 @@ impl Scan {
     }
 
     async fn read(&mut self) -> Result<Vec<Bytes>, ReadError> {
-        let client = &self.shards.0;
-        client.reach(self.epoch).await?;
-        let shards = carve(&mut self.remaining, &client.cluster.membership());
+        let cluster = &self.fetcher.cluster;
+        reach(cluster, self.epoch).await?;
+        let shards = carve(&mut self.remaining, &cluster.membership());
         let first = self.remaining.len() - shards.len();
         let mut questions = Vec::new();
         for (shard, (_, from)) in shards.iter().zip(&self.remaining[first..]) {
             let (definition, moment) =
-                (self.definition.clone(), client.moment(*shard, self.epoch)?);
+                (self.definition.clone(), moment(cluster, *shard, self.epoch)?);
             questions.push((*shard, Question::Scan { definition, moment, from: from.clone() }));
         }
-        let answers = client.fetch(questions, ReadClass::Uncached).await?;
+        let answers = self.fetcher.fetch(questions, ReadClass::Uncached).await?;
         let mut rows = Vec::new();
         for ((hashes, _), answer) in self.remaining.split_off(first).into_iter().zip(answers) {
             let Answer::Scan(page) = answer else { return Err(ReadError::Unavailable) };

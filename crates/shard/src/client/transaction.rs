@@ -13,10 +13,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::{Epoch, Gone, Outcome, Pending, ShardId, Transaction};
+use tributary_host::Counter;
 
-use super::route::{Route, TIME_PER_OP};
+use super::route::{Leaders, Route, TIME_PER_OP};
 use super::write::{Moved, Replacement, Routed};
-use super::{Client, Commit, WriteError, Written};
+use super::{Commit, WriteError, Written};
 use crate::messages::{Age, Ballot, Canvass};
 use crate::{Failure, Locks, Op, Prepare, Reply};
 
@@ -39,7 +40,9 @@ pub(super) struct Part {
 }
 
 pub(super) struct Spanning<'a> {
-    pub client: &'a Client,
+    pub leaders: &'a Leaders,
+    /// Counts the attempts that are made again.
+    pub retries: &'a Counter,
     pub catalog: u64,
     pub replacement: Option<Replacement<'a>>,
     /// In order of shard.
@@ -59,7 +62,7 @@ struct Poll<'a> {
 
 impl Spanning<'_> {
     pub async fn run(self) -> Routed {
-        let Client { cluster, host, .. } = self.client;
+        let Leaders { cluster, host, .. } = self.leaders;
         let age = Age { began: cluster.now(), tiebreak: host.random() };
         let sweeping = self.parts.iter().any(|part| part.locks == Locks::All);
         let first_timeout = if sweeping { SWEEP_TIMEOUT } else { FIRST_TIMEOUT };
@@ -68,7 +71,7 @@ impl Spanning<'_> {
         loop {
             let participants = self.parts.iter().map(|part| part.shard);
             if let Err(error) =
-                participants.clone().try_for_each(|s| self.client.check_reachable(s))
+                participants.clone().try_for_each(|s| self.leaders.check_reachable(s))
             {
                 return Ok(error.into());
             }
@@ -92,7 +95,7 @@ impl Spanning<'_> {
                 return Err(Moved(ops.collect::<BTreeMap<_, _>>().into_values().collect()));
             }
             contested = poll.lost_at();
-            self.client.retried_transactions.increment();
+            self.retries.increment();
             if started.elapsed() > allowance / 2 {
                 allowance *= 2;
             }
@@ -101,7 +104,7 @@ impl Spanning<'_> {
 
     /// Ties the change of the catalog, if there is one, to an attempt that has not been sent yet.
     async fn stake(&self, transaction: &Transaction) -> Result<(), WriteError> {
-        let (Some(replacement), cluster) = (self.replacement, &self.client.cluster) else {
+        let (Some(replacement), cluster) = (self.replacement, &self.leaders.cluster) else {
             return Ok(());
         };
         if cluster.catalog_version() != replacement.0.version {
@@ -172,7 +175,7 @@ impl Spanning<'_> {
         age: Age,
         patient: bool,
     ) -> Ballot {
-        let mut route = Route::new(self.client, part.shard, part.ops.len());
+        let mut route = Route::new(self.leaders, part.shard, part.ops.len());
         loop {
             let (transaction, ops) = (transaction.clone(), part.ops.clone());
             let canvass = Canvass {

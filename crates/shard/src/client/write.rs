@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Epoch, Position, ShardId};
+use tributary_host::Counter;
 use tributary_schema::Catalog;
 
+use super::outbox::Outboxes;
+use super::route::Leaders;
 use super::transaction::{Part, Spanning};
-use super::{Client, Shards, WriteError};
+use super::{WriteError, planted};
 use crate::{Locks, Op, Reply};
 
 /// A place in time at which a write, or the state that made it fail, can be seen.
@@ -63,28 +66,31 @@ pub(super) enum Destination {
     Several(Vec<Part>),
 }
 
-impl Shards {
-    /// Applies `ops`, which were planned against `catalog`, in order and all or nothing.
-    ///
-    /// An op with an empty key runs on every shard: its reply is their sum, and its `expect` must
-    /// hold on each. The call ends by `deadline`. Dropping it leaves the outcome unknown.
-    pub async fn write(&self, catalog: &Catalog, ops: Vec<Op>, deadline: Instant) -> Written {
-        self.route(catalog, ops, None, deadline).await
+/// Sends each write to the shards that it is for, and again if one of them has split.
+pub(super) struct Writer {
+    pub leaders: Arc<Leaders>,
+    pub outboxes: Arc<Outboxes>,
+    pub retried_transactions: Counter,
+    writes: Counter,
+}
+
+impl Writer {
+    pub fn new(leaders: Leaders) -> Self {
+        let leaders = Arc::new(leaders);
+        let metrics = leaders.host.metrics();
+        Self {
+            outboxes: Arc::new(Outboxes::new(leaders.clone())),
+            writes: metrics.counter("tributary_writes_total", "Writes that this node committed."),
+            retried_transactions: metrics.counter(
+                "tributary_transaction_retries_total",
+                "Attempts at writes across shards that lost a conflict or ran out of time.",
+            ),
+            leaders,
+        }
     }
 
-    /// Like [`Shards::write`] of at least one op, but the epoch that commits it also makes the
-    /// `replacement`. It is `Stale` if the catalog is changed first.
-    pub async fn write_with(
-        &self,
-        catalog: &Catalog,
-        ops: Vec<Op>,
-        replacement: Replacement<'_>,
-        deadline: Instant,
-    ) -> Written {
-        self.route(catalog, ops, Some(replacement), deadline).await
-    }
-
-    async fn route(
+    /// See [`Shards::write`](super::Shards::write).
+    pub async fn write(
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
@@ -94,38 +100,25 @@ impl Shards {
         if ops.is_empty() {
             return Written { result: Ok(Vec::new()), commit: None };
         }
-        let (client, mut ops) = (&self.0, ops);
+        let (cluster, mut ops) = (&self.leaders.cluster, ops);
         let written = loop {
-            let shards = client.cluster.membership().shards().len();
-            match client.send(catalog, ops, replacement, deadline).await {
+            let shards = cluster.membership().shards().len();
+            match self.send(catalog, ops, replacement, deadline).await {
                 Ok(written) => break written,
                 Err(Moved(back)) => ops = back,
             }
-            let mut membership = client.cluster.watch_membership();
+            let mut membership = cluster.watch_membership();
             let split = membership.wait_for(|it| it.shards().len() > shards);
             if !Box::pin(timeout_at(deadline, split)).await.is_ok_and(|it| it.is_ok()) {
                 break WriteError::Refused("a shard is splitting").into();
             }
         };
-        client.writes.add(u64::from(written.result.is_ok()));
+        self.writes.add(u64::from(written.result.is_ok()));
         written
     }
 
-    /// Waits until this node holds an epoch at which `commit` is visible, and returns it. That
-    /// epoch need not be settled yet. The caller bounds the wait.
-    pub async fn visible(&self, commit: Commit) -> Epoch {
-        match commit {
-            Commit::Logged { shard, position } => {
-                self.0.cluster.wait_covered(shard, position).await
-            }
-            Commit::Sequenced(epoch) => epoch,
-        }
-    }
-}
-
-impl Client {
     async fn send(
-        self: &Arc<Self>,
+        &self,
         catalog: &Catalog,
         ops: Vec<Op>,
         replacement: Option<Replacement<'_>>,
@@ -133,13 +126,18 @@ impl Client {
     ) -> Routed {
         let (count, version) = (ops.len(), catalog.version);
         match self.place(catalog, ops, replacement.is_some()) {
-            Ok(destination) if replacement.is_none() && self.is_planted_to_miswrite() => {
-                Box::pin(self.miswrite(destination, version, count, deadline)).await
+            Ok(destination)
+                if replacement.is_none() && planted::is_to_miswrite(&self.leaders.host) =>
+            {
+                Box::pin(planted::miswrite(self, destination, version, count, deadline)).await
             }
-            Ok(Destination::One(shard, ops)) => self.submit(shard, version, ops, deadline).await,
+            Ok(Destination::One(shard, ops)) => {
+                self.outboxes.submit(shard, version, ops, deadline).await
+            }
             Ok(Destination::Several(parts)) => {
                 let spanning = Spanning {
-                    client: self,
+                    leaders: &self.leaders,
+                    retries: &self.retried_transactions,
                     catalog: version,
                     replacement,
                     parts,
@@ -159,7 +157,7 @@ impl Client {
         ops: Vec<Op>,
         sequenced: bool,
     ) -> Result<Destination, WriteError> {
-        let membership = self.cluster.membership();
+        let membership = self.leaders.cluster.membership();
         let hash = |op: &Op| Some(op.shard_hash(catalog.tables.get(&op.table)?));
         let hashes: Option<smallvec::SmallVec<[_; 4]>> = ops.iter().map(hash).collect();
         let hashes = hashes.ok_or(WriteError::Stale)?;
@@ -183,16 +181,5 @@ impl Client {
             Part { shard, ops, indexes, locks }
         });
         Ok(Destination::Several(parts.collect()))
-    }
-
-    /// Refuses a write that could not be acknowledged, before it can have any effect.
-    pub(super) fn check_reachable(&self, shard: ShardId) -> Result<(), WriteError> {
-        if self.cluster.is_cut_off() {
-            Err(WriteError::Refused("this node cannot reach the sequencer"))
-        } else if !self.cluster.membership().is_available(shard) {
-            Err(WriteError::Refused("most of a shard's replicas are down"))
-        } else {
-            Ok(())
-        }
     }
 }

@@ -21,7 +21,7 @@ use tributary_host::watch;
 use tributary_schema::{KeyHash, SourceId, SourceKind};
 
 use super::Context;
-use crate::client::Trail;
+use crate::client::{Trail, changes};
 use crate::{Command, Debt, Ingest, KeyChanges, Progress, ReadError, Selection};
 
 /// Between batches while an index is changing.
@@ -359,7 +359,7 @@ impl Ingester {
     ) -> Result<Option<Vec<KeyChanges>>, PastRetention> {
         let range = self.hashes();
         let selection = Selection::Hashes { sources: vec![source], range };
-        match self.context.shards.changes(span, selection).await {
+        match changes::pull(&self.context.fetcher, span, selection).await {
             Err(ReadError::TooOld) => Err(PastRetention),
             changes => Ok(changes.ok()),
         }

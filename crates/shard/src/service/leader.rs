@@ -115,7 +115,8 @@ impl<'a> Leader<'a> {
         if !std::mem::take(&mut self.in_demand) {
             return Duration::ZERO;
         }
-        let sharing = self.context.shards.local_replicas().div_ceil(self.context.host.threads());
+        let sharing =
+            self.context.fetcher.service.replica_count().div_ceil(self.context.host.threads());
         (step * (3 * sharing.max(1) as u32 - 1)).min(LONGEST_BACKFILL_PAUSE.max(step * 2))
     }
 

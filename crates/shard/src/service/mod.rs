@@ -28,8 +28,9 @@ pub use self::admission::{Admission, Work, Worth};
 use self::leader::Leader;
 use self::queue::Job;
 use self::reads::{DISK_READERS, ReadCounters};
+use crate::client::Fetcher;
 use crate::messages::{Canvass, Declined, ForLeader, Relayed, Submit};
-use crate::{Reader, ShardMachine, Shards};
+use crate::{Reader, ShardMachine};
 
 /// Calls that a leader has yet to look at. More are declined.
 const INBOX: usize = 4096;
@@ -138,7 +139,7 @@ fn relay<R: ForLeader>(host: &Host) {
 /// Opens and closes replicas when the cluster says so.
 pub(crate) struct Hosting {
     pub service: Arc<Service>,
-    pub shards: Shards,
+    pub fetcher: Arc<Fetcher>,
     pub store: Arc<dyn Store>,
     pub replicas: Replicas,
 }
@@ -148,7 +149,7 @@ pub(crate) struct Hosting {
 struct Context {
     host: Host,
     cluster: Cluster,
-    shards: Shards,
+    fetcher: Arc<Fetcher>,
     /// As it was when the replica was opened.
     shard: ShardInfo,
     group: Group<ShardMachine>,
@@ -167,7 +168,7 @@ impl ShardHost for Hosting {
         let context = Context {
             host: host.clone(),
             cluster: cluster.clone(),
-            shards: self.shards.clone(),
+            fetcher: self.fetcher.clone(),
             shard: shard.clone(),
             group: group.clone(),
             reader: reader.clone(),

@@ -12,11 +12,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
-use tributary_epoch::{Cluster, ShardId};
+use tributary_epoch::{Cluster, Epoch, ShardId};
 use tributary_host::{Host, Request};
+use tributary_schema::TableId;
 
 use super::{Freeze, Purpose, Read, Release, Renew, Reply};
-use crate::{Frozen, Page, Shards};
+use crate::service::Service;
+use crate::{Frozen, Page, ReadFailure};
 
 pub(super) const LEASE: Duration = Duration::from_secs(30);
 /// How long a replica has to reach the epoch. Others can stand in for one that does not.
@@ -37,7 +39,7 @@ struct Keeping {
 struct Freezer {
     host: Host,
     cluster: Cluster,
-    shards: Shards,
+    service: Arc<Service>,
     holds: Arc<Mutex<BTreeMap<u64, Keeping>>>,
     reads: Arc<Semaphore>,
 }
@@ -46,9 +48,9 @@ fn count(holds: &BTreeMap<u64, Keeping>, purpose: Purpose) -> usize {
     holds.values().filter(|hold| hold.purpose == purpose).count()
 }
 
-pub(crate) fn serve(host: Host, cluster: Cluster, shards: Shards) {
+pub(crate) fn serve(host: Host, cluster: Cluster, service: Arc<Service>) {
     let (holds, reads) = (Arc::default(), Semaphore::new(READS).into());
-    let freezer = Freezer { host, cluster, shards, holds, reads };
+    let freezer = Freezer { host, cluster, service, holds, reads };
     for (purpose, name, help) in [
         (Purpose::Backup, "tributary_backups", "Backups for which this node holds snapshots."),
         (Purpose::Export, "tributary_exports", "Clients for which this node holds snapshots."),
@@ -69,6 +71,26 @@ pub(crate) fn serve(host: Host, cluster: Cluster, shards: Shards) {
 }
 
 impl Freezer {
+    /// This node's replica of a shard as it was at a recent epoch, if it has one that still knows.
+    /// The caller bounds the wait for a replica that is behind.
+    async fn freeze_replica(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        tables: &[TableId],
+    ) -> Option<Frozen> {
+        self.cluster.wait_epoch(epoch).await;
+        let (reader, moment) =
+            (self.service.reader(shard)?, self.cluster.moment(shard, epoch).ok()?);
+        loop {
+            let progress = reader.progress();
+            match reader.freeze(&moment, tables) {
+                Err(ReadFailure::Behind) => progress.await,
+                frozen => return frozen.ok(),
+            }
+        }
+    }
+
     fn answer<R: Request, F>(&self, handle: impl Fn(Freezer, R) -> F + Send + Sync + 'static)
     where
         F: Future<Output = R::Response> + Send + 'static,
@@ -88,9 +110,10 @@ impl Freezer {
         self.reserve(id, purpose)?;
         let (node, membership) = (self.cluster.node_id(), Arc::clone(&self.cluster.membership()));
         let here = membership.shards().filter(|shard| shard.replication.involves(node));
-        let shards = &self.shards;
+        let this = &self;
         let freeze = |shard| async move {
-            let frozen = timeout(CATCH_UP, shards.freeze(shard, epoch, tables)).await.ok()??;
+            let frozen =
+                timeout(CATCH_UP, this.freeze_replica(shard, epoch, tables)).await.ok()??;
             Some((shard, Arc::new(frozen)))
         };
         let frozen = join_all(here.map(|shard| freeze(shard.id)).collect::<Vec<_>>()).await;

@@ -155,7 +155,7 @@ impl Views {
         let (health, sent) = (self.0.shards.health(), Instant::now());
         let stalled = async {
             sleep(health.patience()).await;
-            if Box::pin(self.0.shards.is_alert(owner)).await {
+            if Box::pin(health.is_alert(&self.0.host, owner)).await {
                 pending::<()>().await;
             }
         };

@@ -16,10 +16,13 @@ use tributary_epoch::{Advance, Epoch, Notice};
 use tributary_host::Bug;
 use tributary_schema::Source;
 
+use super::Mirrors;
 use super::copy::{Copy, Edits, News, Size};
 use super::plan::{BLOCK_BYTES, Layout};
 use super::seed::{Seed, Seeder};
-use crate::{KeyChanges, Selection, Shards};
+use crate::client::epochs::reach;
+use crate::client::{Fetcher, changes};
+use crate::{KeyChanges, Selection};
 
 /// Meanwhile the label stands still, and lookups have further to roll.
 const PULL_PATIENCE: Duration = Duration::from_millis(200);
@@ -31,7 +34,8 @@ const SEEDS_AT_ONCE: usize = 4;
 const FRAMES_AT_ONCE: u64 = 8;
 
 pub struct Feeder {
-    shards: Shards,
+    fetcher: Arc<Fetcher>,
+    mirrors: Arc<Mirrors>,
     source: Arc<Source>,
     layout: Layout,
     copy: Arc<RwLock<Copy>>,
@@ -41,18 +45,20 @@ pub struct Feeder {
 
 impl Feeder {
     pub fn new(
-        shards: Shards,
+        fetcher: Arc<Fetcher>,
+        mirrors: Arc<Mirrors>,
         source: Arc<Source>,
         layout: Layout,
         copy: Arc<RwLock<Copy>>,
     ) -> Self {
-        Self { shards, source, layout, copy, accounted: Size::default() }
+        Self { fetcher, mirrors, source, layout, copy, accounted: Size::default() }
     }
 
     /// Ends when the source is dropped.
     pub async fn run(mut self) -> Option<()> {
-        let shards = self.shards.clone();
-        let seeder = Seeder::new(shards.clone(), self.source.clone(), self.layout);
+        let (fetcher, mirrors) = (self.fetcher.clone(), self.mirrors.clone());
+        let seeder =
+            Seeder::new(fetcher.clone(), mirrors.clone(), self.source.clone(), self.layout);
         let mut seeds = FuturesUnordered::new();
         // Where a pass over the gaps has got to. Between two passes there is a rest.
         let (mut next, mut rested) = (Some(0), Instant::now());
@@ -62,7 +68,7 @@ impl Feeder {
                 let gap = self.next_gap(from);
                 next = gap.as_ref().map(|gap| gap.end);
                 seeds.extend(gap.map(|gap| seeder.seed(gap)));
-                rested = Instant::now() + shards.0.mirrors.config.survey_every;
+                rested = Instant::now() + mirrors.config.survey_every;
             }
             let (label, has_gaps) = (self.extent().0, self.accounted.missing > 0);
             tokio::select! {
@@ -70,7 +76,7 @@ impl Feeder {
                 Some(seed) = seeds.next() => if let Some(seed) = seed {
                     self.plant(seed).await?;
                 },
-                () = shards.0.cluster.wait_epoch(label.next()) => self.advance().await?,
+                () = fetcher.cluster.wait_epoch(label.next()) => self.advance().await?,
                 () = sleep_until(rested), if has_gaps && next.is_none() && seeds.is_empty() => {
                     next = Some(0);
                 }
@@ -79,7 +85,7 @@ impl Feeder {
     }
 
     fn next_gap(&self, from: usize) -> Option<Range<usize>> {
-        let (mirrors, copy) = (&self.shards.0.mirrors, self.copy.read());
+        let (mirrors, copy) = (&self.mirrors, self.copy.read());
         // The last of the room is left for what is there to grow into.
         let has_room = mirrors.room() > mirrors.config.memory / 64;
         (copy.size().missing > 0 && has_room).then(|| copy.gap(from, SEED_BLOCKS))?
@@ -87,12 +93,12 @@ impl Feeder {
 
     fn account(&mut self) {
         let size = self.copy.read().size();
-        self.shards.0.mirrors.account(std::mem::replace(&mut self.accounted, size), size);
+        self.mirrors.account(std::mem::replace(&mut self.accounted, size), size);
     }
 
     /// Moves the label towards the newest epoch. `None` if the source is gone.
     async fn advance(&self) -> Option<()> {
-        let (cluster, (label, numbers)) = (&self.shards.0.cluster, self.extent());
+        let (cluster, (label, numbers)) = (&self.fetcher.cluster, self.extent());
         let through = cluster.newest().min(Epoch(label.0 + FRAMES_AT_ONCE));
         self.check_source()?;
         let hashes = self.layout.hashes_of(&numbers);
@@ -101,7 +107,7 @@ impl Feeder {
             // Nothing is left to keep, so there is nothing to catch up with.
             let empty = Copy::new(self.layout, numbers, cluster.newest());
             let old = std::mem::replace(&mut *self.copy.write(), empty);
-            self.shards.0.host.blocking(move || drop(old)).await;
+            self.fetcher.host.blocking(move || drop(old)).await;
         } else {
             let edits = self.edits(&self.copy.read(), &news);
             self.commit(edits, through);
@@ -115,7 +121,7 @@ impl Feeder {
     /// A dropped source sends no notices. This proves that it was there at every epoch that the
     /// caller has read, since the schema is always at least as new.
     fn check_source(&self) -> Option<()> {
-        self.shards.0.cluster.schema().sources.get(&self.source.id).map(drop)
+        self.fetcher.cluster.schema().sources.get(&self.source.id).map(drop)
     }
 
     fn extent(&self) -> (Epoch, Range<usize>) {
@@ -124,7 +130,7 @@ impl Feeder {
     }
 
     fn edits(&self, copy: &Copy, news: &News) -> Edits {
-        let mirrors = &self.shards.0.mirrors;
+        let mirrors = &self.mirrors;
         let edits = copy.edits_for(&self.source.definition, news, mirrors.room());
         mirrors.meters.corrupt.add(edits.corrupt);
         edits
@@ -139,7 +145,7 @@ impl Feeder {
     /// Brings a seed and the copy to one epoch, and then makes it part of the copy.
     async fn plant(&self, Seed { mut blocks, parts }: Seed) -> Option<()> {
         let latest = parts.iter().map(|(_, label)| *label).max().unwrap_or_default();
-        if self.shards.0.reach(latest).await.is_err() {
+        if reach(&self.fetcher.cluster, latest).await.is_err() {
             return Some(());
         }
         while self.extent().0 < latest {
@@ -151,7 +157,7 @@ impl Feeder {
             let news = self.news(&hashes, exact_at, label).await;
             blocks.swap(&mut self.edits(&blocks, &news));
         }
-        if blocks.size().bytes <= self.shards.0.mirrors.room() {
+        if blocks.size().bytes <= self.mirrors.room() {
             self.commit(blocks.into_edits(), label);
         }
         Some(())
@@ -159,7 +165,7 @@ impl Feeder {
 
     /// What the epochs in `(after, through]` changed of the keys with these hashes.
     async fn news(&self, hashes: &RangeInclusive<u32>, after: Epoch, through: Epoch) -> News {
-        let frames = (after.0 + 1..=through.0).map(|it| self.shards.0.cluster.frame(Epoch(it)));
+        let frames = (after.0 + 1..=through.0).map(|it| self.fetcher.cluster.frame(Epoch(it)));
         let Ok(frames) = frames.collect::<Result<Vec<_>, _>>() else {
             return News { changes: Vec::new(), lost: vec![hashes.clone()] };
         };
@@ -178,7 +184,7 @@ impl Feeder {
                 Err(lost) => news.lost.extend(lost),
             }
         }
-        if self.shards.0.host.has_bug(Bug::MirrorGoesStale) && through.0.is_multiple_of(4) {
+        if self.fetcher.host.has_bug(Bug::MirrorGoesStale) && through.0.is_multiple_of(4) {
             news.changes.clear();
         }
         news
@@ -203,13 +209,14 @@ impl Feeder {
                 Selection::Hashes { sources: vec![source], range: hashes.clone() },
             ),
         };
-        let pulled = timeout(PULL_PATIENCE, self.shards.changes(&advance.span, selection)).await;
+        let pulled =
+            timeout(PULL_PATIENCE, changes::pull(&self.fetcher, &advance.span, selection)).await;
         pulled.ok().and_then(Result::ok).ok_or(lost)
     }
 }
 
 impl Drop for Feeder {
     fn drop(&mut self) {
-        self.shards.0.mirrors.account(self.accounted, Size::default());
+        self.mirrors.account(self.accounted, Size::default());
     }
 }

@@ -41,8 +41,8 @@ use tributary_store::Store;
 use self::copy::Copy;
 use self::plan::Layout;
 use self::pod::Pod;
-pub(super) use self::probe::Probed;
-use super::Shards;
+pub(super) use self::probe::{Probed, Prober};
+use super::Fetcher;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MirrorConfig {
@@ -86,7 +86,16 @@ struct Meters {
 }
 
 impl Mirrors {
-    pub fn new(config: MirrorConfig, store: Arc<dyn Store>, metrics: &Metrics) -> Self {
+    /// Also starts keeping them, and answering other nodes from them.
+    pub fn start(config: MirrorConfig, store: Arc<dyn Store>, fetcher: &Arc<Fetcher>) -> Arc<Self> {
+        let mirrors = Arc::new(Self::new(config, store, fetcher.host.metrics()));
+        probe::answer_probes(fetcher.clone(), mirrors.clone());
+        seed::answer_seeders(&fetcher.host, mirrors.clone());
+        survey::start_surveys(fetcher.clone(), mirrors.clone());
+        mirrors
+    }
+
+    fn new(config: MirrorConfig, store: Arc<dyn Store>, metrics: &Metrics) -> Self {
         let meters = Meters {
             bytes: metrics.gauge("tributary_mirror_bytes", "Storage cache held by mirrors."),
             missing: metrics
@@ -129,19 +138,11 @@ impl Mirrors {
             self.meters.missing.add(after.missing as f64 - before.missing as f64);
         }
     }
-}
-
-impl Shards {
-    pub(super) fn start_mirrors(&self) {
-        self.answer_probes();
-        self.answer_seeders();
-        self.start_surveys();
-    }
 
     /// How many other nodes a lookup of this many keys calls, on average.
-    pub fn calls_for(&self, source: SourceId, keys: usize) -> f32 {
-        let without = || self.0.cover().calls_for(keys);
-        match self.0.mirrors.held.load().get(&source) {
+    pub fn calls_for(&self, source: SourceId, keys: usize, fetcher: &Fetcher) -> f32 {
+        let without = || fetcher.cover().calls_for(keys);
+        match self.held.load().get(&source) {
             Some(mirror) if mirror.copy.read().is_mostly_there() => match mirror.layout.slices {
                 1 => 0.0,
                 _ => mirror.layout.calls_for(keys).min(without()),

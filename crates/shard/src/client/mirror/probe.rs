@@ -4,6 +4,7 @@
 //! left for the shards.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -13,10 +14,10 @@ use tributary_host::{self as host, Address, Responder};
 use tributary_schema::{SourceId, Window};
 use tributary_value::key;
 
-use super::Mirror;
 use super::copy::{Edits, Unanswered};
-use crate::client::Client;
-use crate::{KeyRange, ReadClass, Shards};
+use super::{Mirror, Mirrors};
+use crate::client::Fetcher;
+use crate::{KeyRange, ReadClass};
 
 /// A mirror that is further from the epoch than this would cost more to roll than it saves.
 const MOST_ROLLED: u64 = 256;
@@ -48,9 +49,16 @@ pub struct Probed {
     pub open: SmallVec<[usize; 8]>,
 }
 
-impl Client {
+/// Asks mirrors, here and in the pod.
+#[derive(Clone, Copy)]
+pub struct Prober<'a> {
+    pub fetcher: &'a Fetcher,
+    pub mirrors: &'a Mirrors,
+}
+
+impl Prober<'_> {
     /// Asks this node's own slice.
-    pub(in crate::client) fn probe(
+    pub fn probe(
         &self,
         mirror: &Mirror,
         epoch: Epoch,
@@ -91,12 +99,12 @@ impl Client {
         }
         let answered = ranges.len() - slots.len();
         self.mirrors.meters.lookups.add(answered as u64);
-        self.service.count_lookups(class, answered);
+        self.fetcher.service.count_lookups(class, answered);
         (label, slots)
     }
 
     /// Asks the holders of other slices for what is still open.
-    pub(in crate::client) async fn probe_pod(
+    pub async fn probe_pod(
         &self,
         (source, mirror): (SourceId, &Mirror),
         epoch: Epoch,
@@ -108,11 +116,13 @@ impl Client {
         for slot in std::mem::take(&mut probed.open) {
             slices.entry(mirror.layout.slice_of(hash_of(&ranges[slot]))).or_default().push(slot);
         }
+        let Fetcher { host, health, .. } = self.fetcher;
         let ask = async |(slice, slots): (&usize, &Vec<usize>)| {
             let holder = self.holder(mirror, *slice, slots.iter().map(|slot| &ranges[*slot]))?;
             let ranges = slots.iter().map(|slot| ranges[*slot].clone()).collect();
-            let reply =
-                self.call_promptly(&holder, Probe { source, epoch, ranges, class }).await??;
+            let reply = health
+                .call_promptly(host, &holder, Probe { source, epoch, ranges, class })
+                .await??;
             (reply.1.len() == slots.len()).then_some(reply)
         };
         let mut asking = Vec::with_capacity(slices.len());
@@ -142,8 +152,8 @@ impl Client {
         slice: usize,
         mut ranges: impl Iterator<Item = &'a KeyRange>,
     ) -> Option<Address> {
-        let membership = self.cluster.membership();
-        let is_here = |range| self.service.has_replica(membership.shard_of(hash_of(range)));
+        let membership = self.fetcher.cluster.membership();
+        let is_here = |range| self.fetcher.service.has_replica(membership.shard_of(hash_of(range)));
         if slice == mirror.pod.own || ranges.all(is_here) {
             return None;
         }
@@ -153,7 +163,7 @@ impl Client {
             .iter()
             .filter(|it| membership.is_live(**it) && !membership.is_slow(**it));
         let mut holders = holders.filter_map(|holder| membership.address(*holder));
-        holders.find(|holder| !self.health.is_suspect(holder)).cloned()
+        holders.find(|holder| !self.fetcher.health.is_suspect(holder)).cloned()
     }
 }
 
@@ -161,18 +171,20 @@ fn hash_of(range: &KeyRange) -> u32 {
     key::shard_hash_encoded(&range.key)
 }
 
-impl Shards {
-    /// A probe costs less than the task that it would take to put it off.
-    pub(super) fn answer_probes(&self) {
-        let shards = self.clone();
-        self.0.host.on_request(move |_, probe: Probe, responder: Responder<Probe>| {
-            let Probe { source, epoch, ranges, class } = probe;
-            responder.reply(shards.0.mirrors.of(source).map(|mirror| {
-                let mut windows = vec![Window::default(); ranges.len()];
-                let (label, open) =
-                    shards.0.read_copy(&mirror, epoch, &ranges, &mut windows, class);
-                (label, windows, open.to_vec())
-            }));
-        });
-    }
+/// A probe costs less than the task that it would take to put it off.
+pub(super) fn answer_probes(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
+    fetcher.host.clone().on_request(move |_, probe: Probe, responder: Responder<Probe>| {
+        let Probe { source, epoch, ranges, class } = probe;
+        responder.reply(mirrors.of(source).map(|mirror| {
+            let mut windows = vec![Window::default(); ranges.len()];
+            let (label, open) = Prober { fetcher: &fetcher, mirrors: &mirrors }.read_copy(
+                &mirror,
+                epoch,
+                &ranges,
+                &mut windows,
+                class,
+            );
+            (label, windows, open.to_vec())
+        }));
+    });
 }

@@ -15,16 +15,18 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
-use tributary_host::{self as host, Address, Responder};
+use tributary_host::{self as host, Address, Host, Responder};
 use tributary_schema::{Source, SourceId, SourceKind};
 use tributary_value::key;
 
+use super::Mirrors;
 use super::block::{Block, Builder};
 use super::copy::{Copy, Edits};
 use super::plan::Layout;
-use crate::client::Client;
+use crate::client::Fetcher;
+use crate::client::epochs::moment;
 use crate::messages::{Answer, Question};
-use crate::{Extract, ReadClass, Shards};
+use crate::{Extract, ReadClass};
 
 /// About what a seed takes of a thread.
 const REST: Duration = Duration::from_millis(1);
@@ -60,15 +62,21 @@ impl host::Request for Share {
 }
 
 pub struct Seeder {
-    shards: Shards,
+    fetcher: Arc<Fetcher>,
+    mirrors: Arc<Mirrors>,
     source: Arc<Source>,
     layout: Layout,
     donor_rests_until: Mutex<Instant>,
 }
 
 impl Seeder {
-    pub fn new(shards: Shards, source: Arc<Source>, layout: Layout) -> Self {
-        Self { shards, source, layout, donor_rests_until: Instant::now().into() }
+    pub fn new(
+        fetcher: Arc<Fetcher>,
+        mirrors: Arc<Mirrors>,
+        source: Arc<Source>,
+        layout: Layout,
+    ) -> Self {
+        Self { fetcher, mirrors, source, layout, donor_rests_until: Instant::now().into() }
     }
 
     /// Rests afterwards, which leaves the threads and links to others.
@@ -82,20 +90,21 @@ impl Seeder {
     }
 
     fn donor(&self) -> Option<Address> {
-        let Client { mirrors, cluster, health, .. } = &*self.shards.0;
-        let (donor, membership) = (mirrors.of(self.source.id)?.pod.donor?, cluster.membership());
+        let Fetcher { cluster, health, .. } = &*self.fetcher;
+        let (donor, membership) =
+            (self.mirrors.of(self.source.id)?.pod.donor?, cluster.membership());
         let is_ready =
             membership.is_live(donor) && Instant::now() >= *self.donor_rests_until.lock();
         membership.address(donor).filter(|it| is_ready && !health.needs_detour(it)).cloned()
     }
 
     async fn ask_donor(&self, numbers: &Range<usize>) -> Option<Seed> {
-        let (client, source, layout) = (&self.shards.0, self.source.id, self.layout);
-        let every = client.mirrors.config.survey_every;
+        let (source, layout) = (self.source.id, self.layout);
+        let every = self.mirrors.config.survey_every;
         let deadline = Instant::now() + DONOR_PATIENCE * every;
         while Instant::now() < deadline {
             let share = Share { source, layout, numbers: numbers.clone() };
-            match client.host.call(&self.donor()?, share, CALL_PATIENCE).await {
+            match self.fetcher.host.call(&self.donor()?, share, CALL_PATIENCE).await {
                 Ok(Some((label, blocks))) if blocks.len() == numbers.len() => {
                     let blocks = numbers.clone().zip(blocks.iter().map(|it| Block::from(&it[..])));
                     let parts = vec![(layout.hashes_of(numbers), label)];
@@ -115,7 +124,7 @@ impl Seeder {
             numbers.clone().map(|number| (number, Some(Builder::default()))).collect();
         let (mut parts, mut next) = (Vec::new(), Some(first));
         while let Some(from) = next.filter(|_| parts.len() < MOST_PARTS) {
-            let (label, extract) = self.shards.0.extract(&self.source, from..=last).await?;
+            let (label, extract) = extract(&self.fetcher, &self.source, from..=last).await?;
             if extract.is_crowded {
                 *builders.get_mut(&self.layout.block_of(from))? = None;
             }
@@ -145,46 +154,41 @@ impl Seeder {
     }
 }
 
-impl Client {
-    /// The keys of the first of `hashes` and of some after it, with the epoch at which they are exact.
-    pub(super) async fn extract(
-        &self,
-        source: &Source,
-        hashes: RangeInclusive<u32>,
-    ) -> Option<(Epoch, Extract)> {
-        let published = self.cluster.schema().sources.get(&source.id)?.published?;
-        let epoch = self.cluster.settled().max(published);
-        let (shard, hashes) = {
-            let membership = self.cluster.membership();
-            let shard = membership.shard(membership.shard_of(*hashes.start()))?;
-            (shard.id, *hashes.start()..=*hashes.end().min(shard.hashes.end()))
-        };
-        let moment = match source.definition.kind {
-            SourceKind::Index => None,
-            _ => Some(self.moment(shard, epoch).ok()?),
-        };
-        // The feeder must still have the frames from an index's label on.
-        let floor = self.cluster.schema().sources.get(&source.id)?.backfilled?;
-        let floor = floor.max(self.cluster.oldest());
-        let question =
-            Question::Extract { source: source.id, moment, floor, hashes: hashes.clone() };
-        match self.fetch([(shard, question)], ReadClass::Uncached).await.ok()?.pop()? {
-            Answer::Extract(label, it) if hashes.contains(&it.through) => Some((label, it)),
-            _ => None,
-        }
+/// The keys of the first of `hashes` and of some after it, with the epoch at which they are exact.
+pub(super) async fn extract(
+    fetcher: &Fetcher,
+    source: &Source,
+    hashes: RangeInclusive<u32>,
+) -> Option<(Epoch, Extract)> {
+    let cluster = &fetcher.cluster;
+    let published = cluster.schema().sources.get(&source.id)?.published?;
+    let epoch = cluster.settled().max(published);
+    let (shard, hashes) = {
+        let membership = cluster.membership();
+        let shard = membership.shard(membership.shard_of(*hashes.start()))?;
+        (shard.id, *hashes.start()..=*hashes.end().min(shard.hashes.end()))
+    };
+    let moment = match source.definition.kind {
+        SourceKind::Index => None,
+        _ => Some(moment(cluster, shard, epoch).ok()?),
+    };
+    // The feeder must still have the frames from an index's label on.
+    let floor = cluster.schema().sources.get(&source.id)?.backfilled?;
+    let floor = floor.max(cluster.oldest());
+    let question = Question::Extract { source: source.id, moment, floor, hashes: hashes.clone() };
+    match fetcher.fetch([(shard, question)], ReadClass::Uncached).await.ok()?.pop()? {
+        Answer::Extract(label, it) if hashes.contains(&it.through) => Some((label, it)),
+        _ => None,
     }
 }
 
-impl Shards {
-    pub(super) fn answer_seeders(&self) {
-        let shards = self.clone();
-        self.0.host.on_request(move |_, share: Share, responder: Responder<Share>| {
-            let mirror = shards.0.mirrors.of(share.source).filter(|it| it.layout == share.layout);
-            responder.reply(mirror.and_then(|mirror| {
-                let copy = mirror.copy.read();
-                let block = |number| Some(Bytes::copy_from_slice(copy.block(number)?));
-                Some((copy.label, share.numbers.map(block).collect::<Option<_>>()?))
-            }));
-        });
-    }
+pub(super) fn answer_seeders(host: &Host, mirrors: Arc<Mirrors>) {
+    host.on_request(move |_, share: Share, responder: Responder<Share>| {
+        let mirror = mirrors.of(share.source).filter(|it| it.layout == share.layout);
+        responder.reply(mirror.and_then(|mirror| {
+            let copy = mirror.copy.read();
+            let block = |number| Some(Bytes::copy_from_slice(copy.block(number)?));
+            Some((copy.label, share.numbers.map(block).collect::<Option<_>>()?))
+        }));
+    });
 }

@@ -18,13 +18,14 @@ use tributary_epoch::Epoch;
 use tributary_host::{self as host, AbortHandle, Address, Responder};
 use tributary_schema::{Source, SourceId};
 
-use super::Mirror;
 use super::block::Builder;
 use super::copy::{Copy, weight};
 use super::feed::Feeder;
 use super::plan::{Fleet, Layout, Plan, Usage};
 use super::pod::Pod;
-use crate::Shards;
+use super::seed::extract;
+use super::{Mirror, Mirrors};
+use crate::client::Fetcher;
 
 const CHILDREN: usize = 8;
 /// More levels than any cluster's tree has, with some to spare.
@@ -60,7 +61,8 @@ impl host::Request for Demand {
 }
 
 struct Surveyor {
-    shards: Shards,
+    fetcher: Arc<Fetcher>,
+    mirrors: Arc<Mirrors>,
     plan: Arc<Mutex<Option<Arc<Plan>>>>,
     feeders: BTreeMap<SourceId, AbortHandle>,
     /// Empty but at the root.
@@ -72,31 +74,27 @@ struct Surveyor {
     last: (Instant, Epoch),
 }
 
-impl Shards {
-    pub(super) fn start_surveys(&self) {
-        let plan = Arc::<Mutex<Option<Arc<Plan>>>>::default();
-        let (shards, known) = (self.clone(), plan.clone());
-        self.0.host.on_request(move |_, Demand { keys, plan }, responder: Responder<Demand>| {
-            keys.into_iter().for_each(|(id, keys)| shards.0.mirrors.note_demand(id, keys));
-            let mut known = known.lock();
-            *known = known.take().or(plan);
-            responder.reply(known.clone());
-        });
-        let (feeders, usages, rounds, first_decision) = Default::default();
-        let last = (Instant::now(), self.0.cluster.newest());
-        self.0.host.spawn(
-            Surveyor { shards: self.clone(), plan, feeders, usages, rounds, first_decision, last }
-                .run(),
-        );
-    }
+pub(super) fn start_surveys(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
+    let plan = Arc::<Mutex<Option<Arc<Plan>>>>::default();
+    let (host, asked, known) = (fetcher.host.clone(), mirrors.clone(), plan.clone());
+    host.on_request(move |_, Demand { keys, plan }, responder: Responder<Demand>| {
+        keys.into_iter().for_each(|(id, keys)| asked.note_demand(id, keys));
+        let mut known = known.lock();
+        *known = known.take().or(plan);
+        responder.reply(known.clone());
+    });
+    let (feeders, usages, rounds, first_decision) = Default::default();
+    let last = (Instant::now(), fetcher.cluster.newest());
+    host.spawn(
+        Surveyor { fetcher, mirrors, plan, feeders, usages, rounds, first_decision, last }.run(),
+    );
 }
 
 impl Surveyor {
     async fn run(mut self) {
-        let shards = self.shards.clone();
         loop {
-            sleep(shards.0.mirrors.config.survey_every).await;
-            if !shards.0.cluster.catalog().sources.is_empty()
+            sleep(self.mirrors.config.survey_every).await;
+            if !self.fetcher.cluster.catalog().sources.is_empty()
                 && let Some(plan) = self.survey().await
             {
                 *self.plan.lock() = Some(plan);
@@ -107,20 +105,19 @@ impl Surveyor {
     }
 
     async fn survey(&mut self) -> Option<Arc<Plan>> {
-        let client = self.shards.0.clone();
-        let demand = std::mem::take(&mut *client.mirrors.demand.write());
+        let demand = std::mem::take(&mut *self.mirrors.demand.write());
         let demand: BTreeMap<_, _> =
             demand.into_iter().map(|(id, it)| (id, it.into_inner())).collect();
         let Some(parent) = self.parent() else { return self.decide(demand).await.map(Arc::new) };
         (self.usages, self.rounds) = Default::default();
-        self.last = (Instant::now(), client.cluster.newest());
-        let patience = client.mirrors.config.survey_every;
+        self.last = (Instant::now(), self.fetcher.cluster.newest());
+        let patience = self.mirrors.config.survey_every;
         let demand = Demand { keys: demand.into_iter().collect(), plan: self.plan.lock().clone() };
-        client.host.call(&parent, demand, patience).await.ok()?
+        self.fetcher.host.call(&parent, demand, patience).await.ok()?
     }
 
     fn parent(&self) -> Option<Address> {
-        let (cluster, membership) = (&self.shards.0.cluster, self.shards.0.cluster.membership());
+        let (cluster, membership) = (&self.fetcher.cluster, self.fetcher.cluster.membership());
         let live = membership.live_nodes();
         let rank = live.partition_point(|node| *node < cluster.node_id());
         membership.address(live[rank.checked_sub(1)? / CHILDREN]).cloned()
@@ -139,22 +136,22 @@ impl Surveyor {
         if self.rounds <= self.first_decision {
             return None;
         }
-        let (client, membership) = (&self.shards.0, self.shards.0.cluster.membership());
+        let membership = self.fetcher.cluster.membership();
         let nodes = membership.nodes().len();
         let fleet = Fleet {
             nodes,
             most_slices: nodes / membership.replication_factor().max(1),
-            calls_each: f64::from(client.cover().calls_for(BATCH)) / BATCH as f64,
-            memory: client.mirrors.config.memory.max(1),
+            calls_each: f64::from(self.fetcher.cover().calls_for(BATCH)) / BATCH as f64,
+            memory: self.mirrors.config.memory.max(1),
         };
-        let catalog = client.cluster.catalog();
+        let catalog = self.fetcher.cluster.catalog();
         let measured =
             self.usages.iter().filter(|(id, it)| it.bytes > 0 && catalog.sources.contains_key(*id));
         Some(fleet.plan(&measured.map(|(id, usage)| (*id, *usage)).collect(), &current))
     }
 
     fn measure_rates(&mut self, demand: &BTreeMap<SourceId, u64>, current: &Plan) {
-        let cluster = &self.shards.0.cluster;
+        let cluster = &self.fetcher.cluster;
         let (then, after) = std::mem::replace(&mut self.last, (Instant::now(), cluster.newest()));
         let seconds = then.elapsed().as_secs_f64();
         let mut changes = BTreeMap::<SourceId, f64>::new();
@@ -179,15 +176,15 @@ impl Surveyor {
     }
 
     async fn measure_sizes(&mut self) {
-        let (client, catalog) = (self.shards.0.clone(), self.shards.0.cluster.catalog());
+        let catalog = self.fetcher.cluster.catalog();
         for (id, usage) in &mut self.usages {
             let is_due =
                 usage.bytes == 0 || (self.rounds + u64::from(id.0)).is_multiple_of(SAMPLE_EVERY);
-            let bytes = match (client.mirrors.of(*id), catalog.sources.get(id)) {
+            let bytes = match (self.mirrors.of(*id), catalog.sources.get(id)) {
                 (Some(mirror), _) if !is_due || mirror.copy.read().is_mostly_there() => {
                     mirror.copy.read().estimate()
                 }
-                (_, Some(source)) if is_due => sample(&self.shards, source).await,
+                (_, Some(source)) if is_due => sample(&self.fetcher, source).await,
                 _ => None,
             };
             usage.bytes = bytes.unwrap_or(usage.bytes);
@@ -196,8 +193,7 @@ impl Surveyor {
 
     /// Starts and stops mirrors to match the plan, and brings their pods up to date.
     fn follow(&mut self, plan: &Plan) {
-        let shards = self.shards.clone();
-        let (mirrors, cluster) = (&shards.0.mirrors, &shards.0.cluster);
+        let (mirrors, cluster) = (&self.mirrors, &self.fetcher.cluster);
         let (membership, schema) = (cluster.membership(), cluster.schema());
         let (mut held, mut feeders) = (FxHashMap::default(), BTreeMap::new());
         for (id, layout) in plan.iter().filter(|(_, it)| it.may_fit(mirrors.config.memory)) {
@@ -219,8 +215,8 @@ impl Surveyor {
         stopped.values().for_each(AbortHandle::abort);
         if !stopped.is_empty() {
             // Freeing a million blocks must not fall to whichever reader lets go of them last.
-            let (host, every) = (shards.0.host.clone(), mirrors.config.survey_every);
-            shards.0.host.spawn(async move {
+            let (host, every) = (self.fetcher.host.clone(), mirrors.config.survey_every);
+            self.fetcher.host.spawn(async move {
                 sleep(every).await;
                 host.blocking(move || drop(old)).await;
             });
@@ -233,19 +229,25 @@ impl Surveyor {
         layout: Layout,
         slice: usize,
     ) -> (Arc<RwLock<Copy>>, AbortHandle) {
-        let copy = Copy::new(layout, layout.blocks_of(slice), self.shards.0.cluster.newest());
+        let copy = Copy::new(layout, layout.blocks_of(slice), self.fetcher.cluster.newest());
         let copy = Arc::new(RwLock::new(copy));
-        let feeder = Feeder::new(self.shards.clone(), source.clone(), layout, copy.clone());
-        (copy, self.shards.0.host.spawn(async move { _ = feeder.run().await }))
+        let feeder = Feeder::new(
+            self.fetcher.clone(),
+            self.mirrors.clone(),
+            source.clone(),
+            layout,
+            copy.clone(),
+        );
+        (copy, self.fetcher.host.spawn(async move { _ = feeder.run().await }))
     }
 }
 
 /// What a mirror of the whole source would take, judging by a few thousand of its rows.
-async fn sample(shards: &Shards, source: &Source) -> Option<usize> {
+async fn sample(fetcher: &Fetcher, source: &Source) -> Option<usize> {
     const PLACES: u32 = 4;
     let (mut bytes, mut hashes) = (0, 0.0);
     for first in (0..PLACES).map(|place| place * (u32::MAX / PLACES + 1)) {
-        let (_, extract) = shards.0.extract(source, first..=u32::MAX).await?;
+        let (_, extract) = extract(fetcher, source, first..=u32::MAX).await?;
         let mut builder = Builder::default();
         extract.keys.iter().for_each(|(key, window)| builder.add(key, window));
         bytes += builder.len();
