@@ -3,14 +3,15 @@
 //! The settled epoch does not say that, since it leaves behind a node that lags. This costs a call
 //! to each node, so it is only for an operator's commands.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tributary_epoch::Epoch;
-use tributary_host::{Lane, Message, Request};
+use tributary_epoch::{Cluster, Epoch};
+use tributary_host::{Host, Lane, Message, Request};
 
-use crate::Views;
+use crate::maintain::Inbox;
 
 /// A node that is silent for this long is about to count as down.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -27,24 +28,21 @@ impl Request for Reach {
     type Response = ();
 }
 
-impl Views {
-    pub(crate) async fn wait_done_everywhere(&self, epoch: Epoch) {
-        let membership = self.0.cluster.membership().clone();
-        let nodes = membership.live_nodes().iter().filter_map(|node| membership.address(*node));
-        let calls: Vec<_> =
-            nodes.map(|node| self.0.host.call(node, Reach(epoch), PATIENCE)).collect();
-        join_all(calls).await;
-        self.0.inbox.wait_done(epoch).await;
-    }
+/// It gives up on a node that does not answer.
+pub async fn wait_everywhere(host: &Host, cluster: &Cluster, epoch: Epoch) {
+    let membership = cluster.membership().clone();
+    let nodes = membership.live_nodes().iter().filter_map(|node| membership.address(*node));
+    let calls: Vec<_> = nodes.map(|node| host.call(node, Reach(epoch), PATIENCE)).collect();
+    join_all(calls).await;
+}
 
-    pub(crate) fn answer_barriers(&self) {
-        let views = self.clone();
-        self.0.host.on_request(move |_, Reach(epoch), responder| {
-            let waiting = views.clone();
-            views.0.host.spawn(async move {
-                _ = tokio::time::timeout(PATIENCE, waiting.0.inbox.wait_done(epoch)).await;
-                responder.reply(());
-            });
+pub fn answer(host: &Host, inbox: Arc<Inbox>) {
+    let spawner = host.clone();
+    host.on_request(move |_, Reach(epoch), responder| {
+        let inbox = inbox.clone();
+        spawner.spawn(async move {
+            _ = tokio::time::timeout(PATIENCE, inbox.wait_done(epoch)).await;
+            responder.reply(());
         });
-    }
+    });
 }

@@ -12,6 +12,7 @@
 //! might not be is evicted, never repaired.
 
 mod barrier;
+mod caches;
 mod cells;
 mod dataflow;
 mod history;
@@ -23,29 +24,25 @@ mod resident;
 mod serve;
 mod stats;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
 
 use bytes::BytesMut;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Counter, Host};
-use tributary_schema::{Cache, CacheId, Catalog, Scan, SourceId};
+use tributary_schema::{Cache, CacheId, Scan, SourceId};
 use tributary_shard::Shards;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, Value};
 
+use crate::caches::Caches;
 use crate::maintain::{Eviction, Inbox, Maintainer};
 use crate::policy::{FillCost, Policy, Upkeep};
 use crate::resident::{Key, Residents};
-use crate::serve::{Fills, Forwarding};
+use crate::serve::Misses;
 pub use crate::stats::CacheStats;
-
-const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
-const MISSES: (&str, &str) =
-    ("tributary_cache_misses_total", "Reads that found no resident result.");
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -56,24 +53,28 @@ pub struct Config {
     pub eager_results: usize,
 }
 
-/// One node's views. Clones are cheap.
+/// One node's views. It answers hits itself, and hands all else to its parts. Clones are cheap.
 #[derive(Clone)]
-pub struct Views(Arc<Inner>);
+pub struct Views(Arc<Parts>);
 
-struct Inner {
+struct Parts {
+    host: Host,
+    cluster: Cluster,
+    caches: Arc<Caches>,
+    residents: Arc<Residents>,
+    inbox: Arc<Inbox>,
+    misses: Misses,
+}
+
+/// What fills and the maintainer have in common: where results come from, where they are kept, who
+/// decides on that, and how a result gets from the one to the other.
+struct Keeping {
     host: Host,
     cluster: Cluster,
     shards: Shards,
-    config: Config,
-    caches: papaya::HashMap<CacheId, CacheHandle, FxBuildHasher>,
     residents: Arc<Residents>,
     policy: Policy,
-    inbox: Inbox,
-    fills: Fills,
-    fill_budget: serve::FillBudget,
-    forwarding: Forwarding,
-    /// The done epoch at which a reader last gave up waiting for the maintainer.
-    stuck_at: AtomicU64,
+    inbox: Arc<Inbox>,
 }
 
 /// A published cache. Keep it with the prepared statement.
@@ -118,18 +119,12 @@ impl Published {
         }
     }
 
-    /// Each with its name and help among the metrics.
-    fn counters(&self) -> [(String, &'static str, &Counter); 2] {
-        [(HITS, &self.hits), (MISSES, &self.misses)].map(|((family, help), counter)| {
-            (format!("{family}{{cache={:?}}}", self.definition.name), help, counter)
-        })
-    }
-
     fn accepts(&self, args: &[Value]) -> bool {
         args.len() == self.definition.query.params.len()
     }
 }
 
+/// One read of one key.
 #[derive(Clone, Copy)]
 pub struct Request<'a> {
     pub cache: &'a CacheHandle,
@@ -138,6 +133,24 @@ pub struct Request<'a> {
     pub at: At,
 }
 
+impl Request<'_> {
+    /// The earliest epoch at which it may be answered.
+    fn earliest(&self, cluster: &Cluster) -> Epoch {
+        match self.at {
+            At::Exactly(epoch) => epoch,
+            At::Latest(epoch) | At::Earliest(epoch) => {
+                epoch.max(cluster.settled()).max(self.cache.published)
+            }
+        }
+    }
+
+    /// The earliest epoch of an answer that was, or will be, computed for another request.
+    fn earliest_shared(&self, floor: Epoch, residents: &Residents) -> Epoch {
+        if let At::Latest(_) = self.at { floor.max(residents.done()) } else { floor }
+    }
+}
+
+/// The epochs at which a read may be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {
     /// The newest answer that the answering node has, for a session at this epoch. A write is
@@ -180,68 +193,40 @@ impl Formats {
 }
 
 impl Views {
+    /// Also starts the maintainer, and answering other nodes.
     pub fn start(host: Host, cluster: Cluster, shards: Shards, config: Config) -> Self {
         let (metrics, budget) = (host.metrics(), config.budget);
         metrics
             .gauge("tributary_cache_budget_bytes", "The limit on view state.")
             .set(budget as f64);
-        for (name, help) in [HITS, MISSES] {
-            metrics.counter(name, help);
-        }
         let done = cluster.newest();
         let (inbox, offers) = Inbox::new(budget, done);
-        let views = Views(Arc::new(Inner {
-            caches: papaya::HashMap::default(),
-            residents: Arc::new(Residents::new(budget, done)),
-            policy: Policy::new(budget),
-            fills: Fills::default(),
-            fill_budget: Default::default(),
-            forwarding: Forwarding::new(metrics),
-            stuck_at: AtomicU64::new(u64::MAX),
-            host,
-            cluster,
+        let (inbox, policy) = (Arc::new(inbox), Policy::new(budget));
+        let residents = Arc::new(Residents::new(budget, done));
+        let caches = Arc::new(Caches::new(host.clone(), cluster.clone()));
+        let keeping = Arc::new(Keeping {
+            host: host.clone(),
+            cluster: cluster.clone(),
             shards,
-            config,
-            inbox,
-        }));
-        views.answer_peers();
-        views.answer_stats();
-        views.answer_barriers();
-        views.0.host.spawn(views.clone().hand_over_keys());
-        views.0.host.spawn(Maintainer::new(views.clone(), offers).run());
-        views
+            residents: residents.clone(),
+            policy,
+            inbox: inbox.clone(),
+        });
+        let misses = Misses::start(keeping.clone(), caches.clone());
+        stats::answer(&host, caches.clone());
+        barrier::answer(&host, inbox.clone());
+        host.spawn(Maintainer::new(keeping, caches.clone(), config, offers).run());
+        Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses }))
     }
 
     /// `None` until all of the cache's sources are published, and again once it is dropped.
     pub fn handle_of(&self, id: CacheId) -> Option<CacheHandle> {
-        let caches = self.0.caches.pin();
-        if let Some(handle) = caches.get(&id) {
-            return Some(handle.clone());
-        }
-        let schema = self.0.cluster.schema();
-        let definition = schema.catalog.caches.get(&id)?.clone();
-        let published = schema.published(&definition.sources)?;
-        let handle = caches.get_or_insert(id, Arc::new(Published::new(definition, published)));
-        for (name, help, counter) in handle.counters() {
-            self.0.host.metrics().enlist(&name, help, counter);
-        }
-        Some(handle.clone())
-    }
-
-    /// Forgets the caches that `catalog` lacks, and their counts.
-    fn forget_dropped(&self, catalog: &Catalog) {
-        let caches = self.0.caches.pin();
-        for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(*id)) {
-            for (name, _, counter) in cache.counters() {
-                self.0.host.metrics().retire(&name, counter);
-            }
-            caches.remove(id);
-        }
+        self.0.caches.handle_of(id)
     }
 
     /// Appends the result if it is resident on this node. Otherwise, call [`Views::read`].
     pub fn hit(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
-        let (start, epoch) = (out.len(), self.epoch_for(request));
+        let (start, epoch) = (out.len(), request.earliest(&self.0.cluster));
         let served =
             self.0.residents.read(request, &Key::new(request.cache, request.args), epoch, out)?;
         if matches!(request.at, At::Exactly(_)) && served.epoch != epoch {
@@ -250,6 +235,30 @@ impl Views {
         }
         request.cache.hits.increment();
         Some(served)
+    }
+
+    /// Appends the result, wherever it has to come from. The caller bounds the wait.
+    pub fn read(
+        &self,
+        request: &Request<'_>,
+        out: &mut BytesMut,
+    ) -> impl Future<Output = SqlResult<Served>> {
+        self.0.misses.read(request, out)
+    }
+
+    /// What each cache holds on this node, and how its readers here have fared.
+    pub fn local_stats(&self) -> BTreeMap<CacheId, CacheStats> {
+        self.0.caches.local_stats()
+    }
+
+    /// The same, summed over the nodes that answer.
+    pub async fn stats(&self) -> BTreeMap<CacheId, CacheStats> {
+        stats::gather(&self.0.host, &self.0.cluster).await
+    }
+
+    /// How many key lookups this node's fills have made, for each cache and source.
+    pub fn upqueries(&self) -> Vec<(CacheId, SourceId, u64)> {
+        self.0.caches.upqueries()
     }
 
     /// Drops one key of a cache, or all of them, on every node that is up.
@@ -264,13 +273,8 @@ impl Views {
         let announced = self.0.cluster.announce(message.into()).await;
         let epoch = announced.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
         self.0.cluster.wait_settled(epoch).await;
-        self.wait_done_everywhere(epoch).await;
+        barrier::wait_everywhere(&self.0.host, &self.0.cluster, epoch).await;
+        self.0.inbox.wait_done(epoch).await;
         Ok(())
-    }
-
-    /// The sources of the caches that have been read here.
-    fn sources_in_use(&self) -> BTreeSet<SourceId> {
-        let caches = self.0.caches.pin();
-        caches.values().flat_map(|cache| cache.definition.sources.iter().copied()).collect()
     }
 }

@@ -29,7 +29,7 @@ const PAGE_BYTES: usize = 128 << 10;
 const READS: usize = 8;
 const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
 
-struct Keeping {
+struct Freezing {
     purpose: Purpose,
     replicas: BTreeMap<ShardId, Arc<Frozen>>,
     until: Instant,
@@ -40,11 +40,11 @@ struct Freezer {
     host: Host,
     cluster: Cluster,
     service: Arc<Service>,
-    holds: Arc<Mutex<BTreeMap<u64, Keeping>>>,
+    holds: Arc<Mutex<BTreeMap<u64, Freezing>>>,
     reads: Arc<Semaphore>,
 }
 
-fn count(holds: &BTreeMap<u64, Keeping>, purpose: Purpose) -> usize {
+fn count(holds: &BTreeMap<u64, Freezing>, purpose: Purpose) -> usize {
     holds.values().filter(|hold| hold.purpose == purpose).count()
 }
 
@@ -131,7 +131,7 @@ impl Freezer {
         }
         holds.insert(
             id,
-            Keeping { purpose, replicas: BTreeMap::new(), until: Instant::now() + LEASE },
+            Freezing { purpose, replicas: BTreeMap::new(), until: Instant::now() + LEASE },
         );
         self.host.spawn(self.clone().expire(id));
         Ok(())

@@ -34,13 +34,14 @@ pub use self::resting::Resting;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
+use crate::caches::Caches;
 use crate::dataflow::Page;
 use crate::history::Step;
 use crate::parking::CaughtUp;
 use crate::policy::Saving;
 use crate::resident::{HOT, Key, Resident};
 use crate::serve::FillFlight;
-use crate::{CacheHandle, Views};
+use crate::{CacheHandle, Config, Keeping};
 
 /// What any result costs: its entries in three tables, its key, a version and a page.
 pub const RESULT_OVERHEAD: usize = 512;
@@ -150,7 +151,9 @@ impl Inbox {
 }
 
 pub struct Maintainer {
-    views: Views,
+    keeping: Arc<Keeping>,
+    caches: Arc<Caches>,
+    config: Config,
     inventory: Inventory,
     offers: Offers,
     announcements: broadcast::Receiver<Bytes>,
@@ -164,12 +167,12 @@ pub struct Maintainer {
 }
 
 impl Maintainer {
-    pub fn new(views: Views, offers: Offers) -> Self {
-        let (host, cluster) = (&views.0.host, &views.0.cluster);
+    pub fn new(keeping: Arc<Keeping>, caches: Arc<Caches>, config: Config, offers: Offers) -> Self {
+        let (host, cluster) = (&keeping.host, &keeping.cluster);
         Self {
             inventory: Inventory::new(
-                views.0.residents.clone(),
-                Routes::new(8 * views.0.config.eager_results),
+                keeping.residents.clone(),
+                Routes::new(8 * config.eager_results),
             ),
             offers,
             announcements: cluster.announcements(),
@@ -182,16 +185,18 @@ impl Maintainer {
                 "Results evicted because a change did not fit their state. Each is a bug.",
             ),
             bytes: host.metrics().gauge("tributary_cache_bytes", "Memory held by view state."),
-            views,
+            keeping,
+            caches,
+            config,
         }
     }
 
     pub async fn run(mut self) {
-        let views = self.views.clone();
-        let cluster = &views.0.cluster;
+        let keeping = self.keeping.clone();
+        let cluster = &keeping.cluster;
         let mut is_tidy = false;
         loop {
-            let next = Epoch(self.views.0.residents.done().0 + 1);
+            let next = Epoch(self.keeping.residents.done().0 + 1);
             let first = tokio::select! {
                 biased;
                 () = std::future::ready(()), if !self.elsewhere.late.is_empty() => None,
@@ -200,7 +205,7 @@ impl Maintainer {
                     self.elsewhere.late.extend(outcome);
                     None
                 }
-                () = views.0.inbox.is_wanted.notified() => None,
+                () = keeping.inbox.is_wanted.notified() => None,
                 offer = self.offers.0.recv() => offer,
                 () = tokio::time::sleep(TIDY_AFTER), if !is_tidy => {
                     self.tidy();
@@ -213,7 +218,7 @@ impl Maintainer {
                 tokio::select! {
                     biased;
                     () = cluster.wait_epoch(next) => {}
-                    () = views.0.inbox.is_wanted.notified() => {}
+                    () = keeping.inbox.is_wanted.notified() => {}
                     () = tokio::time::sleep(GATHER) => {}
                 }
             }
@@ -230,14 +235,14 @@ impl Maintainer {
     }
 
     fn is_planted_to_stall(&self) -> bool {
-        let host = &self.views.0.host;
+        let host = &self.keeping.host;
         host.has_bug(Bug::MaintenanceDelayed)
             || host.has_bug(Bug::HitWaitsForEviction) && !self.announcements.is_empty()
     }
 
     async fn advance(&mut self, mut candidates: Vec<Candidate>) {
-        let views = self.views.clone();
-        let (cluster, residents) = (&views.0.cluster, &views.0.residents);
+        let keeping = self.keeping.clone();
+        let (cluster, residents) = (&keeping.cluster, &keeping.residents);
         // The epoch is read first, so that the schema and announcements are at least as new.
         let step = Step { start: residents.done(), end: cluster.newest() };
         self.follow_schema();
@@ -249,7 +254,7 @@ impl Maintainer {
         let flights: Vec<_> =
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
         let mut arrivals = Arrivals::default();
-        arrivals.wanted = std::mem::take(&mut *views.0.inbox.wanted.lock());
+        arrivals.wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
         let has_lost_changes = match self.frames(after, step.end) {
             Ok(frames) => {
                 late.into_iter().for_each(|outcome| self.take_back(outcome, step, &mut arrivals));
@@ -278,7 +283,7 @@ impl Maintainer {
         drop(flights);
         // Last, so that it also reaches a key that was filled just before it was announced.
         self.obey_announcements();
-        views.0.inbox.done.send_replace(step.end);
+        keeping.inbox.done.send_replace(step.end);
         if step.end > step.start {
             cluster.report_done(step.end);
         }
@@ -294,12 +299,12 @@ impl Maintainer {
     }
 
     fn frames(&self, after: Epoch, through: Epoch) -> Result<Vec<Arc<Frame>>, Gone> {
-        (after.0 + 1..=through.0).map(|epoch| self.views.0.cluster.frame(Epoch(epoch))).collect()
+        (after.0 + 1..=through.0).map(|epoch| self.keeping.cluster.frame(Epoch(epoch))).collect()
     }
 
     fn is_welcome(&self, candidate: &Candidate) -> bool {
         let size = size_of_result(&candidate.state, candidate.keys.len(), &candidate.page);
-        let policy = &self.views.0.policy;
+        let policy = &self.keeping.policy;
         policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
     }
@@ -308,9 +313,9 @@ impl Maintainer {
         if self.inventory.slot_of(candidate.key.hash).is_some() {
             return;
         }
-        let is_unrolled = self.views.0.host.has_bug(Bug::FillNotRolledForward);
+        let is_unrolled = self.keeping.host.has_bug(Bug::FillNotRolledForward);
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
-        let reads = self.views.0.policy.estimate(candidate.key.hash);
+        let reads = self.keeping.policy.estimate(candidate.key.hash);
         arrivals.listen_since(epoch, step, candidate.keys.iter().chain(&candidate.page.slots));
         let slot = self.inventory.add(Candidate { epoch, ..candidate }, reads, step);
         arrivals.results.insert(slot, Arrival { exact_at: epoch, unheard: None });
@@ -318,12 +323,12 @@ impl Maintainer {
 
     /// A dropped cache's sources stop sending notices, so its results must go before the next step.
     fn follow_schema(&mut self) {
-        let schema = self.views.0.cluster.schema().clone();
+        let schema = self.keeping.cluster.schema().clone();
         if schema.catalog.version != self.schema.catalog.version {
             let caches = &schema.catalog.caches;
             self.evict_where(|held| !caches.contains_key(&held.resident.cache.definition.id));
-            self.inventory.forget_before(self.views.0.residents.done());
-            self.views.forget_dropped(&schema.catalog);
+            self.inventory.forget_before(self.keeping.residents.done());
+            self.caches.forget_dropped(&schema.catalog);
         }
         self.schema = schema;
     }
@@ -348,10 +353,9 @@ impl Maintainer {
 
     fn evict(&mut self, slot: Slot) {
         let resident = self.inventory.remove(slot);
-        self.views
-            .0
+        self.keeping
             .policy
-            .remember(resident.key.hash, resident.reads.get(self.views.0.residents.now()));
+            .remember(resident.key.hash, resident.reads.get(self.keeping.residents.now()));
         self.evictions.increment();
     }
 
@@ -363,10 +367,9 @@ impl Maintainer {
 
     /// Drops what is no longer needed, and then what no longer fits.
     fn tidy(&mut self) {
-        let views = self.views.clone();
-        let (residents, policy, budget) =
-            (&views.0.residents, &views.0.policy, views.0.config.budget);
-        self.inventory.forget_before(views.0.cluster.settled().min(residents.done()));
+        let keeping = self.keeping.clone();
+        let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
+        self.inventory.forget_before(keeping.cluster.settled().min(residents.done()));
         let mut now = residents.now();
         let is_halved = policy.age(&mut now);
         residents.set_now(now);
@@ -409,7 +412,7 @@ impl Maintainer {
 
     /// Now and then a whole sample is of results that are well worth keeping.
     fn look_further(&mut self, victim: Slot, score: f32) -> Slot {
-        let (mut worst, bar) = ((victim, score), self.views.0.policy.bar());
+        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar());
         for _ in 1..MOST_SAMPLES {
             if worst.1 <= bar {
                 break;
@@ -429,7 +432,7 @@ impl Maintainer {
             first + (self.random >> 33) as usize % (last - first + 1)
         };
         let drawn = (0..SAMPLE * 8).map(|_| draw()).chain([first]);
-        let now = self.views.0.residents.now();
+        let now = self.keeping.residents.now();
         let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
         scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }

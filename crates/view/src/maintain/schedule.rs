@@ -97,13 +97,13 @@ impl Maintainer {
         upqueries: &Arc<Upqueries>,
         arrivals: &mut Arrivals,
     ) {
-        let (host, now) = (self.views.0.host.clone(), self.views.0.residents.now());
+        let (host, now) = (self.keeping.host.clone(), self.keeping.residents.now());
         let mut plan: Vec<_> =
             work.iter().map(|(slot, it)| (*slot, self.when(*slot, it))).collect();
         let reads = |slot: Slot| self.inventory.results()[slot].resident.reads.get(now);
         let mut perhaps: Vec<_> = plan.iter_mut().filter(|(_, it)| *it == When::Perhaps).collect();
         perhaps.sort_by_cached_key(|(slot, _)| std::cmp::Reverse(reads(*slot)));
-        let eager = self.views.0.config.eager_results * host.threads();
+        let eager = self.config.eager_results * host.threads();
         perhaps.into_iter().skip(eager).for_each(|(_, when)| *when = When::OnceWanted);
 
         let (mut awaited, mut price) = (Vec::new(), Price(0.0));
@@ -138,7 +138,7 @@ impl Maintainer {
     }
 
     fn most_awaited(&self) -> Price {
-        Price(USUAL_PRICE.0 * self.views.0.config.eager_results as f32)
+        Price(USUAL_PRICE.0 * self.config.eager_results as f32)
     }
 
     fn when(&self, slot: Slot, work: &Work) -> When {
@@ -184,7 +184,7 @@ impl Maintainer {
             arrivals.unparked.push(resident);
             return None;
         }
-        resident.reads.count_step(work.is_wanted.then(|| self.views.0.residents.now()));
+        resident.reads.count_step(work.is_wanted.then(|| self.keeping.residents.now()));
         let Work { start, is_blurred, backlog, .. } = work;
         let (state, step) = (self.inventory.take_state(slot)?, Step { start, end });
         let (is_awaited, upqueries) = (true, upqueries.clone());
@@ -211,7 +211,7 @@ impl Maintainer {
 
     /// Runs the jobs in so many `shares`, one of them on this thread.
     async fn run_awaited(&mut self, jobs: Vec<Job>, shares: usize, end: Epoch, all: &mut Arrivals) {
-        let (host, deadline) = (self.views.0.host.clone(), Instant::now() + PATIENCE);
+        let (host, deadline) = (self.keeping.host.clone(), Instant::now() + PATIENCE);
         let mut waiting: BTreeMap<_, _> =
             jobs.iter().map(|it| (it.slot, it.resident.clone())).collect();
         let (share, mut jobs) = (jobs.len().div_ceil(shares), jobs);

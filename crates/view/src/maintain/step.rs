@@ -117,13 +117,13 @@ impl Maintainer {
         catalog: &Catalog,
     ) -> bool {
         let sources =
-            if self.inventory.is_empty() { BTreeSet::new() } else { self.views.sources_in_use() };
+            if self.inventory.is_empty() { BTreeSet::new() } else { self.caches.sources_in_use() };
         let wanted =
             Wanted { inventory: &self.inventory, arrivals, start: step.start, sources: &sources };
-        let shards = self.views.0.shards.clone();
+        let shards = self.keeping.shards.clone();
         let mut changes =
             Changes::gather(&shards, frames, &wanted, Instant::now() + PATIENCE).await;
-        if self.views.0.host.has_bug(Bug::DeltaAppliedTwice) {
+        if self.keeping.host.has_bug(Bug::DeltaAppliedTwice) {
             repeat_rises(&mut changes, catalog);
         }
         let mut lost = changes.lost_keys.clone();
@@ -192,7 +192,7 @@ impl Maintainer {
         upqueries: &'a Upqueries,
         deadline: Instant,
     ) -> impl Future<Output = Vec<CellUpdate>> + use<'a> {
-        let cells = &self.views.0.residents.cells;
+        let cells = &self.keeping.residents.cells;
         let guard = cells.guard();
         let mut updates = Vec::new();
         let mut unknown: BTreeMap<SourceId, Vec<(KeyHash, Bytes)>> = BTreeMap::new();

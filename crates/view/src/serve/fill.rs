@@ -6,12 +6,13 @@
 //! that gets a [`flat`] fill, which builds no state.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use bytes::BytesMut;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
 use tributary_schema::{Change, Source, SourceId, Window};
@@ -19,12 +20,13 @@ use tributary_shard::{KeyRange, ReadClass, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
+use super::budget::FillBudget;
 use crate::dataflow::{Circuit, Page, Upstream, count_read, flat};
 use crate::maintain::{Candidate, Resting, least_size};
 use crate::policy::{POPULAR, Saving, timed};
 use crate::render::{Overrides, render};
 use crate::resident::Key;
-use crate::{CacheHandle, Request, Served, Views};
+use crate::{CacheHandle, Keeping, Request, Served};
 
 /// One lookup has at most this many ranges, so that it is counted before more are read.
 const MOST_RANGES: usize = 4096;
@@ -35,7 +37,6 @@ const TURN_LOOKUPS: usize = 256;
 
 type Filled = (Epoch, SqlResult<Arc<Page>>);
 pub type FillFlight = Flight<Key, Filled>;
-pub type Fills = Flights<Key, Filled>;
 
 /// The shards at a fill's epoch.
 struct Upqueries<'a> {
@@ -105,7 +106,37 @@ enum Purpose {
     Keeping(Worth),
 }
 
-impl Views {
+/// Answers reads on this node, from its memory or by filling their keys.
+pub(super) struct Filler {
+    keeping: Arc<Keeping>,
+    fills: Flights<Key, Filled>,
+    budget: FillBudget,
+    /// The done epoch at which a reader last gave up waiting for the maintainer.
+    stuck_at: AtomicU64,
+}
+
+impl Filler {
+    pub fn new(keeping: Arc<Keeping>) -> Self {
+        let (fills, budget) = Default::default();
+        Self { keeping, fills, budget, stuck_at: AtomicU64::new(u64::MAX) }
+    }
+
+    /// Whether resident results show `epoch`, after a wait no longer than asking another node takes.
+    /// Once one reader has waited in vain, no other does until the maintainer has moved on.
+    pub async fn is_done_soon(&self, epoch: Epoch) -> bool {
+        let (done, stuck_at) = (self.keeping.residents.done(), &self.stuck_at);
+        if epoch <= done || stuck_at.load(Relaxed) == done.0 {
+            return epoch <= done;
+        }
+        let patience = self.keeping.shards.health().patience();
+        let is_done =
+            Box::pin(timeout(patience, self.keeping.inbox.wait_done(epoch))).await.is_ok();
+        if !is_done && self.keeping.cluster.newest() > done {
+            stuck_at.store(done.0, Relaxed);
+        }
+        is_done
+    }
+
     /// Answers at `epoch` or later, from this node's memory or by a fill here.
     pub(super) async fn read_here(
         &self,
@@ -115,23 +146,25 @@ impl Views {
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
         let mut was_resident = true;
-        let fresh = self.freshness_for(request, epoch);
+        let fresh = request.earliest_shared(epoch, &self.keeping.residents);
         loop {
-            if epoch > self.0.residents.done() && self.0.residents.contains(key) {
+            if epoch > self.keeping.residents.done() && self.keeping.residents.contains(key) {
                 self.is_done_soon(epoch).await;
             }
-            if let Some(parked) = self.0.residents.parked(key)
-                && let Some((epoch, page)) = Box::pin(self.0.inbox.wake(parked, fresh)).await
+            if let Some(parked) = self.keeping.residents.parked(key)
+                && let Some((epoch, page)) = Box::pin(self.keeping.inbox.wake(parked, fresh)).await
             {
                 return Ok(Answer { was_resident, ..write(request, epoch, &page, out)? });
             }
-            if let Some(served) = self.0.residents.read(request, key, epoch, out) {
+            if let Some(served) = self.keeping.residents.read(request, key, epoch, out) {
                 return Ok(Answer { served, was_resident });
             }
-            if request.cache.is_flat && !self.0.policy.may_admit(request.cache, key.hash) {
-                return self.read_once(request, fresh.max(self.0.cluster.settled()), out).await;
+            if request.cache.is_flat && !self.keeping.policy.may_admit(request.cache, key.hash) {
+                return self
+                    .read_once(request, fresh.max(self.keeping.cluster.settled()), out)
+                    .await;
             }
-            let filled = match self.0.fills.join(key) {
+            let filled = match self.fills.join(key) {
                 Role::Passenger(passenger) => {
                     // A result that is only waiting to be let in is as good as resident.
                     was_resident &= passenger.is_answered();
@@ -164,13 +197,13 @@ impl Views {
     }
 
     /// Starts to keep a key that another node owns, without making any reader wait for it.
-    pub(super) fn adopt(&self, request: &Request, key: &Key, saving: Saving) {
-        let Role::Leader(flight) = self.0.fills.join(key) else { return };
-        let (views, cache, key) = (self.clone(), request.cache.clone(), key.clone());
+    pub(super) fn adopt(self: &Arc<Self>, request: &Request, key: &Key, saving: Saving) {
+        let Role::Leader(flight) = self.fills.join(key) else { return };
+        let (filler, cache, key) = (self.clone(), request.cache.clone(), key.clone());
         let args: Row = request.args.to_vec();
-        self.0.host.spawn(async move {
-            if !views.0.residents.contains(&key) {
-                _ = views.fill(&cache, &args, &key, cache.published, Some(saving), flight).await;
+        self.keeping.host.spawn(async move {
+            if !filler.keeping.residents.contains(&key) {
+                _ = filler.fill(&cache, &args, &key, cache.published, Some(saving), flight).await;
             }
         });
     }
@@ -185,20 +218,20 @@ impl Views {
         saving: Option<Saving>,
         flight: FillFlight,
     ) -> Filled {
-        let epoch = at_least.max(self.0.cluster.settled());
+        let epoch = at_least.max(self.keeping.cluster.settled());
         // A second copy only saves a hop, so it can wait for better times.
-        let is_popular = saving.is_none() && self.0.policy.estimate(key.hash) >= POPULAR;
+        let is_popular = saving.is_none() && self.keeping.policy.estimate(key.hash) >= POPULAR;
         let worth = if is_popular { Worth::ManyReads } else { Worth::OneRead };
         let evaluated = self.evaluate(cache, args, epoch, Purpose::Keeping(worth)).await;
         let evaluated = evaluated.map(|it| (it.circuit, Arc::new(it.page), it.cost));
         let filled = (epoch, evaluated.as_ref().map(|it| it.1.clone()).map_err(Clone::clone));
         flight.answer(filled.clone());
         let Ok((Some(circuit), page, cost)) = evaluated else { return filled };
-        let (reads, saving) = (self.0.policy.estimate(key.hash), saving.unwrap_or(cost));
-        if self.0.policy.admits(saving, reads, least_size(&page)) {
+        let (reads, saving) = (self.keeping.policy.estimate(key.hash), saving.unwrap_or(cost));
+        if self.keeping.policy.admits(saving, reads, least_size(&page)) {
             let keys = circuit.keys(&cache.definition.plan, args);
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
-            self.0.inbox.offer(Candidate {
+            self.keeping.inbox.offer(Candidate {
                 cache,
                 key,
                 epoch,
@@ -219,8 +252,8 @@ impl Views {
         epoch: Epoch,
         purpose: Purpose,
     ) -> SqlResult<Evaluated> {
-        if epoch > self.0.cluster.newest() {
-            self.0.cluster.wait_epoch(epoch).await;
+        if epoch > self.keeping.cluster.newest() {
+            self.keeping.cluster.wait_epoch(epoch).await;
         }
         let worth = match purpose {
             _ if cache.fill_cost.is_below_a_hop() => Worth::Trifle,
@@ -229,8 +262,8 @@ impl Views {
         };
         let is_flat = cache.is_flat && purpose == Purpose::OneAnswer;
         let (admission, work) =
-            (self.0.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
-        self.0.policy.set_overloaded(admission.is_overloaded());
+            (self.keeping.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
+        self.keeping.policy.set_overloaded(admission.is_overloaded());
         admission.run(work, self.evaluate_now(cache, args, epoch, is_flat)).await?
     }
 
@@ -242,7 +275,8 @@ impl Views {
         is_flat: bool,
     ) -> SqlResult<Evaluated> {
         let (lookups, bytes, calls) = Default::default();
-        let upqueries = Upqueries { shards: &self.0.shards, cache, epoch, lookups, bytes, calls };
+        let upqueries =
+            Upqueries { shards: &self.keeping.shards, cache, epoch, lookups, bytes, calls };
         let plan = &cache.definition.plan;
         let opening = async {
             if is_flat {
@@ -250,10 +284,10 @@ impl Views {
             }
             Circuit::open(plan, args, &upqueries).await.map(|(circuit, page)| (Some(circuit), page))
         };
-        let (opened, took) = timed(self.0.fill_budget.run(opening)).await;
+        let (opened, took) = timed(self.budget.run(opening)).await;
         let (circuit, page) = opened?;
         let work = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
-        let work = self.0.policy.saving_of_fill(&cache.fill_cost, work, took);
+        let work = self.keeping.policy.saving_of_fill(&cache.fill_cost, work, took);
         let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
         Ok(Evaluated { circuit, page, cost })
     }

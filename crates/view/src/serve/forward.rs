@@ -7,6 +7,7 @@
 
 use std::future::pending;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -14,15 +15,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flights, Role};
-use tributary_host::{Address, Counter, Lane, Message, Metrics, Responder};
+use tributary_host::{Address, Counter, Lane, Message, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlResult, SqlState, row};
 
 use super::Answer;
+use super::fill::Filler;
 use super::owners::{Handover, Home};
+use crate::caches::Caches;
 use crate::policy::POPULAR;
 use crate::resident::Key;
-use crate::{At, Formats, Request, Served, Views};
+use crate::{At, Formats, Keeping, Request, Served};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -59,21 +62,26 @@ impl tributary_host::Request for Ask {
     type Response = Option<SqlResult<Reply>>;
 }
 
-pub struct Forwarding {
+/// Asks other nodes for the keys that they own.
+pub(super) struct Forwarder {
+    keeping: Arc<Keeping>,
+    /// For a key that turns out to be worth a copy here.
+    filler: Arc<Filler>,
     flights: Flights<Key, (Formats, Reply)>,
-    pub(super) handover: Handover,
+    handover: Arc<Handover>,
     unanswered: Counter,
 }
 
-impl Forwarding {
-    pub fn new(metrics: &Metrics) -> Self {
+impl Forwarder {
+    pub fn start(keeping: Arc<Keeping>, filler: Arc<Filler>) -> Self {
         let help = "Reads filled here because their key's owner was slow, overloaded or silent.";
-        let unanswered = metrics.counter("tributary_unanswered_forwards_total", help);
-        Self { flights: Flights::default(), handover: Handover::default(), unanswered }
+        let unanswered =
+            keeping.host.metrics().counter("tributary_unanswered_forwards_total", help);
+        let handover = Arc::<Handover>::default();
+        keeping.host.spawn(handover.clone().follow(keeping.cluster.clone()));
+        Self { keeping, filler, flights: Flights::default(), handover, unanswered }
     }
-}
 
-impl Views {
     /// `None` if this node must answer by itself. `reads` is how often the key was read here.
     pub(super) async fn ask_owner(
         &self,
@@ -90,11 +98,11 @@ impl Views {
             Ok(reply) => reply,
             Err(error) => return Some(Err(error)),
         };
-        let (policy, cost) = (&self.0.policy, &request.cache.fill_cost);
+        let (policy, cost) = (&self.keeping.policy, &request.cache.fill_cost);
         if reply.was_resident
             && let Some(saving) = policy.saving_of_copy(cost, reads, reply.rows.len())
         {
-            self.adopt(request, key, saving);
+            self.filler.adopt(request, key, saving);
         }
         out.extend_from_slice(&reply.rows);
         Some(Ok(Answer { served: reply.served, was_resident: reply.was_resident }))
@@ -108,14 +116,14 @@ impl Views {
         epoch: Epoch,
         reads: u8,
     ) -> Option<SqlResult<Reply>> {
-        let fresh = self.freshness_for(request, epoch);
+        let fresh = request.earliest_shared(epoch, &self.keeping.residents);
         let suits = |(formats, reply): &(Formats, Reply)| {
             *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
         };
         // The first flight may have left before this read began, but the second cannot have.
         for _ in 0..if reads >= POPULAR { 2 } else { 0 } {
             let owner = self.other_owner(request, key)?;
-            match self.0.forwarding.flights.join(key) {
+            match self.flights.join(key) {
                 Role::Passenger(passenger) => {
                     if let Some((_, reply)) = passenger.wait(suits).await {
                         return Some(Ok(reply));
@@ -134,10 +142,11 @@ impl Views {
 
     /// The key's owner, if that is another node and is answering.
     fn other_owner(&self, request: &Request, key: &Key) -> Option<Address> {
-        let membership = self.0.cluster.membership();
-        let owner = self.0.forwarding.handover.owner(&membership, Home::of(request, key))?;
-        let address = membership.address(owner).filter(|_| owner != self.0.cluster.node_id())?;
-        (!self.0.shards.health().is_suspect(address)).then(|| address.clone())
+        let membership = self.keeping.cluster.membership();
+        let owner = self.handover.owner(&membership, Home::of(request, key))?;
+        let address =
+            membership.address(owner).filter(|_| owner != self.keeping.cluster.node_id())?;
+        (!self.keeping.shards.health().is_suspect(address)).then(|| address.clone())
     }
 
     async fn call(
@@ -148,20 +157,20 @@ impl Views {
         epoch: Epoch,
     ) -> Option<SqlResult<Reply>> {
         let (cache, formats) = (request.cache.definition.id, request.formats);
-        let epoch = epoch.max(self.0.cluster.settled());
+        let epoch = epoch.max(self.keeping.cluster.settled());
         let at =
             if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
         let ask = Ask { cache, args: key.args.to_vec(), formats, at };
-        let (health, sent) = (self.0.shards.health(), Instant::now());
+        let (health, sent) = (self.keeping.shards.health(), Instant::now());
         let stalled = async {
             sleep(health.patience()).await;
-            if Box::pin(health.is_alert(&self.0.host, owner)).await {
+            if Box::pin(health.is_alert(&self.keeping.host, owner)).await {
                 pending::<()>().await;
             }
         };
         let reply = tokio::select! {
             biased;
-            reply = self.0.host.call(owner, ask, PATIENCE) => {
+            reply = self.keeping.host.call(owner, ask, PATIENCE) => {
                 reply.inspect_err(|_| health.failed(owner)).ok().flatten()
             }
             () = stalled => None,
@@ -169,34 +178,44 @@ impl Views {
         match &reply {
             Some(Ok(Reply { was_resident: true, .. })) => health.answered(sent.elapsed()),
             Some(_) => {}
-            None => self.0.forwarding.unanswered.increment(),
+            None => self.unanswered.increment(),
         }
         reply
     }
+}
 
-    pub(crate) fn answer_peers(&self) {
-        let views = self.clone();
-        self.0.host.on_request(move |_, ask: Ask, responder| views.answer_peer(ask, responder));
+/// Answers the reads that other nodes forward to this one.
+pub(super) struct Owner {
+    pub keeping: Arc<Keeping>,
+    pub caches: Arc<Caches>,
+    pub filler: Arc<Filler>,
+}
+
+impl Owner {
+    pub fn start(self) {
+        let host = self.keeping.host.clone();
+        host.on_request(move |_, ask: Ask, responder| self.answer(ask, responder));
     }
 
-    fn answer_peer(&self, ask: Ask, responder: Responder<Ask>) {
-        let cache = self.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
+    fn answer(&self, ask: Ask, responder: Responder<Ask>) {
+        let cache = self.caches.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
         let Some((cache, args)) = cache.filter(|(c, args)| c.accepts(args)) else {
             return responder.reply(None);
         };
         let Ask { formats, at, .. } = ask;
         let request = Request { cache: &cache, args: &args, formats, at };
-        let (key, epoch) = (Key::new(&cache, &args), self.epoch_for(&request));
-        let (mut out, as_of) = (BytesMut::new(), self.freshness_for(&request, epoch));
-        if let Some(served) = self.0.residents.read(&request, &key, epoch, &mut out) {
+        let (key, epoch) = (Key::new(&cache, &args), request.earliest(&self.keeping.cluster));
+        let (mut out, as_of) =
+            (BytesMut::new(), request.earliest_shared(epoch, &self.keeping.residents));
+        if let Some(served) = self.keeping.residents.read(&request, &key, epoch, &mut out) {
             return responder.reply(reply(Ok(Answer { served, was_resident: true }), as_of, out));
         }
-        self.0.policy.record(key.hash);
-        let views = self.clone();
-        self.0.host.spawn(async move {
+        self.keeping.policy.record(key.hash);
+        let filler = self.filler.clone();
+        self.keeping.host.spawn(async move {
             let request = Request { cache: &cache, args: &args, formats, at };
             let mut reading = pin!(async {
-                let answer = views.read_here(&request, &key, epoch, &mut out).await;
+                let answer = filler.read_here(&request, &key, epoch, &mut out).await;
                 reply(answer, as_of, out)
             });
             // Declining in time tells the caller that only this key is slow, and not this node.

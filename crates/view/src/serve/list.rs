@@ -7,8 +7,8 @@ use bytes::BytesMut;
 use futures::future::try_join_all;
 use tributary_value::{Row, SqlResult, Value, key};
 
-use super::Answer;
-use crate::{At, CacheHandle, Request, Served, Views};
+use super::{Answer, Misses};
+use crate::{At, CacheHandle, Request, Served};
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;
@@ -30,41 +30,40 @@ pub fn parts(cache: &CacheHandle, args: &[Value]) -> Option<Vec<Row>> {
     Some(elements.into_iter().map(part).collect())
 }
 
-impl Views {
-    pub(super) async fn answer_parts(
-        &self,
-        request: &Request<'_>,
-        parts: &[Row],
-        out: &mut BytesMut,
-    ) -> SqlResult<Answer> {
-        let mut epoch = self.freshness_for(request, self.epoch_for(request));
-        for _ in 0..TRIES {
-            let read = async |args: &Row| -> SqlResult<_> {
-                let mut rows = BytesMut::new();
-                let answer = self
-                    .answer_key(
-                        &Request { args, at: At::Earliest(epoch), ..*request },
-                        epoch,
-                        &mut rows,
-                    )
-                    .await?;
-                Ok((answer, rows))
-            };
-            let mut reads = Vec::with_capacity(parts.len());
-            for args in parts {
-                reads.push(read(args));
-            }
-            let answers = try_join_all(reads).await?;
-            let epochs = || answers.iter().map(|(answer, _)| answer.served.epoch);
-            let latest = epochs().fold(epoch, Ord::max);
-            if epochs().all(|served| served == latest) {
-                answers.iter().for_each(|(_, rows)| out.extend_from_slice(rows));
-                let rows = answers.iter().map(|(answer, _)| answer.served.rows).sum();
-                let was_resident = answers.iter().all(|(answer, _)| answer.was_resident);
-                return Ok(Answer { served: Served { epoch: latest, rows }, was_resident });
-            }
-            epoch = self.epoch_for(&Request { at: At::Earliest(latest), ..*request });
+pub(super) async fn answer(
+    misses: &Misses,
+    request: &Request<'_>,
+    parts: &[Row],
+    out: &mut BytesMut,
+) -> SqlResult<Answer> {
+    let Misses { keeping, filler, .. } = misses;
+    let mut epoch = request.earliest_shared(request.earliest(&keeping.cluster), &keeping.residents);
+    for _ in 0..TRIES {
+        let read = async |args: &Row| -> SqlResult<_> {
+            let mut rows = BytesMut::new();
+            let answer = misses
+                .answer_key(
+                    &Request { args, at: At::Earliest(epoch), ..*request },
+                    epoch,
+                    &mut rows,
+                )
+                .await?;
+            Ok((answer, rows))
+        };
+        let mut reads = Vec::with_capacity(parts.len());
+        for args in parts {
+            reads.push(read(args));
         }
-        self.read_once(request, epoch, out).await
+        let answers = try_join_all(reads).await?;
+        let epochs = || answers.iter().map(|(answer, _)| answer.served.epoch);
+        let latest = epochs().fold(epoch, Ord::max);
+        if epochs().all(|served| served == latest) {
+            answers.iter().for_each(|(_, rows)| out.extend_from_slice(rows));
+            let rows = answers.iter().map(|(answer, _)| answer.served.rows).sum();
+            let was_resident = answers.iter().all(|(answer, _)| answer.was_resident);
+            return Ok(Answer { served: Served { epoch: latest, rows }, was_resident });
+        }
+        epoch = Request { at: At::Earliest(latest), ..*request }.earliest(&keeping.cluster);
     }
+    filler.read_once(request, epoch, out).await
 }

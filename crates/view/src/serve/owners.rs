@@ -16,13 +16,13 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use tokio::time::Instant;
-use tributary_epoch::{Amendment, Membership, NodeId, NodeState};
+use tributary_epoch::{Amendment, Cluster, Membership, NodeId, NodeState};
 use tributary_schema::{Cache, Operator, Plan, Scan, SourceKind};
 use tributary_value::{Expr, Value, key};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Request;
 use crate::resident::Key;
-use crate::{Request, Views};
 
 /// If this many in a row are slow, a key has no owner.
 const STAND_INS: u64 = 3;
@@ -105,13 +105,14 @@ fn is_any_recovering(membership: &Membership) -> bool {
     membership.live_nodes().iter().any(|node| !is_up(membership, *node))
 }
 
-impl Views {
-    pub(crate) async fn hand_over_keys(self) {
-        let Handover(ramp) = &self.0.forwarding.handover;
-        let mut memberships = self.0.cluster.watch_membership();
+impl Handover {
+    /// Starts a ramp whenever a node comes up.
+    pub async fn follow(self: Arc<Self>, cluster: Cluster) {
+        let Handover(ramp) = &*self;
+        let mut memberships = cluster.watch_membership();
         let mut before = memberships.borrow_and_update().clone();
         // The others remember a time without this node, and it must agree with them.
-        let absence = Amendment::State(self.0.cluster.node_id(), NodeState::Down);
+        let absence = Amendment::State(cluster.node_id(), NodeState::Down);
         Arc::make_mut(&mut before).amend(&absence);
         loop {
             let since = ramp.load().as_deref().map(|(_, since)| *since);
@@ -126,7 +127,7 @@ impl Views {
             let is_new = |node: &NodeId| {
                 !before.is_live(*node) || is_up(&now, *node) && !is_up(&before, *node)
             };
-            let has_caches = !self.0.cluster.catalog().caches.is_empty();
+            let has_caches = !cluster.catalog().caches.is_empty();
             if has_caches && now.live_nodes().iter().any(is_new) {
                 // Those who stood in during a recovery go on doing so.
                 let earlier = ramp.load_full().filter(|_| is_any_recovering(&before));

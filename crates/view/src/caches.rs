@@ -1,0 +1,96 @@
+//! The caches that have been read on this node, and what it counts of each.
+//!
+//! Invariant: a cache has a handle only while all of its sources are published.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustc_hash::FxBuildHasher;
+use tributary_epoch::Cluster;
+use tributary_host::{Counter, Host};
+use tributary_schema::{CacheId, Catalog, SourceId};
+
+use crate::{CacheHandle, CacheStats, Published};
+
+const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
+const MISSES: (&str, &str) =
+    ("tributary_cache_misses_total", "Reads that found no resident result.");
+
+pub struct Caches {
+    host: Host,
+    cluster: Cluster,
+    published: papaya::HashMap<CacheId, CacheHandle, FxBuildHasher>,
+}
+
+impl Caches {
+    pub fn new(host: Host, cluster: Cluster) -> Self {
+        for (name, help) in [HITS, MISSES] {
+            host.metrics().counter(name, help);
+        }
+        Self { host, cluster, published: papaya::HashMap::default() }
+    }
+
+    /// `None` until all of the cache's sources are published, and again once it is dropped.
+    pub fn handle_of(&self, id: CacheId) -> Option<CacheHandle> {
+        let caches = self.published.pin();
+        if let Some(handle) = caches.get(&id) {
+            return Some(handle.clone());
+        }
+        let schema = self.cluster.schema();
+        let definition = schema.catalog.caches.get(&id)?.clone();
+        let published = schema.published(&definition.sources)?;
+        let handle = caches.get_or_insert(id, Arc::new(Published::new(definition, published)));
+        for (name, help, counter) in counters(handle) {
+            self.host.metrics().enlist(&name, help, counter);
+        }
+        Some(handle.clone())
+    }
+
+    /// Forgets the caches that `catalog` lacks, and their counts.
+    pub fn forget_dropped(&self, catalog: &Catalog) {
+        let caches = self.published.pin();
+        for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(*id)) {
+            for (name, _, counter) in counters(cache) {
+                self.host.metrics().retire(&name, counter);
+            }
+            caches.remove(id);
+        }
+    }
+
+    /// The sources of the caches that have been read here.
+    pub fn sources_in_use(&self) -> BTreeSet<SourceId> {
+        let caches = self.published.pin();
+        caches.values().flat_map(|cache| cache.definition.sources.iter().copied()).collect()
+    }
+
+    /// This node's share.
+    pub fn local_stats(&self) -> BTreeMap<CacheId, CacheStats> {
+        let caches = self.published.pin();
+        let stats = caches.iter().map(|(id, cache)| {
+            let (keys, bytes) = (cache.keys.load(Relaxed) as u64, cache.bytes.load(Relaxed) as u64);
+            let (hits, misses) = (cache.hits.get(), cache.misses.get());
+            let (saved, upkeep) =
+                (cache.fill_cost.usual().mul_f64(hits as f64), cache.upkeep.spent());
+            (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep })
+        });
+        stats.collect()
+    }
+
+    /// How many key lookups this node's fills have made, for each cache and source.
+    pub fn upqueries(&self) -> Vec<(CacheId, SourceId, u64)> {
+        let caches = self.published.pin();
+        let counts = caches.iter().flat_map(|(id, cache)| {
+            let sources = cache.definition.sources.iter().zip(&cache.upqueries);
+            sources.map(|(source, count)| (*id, *source, count.get()))
+        });
+        counts.collect()
+    }
+}
+
+/// Each with its name and help among the metrics.
+fn counters(cache: &Published) -> [(String, &'static str, &Counter); 2] {
+    [(HITS, &cache.hits), (MISSES, &cache.misses)].map(|((family, help), counter)| {
+        (format!("{family}{{cache={:?}}}", cache.definition.name), help, counter)
+    })
+}
