@@ -43,6 +43,19 @@ pub struct Setting {
     /// Each node's memory for tables and sources, in bytes
     #[arg(long, default_value_t = 16 << 20)]
     pub storage_cache: usize,
+    /// Each node's memory for results, in bytes [default: its share of a tenth of them all]
+    #[arg(long)]
+    pub view_memory: Option<usize>,
+    /// With more shards and slower epochs, a few nodes hear the frames of a far larger cluster
+    /// [default: one for each node]
+    #[arg(long)]
+    pub shards: Option<usize>,
+    /// In milliseconds
+    #[arg(long)]
+    pub epoch_spacing: Option<u64>,
+    /// Requests a second from each client, which sends one at a time
+    #[arg(long, default_value_t = 25)]
+    pub client_rate: usize,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -79,8 +92,13 @@ impl Setting {
 
     fn layout(&self, model: &Model) -> Layout {
         let results: u64 = Query::ALL.map(|query| model.wire_size(query)).iter().sum();
-        let mut layout = Layout { nodes: self.nodes, shards: self.nodes, ..Layout::default() };
-        layout.config.cache_memory = (results as f64 * VIEW_SHARE) as usize / self.nodes;
+        let shards = self.shards.unwrap_or(self.nodes);
+        let mut layout = Layout { nodes: self.nodes, shards, ..Layout::default() };
+        let share = (results as f64 * VIEW_SHARE) as usize / self.nodes;
+        layout.config.cache_memory = self.view_memory.unwrap_or(share);
+        if let Some(spacing) = self.epoch_spacing {
+            layout.config.cluster.epoch_spacing = Duration::from_millis(spacing);
+        }
         layout.config.lookup_memory = self.storage_cache;
         layout.config.cluster.inline_bytes = 2048;
         layout

@@ -13,8 +13,6 @@ use tributary_value::{SqlState, Value};
 use super::Setting;
 use crate::{Connection, Fleet, Verdict};
 
-/// Each client sends this many requests a second, one at a time.
-const CLIENT_RATE: usize = 25;
 /// Above every id that was loaded.
 const FIRST_NEW_ID: i64 = 1 << 40;
 const CHECKED_KEYS: usize = 4;
@@ -75,15 +73,15 @@ impl<'a> Traffic<'a> {
 
     /// Returns how many requests it made, and how many of them were writes.
     pub async fn run(&self) -> Verdict<(usize, usize)> {
-        let Setting { nodes, rate_each, seconds, .. } = *self.setting;
-        let (clients, each) = (nodes * rate_each / CLIENT_RATE, seconds as usize * CLIENT_RATE);
+        let Setting { nodes, rate_each, seconds, client_rate, .. } = *self.setting;
+        let (clients, each) = (nodes * rate_each / client_rate, seconds as usize * client_rate);
         let writes = try_join_all((0..clients).map(|client| self.client(client % nodes, each)));
         Ok((clients * each, writes.await?.into_iter().sum()))
     }
 
     async fn client(&self, machine: usize, requests: usize) -> Verdict<usize> {
         let mut connection = self.fleet.connect(machine).ok_or("a node is not serving")?;
-        let gap = Duration::from_secs(1) / CLIENT_RATE as u32;
+        let gap = Duration::from_secs(1) / self.setting.client_rate as u32;
         let first = Instant::now() + gap.mul_f64(self.rng.borrow_mut().random());
         let mut writes = 0;
         for request in 0..requests {

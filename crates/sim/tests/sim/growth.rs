@@ -12,6 +12,10 @@ async fn a_request_on_forty_nodes_costs_no_more_calls_and_bytes_than_it_did() {
         write_share: WRITE_SHARE,
         seconds: 6,
         storage_cache: 16 << 20,
+        view_memory: None,
+        shards: None,
+        epoch_spacing: None,
+        client_rate: 25,
         seed: 1,
     };
     let costs = setting.run().await.unwrap();
