@@ -29,7 +29,8 @@ pub struct Config {
     /// The most bytes of one key's changes that ride in its notice, if some nodes lack a replica of
     /// its shard. Every node hears of them, and none has to pull them.
     pub inline_bytes: usize,
-    /// In a larger cluster than this, two nodes that seldom talk do so by way of a third.
+    /// In a larger cluster than this, two nodes that seldom talk do so by way of a third. A node
+    /// with a machine to itself can afford four times as many peers.
     pub fully_connected: usize,
     /// When shards split by themselves. With `None`, only when an operator says so.
     pub splitting: Option<Splitting>,
@@ -66,7 +67,7 @@ impl Default for Config {
             rebuild_after: Duration::from_secs(60),
             retention: Duration::from_secs(10),
             retained_bytes: 1 << 30,
-            timeline_bytes: 16 << 20,
+            timeline_bytes: 32 << 20,
             inline_bytes: Config::INLINE_COUNT_BYTES,
             fully_connected: 128,
             splitting: None,

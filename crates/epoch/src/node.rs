@@ -21,8 +21,9 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
 use tributary_host::{Address, Counter, Histogram, Host};
 
+use crate::grid::Grid;
 use crate::relay::messages::{Down, Parcel, Pulse, Up};
-use crate::relay::{CUT_OFF, HEARTBEAT, Output, Relay};
+use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
@@ -185,7 +186,7 @@ impl Node {
         let node = Arc::new(Node {
             host: host.clone(),
             id,
-            touched: TouchTable::new(epoch, config.timeline_bytes / 2, now),
+            touched: TouchTable::new(epoch, config.timeline_bytes / 4, now),
             config,
             sequencer,
             newest: Watermark::default(),
@@ -231,12 +232,9 @@ impl Node {
         host.spawn(node.clone().sample_lateness());
         host.spawn(trailing::run(node.clone()));
         node.sequencer.attach(&node);
-        let this = Arc::downgrade(&node);
+        let (this, grid) = (Arc::downgrade(&node), Grid::new(id, node.config.fully_connected));
         host.route_casual_calls(move |to| {
-            let node = this.upgrade()?;
-            let membership = node.membership.current.load();
-            let is_large = membership.nodes().len() > node.config.fully_connected;
-            is_large.then(|| crate::grid::go_between(node.id, to, &membership))?
+            grid.go_between(to, &this.upgrade()?.membership.current.load())
         });
         node
     }
@@ -363,14 +361,14 @@ impl Node {
     pub fn publish(&self, frame: Arc<Frame>) {
         self.act(|core, now| {
             let epoch = frame.epoch;
-            self.receive(core, vec![frame], false, now);
+            self.receive(core, vec![frame].into(), false, now);
             self.note_gap(core, self.host.address(), epoch, now);
         });
     }
 
     /// Takes frames that were fetched to fill a gap.
     pub fn fill(&self, frames: Page) {
-        self.act(|core, now| self.receive(core, frames, false, now));
+        self.act(|core, now| self.receive(core, frames.into(), false, now));
     }
 
     fn note_gap(&self, core: &mut Core, peer: &Address, through: Epoch, now: Instant) {
@@ -381,17 +379,17 @@ impl Node {
         }
     }
 
-    fn receive(&self, core: &mut Core, frames: Page, new_pulse: bool, now: Instant) {
+    fn receive(&self, core: &mut Core, bundle: Bundle, new_pulse: bool, now: Instant) {
         let mut applied = Vec::new();
-        for frame in frames {
-            core.early.insert(frame.epoch, frame);
+        for frame in bundle.frames() {
+            core.early.insert(frame.epoch, frame.clone());
             self.apply_early(core, &mut applied, now);
             if core.early.len() > MAX_EARLY {
                 core.early.pop_first();
             }
         }
         if new_pulse || !applied.is_empty() {
-            self.pass_on(core, applied, now);
+            self.pass_on(core, applied, bundle, now);
         }
     }
 
@@ -409,10 +407,10 @@ impl Node {
         }
     }
 
-    fn pass_on(&self, core: &mut Core, mut frames: Page, now: Instant) {
+    fn pass_on(&self, core: &mut Core, mut frames: Page, received: Bundle, now: Instant) {
         core.gap.take_if(|gap| gap.through <= self.newest.get());
         frames.drain(..frames.len().saturating_sub(MAX_FORWARDED));
-        core.relay.advance(self.timeline.read().state(), frames, now);
+        core.relay.advance(self.timeline.read().state(), received.of(frames), now);
     }
 
     fn apply(&self, core: &Core, frame: &Arc<Frame>, now: Instant) {
@@ -472,7 +470,7 @@ impl Node {
             core.lines.values().filter_map(Weak::upgrade).for_each(|line| line.wake());
             let mut applied = Vec::new();
             self.apply_early(core, &mut applied, now);
-            self.pass_on(core, applied, now);
+            self.pass_on(core, applied, Bundle::default(), now);
         });
     }
 

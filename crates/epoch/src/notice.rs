@@ -11,6 +11,7 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 use tributary_schema::{KeyChanges, KeyHash, SourceId, Unpacked, pack};
 
 /// If any notice of an advance that may name a key is not `Inline`, the key's changes must be
@@ -65,7 +66,7 @@ impl Notice {
 pub struct Notices {
     list: Vec<Notice>,
     /// Each with how many riders it has.
-    packs: Vec<(Bytes, usize)>,
+    packs: SmallVec<[(Bytes, usize); 1]>,
 }
 
 impl Notices {
@@ -76,7 +77,7 @@ impl Notices {
             source: *source,
             hash: KeyHash::of(*source, key),
         };
-        let packs = Vec::from_iter((!riders.is_empty()).then(|| (pack(riders), riders.len())));
+        let packs = SmallVec::from_iter((!riders.is_empty()).then(|| (pack(riders), riders.len())));
         Notices { list: riders.iter().map(notice).chain(bare).collect(), packs }
     }
 
@@ -89,11 +90,20 @@ impl Notices {
         let (end, (inline, bare)) = (self.split().0.len(), later.split());
         self.list.splice(end..end, inline.iter().copied());
         self.list.extend_from_slice(bare);
-        self.packs.extend_from_slice(&later.packs);
+        self.packs.extend(later.packs.iter().cloned());
     }
 
     /// The riders of the `wanted` notices. `None` if one has none, so that they must be pulled.
     pub fn riders(&self, wanted: impl Fn(&Notice) -> bool) -> Option<Vec<KeyChanges>> {
+        self.riders_through(wanted, None)
+    }
+
+    /// The same, without the changes at places after `last`.
+    pub fn riders_through(
+        &self,
+        wanted: impl Fn(&Notice) -> bool,
+        last: Option<&[u8]>,
+    ) -> Option<Vec<KeyChanges>> {
         let (mut inline, bare) = self.split();
         if bare.iter().any(&wanted) {
             return None;
@@ -104,7 +114,7 @@ impl Notices {
             let mut positions = notices.filter(|(_, notice)| wanted(notice)).peekable();
             if positions.peek().is_some() {
                 let unpacked = Unpacked::new(packed)?;
-                riders.extend(positions.map(|(position, _)| unpacked.get(position)));
+                riders.extend(positions.map(|(position, _)| unpacked.get_through(position, last)));
             }
         }
         Some(riders)
@@ -133,10 +143,11 @@ impl TryFrom<(Vec<Bytes>, Vec<Notice>)> for Notices {
         }
         let mut notices = Notices::default();
         for packed in packs {
-            let (before, unpacked) = (notices.list.len(), Unpacked::new(&packed));
-            let unpacked = unpacked.ok_or("a pack of riders is malformed")?;
+            let before = notices.list.len();
+            let unpacked = Unpacked::new(&packed).ok_or("a pack of riders is malformed")?;
             let inline = unpacked.names().map(|(source, hash)| Notice::Inline { source, hash });
             notices.list.extend(inline);
+            drop(unpacked);
             notices.packs.push((packed, notices.list.len() - before));
         }
         notices.list.extend(bare);

@@ -21,6 +21,8 @@ use crate::{Address, CallError, Host, Lane};
 
 /// This many calls within the window earn a link.
 const FREQUENT: u32 = 16;
+/// So do this many failures at most. When everything is late, new links would only add to the load.
+const MOST_FAILURES: u32 = 8;
 const WINDOW: Duration = Duration::from_secs(2);
 
 type Router = Box<dyn Fn(&Address) -> Option<Address> + Send + Sync>;
@@ -36,19 +38,23 @@ pub(crate) struct Envelope {
 #[derive(Default)]
 pub(crate) struct Casual {
     router: OnceLock<Router>,
-    /// Since when calls have been counted, and how many.
-    calls: Mutex<(Option<Instant>, Counts)>,
+    window: Mutex<Window>,
 }
 
-type Counts = FxHashMap<(Address, Lane), u32>;
+#[derive(Default)]
+struct Window {
+    since: Option<Instant>,
+    counts: FxHashMap<(Address, Lane), u32>,
+    failures: u32,
+}
 
 impl Casual {
     /// The go-between for a call that has no link, unless it should get one.
     pub fn route(&self, to: &Address, lane: Lane) -> Option<Address> {
         let via = self.router.get().filter(|_| lane != Lane::Control)?(to)?;
-        let (since, counts) = &mut *self.calls.lock();
+        let Window { since, counts, failures } = &mut *self.window.lock();
         if since.is_none_or(|since| since.elapsed() > WINDOW) {
-            *since = Some(Instant::now());
+            (*since, *failures) = (Some(Instant::now()), 0);
             counts.retain(|_, count| *count >= FREQUENT);
         }
         let count = counts.entry((to.clone(), lane)).or_default();
@@ -62,7 +68,10 @@ impl Casual {
 
     /// The go-between may be at fault, so the next call gets a link.
     pub fn failed(&self, to: Address, lane: Lane) {
-        self.calls.lock().1.insert((to, lane), FREQUENT);
+        let Window { counts, failures, .. } = &mut *self.window.lock();
+        if *failures < MOST_FAILURES && counts.insert((to, lane), FREQUENT) < Some(FREQUENT) {
+            *failures += 1;
+        }
     }
 }
 

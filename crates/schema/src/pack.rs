@@ -10,10 +10,12 @@
 //!
 //! Invariant: unpacking gives back exactly the bytes that were packed, whatever they were.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tributary_value::{Direction, Value, key, row};
 
 use crate::{Change, KeyChanges, KeyHash, SourceId};
@@ -173,14 +175,23 @@ impl<'a> Packer<'a> {
     }
 }
 
-/// A key, place or row, as a range of [`Unpacked::values`].
+/// A key, place or row, as a range of [`Tables::values`].
 type Tuple = Range<usize>;
 
-/// A pack, read far enough to name its keys and to rebuild the changes of any of them.
+/// An [`Atom`] that borrows nothing. Bytes are given by where they are in the pack's data.
+#[derive(Clone, Copy)]
+enum Piece {
+    Int(i64),
+    Encoded { start: u32, end: u32 },
+}
+
+/// What a pack says, by position.
 #[derive(Default)]
-pub struct Unpacked<'a> {
+struct Tables {
+    /// Each value that was new or far, in order.
+    atoms: Vec<Piece>,
     /// Every tuple's values, one after another.
-    values: Vec<(Atom<'a>, Form)>,
+    values: Vec<(Piece, Form)>,
     /// A place and two rows.
     changes: Vec<(Tuple, [Option<Tuple>; 2])>,
     /// Every key's positions in `changes`, one after another.
@@ -189,11 +200,27 @@ pub struct Unpacked<'a> {
     keys: Vec<(SourceId, Tuple, Range<usize>)>,
 }
 
+/// Tables with room for more values than this are not kept for the next pack.
+const MOST_SPARE_VALUES: usize = 1 << 14;
+
+thread_local! {
+    // A large cluster's frame has hundreds of packs, each quicker to read than to allocate for.
+    static SPARE_TABLES: Cell<Tables> = Cell::default();
+    static SPARE_BYTES: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// A pack, read far enough to name its keys and to rebuild the changes of any of them.
+pub struct Unpacked<'a> {
+    data: &'a [u8],
+    tables: Tables,
+}
+
 /// What is left of a pack.
 struct Unpacker<'a> {
     shape: &'a [u8],
     data: &'a [u8],
-    atoms: Vec<Atom<'a>>,
+    /// Of all the data.
+    length: u32,
     repeated: usize,
 }
 
@@ -202,97 +229,150 @@ impl<'a> Unpacked<'a> {
     pub fn new(mut packed: &'a [u8]) -> Option<Self> {
         let length = take_length(&mut packed)?;
         let (shape, data) = packed.split_at_checked(length)?;
-        let mut from = Unpacker { shape, data, atoms: Vec::with_capacity(length / 2), repeated: 0 };
-        let mut all = Self { values: Vec::with_capacity(length), ..Self::default() };
-        while !from.shape.is_empty() {
-            let source = SourceId(take_number(&mut from.shape)?.try_into().ok()?);
-            let count = take_number(&mut from.shape)?;
-            let (key, first) = (all.read_tuple(&mut from)?, all.uses.len());
-            for _ in 0..count {
-                let change = all.read_change(&mut from)?;
-                all.uses.push(change);
-            }
-            all.keys.push((source, key, first..all.uses.len()));
-        }
-        Some(all)
-    }
-
-    fn read_change(&mut self, from: &mut Unpacker<'a>) -> Option<usize> {
-        let opening = *from.shape.split_off_first()?;
-        if opening == REPEAT {
-            let step = take_signed(&mut from.shape)?.try_into().ok()?;
-            from.repeated = from.repeated.checked_add_signed(step)?;
-            return Some(from.repeated).filter(|number| *number < self.changes.len());
-        }
-        let (place, mut rows) = (self.read_tuple(from)?, [None, None]);
-        for (row, flag) in rows.iter_mut().zip([HAS_OLD, HAS_NEW]) {
-            if opening & flag != 0 {
-                *row = Some(self.read_tuple(from)?);
-            }
-        }
-        self.changes.push((place, rows));
-        Some(self.changes.len() - 1)
-    }
-
-    fn read_tuple(&mut self, from: &mut Unpacker<'a>) -> Option<Tuple> {
-        const FORMS: [Form; 4] = [Form::AsIs, Form::Row, Form::Ascending, Form::Descending];
-        let first = self.values.len();
-        loop {
-            let opening = *from.shape.split_off_first()?;
-            if opening == END {
-                return Some(first..self.values.len());
-            }
-            let form = FORMS[usize::from(opening >> 6)];
-            self.values.push((from.atom(opening & 0x3f, form)?, form));
-        }
+        let from = Unpacker { shape, data, length: data.len().try_into().ok()?, repeated: 0 };
+        let mut unpacked = Self { data, tables: SPARE_TABLES.take() };
+        from.read_keys(&mut unpacked.tables)?;
+        Some(unpacked)
     }
 
     /// Each key's source and hash, in order.
-    pub fn names(&self) -> impl Iterator<Item = (SourceId, KeyHash)> {
-        let mut encoded = Vec::new();
-        self.keys.iter().map(move |(source, key, _)| {
-            encoded.clear();
-            self.write(key, &mut encoded);
-            (*source, KeyHash::of(*source, &encoded))
+    pub fn names(&self) -> impl ExactSizeIterator<Item = (SourceId, KeyHash)> {
+        self.tables.keys.iter().map(|(source, key, _)| {
+            with_spare_bytes(|encoded| {
+                self.write(key, encoded);
+                (*source, KeyHash::of(*source, encoded))
+            })
         })
     }
 
     /// The changes of the key at that position among [`Unpacked::names`].
     pub fn get(&self, position: usize) -> KeyChanges {
-        let (source, key, uses) = &self.keys[position];
-        let mut encoded = Vec::new();
-        let mut bytes = |tuple: &Tuple| {
-            encoded.clear();
-            self.write(tuple, &mut encoded);
-            Bytes::copy_from_slice(&encoded)
-        };
-        let key = bytes(key);
-        let changes = self.uses[uses.clone()].iter().map(|change| {
-            let (place, [old, new]) = &self.changes[*change];
-            let (old, new) = (old.as_ref().map(&mut bytes), new.as_ref().map(&mut bytes));
-            Change { place: bytes(place), old, new }
-        });
-        KeyChanges { source: *source, key, changes: changes.collect() }
+        self.get_through(position, None)
     }
 
-    fn write(&self, tuple: &Tuple, out: &mut Vec<u8>) {
-        self.values[tuple.clone()].iter().for_each(|(atom, form)| atom.write(*form, out));
+    /// The same, but for those at places after `last`, whose rows are never rebuilt.
+    pub fn get_through(&self, position: usize, last: Option<&[u8]>) -> KeyChanges {
+        let (source, key, uses) = &self.tables.keys[position];
+        with_spare_bytes(|out| {
+            let (key, mut written) = (self.write(key, out), SmallVec::<[_; 4]>::new());
+            for change in &self.tables.uses[uses.clone()] {
+                let (place, [old, new]) = &self.tables.changes[*change];
+                let place = self.write(place, out);
+                if last.is_some_and(|last| out[place.clone()] > *last) {
+                    out.truncate(place.start);
+                    continue;
+                }
+                let mut row = |row: &Option<Tuple>| row.as_ref().map(|row| self.write(row, out));
+                written.push((place, row(old), row(new)));
+            }
+            let all = Bytes::copy_from_slice(out);
+            let part = |range: Range<usize>| all.slice(range);
+            let changes = written.into_iter().map(|(place, old, new)| Change {
+                place: part(place),
+                old: old.map(part),
+                new: new.map(part),
+            });
+            KeyChanges { source: *source, key: part(key), changes: changes.collect() }
+        })
+    }
+
+    /// Returns where in `out` it went.
+    fn write(&self, tuple: &Tuple, out: &mut Vec<u8>) -> Range<usize> {
+        let first = out.len();
+        for (piece, form) in &self.tables.values[tuple.clone()] {
+            let atom = match *piece {
+                Piece::Int(int) => Atom::Int(int),
+                Piece::Encoded { start, end } => {
+                    Atom::Encoded(&self.data[start as usize..end as usize])
+                }
+            };
+            atom.write(*form, out);
+        }
+        first..out.len()
     }
 }
 
-impl<'a> Unpacker<'a> {
-    fn atom(&mut self, code: u8, form: Form) -> Option<Atom<'a>> {
-        let back = |atoms: &[Atom<'a>], distance| atoms.iter().nth_back(distance).copied();
+impl Drop for Unpacked<'_> {
+    fn drop(&mut self) {
+        let Tables { atoms, values, changes, uses, keys } = &mut self.tables;
+        if values.capacity() <= MOST_SPARE_VALUES {
+            atoms.clear();
+            values.clear();
+            changes.clear();
+            uses.clear();
+            keys.clear();
+            SPARE_TABLES.set(std::mem::take(&mut self.tables));
+        }
+    }
+}
+
+fn with_spare_bytes<T>(write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    let mut bytes = SPARE_BYTES.take();
+    let result = write(&mut bytes);
+    bytes.clear();
+    bytes.shrink_to(64 << 10);
+    SPARE_BYTES.set(bytes);
+    result
+}
+
+impl Unpacker<'_> {
+    fn read_keys(mut self, into: &mut Tables) -> Option<()> {
+        while !self.shape.is_empty() {
+            let source = SourceId(take_number(&mut self.shape)?.try_into().ok()?);
+            let count = take_number(&mut self.shape)?;
+            let (key, first) = (self.read_tuple(into)?, into.uses.len());
+            for _ in 0..count {
+                let change = self.read_change(into)?;
+                into.uses.push(change);
+            }
+            into.keys.push((source, key, first..into.uses.len()));
+        }
+        Some(())
+    }
+
+    fn read_change(&mut self, into: &mut Tables) -> Option<usize> {
+        let opening = *self.shape.split_off_first()?;
+        if opening == REPEAT {
+            let step = take_signed(&mut self.shape)?.try_into().ok()?;
+            self.repeated = self.repeated.checked_add_signed(step)?;
+            return Some(self.repeated).filter(|number| *number < into.changes.len());
+        }
+        let (place, mut rows) = (self.read_tuple(into)?, [None, None]);
+        for (row, flag) in rows.iter_mut().zip([HAS_OLD, HAS_NEW]) {
+            if opening & flag != 0 {
+                *row = Some(self.read_tuple(into)?);
+            }
+        }
+        into.changes.push((place, rows));
+        Some(into.changes.len() - 1)
+    }
+
+    fn read_tuple(&mut self, into: &mut Tables) -> Option<Tuple> {
+        const FORMS: [Form; 4] = [Form::AsIs, Form::Row, Form::Ascending, Form::Descending];
+        let first = into.values.len();
+        loop {
+            let opening = *self.shape.split_off_first()?;
+            if opening == END {
+                return Some(first..into.values.len());
+            }
+            let form = FORMS[usize::from(opening >> 6)];
+            into.values.push((self.read_atom(opening & 0x3f, form, &mut into.atoms)?, form));
+        }
+    }
+
+    fn read_atom(&mut self, code: u8, form: Form, atoms: &mut Vec<Piece>) -> Option<Piece> {
+        let back = |atoms: &[Piece], distance| atoms.iter().nth_back(distance).copied();
         let atom = match code {
             NEW if form == Form::AsIs => {
                 let length = take_length(&mut self.data)?;
-                Atom::Encoded(self.data.split_off(..length)?)
+                let start = self.length - self.data.len() as u32;
+                Piece::Encoded { start, end: start + self.data.split_off(..length)?.len() as u32 }
             }
-            NEW => Atom::Int(take_signed(&mut self.data)?),
-            FAR => back(&self.atoms, take_length(&mut self.data)?)?,
-            near => return back(&self.atoms, near.checked_sub(NEAR)?.into()),
+            NEW => Piece::Int(take_signed(&mut self.data)?),
+            FAR => back(atoms, take_length(&mut self.data)?)?,
+            near => return back(atoms, near.checked_sub(NEAR)?.into()),
         };
-        self.atoms.push(atom);
+        atoms.push(atom);
         Some(atom)
     }
 }

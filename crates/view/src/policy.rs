@@ -279,6 +279,14 @@ impl FillCost {
         Saving(work + calls * Saving::of_hop(0).0)
     }
 
+    /// A fill is about to have made this many calls. Until one has ended, that is all that admission
+    /// has to go by, and a cold cluster that let them all in might never see one end.
+    pub fn expect_calls(&self, calls: f32) {
+        if self.work.get() == 0.0 && calls > self.calls.get() {
+            self.calls.set(calls);
+        }
+    }
+
     /// What a fill takes, here and on the nodes that it calls.
     pub fn usual(&self) -> Duration {
         Duration::from_secs_f32(self.price_of(Saving::of_hop(0)).0 * self.in_hops() / 1e6)
@@ -304,7 +312,7 @@ impl FillCost {
 
     /// Whether a fill is less work than asking another node, as for a count that is at hand.
     pub fn is_below_a_hop(&self) -> bool {
-        (f32::MIN_POSITIVE..1.0).contains(&self.in_hops())
+        self.work.get() > 0.0 && self.in_hops() < 1.0
     }
 }
 

@@ -4,6 +4,8 @@
 //! text in the same language, and every node has to receive it.
 
 use std::cell::RefCell;
+use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
@@ -24,32 +26,71 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-#[derive(Serialize, Deserialize)]
+/// Frames on their way down, with the bytes in which they arrived. A relay passes those on.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Bundle {
+    frames: Page,
+    encoded: Option<Encoded>,
+}
+
+impl Bundle {
+    pub fn frames(&self) -> &Page {
+        &self.frames
+    }
+
+    /// A bundle of `frames`, which is this one if it has just those.
+    pub fn of(self, frames: Page) -> Bundle {
+        let is_same = self.frames.iter().map(Arc::as_ptr).eq(frames.iter().map(Arc::as_ptr));
+        if is_same { self } else { frames.into() }
+    }
+}
+
+impl From<Page> for Bundle {
+    fn from(frames: Page) -> Bundle {
+        Bundle { frames, encoded: None }
+    }
+}
+
+impl Serialize for Bundle {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.encoded {
+            Some(encoded) => encoded.serialize(serializer),
+            None => encode(&self.frames).map_err(ser::Error::custom)?.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Bundle {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Bundle, D::Error> {
+        let encoded = Encoded::deserialize(deserializer)?;
+        Ok(Bundle { frames: decode(&encoded).map_err(de::Error::custom)?, encoded: Some(encoded) })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Encoded {
     Plain(Bytes),
     Compressed { length: usize, bytes: Bytes },
 }
 
-pub fn serialize<S: Serializer>(frames: &Page, serializer: S) -> Result<S::Ok, S::Error> {
-    let plain = postcard::to_stdvec(frames).map_err(ser::Error::custom)?;
+fn encode(frames: &Page) -> io::Result<Encoded> {
+    let plain = postcard::to_stdvec(frames).map_err(io::Error::other)?;
     if !(COMPRESSED_FROM..=COMPRESSED_UP_TO).contains(&plain.len()) {
-        return Encoded::Plain(plain.into()).serialize(serializer);
+        return Ok(Encoded::Plain(plain.into()));
     }
     let compressed = COMPRESSOR.with_borrow_mut(|compressor| {
         compressor.set_compression_level(LEVEL)?;
         compressor.compress(&plain)
-    });
-    let bytes = compressed.map_err(ser::Error::custom)?.into();
-    Encoded::Compressed { length: plain.len(), bytes }.serialize(serializer)
+    })?;
+    Ok(Encoded::Compressed { length: plain.len(), bytes: compressed.into() })
 }
 
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Page, D::Error> {
-    let plain = match Encoded::deserialize(deserializer)? {
-        Encoded::Plain(plain) => plain,
+fn decode(encoded: &Encoded) -> io::Result<Page> {
+    let plain = match encoded {
+        Encoded::Plain(plain) => plain.clone(),
         Encoded::Compressed { length, bytes } => DECOMPRESSOR
-            .with_borrow_mut(|it| it.decompress(&bytes, length.min(COMPRESSED_UP_TO)))
-            .map_err(de::Error::custom)?
+            .with_borrow_mut(|it| it.decompress(bytes, COMPRESSED_UP_TO.min(*length)))?
             .into(),
     };
-    postcard::from_bytes(&plain).map_err(de::Error::custom)
+    postcard::from_bytes(&plain).map_err(io::Error::other)
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tributary_host::{Lane, Message};
 
+use super::Bundle;
 use super::pace::Standard;
 use crate::sequencer::command::ShardReport;
-use crate::timeline::Page;
 use crate::{ClusterTime, Epoch, Group, Ingestion, Load, NodeId, NodeState, ShardId, Transaction};
 
 /// The latest word from the sequencer's leader. Relays pass it on unchanged.
@@ -49,8 +49,7 @@ pub(crate) struct Down {
     /// The sender's newest epoch, which tells the receiver of a gap.
     pub newest: Epoch,
     pub sent: Stamp,
-    #[serde(with = "super::compressed")]
-    pub frames: Page,
+    pub frames: Bundle,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

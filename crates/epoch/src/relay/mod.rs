@@ -20,11 +20,11 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use self::children::Children;
+pub(crate) use self::compressed::Bundle;
 use self::messages::{Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up};
 use self::pace::Pace;
 use self::tree::Tree;
 use crate::state::State;
-use crate::timeline::Page;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -189,7 +189,7 @@ impl Relay {
             self.outputs.push(Output::Rerouted);
             self.pass_up(true, now);
         } else if spread {
-            self.send_down(Vec::new(), now);
+            self.send_down(Bundle::default(), now);
         }
     }
 
@@ -227,7 +227,7 @@ impl Relay {
     }
 
     /// The node is now at `state`. Passes on the pulse, with whatever `frames` children may lack.
-    pub fn advance(&mut self, state: &State, frames: Page, now: Instant) {
+    pub fn advance(&mut self, state: &State, frames: Bundle, now: Instant) {
         if state.epoch > self.newest {
             self.children.arrived(state.epoch, now);
             self.pace.arrived(state.epoch, now);
@@ -291,7 +291,7 @@ impl Relay {
 
     /// Tells one node where things stand.
     pub fn nudge(&mut self, address: &Address, now: Instant) {
-        self.outputs.push(Output::Down(vec![address.clone()], self.down(Vec::new(), now)));
+        self.outputs.push(Output::Down(vec![address.clone()], self.down(Bundle::default(), now)));
     }
 
     /// Returns whether a heartbeat was due.
@@ -302,7 +302,7 @@ impl Relay {
             self.children.drop_silent(now);
             // A relay that is in touch speaks when its parent does.
             if self.leading || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
-                self.send_down(Vec::new(), now);
+                self.send_down(Bundle::default(), now);
             }
             self.mend(now);
         }
@@ -364,10 +364,10 @@ impl Relay {
         to.extend(self.children.addresses());
         to.sort_unstable();
         to.dedup();
-        self.outputs.push(Output::Down(to, self.down(Vec::new(), now)));
+        self.outputs.push(Output::Down(to, self.down(Bundle::default(), now)));
     }
 
-    fn down(&self, frames: Page, now: Instant) -> Down {
+    fn down(&self, frames: Bundle, now: Instant) -> Down {
         let (from, pulse, newest) = (self.me, self.pulse, self.newest);
         Down {
             from,
@@ -386,7 +386,7 @@ impl Relay {
         self.pulse.beat += 1;
     }
 
-    fn send_down(&mut self, frames: Page, now: Instant) {
+    fn send_down(&mut self, frames: Bundle, now: Instant) {
         if self.leading {
             self.beat(now);
         }
@@ -461,7 +461,7 @@ impl Relay {
             }
             if done > self.pulse.settled {
                 self.pulse.settled = done;
-                self.send_down(Vec::new(), now);
+                self.send_down(Bundle::default(), now);
             }
             return;
         }

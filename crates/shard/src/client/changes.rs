@@ -27,13 +27,20 @@ impl Trail {
         Self { span, inline: Some(Vec::new()) }
     }
 
-    /// Adds a later advance. `named` picks those of its notices that may name the keys.
-    pub fn extend(&mut self, Advance { span, notices }: &Advance, named: impl Fn(&Notice) -> bool) {
+    /// Adds a later advance. `named` picks those of its notices that may name the keys. Changes at
+    /// places after `last` may be left out.
+    pub fn extend(
+        &mut self,
+        Advance { span, notices }: &Advance,
+        named: impl Fn(&Notice) -> bool,
+        last: Option<&[u8]>,
+    ) {
         self.span.through = span.through;
         self.span.prepares.extend(&span.prepares);
         self.span.prepares.sort_unstable();
         self.inline = self.inline.take().and_then(|mut inline| {
-            inline.extend(notices.riders(named)?);
+            let riders = notices.riders_through(named, last)?.into_iter();
+            inline.extend(riders.filter(|rider| !rider.changes.is_empty()));
             Some(inline)
         });
     }

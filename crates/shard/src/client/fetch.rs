@@ -4,7 +4,7 @@
 //! one message for each node, and to a further replica whenever those asked are slow or cannot help.
 //!
 //! Invariant: a node is never asked a question that it is still working on, so hedging at most
-//! multiplies the load by the number of replicas.
+//! multiplies the load by the number of replicas. Its budget keeps it far below that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -235,6 +235,15 @@ impl Search<'_> {
                 inquiry.pause = MAX_PAUSE.min(2 * inquiry.pause);
                 continue;
             };
+            // Nothing is lost by giving up on a node that is down, and a message is paid for once.
+            let is_hedge = inquiry.working.iter().any(|node| membership.is_live(*node));
+            if is_hedge
+                && messages.iter().all(|(to, _)| *to != node)
+                && !fetcher.health.take_hedge()
+            {
+                inquiry.due = now + patience.hedge;
+                continue;
+            }
             fetcher.hedges.add(u64::from(!inquiry.working.is_empty()));
             inquiry.asked.push(node);
             inquiry.working.push(node);

@@ -4,7 +4,8 @@
 //! that only this node cannot reach. So everyone here who chooses among peers asks this table.
 //!
 //! Slow means slow by the others' standard. When all of them are, because they are busy or far
-//! away, asking two would only add to their work.
+//! away, asking two would only add to their work. So second tries also have a budget, which only
+//! answers refill quickly.
 //!
 //! Nothing here matters for safety: any peer that answers gives the same answer.
 
@@ -12,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -26,6 +27,14 @@ const SLACK: u32 = 4;
 const LEAST_PATIENCE: Duration = Duration::from_millis(10);
 /// Leaves a step of the views time to ask someone else.
 const MOST_PATIENCE: Duration = Duration::from_millis(80);
+/// But where all calls take longer, so does patience, up to twice this.
+const LONGEST_USUAL: Duration = Duration::from_millis(250);
+/// So many answers pay for one hedge, and this many hedges can be saved up.
+const ANSWERS_TO_A_HEDGE: f32 = 16.0;
+const MOST_SAVED: f32 = 256.0;
+/// A node that seldom calls gets this many for nothing, within a few seconds.
+const FREE_HEDGES: f32 = 32.0;
+const FREE_HEDGES_TAKE: Duration = Duration::from_secs(4);
 /// By then the sequencer knows if the peer is down.
 const LONGEST_SUSPICION: Duration = Duration::from_secs(1);
 /// A broken link is not news that anyone else brings, so it is remembered for longer.
@@ -35,6 +44,10 @@ pub struct Health {
     /// Only those that have something held against them.
     peers: RwLock<FxHashMap<Address, Record>>,
     usual_micros: AtomicU64,
+    /// Since the budget was last looked at.
+    answers: AtomicU64,
+    /// How many hedges were left, and when.
+    budget: Mutex<(f32, Instant)>,
 }
 
 struct Record {
@@ -48,7 +61,8 @@ impl Default for Health {
     /// Until it has learned better, it is as patient as it ever gets.
     fn default() -> Self {
         let usual_micros = AtomicU64::new((MOST_PATIENCE / SLACK).as_micros() as u64);
-        Self { peers: RwLock::default(), usual_micros }
+        let budget = Mutex::new((FREE_HEDGES, Instant::now()));
+        Self { peers: RwLock::default(), usual_micros, answers: AtomicU64::new(0), budget }
     }
 }
 
@@ -56,12 +70,29 @@ impl Health {
     /// How long to wait for one peer before trying another way as well.
     pub fn patience(&self) -> Duration {
         let usual = Duration::from_micros(self.usual_micros.load(Relaxed));
-        (SLACK * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        (SLACK * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE.max(2 * usual))
     }
 
     /// Some peer answered a small call after this long.
     pub fn answered(&self, wait: Duration) {
-        let wait = wait.min(MOST_PATIENCE).as_micros() as u64;
+        self.answers.fetch_add(1, Relaxed);
+        self.note_wait(wait.min(LONGEST_USUAL));
+    }
+
+    /// Whether one more call may be made for something that another peer is still working on.
+    pub(super) fn take_hedge(&self) -> bool {
+        let ((left, since), now) = (&mut *self.budget.lock(), Instant::now());
+        let waited = now - std::mem::replace(since, now);
+        let free = FREE_HEDGES * waited.div_duration_f32(FREE_HEDGES_TAKE);
+        let earned = self.answers.swap(0, Relaxed) as f32 / ANSWERS_TO_A_HEDGE;
+        *left = MOST_SAVED.min(left.max(FREE_HEDGES.min(*left + free)) + earned);
+        let may = *left >= 1.0;
+        *left -= f32::from(may);
+        may
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        let wait = wait.as_micros() as u64;
         let sum = self.usual_micros.load(Relaxed) * (SMOOTHING - 1) + wait;
         self.usual_micros.store(sum / SMOOTHING, Relaxed);
     }
@@ -72,7 +103,7 @@ impl Health {
     pub(super) fn was_late(&self, peer: &Address) {
         let (now, patience) = (Instant::now(), self.patience());
         if !self.is_suspect(peer) {
-            self.answered(patience);
+            self.note_wait(patience.min(LONGEST_USUAL));
         }
         self.amend(peer, |record| {
             if now >= record.suspect_until {
@@ -182,5 +213,17 @@ mod tests {
     async fn a_slow_peer_is_seldom_asked_and_one_that_stalls_now_and_then_nearly_always() {
         assert!(share_asked(|_| true).await < 0.01);
         assert!(share_asked(|millisecond| millisecond % 200 == 199).await > 0.9);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn when_every_call_is_late_few_are_repeated() {
+        let (health, mut hedges) = (Health::default(), 0);
+        for _ in 0..10_000 {
+            hedges += usize::from(health.take_hedge());
+            health.answered(Duration::from_millis(200));
+            advance(Duration::from_millis(1)).await;
+        }
+        assert!((600..800).contains(&hedges), "{hedges}");
+        assert!(health.patience() > Duration::from_millis(200));
     }
 }

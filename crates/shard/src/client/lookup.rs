@@ -11,8 +11,9 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tributary_epoch::{Cluster, Epoch, ShardId};
+use tributary_epoch::{Cluster, Epoch, Notice, ShardId};
 use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
@@ -233,12 +234,39 @@ impl Lookup<'_> {
         }
         let mut windows = sheet.windows;
         if !elsewhere.is_empty() {
+            if let Some(recalled) = Box::pin(self.recall(ranges)).await {
+                return Ok(recalled);
+            }
             Box::pin(self.ask_around(&elsewhere, ranges, &mut windows, &mut stale)).await?;
         }
         if !stale.is_empty() {
             Box::pin(self.roll(&stale, ranges, &mut windows)).await?;
         }
+        if !elsewhere.is_empty() {
+            self.remember(ranges, &windows);
+        }
         Ok(windows)
+    }
+
+    /// A window that this node fetched a moment ago, rolled to the epoch, unless it is now short.
+    async fn recall(&self, ranges: &[KeyRange]) -> Option<Vec<Window>> {
+        let (&Target::Source(source), [range]) = (&self.target, ranges) else { return None };
+        let (label, window) =
+            self.lookups.mirrors.recall(self.cluster(), source, range, self.epoch)?;
+        let mut windows = vec![window];
+        self.roll(&[(0, label)], ranges, &mut windows).await.ok()?;
+        fit(&mut windows[0], &KeyRange { limit: range.limit.saturating_mul(2), ..range.clone() });
+        if windows[0].entries.len() < range.limit && windows[0].boundary.is_some() {
+            return None;
+        }
+        self.remember(ranges, &windows);
+        Some(windows)
+    }
+
+    fn remember(&self, ranges: &[KeyRange], windows: &[Window]) {
+        if let (&Target::Source(source), [range], [window]) = (&self.target, ranges, windows) {
+            self.lookups.mirrors.remember(self.cluster(), source, range, self.epoch, window);
+        }
     }
 
     /// Returns the epoch at which the group's windows are exact, if a replica here could fill them in.
@@ -315,7 +343,10 @@ impl Lookup<'_> {
     }
 
     async fn gather(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
-        match self.borrow_window(ranges).await {
+        if let Some(recalled) = self.recall(ranges).await {
+            return Ok(recalled);
+        }
+        match self.borrow_window(ranges).await.inspect(|it| self.remember(ranges, it)) {
             Some(windows) => Ok(windows),
             None => self.scatter(ranges).await,
         }
@@ -351,7 +382,7 @@ impl Lookup<'_> {
     async fn plan_roll(
         &self,
         slot: usize,
-        key: &[u8],
+        (key, window): (&[u8], &Window),
         label: Epoch,
         rolls: &mut Vec<Roll>,
     ) -> Result<(), ReadError> {
@@ -361,15 +392,15 @@ impl Lookup<'_> {
         reach(self.cluster(), label).await?;
         let hash = KeyHash::of(*source, key);
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
-        let first = rolls.len();
+        let (first, mut positions) = (rolls.len(), FxHashMap::default());
         for touch in touches(self.cluster(), *source, hash, after, through).await? {
             let span = &touch.advance().span;
-            let known = rolls[first..].iter().position(|roll| roll.trail.span.shard == span.shard);
-            let at = known.map_or(rolls.len(), |known| first + known);
-            if known.is_none() {
+            let at = *positions.entry(span.shard).or_insert(rolls.len());
+            if at == rolls.len() {
                 rolls.push(Roll { slot, backward: label > self.epoch, trail: Trail::before(span) });
             }
-            rolls[at].trail.extend(touch.advance(), |notice| notice.may_name(*source, hash));
+            let named = |notice: &Notice| notice.may_name(*source, hash);
+            rolls[at].trail.extend(touch.advance(), named, window.boundary.as_deref());
         }
         if label > self.epoch {
             rolls[first..].reverse();
@@ -388,7 +419,7 @@ impl Lookup<'_> {
         let Target::Source(source) = self.target else { return Ok(()) };
         let (mut rolls, mut pulls) = (Vec::new(), Vec::new());
         for &(slot, label) in stale {
-            self.plan_roll(slot, &ranges[slot].key, label, &mut rolls).await?;
+            self.plan_roll(slot, (&ranges[slot].key, &windows[slot]), label, &mut rolls).await?;
         }
         for roll in rolls.iter().filter(|roll| roll.trail.inline.is_none()) {
             let selection = Selection::Keys(vec![(source, ranges[roll.slot].key.clone().into())]);

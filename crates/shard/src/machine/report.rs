@@ -24,6 +24,10 @@ const MAX_CHANGES: usize = 32 * 1024;
 /// shards would otherwise connect to this one for a row or two.
 const FEW_KEYS: usize = 8;
 
+/// A key that many writers change is one that many nodes hold, and all of them would pull it from one
+/// shard. So each of its changes earns it this share of the limit, up to so many limits in all.
+const CHANGES_TO_A_LIMIT: usize = 4;
+const MOST_LIMITS: usize = 64;
 /// What a change adds to a pack that has an equal one.
 const REPEAT_BYTES: usize = 2;
 
@@ -121,6 +125,7 @@ fn notices<'a>(
             if changes.is_empty() {
                 continue;
             }
+            let inline = inline * (changes.len() / CHANGES_TO_A_LIMIT).clamp(1, MOST_LIMITS);
             let changes = KeyChanges { source, key: key.clone(), changes };
             if key.len() + changes.changes.iter().map(size).sum::<usize>() <= inline {
                 riders.push(changes);

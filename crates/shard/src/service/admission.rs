@@ -51,9 +51,9 @@ const MOST_FILLS: usize = 512;
 /// Beyond this many at once, peers' calls are refused, unless they are for maintenance.
 const MOST_CALLS: usize = 2048;
 /// A fill is *wide* if it makes this many calls. Its work falls on other nodes, whose load this one
-/// cannot see. So each thread has only a few going, and the rest wait for a while.
+/// cannot see. So each thread has only so many such calls going, and further fills wait a while.
 const WIDE_CALLS: f32 = 10.0;
-const WIDE_PER_THREAD: usize = 16;
+const WIDE_CALLS_PER_THREAD: usize = 192;
 const WIDE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What a piece of work is good for.
@@ -84,7 +84,7 @@ pub struct Admission {
     turnstile: Semaphore,
     waiting: AtomicU32,
     pressure: AtomicU32,
-    wide_fills: Semaphore,
+    wide_calls: Semaphore,
     fills: Semaphore,
     calls: Arc<Semaphore>,
     shed: Counter,
@@ -99,7 +99,7 @@ impl Admission {
             turnstile: Semaphore::new(TURNS as usize * host.threads()),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
-            wide_fills: Semaphore::new(WIDE_PER_THREAD * host.threads()),
+            wide_calls: Semaphore::new(WIDE_CALLS_PER_THREAD * host.threads()),
             fills: Semaphore::new(MOST_FILLS),
             calls: Arc::new(Semaphore::new(MOST_CALLS)),
             shed: host.metrics().counter("tributary_shed_reads_total", help),
@@ -143,8 +143,10 @@ impl Admission {
     /// The wide place comes first, or wide fills that are only waiting would leave no other place
     /// for narrow ones.
     async fn places_for_fill(&self, calls: f32) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
+        let places =
+            || self.wide_calls.acquire_many(calls.min(WIDE_CALLS_PER_THREAD as f32) as u32);
         let wide = match calls >= WIDE_CALLS {
-            true => Box::pin(timeout(WIDE_PATIENCE, self.wide_fills.acquire())).await.ok()?.ok(),
+            true => Box::pin(timeout(WIDE_PATIENCE, places())).await.ok()?.ok(),
             false => None,
         };
         Some([wide, Some(self.fills.try_acquire().ok()?)])

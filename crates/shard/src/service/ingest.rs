@@ -414,6 +414,6 @@ impl Findings {
                 _ => news.keys = None,
             }
         }
-        news.trail.extend(advance, &concerns);
+        news.trail.extend(advance, &concerns, None);
     }
 }

@@ -83,27 +83,69 @@ impl Changes {
         interest: &impl Interest,
         deadline: Instant,
     ) -> Self {
-        let mut pulls = Vec::new();
-        for frame in frames {
-            pulls.extend(frame.advances.iter().filter_map(|a| Pull::new(frame.epoch, a, interest)));
+        let (mut heard, mut pulls) = (Vec::new(), Vec::new());
+        for (epoch, advances) in frames.iter().map(|frame| (frame.epoch, &frame.advances)) {
+            let may_want = |it: &Notice| it.hash().is_none_or(|it| interest.wants_key(it, epoch));
+            for advance in advances {
+                match advance.notices.riders(may_want) {
+                    Some(riders) => heard.extend(riders.into_iter().map(|it| Some((epoch, it)))),
+                    None => {
+                        let pull = Pull::new(epoch, advance, interest);
+                        heard.extend(pull.is_some().then_some(None));
+                        pulls.extend(pull);
+                    }
+                }
+            }
         }
         let running: Vec<_> =
             pulls.iter().map(|pull| timeout_at(deadline, pull.run(shards))).collect();
+        let mut pulled = pulls.iter().zip(join_all(running).await);
         let mut gathered = Self::default();
-        for (pull, answer) in pulls.iter().zip(join_all(running).await) {
-            let Ok(Ok(answer)) = answer else {
-                gathered.lost_keys.extend(pull.keys.iter().map(|(_, hash)| *hash));
-                gathered.lost_sources.extend(&pull.sources);
-                continue;
-            };
-            for changes in answer {
-                let hash = KeyHash::of(changes.source, &changes.key);
-                if interest.wants_key(hash, pull.epoch) {
-                    gathered.by_hash.entry(hash).or_default().push((pull.epoch, Arc::new(changes)));
+        gathered.by_hash.reserve(heard.len());
+        // Each gap among the riders is a pull's place in the order.
+        for rider in heard {
+            match rider {
+                Some((epoch, changes)) => {
+                    gathered.add(KeyHash::of(changes.source, &changes.key), epoch, changes)
+                }
+                None => {
+                    let (pull, answer) = pulled.next().expect("one pull for each gap");
+                    gathered.add_pulled(pull, answer.ok().and_then(Result::ok), interest);
                 }
             }
         }
         gathered
+    }
+
+    fn add_pulled(
+        &mut self,
+        pull: &Pull,
+        answer: Option<Vec<KeyChanges>>,
+        interest: &impl Interest,
+    ) {
+        let Some(answer) = answer else {
+            self.lost_keys.extend(pull.keys.iter().map(|(_, hash)| *hash));
+            return self.lost_sources.extend(&pull.sources);
+        };
+        for changes in answer {
+            let hash = KeyHash::of(changes.source, &changes.key);
+            if interest.wants_key(hash, pull.epoch) {
+                self.add(hash, pull.epoch, changes);
+            }
+        }
+    }
+
+    /// A ranking changes on hundreds of shards in one epoch. To its readers that is one piece of news.
+    fn add(&mut self, hash: KeyHash, epoch: Epoch, changes: KeyChanges) {
+        let known = self.by_hash.entry(hash).or_default();
+        match known.last_mut() {
+            Some((at, last))
+                if (*at, last.source, &last.key) == (epoch, changes.source, &changes.key) =>
+            {
+                Arc::make_mut(last).changes.extend(changes.changes)
+            }
+            _ => known.push((epoch, Arc::new(changes))),
+        }
     }
 
     pub fn since(&self, hash: KeyHash, after: Epoch) -> impl Iterator<Item = &Dated> {
@@ -172,6 +214,11 @@ pub struct Upqueries {
 impl Upqueries {
     pub fn new(shards: Shards, epoch: Epoch) -> Self {
         Self { shards, epoch, made: Mutex::default() }
+    }
+
+    /// Whether some answer has yet to come from another node.
+    pub fn are_away(&self) -> bool {
+        self.made.lock().values().any(|lookup| lookup.peek().is_none())
     }
 
     pub async fn lookup(

@@ -31,6 +31,8 @@ use crate::policy::Price;
 const USUAL_PRICE: Price = Price(20.0);
 /// What is not done after this long goes on in the background.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// So does what waits this long for another node. Among many nodes, one is always doing that.
+const CALL_PATIENCE: Duration = Duration::from_millis(2);
 /// Less work than this is not worth waking another thread for.
 const LEAST_SHARE: Price = Price(200.0);
 /// A result may always put off this many changes. After that, only while they cost less than a fill.
@@ -134,7 +136,7 @@ impl Maintainer {
             }
         }
         let shares = host.threads().min(1 + (price.0 / LEAST_SHARE.0) as usize);
-        self.run_awaited(awaited, shares, end, arrivals).await;
+        self.run_awaited(awaited, shares, (end, upqueries), arrivals).await;
     }
 
     fn most_awaited(&self) -> Price {
@@ -210,7 +212,13 @@ impl Maintainer {
     }
 
     /// Runs the jobs in so many `shares`, one of them on this thread.
-    async fn run_awaited(&mut self, jobs: Vec<Job>, shares: usize, end: Epoch, all: &mut Arrivals) {
+    async fn run_awaited(
+        &mut self,
+        jobs: Vec<Job>,
+        shares: usize,
+        (end, upqueries): (Epoch, &Upqueries),
+        all: &mut Arrivals,
+    ) {
         let (host, deadline) = (self.keeping.host.clone(), Instant::now() + PATIENCE);
         let mut waiting: BTreeMap<_, _> =
             jobs.iter().map(|it| (it.slot, it.resident.clone())).collect();
@@ -227,7 +235,12 @@ impl Maintainer {
                     outcome = self.elsewhere.outcomes.recv() => outcome,
                 }
             };
-            let Ok(Some(outcome)) = timeout_at(deadline, next).await else { break };
+            let outcome = match timeout_at(deadline.min(Instant::now() + CALL_PATIENCE), next).await
+            {
+                Ok(Some(outcome)) => outcome,
+                Err(_) if Instant::now() < deadline && !upqueries.are_away() => continue,
+                Ok(None) | Err(_) => break,
+            };
             if !waiting.get(&outcome.slot).is_some_and(|it| Arc::ptr_eq(it, &outcome.resident)) {
                 self.elsewhere.late.push(outcome);
                 continue;

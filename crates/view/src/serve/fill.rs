@@ -79,11 +79,12 @@ impl Upqueries<'_> {
 
 impl Upstream for Upqueries<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+        *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
+        self.cache.fill_cost.expect_calls(*self.calls.lock());
         let windows = self.in_turns(source, ranges).await?;
         if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
             self.cache.upqueries[at].add(ranges.len() as u64);
         }
-        *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
         Ok(windows)
     }
 

@@ -11,6 +11,8 @@
 //! Invariant: a block has every key of its hashes, so one that it lacks has no entries. Nothing is
 //! read from a block whose checksum does not match.
 
+use bytes::Bytes;
+use smallvec::SmallVec;
 use tributary_schema::{Blob, Change, Definition, Entry, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -91,12 +93,6 @@ impl<'a> Body<'a> {
         };
         Some(Self { boundary, entries })
     }
-
-    fn to_window(&self) -> Window {
-        let entry = |(place, row)| Entry { place: Blob::copy(place), row: Blob::copy(row) };
-        let entries = pairs(self.entries).map(entry).collect();
-        Window { entries, boundary: self.boundary.map(Blob::copy) }
-    }
 }
 
 /// Makes a block of keys, each of which is added once.
@@ -111,18 +107,29 @@ impl Default for Builder {
 impl Builder {
     /// `window` must begin at the key's first entry.
     pub fn add(&mut self, key: &[u8], Window { entries, boundary }: &Window) {
-        if entries.is_empty() && boundary.is_none() {
+        let entries = entries.iter().map(|Entry { place, row }| (&**place, &**row));
+        self.add_entries(key, entries, boundary.as_deref());
+    }
+
+    fn add_entries<'a>(
+        &mut self,
+        key: &[u8],
+        entries: impl ExactSizeIterator<Item = (&'a [u8], &'a [u8])> + Clone,
+        boundary: Option<&'a [u8]>,
+    ) {
+        if entries.len() == 0 && boundary.is_none() {
             return;
         }
-        let mut bytes = 0;
-        let fits = |entry: &&Entry| {
-            bytes += entry.place.len() + entry.row.len() + 2;
-            bytes <= MOST_KEY_BYTES
-        };
-        let kept = &entries[..entries.iter().take_while(fits).count()];
+        let (mut bytes, mut kept, mut last) = (0, 0, None);
+        for (place, row) in entries.clone() {
+            bytes += place.len() + row.len() + 2;
+            if bytes > MOST_KEY_BYTES {
+                break;
+            }
+            (kept, last) = (kept + 1, Some(place));
+        }
         let mut body = Vec::with_capacity(bytes.min(MOST_KEY_BYTES) + 32);
-        let last = kept.last().map(|entry| &entry.place);
-        match if kept.len() == entries.len() { Some(boundary.as_ref()) } else { last.map(Some) } {
+        match if kept == entries.len() { Some(boundary) } else { last.map(Some) } {
             None => put_number(&mut body, UNKNOWN),
             Some(None) => put_number(&mut body, WHOLE),
             Some(Some(boundary)) => {
@@ -130,7 +137,7 @@ impl Builder {
                 body.extend_from_slice(boundary);
             }
         }
-        for Entry { place, row } in kept {
+        for (place, row) in entries.take(kept) {
             put(&mut body, place);
             put(&mut body, row);
         }
@@ -201,6 +208,21 @@ pub fn read(
     Ok(true)
 }
 
+/// A row of a key that is being changed.
+enum Row<'a> {
+    Held(&'a [u8]),
+    New(Bytes),
+}
+
+impl AsRef<[u8]> for Row<'_> {
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            Row::Held(row) => row,
+            Row::New(row) => row,
+        }
+    }
+}
+
 /// The block with changes to one key. A change says which row it replaces, so a block that has
 /// missed an earlier one is found out.
 pub fn apply(
@@ -210,20 +232,27 @@ pub fn apply(
     changes: &[Change],
 ) -> Result<Option<Block>, Corrupt> {
     let Some(records) = open(block)? else { return Ok(None) };
-    let Some(mut window) = find(records, key).map(|body| body.to_window()) else { return Ok(None) };
-    for change in changes {
-        let held = window.entries.iter().find(|entry| *entry.place == *change.place);
-        let is_expected = held.map(|entry| &*entry.row) == change.old.as_deref();
-        if !is_expected && definition.tally.is_none() && window.covers(&change.place) {
+    let Some(Body { boundary, entries }) = find(records, key) else { return Ok(None) };
+    let mut entries: SmallVec<[_; 8]> =
+        pairs(entries).map(|(place, row)| (place, Row::Held(row))).collect();
+    for change in changes.iter().filter(|it| boundary.is_none_or(|last| *it.place <= *last)) {
+        let found = entries.binary_search_by(|(place, _)| (**place).cmp(&change.place));
+        let held = found.ok().map(|at| entries[at].1.as_ref());
+        if held != change.old.as_deref() && definition.tally.is_none() {
             return Err(Corrupt);
         }
-        window.apply(definition, change);
+        match (found, definition.apply(held, change).map(Row::New)) {
+            (Ok(at), Some(row)) => entries[at].1 = row,
+            (Ok(at), None) => drop(entries.remove(at)),
+            (Err(at), Some(row)) => entries.insert(at, (&change.place, row)),
+            (Err(_), None) => {}
+        }
     }
     let mut builder = Builder(Vec::with_capacity(block.len() + 128));
     builder.0.resize(CHECKSUM, 0);
     let others = pairs(records).filter(|(other, _)| *other != key);
     // The key that changed is likely to be read and to change again, so it goes first.
-    builder.add(key, &window);
+    builder.add_entries(key, entries.iter().map(|(place, row)| (*place, row.as_ref())), boundary);
     others.for_each(|(key, body)| builder.add_record(key, body));
     Ok(Some(builder.finish()))
 }

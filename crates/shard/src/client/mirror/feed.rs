@@ -86,9 +86,7 @@ impl Feeder {
 
     fn next_gap(&self, from: usize) -> Option<Range<usize>> {
         let (mirrors, copy) = (&self.mirrors, self.copy.read());
-        // The last of the room is left for what is there to grow into.
-        let has_room = mirrors.room() > mirrors.config.memory / 64;
-        (copy.size().missing > 0 && has_room).then(|| copy.gap(from, SEED_BLOCKS))?
+        (copy.size().missing > 0 && mirrors.may_seed()).then(|| copy.gap(from, SEED_BLOCKS))?
     }
 
     fn account(&mut self) {

@@ -23,6 +23,7 @@ mod feed;
 mod plan;
 mod pod;
 mod probe;
+mod recent;
 mod seed;
 mod survey;
 
@@ -32,7 +33,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tributary_host::{Counter, Gauge, Metrics};
 use tributary_schema::SourceId;
@@ -43,6 +44,9 @@ use self::plan::Layout;
 use self::pod::Pod;
 pub(super) use self::probe::{Probed, Prober};
 use super::Fetcher;
+
+/// A mirror that is further from the epoch than this would cost more to roll than it saves.
+const MOST_ROLLED: u64 = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MirrorConfig {
@@ -72,6 +76,7 @@ pub(super) struct Mirrors {
     /// Keys that were looked up together with others, here or further down the survey's tree, and
     /// have yet to be reported.
     demand: RwLock<FxHashMap<SourceId, AtomicU64>>,
+    recent: Mutex<recent::Recent>,
     bytes: AtomicUsize,
     /// It gives up as much of its cache as the mirrors take.
     store: Arc<dyn Store>,
@@ -107,8 +112,8 @@ impl Mirrors {
                 "Blocks of mirrors that were found to be wrong, and thrown away.",
             ),
         };
-        let (held, demand, bytes) = Default::default();
-        Self { config, held, demand, bytes, store, meters }
+        let (held, demand, recent, bytes) = Default::default();
+        Self { config, held, demand, recent, bytes, store, meters }
     }
 
     pub fn of(&self, source: SourceId) -> Option<Arc<Mirror>> {
@@ -126,6 +131,11 @@ impl Mirrors {
     /// How many more bytes the mirrors may take.
     fn room(&self) -> usize {
         self.config.memory.saturating_sub(self.bytes.load(Relaxed))
+    }
+
+    /// The last of the room is left for what is there to grow into.
+    fn may_seed(&self) -> bool {
+        self.room() > self.config.memory / 64
     }
 
     /// Accounts for a copy that has gone from one [`Copy::size`] to another.

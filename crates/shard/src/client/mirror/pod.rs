@@ -28,11 +28,15 @@ impl Pod {
     pub fn new(membership: &Membership, me: NodeId, slices: usize) -> Option<Pod> {
         let mut zones = BTreeMap::<&str, usize>::new();
         membership.nodes().for_each(|node| *zones.entry(&node.zone).or_default() += 1);
-        // Were every zone a line of its own, each would be seeded from the shards.
         let line_of = |node| Self::line_of(node, &zones, slices.max(FAN_OUT));
-        let ours = line_of(membership.node(me)?);
-        let line: Vec<_> =
-            membership.nodes().filter(|it| line_of(it) == ours).map(|it| it.id).collect();
+        let (mut lines, mut numbers) = (Vec::<Vec<NodeId>>::new(), BTreeMap::new());
+        for node in membership.nodes() {
+            let number = *numbers.entry(line_of(node)).or_insert(lines.len());
+            lines.resize_with(numbers.len(), Vec::new);
+            lines[number].push(node.id);
+        }
+        let ours = numbers[&line_of(membership.node(me)?)];
+        let line = &lines[ours];
         let rank = line.binary_search(&me).ok()?;
         let (pod, own) = (rank / slices, rank % slices);
         let holders = |slice: usize| -> SmallVec<_> {
@@ -44,7 +48,12 @@ impl Pod {
             let pods = [near].into_iter().chain(other);
             pods.filter_map(|pod| line.get(pod * slices + slice).copied()).collect()
         };
-        let donor = pod.checked_sub(1).map(|before| line[before / FAN_OUT * slices + own]);
+        let donor = match (pod.checked_sub(1), ours.checked_sub(1)) {
+            (Some(before), _) => Some(line[before / FAN_OUT * slices + own]),
+            // The first pods of the lines form a tree too, so only one pod reads the shards.
+            (None, Some(before)) => lines[before / FAN_OUT].get(own).copied(),
+            (None, None) => None,
+        };
         Some(Pod { own, holders: (0..slices).map(holders).collect(), donor })
     }
 
@@ -100,7 +109,7 @@ mod tests {
                 seeded += usize::from(ours.donor.is_none());
             }
             assert!(callers.values().all(|callers| callers.len() < 2 * slices));
-            assert!(seeded <= slices * 3);
+            assert!(seeded <= slices);
         }
     }
 }

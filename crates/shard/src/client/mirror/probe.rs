@@ -15,12 +15,9 @@ use tributary_schema::{SourceId, Window};
 use tributary_value::key;
 
 use super::copy::{Edits, Unanswered};
-use super::{Mirror, Mirrors};
+use super::{MOST_ROLLED, Mirror, Mirrors};
 use crate::client::Fetcher;
 use crate::{KeyRange, ReadClass};
-
-/// A mirror that is further from the epoch than this would cost more to roll than it saves.
-const MOST_ROLLED: u64 = 256;
 
 #[derive(Serialize, Deserialize)]
 struct Probe {

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use tributary_epoch::Epoch;
-use tributary_host::{self as host, Address, Host, Responder};
+use tributary_epoch::{Epoch, ShardInfo};
+use tributary_host::{self as host, Address, CallError, Host, Responder};
 use tributary_schema::{Source, SourceId, SourceKind};
 use tributary_value::key;
 
@@ -33,10 +34,14 @@ const REST: Duration = Duration::from_millis(1);
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
 /// For how many surveys a donor is waited for. It may hear of the plan that much later.
 const DONOR_PATIENCE: u32 = 8;
+/// Or this many, while it says that it is being seeded itself.
+const SEEDING_PATIENCE: u32 = 30;
 /// And for how many one that did not deliver is left alone.
 const DONOR_REST: u32 = 30;
 /// A seed that takes more reads of the shards than this was planned for a far smaller source.
-const MOST_PARTS: usize = 1024;
+const MOST_PARTS: usize = 128;
+/// In a large cluster, one seed of a small source comes from hundreds of shards.
+const SHARDS_AT_ONCE: usize = 16;
 
 pub struct Seed {
     pub blocks: Copy,
@@ -57,8 +62,23 @@ impl host::Message for Share {
 }
 
 impl host::Request for Share {
-    /// All of the blocks and their label, or nothing.
-    type Response = Option<(Epoch, Vec<Bytes>)>;
+    type Response = Shared;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Shared {
+    /// All of them, and their label.
+    Blocks(Epoch, Vec<Bytes>),
+    /// The donor has such a mirror, and room for the blocks, but has yet to get them.
+    Seeding,
+    Nothing,
+}
+
+/// What one shard has of a seed.
+struct Piece {
+    /// Each with its first hash and its label.
+    extracts: Vec<(u32, Epoch, Extract)>,
+    is_whole: bool,
 }
 
 pub struct Seeder {
@@ -101,17 +121,20 @@ impl Seeder {
     async fn ask_donor(&self, numbers: &Range<usize>) -> Option<Seed> {
         let (source, layout) = (self.source.id, self.layout);
         let every = self.mirrors.config.survey_every;
-        let deadline = Instant::now() + DONOR_PATIENCE * every;
-        while Instant::now() < deadline {
+        let (began, mut patience) = (Instant::now(), DONOR_PATIENCE);
+        // A donor that is only late is asked again. Were each node to turn to the shards then, a busy
+        // cluster would never get its mirrors.
+        while began.elapsed() < patience * every {
             let share = Share { source, layout, numbers: numbers.clone() };
             match self.fetcher.host.call(&self.donor()?, share, CALL_PATIENCE).await {
-                Ok(Some((label, blocks))) if blocks.len() == numbers.len() => {
+                Ok(Shared::Blocks(label, blocks)) if blocks.len() == numbers.len() => {
                     let blocks = numbers.clone().zip(blocks.iter().map(|it| Block::from(&it[..])));
                     let parts = vec![(layout.hashes_of(numbers), label)];
                     return Some(self.assemble(numbers, blocks, parts));
                 }
-                Ok(_) => sleep(every / 16).await,
-                Err(_) => break,
+                Ok(Shared::Seeding) => patience = SEEDING_PATIENCE,
+                Ok(Shared::Nothing) | Err(CallError::TimedOut) => {}
+                Ok(Shared::Blocks(..)) | Err(_) => break,
             }
         }
         *self.donor_rests_until.lock() = Instant::now() + DONOR_REST * every;
@@ -119,26 +142,49 @@ impl Seeder {
     }
 
     async fn read_shards(&self, numbers: Range<usize>) -> Option<Seed> {
-        let (first, last) = self.layout.hashes_of(&numbers).into_inner();
         let mut builders: BTreeMap<_, _> =
             numbers.clone().map(|number| (number, Some(Builder::default()))).collect();
-        let (mut parts, mut next) = (Vec::new(), Some(first));
-        while let Some(from) = next.filter(|_| parts.len() < MOST_PARTS) {
-            let (label, extract) = extract(&self.fetcher, &self.source, from..=last).await?;
-            if extract.is_crowded {
-                *builders.get_mut(&self.layout.block_of(from))? = None;
+        let pieces = self.cut_at_shards(self.layout.hashes_of(&numbers));
+        let most = (MOST_PARTS / pieces.len().max(1)).max(SHARDS_AT_ONCE);
+        let reads: Vec<_> = pieces.into_iter().map(|piece| self.read_piece(piece, most)).collect();
+        let (mut reads, mut parts) = (stream::iter(reads).buffered(SHARDS_AT_ONCE), Vec::new());
+        while let Some(piece) = reads.next().await {
+            let Piece { extracts, is_whole } = piece?;
+            if !is_whole {
+                builders.values_mut().for_each(|builder| *builder = None);
+                break;
             }
-            for (key, window) in &extract.keys {
-                let number = self.layout.block_of(key::shard_hash_encoded(key));
-                builders.get_mut(&number)?.iter_mut().for_each(|it| it.add(key, window));
+            for (from, label, extract) in extracts {
+                if extract.is_crowded {
+                    *builders.get_mut(&self.layout.block_of(from))? = None;
+                }
+                for (key, window) in &extract.keys {
+                    let number = self.layout.block_of(key::shard_hash_encoded(key));
+                    builders.get_mut(&number)?.iter_mut().for_each(|it| it.add(key, window));
+                }
+                parts.push((from..=extract.through, label));
             }
-            parts.push((from..=extract.through, label));
-            next = (extract.through < last).then(|| extract.through + 1);
         }
-        let finish = |it: Option<Builder>| it.filter(|_| next.is_none()).map(Builder::finish);
-        let blocks =
-            builders.into_iter().map(|(number, it)| (number, finish(it).unwrap_or_default()));
+        let finish = |it: Option<Builder>| it.map(Builder::finish).unwrap_or_default();
+        let blocks = builders.into_iter().map(|(number, it)| (number, finish(it)));
         Some(self.assemble(&numbers, blocks, parts))
+    }
+
+    fn cut_at_shards(&self, hashes: RangeInclusive<u32>) -> Vec<RangeInclusive<u32>> {
+        let (membership, (first, last)) = (self.fetcher.cluster.membership(), hashes.into_inner());
+        let overlap = |it: &ShardInfo| first.max(*it.hashes.start())..=last.min(*it.hashes.end());
+        membership.shards().map(overlap).filter(|piece| !piece.is_empty()).collect()
+    }
+
+    /// Gives up after `most` extracts.
+    async fn read_piece(&self, hashes: RangeInclusive<u32>, most: usize) -> Option<Piece> {
+        let (mut extracts, mut next, last) = (Vec::new(), Some(*hashes.start()), *hashes.end());
+        while let Some(from) = next.filter(|_| extracts.len() < most) {
+            let (label, extract) = extract(&self.fetcher, &self.source, from..=last).await?;
+            next = (extract.through < last).then(|| extract.through + 1);
+            extracts.push((from, label, extract));
+        }
+        Some(Piece { extracts, is_whole: next.is_none() })
     }
 
     fn assemble(
@@ -176,19 +222,47 @@ pub(super) async fn extract(
     let floor = cluster.schema().sources.get(&source.id)?.backfilled?;
     let floor = floor.max(cluster.oldest());
     let question = Question::Extract { source: source.id, moment, floor, hashes: hashes.clone() };
-    match fetcher.fetch([(shard, question)], ReadClass::Uncached).await.ok()?.pop()? {
+    // Never shed, since mirrors are what ends an overload of lookups.
+    match fetcher.fetch([(shard, question)], ReadClass::Maintenance).await.ok()?.pop()? {
         Answer::Extract(label, it) if hashes.contains(&it.through) => Some((label, it)),
         _ => None,
     }
 }
 
 pub(super) fn answer_seeders(host: &Host, mirrors: Arc<Mirrors>) {
+    let spawner = host.clone();
     host.on_request(move |_, share: Share, responder: Responder<Share>| {
-        let mirror = mirrors.of(share.source).filter(|it| it.layout == share.layout);
-        responder.reply(mirror.and_then(|mirror| {
-            let copy = mirror.copy.read();
-            let block = |number| Some(Bytes::copy_from_slice(copy.block(number)?));
-            Some((copy.label, share.numbers.map(block).collect::<Option<_>>()?))
-        }));
+        let mirrors = mirrors.clone();
+        spawner.spawn(async move { responder.reply(mirrors.share_soon(&share).await) });
     });
+}
+
+impl Mirrors {
+    /// Waits a while for blocks that it lacks, so that a seed goes down the tree without pauses.
+    async fn share_soon(&self, share: &Share) -> Shared {
+        const LOOKS: u32 = 16;
+        let patience = self.config.survey_every.min(CALL_PATIENCE / 2);
+        for _ in 0..LOOKS {
+            match self.share(share) {
+                blocks @ Shared::Blocks(..) => return blocks,
+                Shared::Seeding | Shared::Nothing => sleep(patience / LOOKS).await,
+            }
+        }
+        self.share(share)
+    }
+
+    fn share(&self, Share { source, layout, numbers }: &Share) -> Shared {
+        let Some(mirror) = self.of(*source).filter(|it| it.layout == *layout) else {
+            return Shared::Nothing;
+        };
+        let copy = mirror.copy.read();
+        match numbers.clone().map(|number| copy.block(number)).collect::<Option<Vec<_>>>() {
+            Some(blocks) => Shared::Blocks(
+                copy.label,
+                blocks.iter().map(|it| Bytes::copy_from_slice(it)).collect(),
+            ),
+            None if self.may_seed() && copy.numbers().contains(&numbers.start) => Shared::Seeding,
+            None => Shared::Nothing,
+        }
+    }
 }

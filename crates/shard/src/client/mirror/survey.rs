@@ -27,7 +27,8 @@ use super::seed::extract;
 use super::{Mirror, Mirrors};
 use crate::client::Fetcher;
 
-const CHILDREN: usize = 8;
+/// Each level costs a cold cluster a survey on the way up, and another on the way down.
+const CHILDREN: usize = 32;
 /// More levels than any cluster's tree has, with some to spare.
 const DEPTH: u64 = 8;
 /// Lookups are remembered for about this many surveys, so that a lull drops no mirror.
@@ -101,6 +102,7 @@ impl Surveyor {
             }
             let plan = self.plan.lock().clone();
             self.follow(&plan.unwrap_or_default());
+            self.mirrors.forget_unused();
         }
     }
 
