@@ -195,6 +195,10 @@ impl Conditions {
         Self { key, filter, residual }
     }
 
+    pub fn is_keyed(&self) -> bool {
+        !self.key.is_empty()
+    }
+
     fn kind(&self, base: &Base) -> SourceKind {
         match self.key.first() {
             None => SourceKind::Scattered,

@@ -20,19 +20,44 @@ pub struct JoinStep {
     pub leads: bool,
 }
 
+/// When the item that is in the block's order is joined.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lead {
+    /// When it is as cheap as any other.
+    InTurn,
+    /// Before any other that may have many rows.
+    Early,
+    /// After every other that has a key.
+    Late,
+}
+
 /// `known` is the environment. `order` is given if only the first rows by it are wanted.
-pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec<JoinStep> {
+pub fn arrange(
+    mut block: Block,
+    known: &Vars,
+    order: Option<&[SortKey]>,
+    lead: Lead,
+) -> Vec<JoinStep> {
     let leader =
         order.filter(|order| !order.is_empty()).and_then(|order| find_leader(&mut block, order));
     let leads = |item: &Item| item.stored().is_some_and(|s| Some(s.base.witness()) == leader);
     let (all, mut steps) = (block.vars(), Vec::<JoinStep>::new());
+    // What the environment alone decides must not wait for a row, or a window would never fill.
+    let is_guard = |it: &mut Expr| it.is_total() && it.columns().is_subset(known);
+    let guards: Vec<_> = block.conditions.extract_if(.., is_guard).collect();
+    steps.extend((!guards.is_empty()).then(|| JoinStep { filter: guards, ..unit() }));
     while !block.items.is_empty() {
         let pending = block.vars();
         let joined = &all - &pending;
         let is_ready = |item: &Item| (&item.mentions() - &item.vars()).is_disjoint(&pending);
         let ready = block.items.iter().enumerate().filter(|(_, item)| is_ready(item));
         let best = ready.min_by_key(|(_, item)| {
-            (cost(item, &block.conditions, &pending, &joined, known), !leads(item))
+            let cost = match cost(item, &block.conditions, &pending, &joined, known) {
+                cost if cost == Cost::OneRow || !leads(item) || lead == Lead::InTurn => cost,
+                _ if lead == Lead::Early => Cost::KeyPrefix,
+                _ => Cost::Limited,
+            };
+            (cost, !leads(item))
         });
         let mut item = block.items.remove(best.expect("items depend only on earlier ones").0);
         if !item.is_inner() && steps.is_empty() {
@@ -52,8 +77,9 @@ pub fn arrange(mut block: Block, known: &Vars, order: Option<&[SortKey]>) -> Vec
         steps.push(JoinStep { leads: leads(&item), item, filter });
     }
     if steps.is_empty() {
-        steps.push(JoinStep { filter: block.conditions, ..unit() });
+        steps.push(unit());
     }
+    steps[0].filter.extend(block.conditions);
     // In no particular order, the rows to read only a few of are the first that may be many.
     if order.is_some_and(<[SortKey]>::is_empty) {
         let stored = steps.iter_mut().filter(|it| it.item.is_inner() && it.item.stored().is_some());
@@ -117,8 +143,18 @@ fn cost(item: &Item, conditions: &[Expr], pending: &Vars, joined: &Vars, known: 
     let is_keyed = bindings.iter().any(|(_, value)| !value.columns().is_empty());
     match &item.relation {
         Relation::Stored(stored) if stored.base.key.iter().all(is_bound) => Cost::OneRow,
+        Relation::Stored(stored)
+            if stored.base.uniques.iter().any(|it| it.iter().all(is_bound)) =>
+        {
+            Cost::OneRow
+        }
         Relation::Stored(stored) if is_bound(&stored.base.key[0]) => Cost::KeyPrefix,
         Relation::Derived { form: Form::Values(_) | Form::Unnest { .. }, .. } => Cost::OneRow,
+        Relation::Derived { form: Form::Top(_), .. }
+            if item.is_at_most_one_row() && runs_once() =>
+        {
+            Cost::OneRow
+        }
         Relation::Derived { form: Form::Top(_), .. } => Cost::Limited,
         Relation::Derived { .. } if !item.mentions().is_disjoint(known) => Cost::OtherKey,
         _ if is_keyed => Cost::OtherKey,

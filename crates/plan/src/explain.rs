@@ -28,10 +28,15 @@ pub fn explain(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<String> {
 pub fn outline(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<Explained> {
     let plan = &cache.plan;
     let mut drawing = Drawing { catalog, cache, shards, steps: Vec::new() };
-    drawing.step(0, "Reader", ranking(&plan.ranking, plan.body.is_windowed()));
+    drawing.step(0, "Reader", ranking(&plan.ranking, plan.body(false)));
     drawing.operator(1, &plan.body);
-    for decoration in &plan.decorations {
-        drawing.step(1, "Shared cells", ", joined when read".into());
+    for (at, decoration) in plan.decorations.iter().enumerate() {
+        let which = match plan.required().contains(&at) {
+            true => " (a key with a row that lacks one joins them for itself)",
+            false if decoration.source.definition.order.is_empty() => "",
+            false => " (the first row of each key)",
+        };
+        drawing.step(1, "Shared cells", format!(", joined when read{which}"));
         drawing.scan(2, decoration);
     }
     drawing.steps
@@ -76,9 +81,13 @@ impl Drawing<'_> {
                 ("First of each group", " (partial)".into(), vec![input])
             }
             Operator::Top { input, ranking: top } => {
-                ("Top", format!(" (partial){}", ranking(top, input.is_windowed())), vec![input])
+                ("Top", format!(" (partial){}", ranking(top, input)), vec![input])
             }
             Operator::Union { inputs } => ("Union", "".into(), inputs.iter().collect()),
+            Operator::Either(ways) => {
+                ("Either", ", whichever reads less for the key".into(), ways.iter().collect())
+            }
+            Operator::Presuming(it) => return self.operator(depth, &it.unchecked),
         };
         self.step(depth, name, detail);
         inputs.into_iter().for_each(|input| self.operator(depth + 1, input));
@@ -175,8 +184,8 @@ fn inputs(definition: &Definition) -> impl Iterator<Item = Input> {
     [definition.base].into_iter().chain(definition.attachments.iter().map(|a| a.input))
 }
 
-fn ranking(ranking: &Ranking, is_windowed: bool) -> String {
-    match (&ranking.limit, is_windowed) {
+fn ranking(ranking: &Ranking, input: &Operator) -> String {
+    match (&ranking.limit, input.ways().iter().any(Operator::is_windowed)) {
         (None, _) => String::new(),
         (Some(limit), true) => format!(", first {} of a window", expression(limit, &[])),
         (Some(limit), false) => format!(", first {} of all input rows", expression(limit, &[])),

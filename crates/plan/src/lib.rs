@@ -7,7 +7,9 @@
 //!    aggregates it can into tallies that the shards keep.
 //! 2. [`arrange`] orders a block's relations so that each is looked up by a key that is already
 //!    known, starting from the cache's arguments, and finds the one that is in the query's order.
-//!    First, [`split`] makes keys of lists and of alternatives.
+//!    First, [`decorate`] takes out the joins that only add columns, [`split`] makes keys of lists
+//!    and of alternatives, and [`equalities`] and [`exists`] bring spellings to one form. Where only
+//!    the data can say which order is better, [`rivals`] keeps two.
 //! 3. [`lower`] builds the operators, and [`access`] picks the source behind each scan.
 //!
 //! The aim is that a fill asks one shard for each key, and costs in proportion to its answer.
@@ -16,11 +18,16 @@
 mod access;
 mod arrange;
 mod attempt;
+mod decorate;
+mod equalities;
+mod exists;
 mod explain;
 mod footprint;
 mod logic;
 mod lower;
 mod regroup;
+mod rename;
+mod rivals;
 mod spelling;
 mod split;
 mod stages;

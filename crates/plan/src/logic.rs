@@ -97,6 +97,8 @@ pub struct Base {
     /// For a tally: its groups, its number of rows, and its sums.
     pub vars: Vec<Var>,
     pub key: Vec<Var>,
+    /// Its other unique keys. They may be dropped later, so they only guide choices.
+    pub uniques: Vec<Vec<Var>>,
     /// Those of `vars` that may hold two [spellings](crate::spelling) of one value.
     pub spelled: Vars,
     /// The scales of those that are numerics with few enough digits to be summed as integers.
@@ -140,13 +142,26 @@ impl Stored {
         self.base.vars.iter().chain(attached).copied().collect()
     }
 
+    /// `column`, but null where an outer join has found no row of it.
+    pub fn padded(&self, column: Expr) -> Expr {
+        match column {
+            Expr::Column(var) if self.vars().contains(&var) => column,
+            _ => when(is_null(Expr::Column(self.base.witness())), Expr::NULL, column),
+        }
+    }
+
     /// Whether `conditions` fix its whole key, so that at most one row passes them.
     pub fn is_unique_under(&self, conditions: &[Expr]) -> bool {
+        self.are_fixed(&self.base.key, conditions)
+    }
+
+    /// Whether `conditions` give each of `vars` a value from outside it.
+    pub fn are_fixed(&self, vars: &[Var], conditions: &[Expr]) -> bool {
         let own = self.vars().into_iter().collect();
         let is_fixed = |var: &Var| {
             conditions.iter().filter_map(|c| binding(c, &own)).any(|b| *b.0 == Expr::Column(*var))
         };
-        self.base.key.iter().all(is_fixed)
+        vars.iter().all(is_fixed)
     }
 }
 
@@ -173,6 +188,16 @@ impl Item {
         }
     }
 
+    /// Whether each row that it is joined to stays just that one row.
+    pub fn changes_no_rows(&self) -> bool {
+        match &self.relation {
+            Relation::Derived { form: Form::Values(rows), .. } if self.is_inner() => {
+                rows.len() == 1 && rows[0].iter().all(|it| it.as_const().is_some())
+            }
+            _ => self.matching == Matching::Left && self.is_at_most_one_row(),
+        }
+    }
+
     pub fn stored(&self) -> Option<&Stored> {
         if let Relation::Stored(stored) = &self.relation { Some(stored) } else { None }
     }
@@ -185,6 +210,11 @@ impl Item {
         let mut vars = mentions(&self.on);
         vars.extend(self.relation.mentions());
         vars
+    }
+
+    /// The variables that it reads, and that nothing within it defines.
+    pub fn reads_outside(&self) -> impl Iterator<Item = Var> {
+        (&self.mentions() - &self.relation.defines()).into_iter()
     }
 }
 
@@ -220,6 +250,26 @@ impl Block {
         }
     }
 
+    /// Whether `condition` gives some of its rows a key, or a list of them, from outside it.
+    pub fn is_key(&self, condition: &Expr) -> bool {
+        let own = self.vars();
+        match condition {
+            Expr::Any(_, _, array) => listed(condition, &own).is_some() && reads_any(array),
+            _ => binding(condition, &own).is_some_and(|(_, value)| reads_any(value)),
+        }
+    }
+
+    /// Whether values from outside it give it somewhere to start.
+    pub fn has_key(&self) -> bool {
+        let own = self.vars();
+        let is_keyed = |item: &Item| {
+            item.is_inner()
+                && item.stored().is_none()
+                && item.reads_outside().any(|it| !own.contains(&it))
+        };
+        self.conditions.iter().any(|it| self.is_key(it)) || self.items.iter().any(is_keyed)
+    }
+
     /// Its only item, if that is an inner one.
     pub fn single(&self) -> Option<&Item> {
         self.items.first().filter(|item| self.items.len() == 1 && item.is_inner())
@@ -248,6 +298,21 @@ impl Relation {
             Relation::Stored(stored) => stored.vars(),
             Relation::Derived { vars, .. } => vars.clone(),
         }
+    }
+
+    /// Its variables, and those of every relation within it.
+    pub fn defines(&self) -> Vars {
+        let selects = match self {
+            Relation::Derived { form: Form::Union(branches), .. } => &branches[..],
+            Relation::Derived { form: Form::Aggregate { input, .. }, .. }
+            | Relation::Derived { form: Form::First { input, .. }, .. }
+            | Relation::Derived { form: Form::Top(Ranked { select: input, .. }), .. } => {
+                std::slice::from_ref(input)
+            }
+            _ => &[],
+        };
+        let items = selects.iter().flat_map(|select| &select.block.items);
+        items.flat_map(|item| item.relation.defines()).chain(self.vars()).collect()
     }
 
     /// Every variable that any expression in it reads, its own included.
@@ -305,6 +370,10 @@ pub fn columns_of(vars: &[Var]) -> Vec<Expr> {
     vars.iter().copied().map(Expr::Column).collect()
 }
 
+pub fn reads_any(expr: &Expr) -> bool {
+    !expr.columns().is_empty()
+}
+
 /// Whether `expr` reads some of `own` and nothing else.
 pub fn is_over(expr: &Expr, own: &Vars) -> bool {
     let columns = expr.columns();
@@ -356,6 +425,10 @@ pub fn is_manageable(expr: &Expr) -> bool {
 
 pub fn conjunction(conditions: Vec<Expr>) -> Option<Expr> {
     (!conditions.is_empty()).then(|| Expr::all(conditions))
+}
+
+pub fn equal(left: Expr, right: Expr) -> Expr {
+    Expr::compare(Comparison::Eq, left, right)
 }
 
 pub fn is_null(expr: Expr) -> Expr {

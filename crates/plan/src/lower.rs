@@ -1,48 +1,56 @@
 //! Builds operators from blocks. Variables become positions here, in a row or in the environment,
 //! and each row is cut down to the columns that something downstream reads.
 
-use tributary_schema::{Aggregate, Join, Matching, Operator, Plan, Ranking, Scan, SortKey};
+use tributary_schema::{Aggregate, Join, Operator, Plan, Presumption, Ranking, Scan, SortKey};
 use tributary_value::{Comparison, Expr};
 
-use crate::access::{Conditions, Sources};
-use crate::arrange::{JoinStep, arrange, push_conditions, tighten_outer_joins};
+use crate::access::Sources;
+use crate::arrange::{JoinStep, Lead, arrange, tighten_outer_joins};
 use crate::attempt::storable_order;
+use crate::decorate::{Decoration, peel};
+use crate::equalities::{deciding_keys, drop_idle_tests, name_rows_directly};
+use crate::exists::drive_if_keyless;
 use crate::logic::*;
+use crate::rivals::rivals;
 use crate::split::{expand_lists, limit_branches, split_alternatives};
+use crate::summarise::{as_first_row, from_sources};
 
-pub fn lower(sources: &mut Sources, ranked: Ranked, arguments: usize) -> Plan {
-    let order = ranked.whole_order();
-    let Ranked { select: Select { mut block, columns }, ranking, .. } = ranked;
-    let whole = Ranking { order, ..ranking.clone() };
+/// How many copies of blocks one body may make by splitting their alternatives.
+const BRANCHES: usize = 24;
+
+pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Plan {
     let env: Vec<Var> = (0..arguments).collect();
-    let list = (whole == Ranking::default()).then(|| find_list(&block, &columns, &env)).flatten();
+    let is_bag = ranked.ranking == Ranking::default() && ranked.ties.is_empty();
+    let list = is_bag.then(|| find_list(&ranked.select, &env)).flatten();
+    // Translation numbered its variables from the other end.
+    let mut names = Names(Var::MAX / 2);
+    let decorations = peel(&mut names, &mut ranked, &env.iter().copied().collect());
+    let whole = Ranking { order: ranked.whole_order(), ..ranked.ranking.clone() };
+    let Ranked { select: Select { block, columns }, ranking, .. } = ranked;
     let shown = mentions(&columns);
     let mut needed = &shown | &mentions(sorted_by(&whole.order));
-    block.drop_unread(&needed, changes_no_rows);
-    let decorations = peel_decorations(&mut block, &whole.order, &env);
-    needed.extend(decorations.iter().flat_map(|stored| mentions(&stored.conditions)));
+    let keys: Vars = decorations.iter().flat_map(|it| mentions(&it.stored.conditions)).collect();
+    needed.extend(&keys & &block.vars());
 
-    // Translation numbered its variables from the other end.
-    let mut lowering = Lowering { sources, names: Names(Var::MAX / 2) };
-    let body = lowering.block(block, &needed, &env, window(&ranking));
+    let mut lowering = Lowering { sources, names, branches: BRANCHES };
+    let mut body = lowering.block(block.clone(), &needed, &env, window(&ranking));
+    if decorations.iter().any(|it| it.is_required) {
+        body = lowering.presuming(body, block, &decorations, (&needed, &env), window(&ranking));
+    }
     let ranking = resolve_ranking(&whole, &body.layout, &env);
     let mut layout = body.layout.clone();
-    let mut decorate = |stored: &Stored| {
-        let access = lowering.sources.access(stored, &shown, None);
+    let mut decorate = |it: &Decoration| {
+        let access = lowering.sources.access(&it.stored, &shown, it.order.as_deref());
         layout.extend(access.layout);
-        resolve_scan(access.scan, &body.layout, &env)
+        Scan { windowed: false, ..resolve_scan(access.scan, &body.layout, &env) }
     };
     let decorations = decorations.iter().map(&mut decorate).collect();
     let outputs = columns.iter().map(|column| resolve(column, &layout, &env)).collect();
     Plan { body: body.operator, ranking, decorations, outputs, list }
 }
 
-fn changes_no_rows(item: &Item) -> bool {
-    item.matching == Matching::Left && item.is_at_most_one_row()
-}
-
 /// An argument that is read by one `= ANY` among the block's conditions, and nowhere else.
-fn find_list(block: &Block, columns: &[Expr], env: &[Var]) -> Option<usize> {
+fn find_list(Select { block, columns }: &Select, env: &[Var]) -> Option<usize> {
     block.conditions.iter().enumerate().find_map(|(position, condition)| {
         let Expr::Any(Comparison::Eq, value, array) = condition else { return None };
         let Expr::Column(list) = **array else { return None };
@@ -52,28 +60,6 @@ fn find_list(block: &Block, columns: &[Expr], env: &[Var]) -> Option<usize> {
             rest.mentions().contains(&list) || mentions(columns).contains(&list);
         (env.contains(&list) && !is_read_elsewhere).then_some(list)
     })
-}
-
-/// Takes out the outer joins to at most one row that only the output reads. Such a join cannot
-/// drop, repeat or reorder rows, so it can wait until after the limit.
-fn peel_decorations(block: &mut Block, order: &[SortKey], env: &[Var]) -> Vec<Stored> {
-    let mut peeled: Vec<Stored> = Vec::new();
-    for index in (0..block.items.len()).rev() {
-        let mut item = block.items.remove(index);
-        let mut read = &block.mentions() | &mentions(sorted_by(order));
-        read.extend(peeled.iter().flat_map(|stored| mentions(&stored.conditions)));
-        let original = item.clone();
-        push_conditions(&mut item, &env.iter().copied().collect());
-        let is_free = !item.is_inner() && item.on.is_empty() && read.is_disjoint(&item.vars());
-        let is_lookup = |stored: &&Stored| {
-            stored.is_unique_under(&stored.conditions) && Conditions::of(stored).residual.is_empty()
-        };
-        match item.stored().filter(|_| is_free).filter(is_lookup) {
-            Some(stored) => peeled.insert(0, stored.clone()),
-            None => block.items.insert(index, original),
-        }
-    }
-    peeled
 }
 
 /// The ranking, if only its first rows are wanted.
@@ -93,6 +79,7 @@ fn varying(order: &[SortKey], item: &Item, known: &Vars) -> Vec<SortKey> {
 struct Lowering<'a, 'b> {
     sources: &'a mut Sources<'b>,
     names: Names,
+    branches: usize,
 }
 
 /// An operator, and the variable in each of its columns.
@@ -111,16 +98,64 @@ impl Lowering<'_, '_> {
         window: Option<&Ranking>,
     ) -> Lowered {
         let known = env.iter().copied().collect();
-        block.drop_unread(needed, changes_no_rows);
-        tighten_outer_joins(&mut block);
-        split_alternatives(&mut block, &known);
-        if let Some(ranking) = window {
-            limit_branches(&mut block, ranking, &mut self.names);
-        }
-        let order = window.map(|ranking| storable_order(&ranking.order));
+        self.simplify(&mut block, needed, window);
+        let order = window.map(|ranking| storable_order(deciding_keys(&block, &ranking.order)));
         let order = order.as_deref();
         expand_lists(&mut block, &known, &mut self.names);
-        let steps = arrange(block, &known, order);
+        match order.and_then(|order| rivals(&mut self.names, &block, (needed, &known), order)) {
+            None => self.steps(arrange(block, &known, order, Lead::InTurn), needed, env, order),
+            Some(both) => {
+                let [first, second] = both.map(|steps| self.steps(steps, needed, env, order));
+                let ways = [first.operator, second.laid_out_as(&first.layout)];
+                Lowered { operator: Operator::Either(Box::new(ways)), layout: first.layout }
+            }
+        }
+    }
+
+    /// The rules that need all of a block's conditions, some of which have only now reached it.
+    fn simplify(&mut self, block: &mut Block, needed: &Vars, window: Option<&Ranking>) {
+        block.drop_unread(needed, Item::changes_no_rows);
+        tighten_outer_joins(block);
+        drop_idle_tests(block);
+        name_rows_directly(block);
+        drive_if_keyless(&mut self.names, block);
+        block.drop_unread(needed, Item::changes_no_rows);
+        split_alternatives(block, needed, window.is_some(), &mut self.branches);
+        if let Some(ranking) = window {
+            limit_branches(block, ranking, &mut self.names);
+        }
+    }
+
+    /// `unchecked`, which is `block`, beside the same with the required `decorations` joined to it.
+    fn presuming(
+        &mut self,
+        unchecked: Lowered,
+        mut block: Block,
+        decorations: &[Decoration],
+        (needed, env): (&Vars, &[Var]),
+        window: Option<&Ranking>,
+    ) -> Lowered {
+        let required: Vec<_> =
+            (0..decorations.len()).filter(|at| decorations[*at].is_required).collect();
+        for mut stored in required.iter().map(|at| decorations[*at].stored.clone()) {
+            block.conditions.append(&mut stored.conditions);
+            block.items.push(Item::inner(Relation::Stored(stored)));
+        }
+        // It reads the columns that are shown too, so that it needs no sources of its own.
+        self.branches = BRANCHES;
+        let checked = self.block(block, needed, env, window).laid_out_as(&unchecked.layout);
+        let presumption = Presumption { required, unchecked: unchecked.operator, checked };
+        Lowered { operator: Operator::Presuming(Box::new(presumption)), layout: unchecked.layout }
+    }
+
+    fn steps(
+        &mut self,
+        steps: Vec<JoinStep>,
+        needed: &Vars,
+        env: &[Var],
+        order: Option<&[SortKey]>,
+    ) -> Lowered {
+        let known = env.iter().copied().collect();
         let live = live_after_each(&steps, needed);
         let mut joined: Option<Lowered> = None;
         for (JoinStep { item, filter, leads }, live) in steps.into_iter().zip(live) {
@@ -182,7 +217,7 @@ impl Lowering<'_, '_> {
     /// An operator whose first columns are the form's.
     fn derived(&mut self, form: Form, width: usize, env: &[Var]) -> Operator {
         let constant = |expr: &Expr| resolve(expr, &[], env);
-        match form {
+        match as_first_row(&form).map_or(form, Form::Top) {
             Form::Values(rows) => Operator::Values {
                 rows: rows.iter().map(|row| row.iter().map(constant).collect()).collect(),
             },
@@ -196,6 +231,13 @@ impl Lowering<'_, '_> {
                 let mut inputs: Vec<_> =
                     branches.into_iter().map(|b| self.select(b, env, None)).collect();
                 if inputs.len() == 1 { inputs.remove(0) } else { Operator::Union { inputs } }
+            }
+            // A key that was pushed into it may have left few enough groups for the shards to keep.
+            Form::Aggregate { input, aggregates }
+                if !aggregates.is_empty()
+                    && let Some(summary) = from_sources(&mut self.names, &input, &aggregates) =>
+            {
+                self.select(summary, env, None)
             }
             Form::Aggregate { input, aggregates } => self.aggregate(input, &aggregates, env),
             Form::First { input, groups, order } => {
@@ -255,6 +297,12 @@ impl Lowering<'_, '_> {
 }
 
 impl Lowered {
+    /// Its operator, with only these of its variables.
+    fn laid_out_as(self, layout: &[Var]) -> Operator {
+        let columns = columns_of(layout).iter().map(|it| resolve(it, &self.layout, &[])).collect();
+        map(self.operator, None, columns)
+    }
+
     fn narrow(self, filter: Vec<Expr>, needed: &Vars, env: &[Var]) -> Lowered {
         let filter = conjunction(filter).map(|filter| resolve(&filter, &self.layout, env));
         let kept = self.layout.iter().enumerate().filter(|(_, var)| needed.contains(var));
@@ -306,6 +354,9 @@ fn map(input: Operator, filter: Option<Expr>, columns: Vec<Expr>) -> Operator {
     let only_picks = |columns: &[Expr]| columns.iter().all(|c| matches!(c, Expr::Column(_)));
     match input {
         input if filter.is_none() && is_identity => input,
+        Operator::Either(ways) => {
+            Operator::Either(Box::new(ways.map(|way| map(way, filter.clone(), columns.clone()))))
+        }
         Operator::Map { input, filter: first, columns: picked } if only_picks(&picked) => {
             let compose = |expr: Expr| expr.replace_columns(|column| picked[column].clone());
             let filter = conjunction(first.into_iter().chain(filter.map(compose)).collect());

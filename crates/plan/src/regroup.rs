@@ -3,7 +3,10 @@
 use tributary_schema::{Aggregate, AggregateFunction, Matching};
 use tributary_value::{Comparison, Expr};
 
+use crate::arrange::tighten_outer_joins;
+use crate::exists::{add_test, could_drive, drive_if_keyless};
 use crate::logic::*;
+use crate::split::MOST_BRANCHES;
 use crate::stages::{combine, count_all, int, partials};
 use crate::summarise::{from_sources, summarise};
 use crate::tally::table_of;
@@ -48,15 +51,57 @@ pub fn for_each_row(names: &mut Names, input: &Select, all: &[Aggregate]) -> Opt
         && determined(&rows, &input.columns).into_iter().all(|is| is);
     if many.items.is_empty() {
         return all.is_empty().then(|| input.clone());
+    }
+    let may_be_empty = many.items.iter().any(Item::is_inner) || !many.conditions.is_empty();
+    if is_sound && all.is_empty() && may_be_empty {
+        return with_any_match(names, rows, many).map(|block| Select { block, ..input.clone() });
     } else if !is_sound || !is_reached_from(&many, &rows) {
         return None;
     }
-    let may_be_empty = many.items.iter().any(Item::is_inner) || !many.conditions.is_empty();
     let all = all.iter().cloned().chain(may_be_empty.then(count_all)).collect();
     let mut each = summarise(names, Select { block: many, columns: Vec::new() }, all);
     rows.conditions.extend(each.columns.pop_if(|_| may_be_empty).map(is_positive));
     rows.absorb(each.block);
     Some(Select { block: rows, columns: [input.columns.clone(), each.columns].concat() })
+}
+
+/// The `rows` that have any of `many`, if either can be found from the other.
+fn with_any_match(names: &mut Names, mut rows: Block, many: Block) -> Option<Block> {
+    if let ([Expr::Or(terms)], false) =
+        (&many.conditions[..], many.items.iter().any(Item::is_inner))
+    {
+        return with_any_alternative(names, rows, &many, terms);
+    }
+    let is_reached = is_reached_from(&many, &rows);
+    let holds = add_test(names, &mut rows, many);
+    let is_cheap = is_reached || could_drive(&rows, &holds);
+    rows.conditions.push(holds);
+    drive_if_keyless(names, &mut rows);
+    is_cheap.then_some(rows)
+}
+
+/// Outer joins give every row some match, so one that passes any of `terms` can be sought for each
+/// term apart. That is how an ORM asks for what a user owns or is a member of.
+fn with_any_alternative(
+    names: &mut Names,
+    mut rows: Block,
+    many: &Block,
+    terms: &[Expr],
+) -> Option<Block> {
+    let mut tests = Vec::new();
+    for term in terms {
+        let mut side = Block { conditions: term.clone().into_conjuncts(), ..many.clone() };
+        side.drop_unread(&Vars::new(), |item| item.matching == Matching::Left);
+        tighten_outer_joins(&mut side);
+        if side.items.is_empty() {
+            tests.push(term.clone());
+        } else {
+            let is_tied = side.conditions.iter().any(|it| side.is_key(it));
+            tests.push(is_tied.then(|| add_test(names, &mut rows, side))?);
+        }
+    }
+    rows.conditions.push(Expr::Or(tests));
+    (terms.len() <= MOST_BRANCHES).then_some(rows)
 }
 
 /// Where only one table is aggregated: its totals for each row of the others, added up in memory.
@@ -90,6 +135,38 @@ pub fn in_parts(names: &mut Names, input: &Select, all: &[Aggregate]) -> Option<
     })
 }
 
+/// Where the table that is aggregated is also the one to start from: its totals for each value
+/// that the joins and groups read of it, joined in place of its rows.
+pub fn before_joins(names: &mut Names, input: &Select, all: &[Aggregate]) -> Option<Select> {
+    let partials = partials(all).filter(|it| !it.is_empty() && input.block.items.len() > 1)?;
+    input.block.items.iter().enumerate().find_map(|(at, item)| {
+        let (table, own) = (table_of(item).filter(|_| item.is_inner())?, item.vars());
+        let (mut rest, mut many) = (input.block.clone(), Block::of(item.relation.clone()));
+        rest.items.remove(at);
+        let others = rest.vars();
+        many.conditions
+            .extend(rest.conditions.extract_if(.., |it| it.columns().is_disjoint(&others)));
+        let read: Vec<Var> =
+            (&(&rest.mentions() | &mentions(&input.columns)) & &own).into_iter().collect();
+        let finer = columns_of(&read);
+        let is_coarser = !read.is_empty()
+            && determined(&many, &finer) == [false]
+            && read.iter().all(|var| !table.spelled.contains(var));
+        if !(is_coarser
+            && many.has_key()
+            && mentions(all.iter().flat_map(inputs_of)).is_subset(&own))
+        {
+            return None;
+        }
+        let parts = from_sources(names, &Select { block: many, columns: finer }, &partials)?;
+        let totals = names.fresh(partials.len());
+        let (vars, form) = ([read, totals.clone()].concat(), Form::Union(vec![parts]));
+        rest.items.insert(at, Item::inner(Relation::Derived { vars, form }));
+        let groups = Select { block: rest, columns: input.columns.clone() };
+        Some(combine(names, groups, columns_of(&totals), all))
+    })
+}
+
 fn is_positive(count: Expr) -> Expr {
     Expr::compare(Comparison::Gt, count, int(0))
 }
@@ -116,7 +193,7 @@ fn is_reached_from(many: &Block, rows: &Block) -> bool {
 }
 
 /// For each item, whether the groups determine its row, by way of equalities and other keys.
-fn determined(block: &Block, groups: &[Expr]) -> Vec<bool> {
+pub fn determined(block: &Block, groups: &[Expr]) -> Vec<bool> {
     let mut unknown = block.vars();
     unknown.retain(|var| !groups.contains(&Expr::Column(*var)));
     let mut is_determined = vec![false; block.items.len()];

@@ -4,11 +4,12 @@ use tributary_schema::{Matching, Ranking};
 use tributary_value::{Comparison, Expr};
 
 use crate::attempt::sum_of_counts;
+use crate::exists::could_drive;
 use crate::logic::*;
 use crate::stages::int;
 
 /// Each branch repeats the terms before it.
-const MOST_BRANCHES: usize = 8;
+pub const MOST_BRANCHES: usize = 8;
 
 /// Turns `x = ANY(array)` into a join with the array's elements, so that each is a key.
 pub fn expand_lists(block: &mut Block, known: &Vars, names: &mut Names) {
@@ -25,41 +26,52 @@ pub fn expand_lists(block: &mut Block, known: &Vars, names: &mut Names) {
     }
 }
 
-/// Where nothing else gives a key, turns `x = $1 OR y = $1` into a union with a branch for each.
-pub fn split_alternatives(block: &mut Block, known: &Vars) {
-    let all = block.vars();
-    let is_key = |condition: &Expr| match condition {
-        Expr::Any(Comparison::Eq, value, array) => is_over(value, &all) && is_over(array, known),
-        _ => binding(condition, &all).is_some_and(|(_, value)| is_over(value, known)),
+/// Turns `x = $1 OR y = $1` into a union with a branch for each, if every branch then has a key and
+/// the block had none. Under a limit, a narrower key for the same table is reason enough.
+///
+/// Each branch is a copy of the block, so a plan has an `allowance` of them.
+pub fn split_alternatives(
+    block: &mut Block,
+    needed: &Vars,
+    is_limited: bool,
+    allowance: &mut usize,
+) {
+    let (all, has_key) = (block.vars(), block.has_key());
+    let is_keyed = |term: &Expr| {
+        let narrows = |it: &Expr| block.is_key(it) || !has_key && could_drive(block, it);
+        term.clone().into_conjuncts().iter().any(narrows)
     };
-    if block.conditions.iter().any(is_key) {
-        return;
-    }
-    for (position, condition) in block.conditions.iter().enumerate() {
-        let Expr::Or(terms) = condition else { continue };
-        let has_key = |term: &Expr| term.clone().into_conjuncts().iter().any(is_key);
-        let read = &condition.columns() - known;
-        let holds_all = |item: &&mut Item| {
-            item.is_inner() && item.stored().is_some() && read.is_subset(&item.vars())
-        };
-        if terms.len() <= MOST_BRANCHES
-            && terms.iter().all(has_key)
-            && let Some(item) = block.items.iter_mut().find(holds_all)
-        {
-            item.relation = union_of(&item.relation, terms);
-            block.conditions.remove(position);
-            return;
-        }
-    }
+    // As in `$1 IS NULL OR x = $1`.
+    let is_guard = |term: &Expr| term.is_total() && term.columns().is_disjoint(&all);
+    let is_worth_splitting = |condition: &Expr| {
+        let Expr::Or(terms) = condition else { return false };
+        terms.len() <= MOST_BRANCHES.min(*allowance)
+            && terms.iter().any(is_keyed)
+            && terms.iter().all(|term| is_keyed(term) || is_guard(term))
+            && (!has_key || is_limited && narrows_a_key(block, condition))
+    };
+    let Some(position) = block.conditions.iter().position(is_worth_splitting) else { return };
+    let Expr::Or(terms) = block.conditions.remove(position) else { unreachable!("it was chosen") };
+    *allowance -= terms.len();
+    *block = Block::of(union_of(block, &terms, (needed & &all).into_iter().collect()));
+}
+
+/// Whether `condition` reads only a table that has a key already, but many rows for it.
+fn narrows_a_key(block: &Block, condition: &Expr) -> bool {
+    let read = &condition.columns() & &block.vars();
+    block.items.iter().filter(|item| item.is_inner() && read.is_subset(&item.vars())).any(|item| {
+        let is_own_key = |it: &Expr| block.is_key(it) && !it.columns().is_disjoint(&item.vars());
+        item.stored().is_some_and(|stored| !stored.is_unique_under(&block.conditions))
+            && block.conditions.iter().any(is_own_key)
+    })
 }
 
 /// A row belongs to the branch of the first term that holds for it.
-fn union_of(relation: &Relation, terms: &[Expr]) -> Relation {
-    let vars = relation.vars();
+fn union_of(block: &Block, terms: &[Expr], vars: Vec<Var>) -> Relation {
     let fails = |term: &Expr| when(term.clone(), Expr::FALSE, Expr::TRUE);
     let branch = |(position, term): (usize, &Expr)| {
-        let mut block = Block::of(relation.clone());
-        block.conditions = term.clone().into_conjuncts();
+        let mut block = block.clone();
+        block.conditions.extend(term.clone().into_conjuncts());
         block.conditions.extend(terms[..position].iter().map(fails));
         Select { block, columns: columns_of(&vars) }
     };

@@ -11,17 +11,22 @@
 use tributary_schema::{Aggregate, AggregateFunction, Matching, Ranking, SortKey};
 use tributary_value::{Comparison, Direction, Expr, Type, Value};
 
+use crate::arrange::tighten_outer_joins;
 use crate::logic::*;
-use crate::regroup::{for_each_row, in_parts, side_by_side};
+use crate::regroup::{before_joins, for_each_row, in_parts, side_by_side};
 use crate::stages::{count_all, int, numeric};
 use crate::tally::{optional, table_of, tally};
 
 /// The columns of `input` are the groups. Those of the result are the groups, then the aggregates.
-pub fn summarise(names: &mut Names, input: Select, aggregates: Vec<Aggregate>) -> Select {
+pub fn summarise(names: &mut Names, mut input: Select, aggregates: Vec<Aggregate>) -> Select {
+    let read = mentions(aggregates.iter().flat_map(inputs_of).chain(&input.columns));
+    input.block.drop_unread(&read, Item::changes_no_rows);
+    tighten_outer_joins(&mut input.block);
     let summary = from_sources(names, &input, &aggregates)
         .or_else(|| side_by_side(names, &input, &aggregates))
         .or_else(|| for_each_row(names, &input, &aggregates))
-        .or_else(|| in_parts(names, &input, &aggregates));
+        .or_else(|| in_parts(names, &input, &aggregates))
+        .or_else(|| before_joins(names, &input, &aggregates));
     summary.unwrap_or_else(|| {
         let vars = names.fresh(input.columns.len() + aggregates.len());
         let columns = columns_of(&vars);
@@ -89,12 +94,7 @@ fn of_padding(aggregate: &Aggregate, own: &[Var]) -> Option<Option<Expr>> {
 
 /// Each group takes a lookup, so there must be few: none, or only those that arguments name.
 fn extremes(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<Select> {
-    let direction = |aggregate: &Aggregate| match aggregate.function {
-        AggregateFunction::Min => Some(Direction::ASCENDING),
-        AggregateFunction::Max => Some(Direction::DESCENDING),
-        _ => None,
-    };
-    let others: Vec<_> = aggregates.iter().filter(|a| direction(a).is_none()).cloned().collect();
+    let others: Vec<_> = aggregates.iter().filter(|a| direction_of(a).is_none()).cloned().collect();
     let (own, mut rows) = (input.block.vars(), input.block.clone());
     for group in &input.columns {
         let named =
@@ -110,7 +110,7 @@ fn extremes(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Opti
     let equal = |(a, b): (&Expr, &Expr)| Expr::compare(Comparison::Eq, a.clone(), b.clone());
     rows.conditions.extend(input.columns.iter().zip(&columns).map(equal));
     for aggregate in aggregates {
-        let Some(direction) = direction(aggregate) else {
+        let Some(direction) = direction_of(aggregate) else {
             columns.extend(tallied.next());
             continue;
         };
@@ -128,4 +128,36 @@ fn first_value(block: &Block, aggregate: &Aggregate, direction: Direction) -> Ra
     let order = vec![SortKey { expr: expr.clone(), direction }];
     let ranking = Ranking { order, limit: Some(int(1)), offset: None };
     Ranked::new(Select { block, columns: vec![expr] }, ranking)
+}
+
+/// `form` as a `LIMIT 1`, if it is a `DISTINCT ON`, or a lone `min` or `max`, of a single group.
+pub fn as_first_row(form: &Form) -> Option<Ranked> {
+    let (mut select, groups, mut order) = match form {
+        Form::First { input, groups, order } => (input.clone(), *groups, order.clone()),
+        Form::Aggregate { input, aggregates } if !input.columns.is_empty() => {
+            let [aggregate @ Aggregate { filter: None, .. }] = &aggregates[..] else { return None };
+            let direction = Direction { nulls_first: false, ..direction_of(aggregate)? };
+            let order = vec![SortKey { expr: aggregate.argument.clone(), direction }];
+            (input.clone(), input.columns.len(), order)
+        }
+        _ => return None,
+    };
+    let own = select.block.vars();
+    let fixed = select.block.conditions.iter().filter_map(|it| binding(it, &own));
+    let fixed: Vec<Expr> = fixed.map(|(inside, _)| inside.clone()).collect();
+    if let Form::Aggregate { .. } = form {
+        select.columns.extend(sorted_by(&order).cloned());
+    }
+    order.retain(|key| !fixed.contains(&key.expr));
+    let is_one_group = select.columns[..groups].iter().all(|group| fixed.contains(group));
+    is_one_group.then(|| Ranked::new(select, Ranking { order, limit: Some(int(1)), offset: None }))
+}
+
+/// The order in which a `min` or `max` comes first.
+fn direction_of(aggregate: &Aggregate) -> Option<Direction> {
+    match aggregate.function {
+        AggregateFunction::Min => Some(Direction::ASCENDING),
+        AggregateFunction::Max => Some(Direction::DESCENDING),
+        _ => None,
+    }
 }

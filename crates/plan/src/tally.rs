@@ -241,6 +241,7 @@ impl Sums<'_> {
             tally: Some(tally),
             vars: key.iter().copied().chain(totals).collect(),
             key,
+            uniques: Vec::new(),
             spelled: Vars::new(),
             scales: Default::default(),
             colocated: groups.first() == Some(&Expr::Column(self.table.key[0])),

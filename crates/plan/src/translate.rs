@@ -12,6 +12,8 @@ use tributary_schema::{
 };
 use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Value};
 
+use crate::equalities::name_rows_directly;
+use crate::exists::{add_test, drive_if_keyless};
 use crate::logic::*;
 use crate::stages::int;
 use crate::summarise::summarise;
@@ -26,7 +28,7 @@ pub fn translate(catalog: &Catalog, query: &Query) -> SqlResult<Ranked> {
     if relations(&query.rel) > MOST_RELATIONS {
         return Err(too_complex("the query reads too many tables to cache"));
     }
-    Translator { catalog, arguments, names: Names(arguments), outer: Vec::new() }.rel(&query.rel)
+    Translator { catalog, names: Names(arguments), outer: Vec::new() }.rel(&query.rel)
 }
 
 /// A `min` or `max` may become a relation of its own.
@@ -42,7 +44,6 @@ fn too_complex(message: &str) -> SqlError {
 
 struct Translator<'a> {
     catalog: &'a Catalog,
-    arguments: usize,
     names: Names,
     /// The columns of the rows that enclosing subqueries run for, innermost last.
     outer: Vec<Vec<Expr>>,
@@ -162,14 +163,17 @@ impl Translator<'_> {
         let table = &self.catalog.tables[&id];
         let vars = self.names.fresh(table.columns.len());
         let columns = columns_of(&vars[..width]);
-        let key = table.key.iter().map(|column| vars[*column]).collect();
+        let vars_of = |columns: &[usize]| columns.iter().map(|column| vars[*column]).collect();
+        let (key, uniques) = (vars_of(&table.key), table.uniques.iter());
+        let uniques = uniques.map(|unique| vars_of(&unique.columns)).collect();
         let spelled = vars.iter().zip(&table.columns);
         let spelled = spelled.filter(|(_, column)| column.ty.has_spellings(column.modifier));
         let spelled = spelled.map(|(var, _)| *var).collect();
         let scales = vars.iter().zip(&table.columns);
         let scales =
             scales.filter_map(|(var, it)| Some((*var, it.ty.fixed_scale(it.modifier)?))).collect();
-        let base = Base { table: id, tally: None, vars, key, spelled, scales, colocated: true };
+        let base =
+            Base { table: id, tally: None, vars, key, uniques, spelled, scales, colocated: true };
         Select { block: Block::of(Relation::Stored(Stored::of(base))), columns }
     }
 
@@ -194,41 +198,9 @@ impl Translator<'_> {
         let mut input = self.unlimited(input)?;
         let conditions = as_filter(self.bind(condition, &input.select.columns)?).into_conjuncts();
         input.select.block.conditions.extend(conditions);
-        if !self.has_arguments(&input.select.block.conditions) {
-            self.drive_from_subqueries(&mut input.select.block);
-        }
+        name_rows_directly(&mut input.select.block);
+        drive_if_keyless(&mut self.names, &mut input.select.block);
         Ok(input)
-    }
-
-    fn has_arguments(&self, exprs: &[Expr]) -> bool {
-        mentions(exprs).first().is_some_and(|var| *var < self.arguments)
-    }
-
-    /// In `x IN (SELECT y … WHERE z = $1)` only the subquery has a key to start from. Testing it
-    /// for each outer row would read the whole outer table, so join to its distinct values.
-    fn drive_from_subqueries(&mut self, block: &mut Block) {
-        let siblings = block.vars();
-        for item in &mut block.items {
-            let Relation::Derived { vars, form: Form::Top(top) } = &item.relation else { continue };
-            let required = vars.first().map(|var| is_not_null(Expr::Column(*var)));
-            let is_required = required.is_some_and(|test| block.conditions.contains(&test));
-            if !(is_required && is_existence_test(top) && item.on.is_empty()) {
-                continue;
-            }
-            let Some((mut input, outside)) = decorrelate(&top.select.block, &siblings) else {
-                continue;
-            };
-            if !self.has_arguments(&input.block.conditions) {
-                continue;
-            }
-            let groups = self.names.fresh(outside.len());
-            let equal = |(var, outer)| Expr::compare(Comparison::Eq, var, outer);
-            block.conditions.extend(columns_of(&groups).into_iter().zip(outside).map(equal));
-            input.columns.push(Expr::TRUE);
-            let vars = groups.into_iter().chain([vars[0]]).collect();
-            let form = Form::Aggregate { input, aggregates: Vec::new() };
-            *item = Item::inner(Relation::Derived { vars, form });
-        }
     }
 
     fn sort(&mut self, input: &Rel, by: &[SortKey]) -> SqlResult<Ranked> {
@@ -343,14 +315,10 @@ impl Translator<'_> {
     /// Whether `query` has a row. Its variables may become the block's only if it `is_alone`.
     fn probe(&mut self, block: &mut Block, query: Block, is_alone: bool) -> Expr {
         let stored = query.single().and_then(Item::stored).filter(|_| is_alone);
-        let probe = match stored.filter(|stored| stored.is_unique_under(&query.conditions)) {
-            Some(stored) => Select { columns: columns_of(&[stored.base.witness()]), block: query },
-            None => {
-                let select = Select { block: query, columns: vec![Expr::TRUE] };
-                let ranking = Ranking { limit: Some(ONE), ..Ranking::default() };
-                self.derive(1, Form::Top(Ranked::new(select, ranking)))
-            }
+        let Some(stored) = stored.filter(|stored| stored.is_unique_under(&query.conditions)) else {
+            return add_test(&mut self.names, block, query);
         };
+        let probe = Select { columns: columns_of(&[stored.base.witness()]), block: query };
         is_not_null(attach(block, probe, Matching::Left, Vec::new()).remove(0))
     }
 
@@ -444,11 +412,6 @@ fn ways_to_be_in(query: &Block, outer: &Block) -> Option<Vec<(Block, Expr)>> {
     Some(ways)
 }
 
-fn is_existence_test(top: &Ranked) -> bool {
-    top.select.columns == [Expr::TRUE]
-        && top.ranking == Ranking { limit: Some(ONE), ..Ranking::default() }
-}
-
 fn is_var_of(expr: &Expr, own: &Vars) -> bool {
     matches!(expr, Expr::Column(var) if own.contains(var))
 }
@@ -479,26 +442,11 @@ fn is_sum(aggregate: &Aggregate) -> bool {
 fn attach(block: &mut Block, mut select: Select, matching: Matching, on: Vec<Expr>) -> Vec<Expr> {
     let mut item = select.block.items.remove(0);
     (item.matching, item.on) = (matching, [select.block.conditions, on].concat());
-    let own = item.vars();
     let pad = |column: Expr| match item.stored() {
-        Some(stored) if !is_var_of(&column, &own) => {
-            when(is_null(Expr::Column(stored.base.witness())), Expr::NULL, column)
-        }
-        _ => column,
+        Some(stored) => stored.padded(column),
+        None => column,
     };
     let columns = select.columns.into_iter().map(pad).collect();
     block.items.push(item);
     columns
-}
-
-/// If `block` depends on `siblings` only through equalities: the block without them, with their
-/// inner sides as columns, and their outer sides.
-fn decorrelate(block: &Block, siblings: &Vars) -> Option<(Select, Vec<Expr>)> {
-    let own = block.vars();
-    let (correlated, conditions): (Vec<_>, Vec<_>) =
-        block.conditions.iter().cloned().partition(|c| !c.columns().is_disjoint(siblings));
-    let block = Block { items: block.items.clone(), conditions };
-    let sides = correlated.iter().map(|c| binding(c, &own).map(|(a, b)| (a.clone(), b.clone())));
-    let (columns, outside) = sides.collect::<Option<(Vec<_>, Vec<_>)>>()?;
-    block.mentions().is_disjoint(siblings).then_some((Select { block, columns }, outside))
 }

@@ -43,3 +43,17 @@ CREATE CACHE org_karma AS SELECT u.org, count(*) FROM users u JOIN stories s ON 
 CREATE CACHE one_story AS SELECT count(*) FROM votes v JOIN stories s ON s.id = v.story_id WHERE v.story_id = $1 AND NOT s.deleted;
 CREATE CACHE count_distinct_pk AS SELECT s.id, count(DISTINCT c.id) FROM stories s LEFT JOIN comments c ON c.story_id = s.id WHERE s.id = $1 GROUP BY s.id;
 CREATE CACHE anyup AS SELECT bool_or(vote > 0), count(*) FROM votes WHERE story_id = $1;
+CREATE CACHE bookmarked AS SELECT s.id, s.title FROM ribbons r JOIN stories s ON s.id = r.story_id WHERE r.user_id = $1 ORDER BY s.created DESC LIMIT 25;
+CREATE CACHE own_by_tag AS SELECT id FROM stories WHERE user_id = $1 AND id IN (SELECT story_id FROM taggings WHERE tag_id = $2) ORDER BY created DESC LIMIT 25;
+CREATE CACHE followed_page AS SELECT id FROM stories WHERE user_id IN (SELECT story_id FROM ribbons WHERE user_id = $1) AND created < $2 ORDER BY created DESC LIMIT 25;
+CREATE CACHE with_last AS SELECT s.id, c.body, EXISTS (SELECT FROM votes v WHERE v.story_id = s.id AND v.user_id = $2) FROM stories s LEFT JOIN LATERAL (SELECT body FROM comments WHERE story_id = s.id ORDER BY created DESC LIMIT 1) c ON true WHERE s.user_id = $1 ORDER BY s.id DESC LIMIT 20;
+CREATE CACHE last_by_join AS SELECT s.id, m.last FROM stories s LEFT JOIN (SELECT story_id, max(created) AS last FROM comments GROUP BY story_id) m ON m.story_id = s.id WHERE s.user_id = $1;
+CREATE CACHE last_by_distinct AS SELECT s.id, f.body FROM stories s LEFT JOIN (SELECT DISTINCT ON (story_id) * FROM comments ORDER BY story_id, created DESC) f ON f.story_id = s.id WHERE s.user_id = $1;
+CREATE CACHE optional AS SELECT id FROM orders WHERE ($1::bigint IS NULL OR customer = $1) AND ($2::text IS NULL OR status = $2) ORDER BY placed DESC LIMIT 20;
+CREATE CACHE eager AS SELECT o.id, l.n FROM orders o JOIN lines l ON l.order_id = o.id WHERE o.customer = $1 ORDER BY o.placed DESC, o.id, l.qty LIMIT 50;
+CREATE CACHE by_status AS SELECT o.status, sum(l.qty) FROM lines l JOIN orders o ON o.id = l.order_id WHERE l.product = $1 GROUP BY o.status;
+CREATE CACHE by_day AS SELECT date_trunc('day', placed), count(*), sum(total) FROM orders WHERE customer = $1 GROUP BY 1 ORDER BY 1 DESC LIMIT 30;
+CREATE CACHE paginator AS SELECT count(*) FROM (SELECT c.id, u.name FROM comments c LEFT JOIN users u ON u.id = c.user_id WHERE c.story_id = $1) page;
+CREATE CACHE visible AS SELECT DISTINCT s.id, s.created FROM stories s LEFT JOIN ribbons r ON r.story_id = s.id WHERE s.user_id = $1 OR r.user_id = $1 ORDER BY s.created DESC LIMIT 25;
+CREATE CACHE allowed AS SELECT id FROM comments WHERE story_id = $1 AND EXISTS (SELECT FROM votes WHERE story_id = $1 AND user_id = $2) ORDER BY id DESC LIMIT 25;
+CREATE CACHE wrapped AS SELECT s.title, u.name FROM (SELECT * FROM stories WHERE user_id = $1 ORDER BY created DESC LIMIT 20) s LEFT JOIN users u ON u.id = s.user_id ORDER BY s.created DESC;

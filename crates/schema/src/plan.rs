@@ -16,7 +16,7 @@ use crate::{Aggregate, SortKey, Source};
 pub struct Plan {
     pub body: Operator,
     pub ranking: Ranking,
-    /// Lookups of at most one row, keyed by a body row and padded with nulls. They cannot change
+    /// Lookups of a key's first entry, keyed by a body row and padded with nulls. They cannot change
     /// which rows a result has or their order, so they are put together when it is read.
     pub decorations: Vec<Scan>,
     pub outputs: Vec<Expr>,
@@ -72,6 +72,39 @@ pub enum Operator {
     Numbered {
         array: Expr,
     },
+    /// Two ways to the same rows, directly beneath a ranking. Which reads less depends on the key,
+    /// so the ranking gives each a few more entries in turn, and keeps the first that is done.
+    Either(Box<[Operator; 2]>),
+    /// Only as a plan's body.
+    Presuming(Box<Presumption>),
+}
+
+/// Some of a plan's decorations stand for inner joins, as to the row that a foreign key names. Such
+/// a row is nearly always there, and while it is for every row shown, the join has dropped none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presumption {
+    /// Positions among the decorations.
+    pub required: Vec<usize>,
+    /// The rows without those joins.
+    pub unchecked: Operator,
+    /// Those of them that the joins keep.
+    pub checked: Operator,
+}
+
+impl Plan {
+    /// The body that a result runs, given whether it checks what the plan may presume.
+    pub fn body(&self, is_checked: bool) -> &Operator {
+        match &self.body {
+            Operator::Presuming(it) if is_checked => &it.checked,
+            Operator::Presuming(it) => &it.unchecked,
+            body => body,
+        }
+    }
+
+    /// The positions of the decorations without which a row may not be shown.
+    pub fn required(&self) -> &[usize] {
+        if let Operator::Presuming(it) = &self.body { &it.required } else { &[] }
+    }
 }
 
 /// The entries of one key of a source.
@@ -120,7 +153,14 @@ impl Operator {
             Operator::Aggregate { groups, aggregates, .. } => groups + aggregates.len(),
             Operator::First { input, .. } | Operator::Top { input, .. } => input.width(),
             Operator::Union { inputs } => inputs[0].width(),
+            Operator::Either(ways) => ways[0].width(),
+            Operator::Presuming(it) => it.unchecked.width(),
         }
+    }
+
+    /// What a ranking over it can choose from.
+    pub fn ways(&self) -> &[Operator] {
+        if let Operator::Either(ways) = self { &ways[..] } else { std::slice::from_ref(self) }
     }
 
     /// Whether its rows come from the windowed scan of the ranking downstream.

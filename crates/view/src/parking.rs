@@ -31,6 +31,7 @@ pub struct Parking {
     /// long it is better to wait for that than to fill it.
     worth_waiting: AtomicU64,
     is_evicted: AtomicBool,
+    is_spoiled: AtomicBool,
     /// Spares most hits a look at `signals`.
     is_in_crowds: AtomicBool,
     signals: ArcSwapOption<Vec<Signal>>,
@@ -89,6 +90,16 @@ impl Parking {
     pub fn set_away(&self, worth_waiting: Option<Duration>) {
         self.worth_waiting.store(worth_waiting.map_or(0, |it| it.as_micros() as u64 + 1), SeqCst);
         self.is_wanted.store(false, SeqCst);
+    }
+
+    /// A reader could make no answer of its page and cells. Whoever wants it next has it evicted.
+    pub fn spoil(&self) {
+        self.is_spoiled.store(true, SeqCst);
+        self.mark();
+    }
+
+    pub fn is_spoiled(&self) -> bool {
+        self.is_spoiled.load(SeqCst)
     }
 
     pub fn is_evicted(&self) -> bool {

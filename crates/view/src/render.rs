@@ -7,7 +7,7 @@ use tributary_value::row::{self, Field};
 use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, wire};
 
 use crate::Request;
-use crate::dataflow::{Page, key_of};
+use crate::dataflow::{Page, key_of, unmatched};
 
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
 /// row. The key has to be checked, since a slot names only a hash.
@@ -67,6 +67,9 @@ fn replace<'a>(
     let (scan, body) = (&plan.decorations[decoration], plan.body.width());
     if key_of(scan, &decode(&fields[..body])?, args)?.as_deref() != Some(key) {
         return Ok(());
+    }
+    if cell.is_none() && plan.required().contains(&decoration) {
+        return Err(unmatched());
     }
     let start = body + plan.decorations[..decoration].iter().map(Scan::width).sum::<usize>();
     let mut new = row::fields(cell.unwrap_or_default());

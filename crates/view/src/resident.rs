@@ -212,6 +212,7 @@ impl Residents {
             let changed = self
                 .write(request, shown, at, is_hot, out)
                 .inspect_err(|_| out.truncate(start))
+                .inspect_err(|_| resident.parking.spoil())
                 .ok()?;
             if changed <= at && !shown.is_retired.load(SeqCst) {
                 let epoch = floor.max(version.step.end).max(changed);

@@ -41,10 +41,14 @@ pub struct Dice {
     pub has_full_joins: bool,
     /// Whether queries also have JSON of rows, and totals.
     pub has_app_reads: bool,
+    /// Whether most queries are [ORMs'](crate::orms), over tables large enough for their costs to differ.
+    pub has_orm_reads: bool,
 }
 
 /// The first seed with `has_app_reads`. Earlier ones keep their scripts.
 pub const APP_SEEDS: u64 = 1_000_000_000;
+/// The first with `has_orm_reads` instead.
+pub const ORM_SEEDS: u64 = 2_000_000_000;
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
@@ -52,7 +56,8 @@ impl Dice {
             random: StdRng::seed_from_u64(seed),
             spread: 4,
             has_full_joins: false,
-            has_app_reads: seed >= APP_SEEDS,
+            has_app_reads: (APP_SEEDS..ORM_SEEDS).contains(&seed),
+            has_orm_reads: seed >= ORM_SEEDS,
         }
     }
 

@@ -14,6 +14,7 @@ mod cost;
 mod dice;
 mod expressions;
 mod extremes;
+mod orms;
 mod pages;
 mod queries;
 mod run;
@@ -78,6 +79,14 @@ fn random_caches_of_json_and_totals_agree_with_postgres() {
     let postgres = Postgres::start();
     let seeds = dice::APP_SEEDS..dice::APP_SEEDS + 6;
     assert_eq!(seeds.filter(|seed| try_seed(*seed, postgres.port()).is_none()).count(), 0);
+}
+
+#[test]
+fn random_caches_as_orms_write_them_agree_with_postgres_and_cost_little() {
+    let postgres = Postgres::start();
+    let seeds = dice::ORM_SEEDS..dice::ORM_SEEDS + 6;
+    let passed = seeds.map(|seed| try_seed(seed, postgres.port()).expect("the answers agree"));
+    cost::check(passed.flat_map(|passed| passed.costs).collect());
 }
 
 /// Prints a reproduction if the seed fails.

@@ -61,14 +61,14 @@ impl Generator<'_> {
         Body { sql, columns, sortable, key: Some(key), can_filter: group_by.is_empty() }
     }
 
-    fn table(&mut self) -> Relation {
+    pub fn table(&mut self) -> Relation {
         let tables: Vec<_> = self.named.iter().filter(|named| named.key.is_some()).collect();
         let table = self.dice.pick(&tables).clone();
         self.aliased(table)
     }
 
     /// Finds at most one row of `table`.
-    fn lookup(&mut self, known: &[Term], table: &Relation) -> String {
+    pub fn lookup(&mut self, known: &[Term], table: &Relation) -> String {
         let equal = |(index, end): (usize, &Term)| {
             let is_aligned = known[index].kind == end.kind && self.dice.percent(50);
             let other =
@@ -79,7 +79,7 @@ impl Generator<'_> {
     }
 
     /// For each column of the parent's key, what refers to it: mostly the child's own key.
-    fn references(&mut self, child: &Relation, parent: &Relation) -> Vec<(String, String)> {
+    pub fn references(&mut self, child: &Relation, parent: &Relation) -> Vec<(String, String)> {
         let is_sharded_alike = self.dice.percent(75);
         let pair = |(own, end): (&Term, &Term)| {
             let fits = is_sharded_alike && own.kind == end.kind;
@@ -89,7 +89,7 @@ impl Generator<'_> {
         child.columns.iter().zip(parent.key.iter().flatten()).map(pair).collect()
     }
 
-    fn belongs(&mut self, child: &Relation, parent: &Relation) -> String {
+    pub fn belongs(&mut self, child: &Relation, parent: &Relation) -> String {
         let pairs = self.references(child, parent).into_iter();
         let mut tests: Vec<_> = pairs.map(|(own, end)| format!("{own} = {end}")).collect();
         tests.truncate(if self.dice.percent(30) { 1 } else { tests.len() });
@@ -103,7 +103,7 @@ impl Generator<'_> {
         tests.join(" AND ")
     }
 
-    fn total(&mut self, child: &Relation) -> String {
+    pub fn total(&mut self, child: &Relation) -> String {
         match self.dice.below(6) {
             5 => format!("count(DISTINCT {})", self.dice.pick(&child.columns).sql),
             0 => format!("count({})", child.columns[0].sql),

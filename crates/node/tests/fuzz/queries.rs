@@ -172,8 +172,15 @@ impl<'a> Generator<'a> {
         depth: usize,
         is_branch: bool,
     ) -> Select {
-        let is_page = self.aliases == 0 && wanted.is_none() && self.dice.percent(30);
-        let mut body = if is_page { self.page() } else { self.body(outer, wanted, depth) };
+        let is_first = self.aliases == 0 && wanted.is_none();
+        let is_orm =
+            is_first && self.dice.has_orm_reads && self.has_params && self.dice.percent(75);
+        let is_page = is_orm || is_first && self.dice.percent(30);
+        let mut body = match is_page {
+            true if is_orm => self.orm(),
+            true => self.page(),
+            false => self.body(outer, wanted, depth),
+        };
         if is_branch {
             for column in body.columns.iter_mut().filter(|column| column.kind.has_spellings()) {
                 *column = Term::new(column.sql.clone(), column.kind).pickable();

@@ -22,12 +22,14 @@ use crate::script::{Role, Script, Step};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Plans that only some queries get, and how `EXPLAIN` shows them.
-pub const PLAN_FEATURES: [(&str, &str); 5] = [
+pub const PLAN_FEATURES: [(&str, &str); 7] = [
     ("plans with a window", "windowed"),
     ("plans with a range", "by range"),
     ("plans with a tally", "totals of"),
     ("plans ranked by a tally", "with totals of"),
     ("plans with cells", "Shared cells"),
+    ("plans with first rows in cells", "the first row of each key"),
+    ("plans that presume a join", "joins them for itself"),
 ];
 
 /// What was done, by name.
@@ -130,8 +132,8 @@ impl Cluster {
                 count("hits", hits);
                 count("misses", misses);
                 let cost = costs.entry(step.query).or_default();
-                [cost.keys, cost.bytes, cost.upkeep_steps] =
-                    self.keys_bytes_and_upkeep(cache).await;
+                [cost.keys, cost.bytes, cost.upkeep_steps, cost.fill_micros] =
+                    self.costs(cache).await;
                 cost.changed_rows = changed_rows - cost.changed_rows;
             }
             let mut got = self.run(step).await;
@@ -143,6 +145,7 @@ impl Cluster {
                 let first = || Cost { sql: step.sql.clone(), changed_rows, ..Cost::default() };
                 let cost = costs.entry(step.query).or_insert_with(first);
                 cost.reads += 1;
+                cost.answer_rows += got.rows.len();
                 cost.answer_bytes +=
                     got.rows.iter().flatten().flatten().map(Vec::len).sum::<usize>();
                 count("reads", 1);
@@ -153,6 +156,8 @@ impl Cluster {
                 for (name, sign) in PLAN_FEATURES {
                     count(name, usize::from(plan.contains(sign)));
                 }
+                let lines: Vec<_> = (0..got.rows.len()).map(|row| got.text(row, 0)).collect();
+                costs.entry(step.query).or_default().plan = lines.join("\n");
             }
             let written =
                 got.tags.iter().filter_map(|tag| tag.rsplit(' ').next()?.parse::<usize>().ok());
@@ -184,11 +189,12 @@ impl Cluster {
         self.clients[step.node].run(step).await
     }
 
-    async fn keys_bytes_and_upkeep(&mut self, cache: &str) -> [usize; 3] {
-        let columns = "keys, bytes, (upkeep_ms * 1e6)::bigint";
+    async fn costs(&mut self, cache: &str) -> [usize; 4] {
+        let columns =
+            "keys, bytes, (upkeep_ms * 1e6)::bigint, (saved_ms * 1e3 / greatest(hits, 1))::bigint";
         let sql = format!("SELECT {columns} FROM tributary.caches WHERE name = '{cache}'");
         let reply = self.clients[0].simple(&sql).await.unwrap_or_default();
-        [0, 1, 2].map(|column| reply.text(0, column).parse().unwrap_or(0))
+        [0, 1, 2, 3].map(|column| reply.text(0, column).parse().unwrap_or(0))
     }
 
     async fn hits_and_misses(&mut self, cache: &str) -> [usize; 2] {

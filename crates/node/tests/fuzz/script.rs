@@ -60,7 +60,8 @@ type Reads = Vec<Step>;
 impl Script {
     pub fn generate(seed: u64) -> Script {
         let mut dice = Dice::new(seed);
-        dice.spread = dice.pick(&[4, 4, 5, 7, 12]);
+        dice.spread =
+            dice.pick(if dice.has_orm_reads { &[4, 7, 12, 24] } else { &[4, 4, 5, 7, 12] });
         dice.has_full_joins = dice.percent(30);
         let nodes = dice.pick(&[1, 1, 3]);
         let cache_memory = dice.pick(&[64 << 20, 64 << 20, 64 << 20, 100_000, 20_000]);

@@ -73,9 +73,8 @@ impl Function {
             Function::Pattern(op) => op.is_total(args),
             Function::Template(_) | Function::Enumerate => false,
             Function::Array(op) => op.is_total(),
-            Function::Ambient(_) | Function::Time(_) | Function::Json(_) | Function::Zone(_) => {
-                false
-            }
+            Function::Time(op) => op.is_total(args),
+            Function::Ambient(_) | Function::Json(_) | Function::Zone(_) => false,
         }
     }
 

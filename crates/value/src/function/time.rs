@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::mistyped;
 use crate::datetime::{self, Civil, HOUR, MINUTE, SECOND, Unit};
 use crate::value::{DAY, UNIX_TO_POSTGRES};
-use crate::{Float, Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value};
+use crate::{Expr, Float, Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeOp {
@@ -24,6 +24,13 @@ pub enum TimeOp {
 use TimeOp::*;
 
 impl TimeOp {
+    /// The first timestamp is the start of a Monday, but not of a month.
+    pub(super) fn is_total(self, args: &[Expr]) -> bool {
+        let (Truncate, [Expr::Const(Value::Text(unit)), _]) = (self, args) else { return false };
+        let unit = Unit::from_name(&unit.to_ascii_lowercase());
+        matches!(unit, Some(Unit::Time(_) | Unit::Day | Unit::Week))
+    }
+
     pub(crate) fn call(self, args: &[Value]) -> SqlResult<Value> {
         Ok(match (self, args) {
             (Add, [a, b]) => add(a, b)?,

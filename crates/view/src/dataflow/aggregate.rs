@@ -44,9 +44,10 @@ pub async fn open(
     operator: &Operator,
     input: &Operator,
     envs: &[Env],
+    cutoff: &mut Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let inputs = super::open(input, envs, &mut Cutoff::default(), upstream).await?;
+    let inputs = super::open(input, envs, cutoff, upstream).await?;
     let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
         let mut rows = groups.apply(operator, input.rows, env)?;

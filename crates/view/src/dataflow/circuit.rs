@@ -3,21 +3,28 @@
 //! A page holds each row's decorations as they were when the row entered it, and a step does not
 //! revisit them. One vote may show in 100,000 pages, so what has changed since is kept once for
 //! all of them, in the [cells](crate::cells).
+//!
+//! Invariant: every row of a page has all the decorations that its plan [requires](Plan::required).
+//! An unchecked body's rows include the query's, so if its first rows have them, those are the
+//! query's first rows. If one does not, the result is given up, and opened again as checked.
 
 use futures::future::{FutureExt, try_join_all};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Blob, KeyHash, Plan, Scan, Window};
+use tributary_schema::{Blob, KeyHash, Plan, Scan, Source, Window};
 use tributary_shard::KeyRange;
-use tributary_value::{SqlResult, Value, meter};
+use tributary_value::{SqlError, SqlResult, SqlState, Value, meter};
 
 use super::rows::{Decoder, prefix_length, write_nulls};
-use super::top::Top;
+use super::top::{Top, shown_range};
 use super::{Reroutes, Stepping, Upstream, key_of};
 
 /// The state of a result's operators, without the rows that its page holds.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Circuit(Top);
+pub struct Circuit {
+    top: Top,
+    is_checked: bool,
+}
 
 /// What a step made of a result.
 pub struct Stepped {
@@ -42,17 +49,48 @@ const NO_KEY: KeyHash = KeyHash(0);
 /// A row of an earlier page: all of its fields, and its slots.
 type Decorated<'a> = (&'a [u8], &'a [KeyHash]);
 
+/// A row lacks a decoration that stands for an inner join.
+pub fn unmatched() -> SqlError {
+    SqlError::new(SqlState(*b"22000"), "a row that was presumed to be there is not")
+}
+
+/// Whether a fill must start with the checked body. Rows before an offset are not decorated.
+pub fn starts_checked(plan: &Plan, args: &[Value]) -> SqlResult<bool> {
+    Ok(!plan.required().is_empty() && shown_range(&plan.ranking, args)?.start > 0)
+}
+
+/// Whether an unchecked body may have failed only on account of a row that the query does not have.
+pub fn calls_for_checking<T>(plan: &Plan, outcome: &SqlResult<T>) -> bool {
+    let is_of_data = |error: &SqlError| matches!(error.state.0, [b'2', b'1' | b'2', ..]);
+    !plan.required().is_empty() && outcome.as_ref().is_err_and(is_of_data)
+}
+
 impl Circuit {
     pub async fn open(
         plan: &Plan,
         args: &[Value],
         upstream: &impl Upstream,
     ) -> SqlResult<(Self, Page)> {
-        let mut top = Top::open(&plan.body, &plan.ranking, args, upstream).await?;
+        let mut is_checked = starts_checked(plan, args)?;
+        loop {
+            let opened = Self::open_body(plan, is_checked, args, upstream).await;
+            if std::mem::replace(&mut is_checked, true) || !calls_for_checking(plan, &opened) {
+                return opened;
+            }
+        }
+    }
+
+    async fn open_body(
+        plan: &Plan,
+        is_checked: bool,
+        args: &[Value],
+        upstream: &impl Upstream,
+    ) -> SqlResult<(Self, Page)> {
+        let mut top = Top::open(plan.body(is_checked), &plan.ranking, args, upstream).await?;
         let (shown, known) = (top.take_shown(), FxHashMap::default());
         // As with the operators, the box keeps this future's type out of every caller's.
         let page = decorate(plan, args, &shown, &known, upstream).boxed().await?;
-        Ok((Self(top), page))
+        Ok((Self { top, is_checked }, page))
     }
 
     /// Brings the circuit and its `page` to the upstream's epoch. If the circuit `is_lasting`, and
@@ -65,16 +103,16 @@ impl Circuit {
         is_lasting: bool,
         upstream: &impl Upstream,
     ) -> SqlResult<Stepped> {
-        let (body, ranking) = (&plan.body, &plan.ranking);
+        let (body, ranking) = (plan.body(self.is_checked), &plan.ranking);
         let mut stepping = Stepping { upstream, is_lasting, reroutes: Reroutes::new() };
-        let Some(ahead) = self.0.start_step(body, ranking, args, &mut stepping).await? else {
+        let Some(ahead) = self.top.start_step(body, ranking, args, &mut stepping).await? else {
             return Ok(Stepped { page: None, reroutes: stepping.reroutes });
         };
         meter::make(page.fields.len() + page.rows * size_of::<Blob>())?;
         let (old, known): (Vec<_>, Vec<_>) = page.split(plan)?.into_iter().unzip();
-        self.0.restore_shown(old.iter().cloned());
-        self.0.finish_step(ahead, body, ranking, args, &mut stepping).await?;
-        let (new, reroutes) = (self.0.take_shown(), stepping.reroutes);
+        self.top.restore_shown(old.iter().cloned());
+        self.top.finish_step(ahead, body, ranking, args, &mut stepping).await?;
+        let (new, reroutes) = (self.top.take_shown(), stepping.reroutes);
         if new == old {
             return Ok(Stepped { page: None, reroutes });
         }
@@ -86,7 +124,7 @@ impl Circuit {
     /// The source keys whose changes it must be stepped for, sorted, each once for every scan of it.
     pub fn keys(&self, plan: &Plan, args: &[Value]) -> Box<[KeyHash]> {
         let mut keys = Vec::new();
-        super::keys(&plan.body, &self.0.input, args, &mut |hash| keys.push(hash));
+        self.top.keys(plan.body(self.is_checked), args, &mut |hash| keys.push(hash));
         keys.sort_unstable();
         keys.into()
     }
@@ -143,6 +181,7 @@ async fn decorate<'p>(
         [scan] => vec![look_up(scan).await?],
         scans => try_join_all(scans.iter().map(look_up).collect::<Vec<_>>()).await?,
     };
+    require_matches(plan, &found)?;
     let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * found.len()).sum());
     let (mut slots, mut next) = (Vec::with_capacity(rows.len() * found.len()), 0);
     for (row, earlier) in rows.iter().zip(earlier) {
@@ -160,6 +199,20 @@ async fn decorate<'p>(
         next += 1;
     }
     Ok(Page { rows: rows.len(), fields: Blob::copy(&fields), slots: slots.into() })
+}
+
+/// Fails unless every row has each decoration that the plan requires.
+pub fn require_matches(plan: &Plan, found: &[Found]) -> SqlResult<()> {
+    let is_complete = |found: &Found| {
+        !found.chosen.contains(&None) && found.windows.iter().all(|it| !it.entries.is_empty())
+    };
+    plan.required().iter().all(|at| is_complete(&found[*at])).then_some(()).ok_or_else(unmatched)
+}
+
+/// What a decoration or a cell has of a key.
+pub fn first_entry(source: &Source, key: Blob) -> KeyRange {
+    let limit = if source.definition.order.is_empty() { usize::MAX } else { 1 };
+    KeyRange { limit, ..KeyRange::all(key) }
 }
 
 /// One decoration of some rows.
@@ -185,7 +238,7 @@ impl Found {
         let mut distinct = FxHashMap::with_capacity_and_hasher(keys.len(), FxBuildHasher);
         let mut choose = |key| {
             *distinct.entry(key).or_insert_with_key(|key: &Blob| {
-                ranges.push(KeyRange::all(key.clone()));
+                ranges.push(first_entry(&scan.source, key.clone()));
                 ranges.len() - 1
             })
         };

@@ -15,10 +15,11 @@ use smallvec::SmallVec;
 use tributary_schema::{Blob, Join, Matching, Operator, Plan, Scan, SortKey};
 use tributary_value::{Expr, Scope, SqlResult, Value, key, meter, row};
 
-use super::circuit::Found;
+use super::circuit::{Found, calls_for_checking, require_matches, starts_checked};
 use super::join::{more_than_one_row, right_env};
+use super::map::elements;
 use super::rows::{Decoder, count_row, evaluate, write_nulls};
-use super::top::{Cutoff, shown_range, spare};
+use super::top::{Cutoff, shown_range, spare, widened};
 use super::{Env, Page, Upstream, key_of, scan};
 
 /// Where one encoded value lies in the buffer. The meter ends a fill long before this overflows.
@@ -44,8 +45,9 @@ struct Table {
 /// Whether [`fill`] can evaluate this.
 pub fn is_flat(operator: &Operator) -> bool {
     match operator {
-        Operator::Scan(_) | Operator::Values { .. } => true,
+        Operator::Scan(_) | Operator::Values { .. } | Operator::Unnest { .. } => true,
         Operator::Map { input, .. } => is_flat(input),
+        Operator::Presuming(it) => is_flat(&it.unchecked) && is_flat(&it.checked),
         Operator::Join(join) => {
             is_flat(&join.left)
                 && matches!(chain(&join.right)[..], [Operator::Scan(_), ref rest @ ..]
@@ -70,16 +72,34 @@ fn chain(last: &Operator) -> SmallVec<[&Operator; 8]> {
 
 /// The plan's body must be [flat](is_flat). The page has no slots, so it cannot be kept.
 pub async fn fill(plan: &Plan, args: &[Value], upstream: &impl Upstream) -> SqlResult<Page> {
+    let mut is_checked = starts_checked(plan, args)?;
+    loop {
+        let page = fill_body(plan, plan.body(is_checked), args, upstream).await;
+        if std::mem::replace(&mut is_checked, true) || !calls_for_checking(plan, &page) {
+            return page;
+        }
+    }
+}
+
+async fn fill_body(
+    plan: &Plan,
+    body: &Operator,
+    args: &[Value],
+    upstream: &impl Upstream,
+) -> SqlResult<Page> {
     let shown = shown_range(&plan.ranking, args)?;
     let (envs, mut wanted) = ([Env::from(args)], shown.end.saturating_add(spare(shown.end)));
     loop {
         let (mut buffer, mut cutoff) = (Buffer::new(), Cutoff { wanted, ..Cutoff::default() });
         let mut table = Table::new(0, 0);
-        for operator in chain(&plan.body) {
+        for operator in chain(body) {
             table = match operator {
                 Operator::Scan(scan) => buffer.scan(scan, &envs, &mut cutoff, upstream).await?,
                 Operator::Join(join) => {
                     buffer.join(join, &table, args, &mut cutoff, upstream).await?
+                }
+                Operator::Unnest { array, distinct } => {
+                    buffer.column(&elements(array, *distinct, args)?)?
                 }
                 stateless => buffer.map(stateless, &table, &envs)?,
             };
@@ -89,7 +109,7 @@ pub async fn fill(plan: &Plan, args: &[Value], upstream: &impl Upstream) -> SqlR
             let rows = &ranked[shown.start.min(ranked.len())..shown.end.min(ranked.len())];
             return buffer.decorate(plan, &table, rows, args, upstream).await;
         }
-        wanted = wanted.saturating_mul(4);
+        wanted = widened(wanted, table.len(), shown.end);
     }
 }
 
@@ -161,6 +181,15 @@ impl Buffer {
                 }
                 table.finish_row(env)?;
             }
+        }
+        Ok(table)
+    }
+
+    fn column(&mut self, values: &[Value]) -> SqlResult<Table> {
+        let mut table = Table::new(1, values.len());
+        for value in values {
+            table.fields.push(self.add(value)?);
+            table.finish_row(0)?;
         }
         Ok(table)
     }
@@ -308,6 +337,7 @@ impl Buffer {
             [scan] => vec![look_up(scan).await?],
             scans => try_join_all(scans.iter().map(look_up).collect::<Vec<_>>()).await?,
         };
+        require_matches(plan, &found)?;
         let spans = || rows.iter().flat_map(|at| table.row(*at));
         let bytes: usize = spans().map(|span| (span.end - span.start) as usize).sum();
         meter::make(bytes)?;

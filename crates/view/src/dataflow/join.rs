@@ -67,7 +67,7 @@ fn keeps_right_rows(join: &Join, count: usize) -> bool {
         || count > MOST_RIGHT_ROWS && is_plain_scan(beneath_maps(&join.right)))
 }
 
-fn beneath_maps(operator: &Operator) -> &Operator {
+pub fn beneath_maps(operator: &Operator) -> &Operator {
     if let Operator::Map { input, .. } = operator { beneath_maps(input) } else { operator }
 }
 

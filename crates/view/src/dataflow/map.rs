@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 use tributary_value::row::{self, Field};
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, meter};
+use tributary_value::{Expr, Row, Scope, SqlResult, Value, meter};
 
 use super::rows::{Builder, Decoder, Rows, count_row, size_of_rows};
 use super::{Env, Opened};
@@ -73,17 +73,23 @@ pub fn values(rows: &[Vec<Expr>], envs: &[Env]) -> SqlResult<Vec<Opened>> {
     envs.iter().map(instance).collect()
 }
 
+/// If `distinct`, each that is not null, once.
+pub fn elements(array: &Expr, distinct: bool, env: &[Value]) -> SqlResult<Vec<Value>> {
+    let array = array.eval(&[], &Scope::new(env))?;
+    meter::make(3 * array.weight())?;
+    let mut elements = array.as_array().unwrap_or_default().to_vec();
+    if distinct {
+        elements.retain(|element| !element.is_null());
+        elements.sort_by(Value::sql_cmp);
+        elements.dedup_by(|a, b| a.sql_cmp(b).is_eq());
+    }
+    Ok(elements)
+}
+
 pub fn unnest(array: &Expr, distinct: bool, envs: &[Env]) -> SqlResult<Vec<Opened>> {
     let instance = |env: &Env| {
-        let array = array.eval(&[], &Scope::new(env))?;
-        meter::make(3 * array.weight())?;
-        let mut elements: Vec<&Value> = array.as_array().unwrap_or_default().iter().collect();
-        if distinct {
-            elements.retain(|element| !element.is_null());
-            elements.sort_by_cached_key(|element| key::encode([*element]));
-            elements.dedup_by(|a, b| a.sql_cmp(b).is_eq());
-        }
-        let rows = elements.into_iter().map(|element| (row::encode([element]).into(), 1));
+        let elements = elements(array, distinct, env)?;
+        let rows = elements.iter().map(|element| (row::encode([element]).into(), 1));
         Ok(Opened { rows: rows.collect(), ..Opened::default() })
     };
     envs.iter().map(instance).collect()

@@ -40,7 +40,7 @@ use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
 use tributary_shard::KeyRange;
 use tributary_value::{SqlResult, Value, meter};
 
-pub use self::circuit::{Circuit, Page};
+pub use self::circuit::{Circuit, Page, first_entry, unmatched};
 use self::rows::Rows;
 pub use self::scan::key_of;
 pub use self::sorted::Sorted;
@@ -75,13 +75,6 @@ struct Stepping<'a, U> {
     /// Whether the state stays unpacked, so that an index of it will be used again.
     is_lasting: bool,
     reroutes: Reroutes,
-}
-
-impl<U> Stepping<'_, U> {
-    /// Notes the keys of an instance that has been opened (1) or is about to be dropped (-1).
-    fn reroute(&mut self, operator: &Operator, state: &State, env: &[Value], sign: i8) {
-        keys(operator, state, env, &mut |hash| self.reroutes.push((hash, sign)));
-    }
 }
 
 /// Counts what a lookup has brought, and returns about how many bytes that is.
@@ -136,21 +129,23 @@ fn open<'a>(
         .boxed(),
         Operator::Join(join) => join::open(join, envs, cutoff, upstream).boxed(),
         Operator::Aggregate { input, .. } | Operator::First { input, .. } => {
-            aggregate::open(operator, input, envs, upstream).boxed()
+            aggregate::open(operator, input, envs, cutoff, upstream).boxed()
         }
         Operator::Top { input, ranking } => top::open(input, ranking, envs, upstream).boxed(),
-        Operator::Union { inputs } => open_union(inputs, envs, upstream).boxed(),
+        Operator::Union { inputs } => open_union(inputs, envs, cutoff, upstream).boxed(),
+        Operator::Either(_) | Operator::Presuming(_) => unreachable!("its ranking has chosen"),
     }
 }
 
 async fn open_union(
     inputs: &[Operator],
     envs: &[Env],
+    cutoff: &mut Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
     let mut instances: Vec<(Vec<State>, Rows)> = envs.iter().map(|_| Default::default()).collect();
     for input in inputs {
-        let opened = open(input, envs, &mut Cutoff::default(), upstream).await?;
+        let opened = open(input, envs, cutoff, upstream).await?;
         for ((states, rows), branch) in instances.iter_mut().zip(opened) {
             states.push(branch.state);
             rows.extend(branch.rows);
@@ -225,7 +220,7 @@ fn keys(operator: &Operator, state: &State, env: &[Value], visit: &mut impl FnMu
         ) => {
             keys(input, &groups.input, env, visit);
         }
-        (Operator::Top { input, .. }, State::Top(top)) => keys(input, &top.input, env, visit),
+        (Operator::Top { input, .. }, State::Top(top)) => top.keys(input, env, visit),
         (Operator::Union { inputs }, State::Union(states)) => {
             inputs.iter().zip(states).for_each(|(input, state)| keys(input, state, env, visit));
         }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use tributary_schema::{Blob, Entries, Scan};
 use tributary_shard::KeyRange;
-use tributary_value::{Expr, Scope, SqlResult, Value, key, meter};
+use tributary_value::{Expr, Scope, SqlError, SqlResult, Value, key, meter};
 
 use super::rows::{Rows, consolidate, evaluate};
 use super::{Cutoff, Env, Opened, State, Upstream};
@@ -128,7 +128,10 @@ pub async fn read(
         cursors.push(Cursor { entries: Entries::new(), rest: range_of(scan, env)? });
     }
     if !scan.windowed {
-        while read_more(scan, &mut cursors, &None, PAGE, upstream).await? {}
+        read_all(scan, &mut cursors, cutoff, upstream).await?;
+    } else if let Some(apart) = &mut cutoff.apart {
+        read_more(scan, &mut cursors, &None, cutoff.wanted, upstream).await?;
+        apart.extend(cursors.iter().map(|cursor| cursor.rest.as_ref()?.after.clone()));
     } else if cutoff.is_chosen {
         read_more(scan, &mut cursors, &cutoff.through, cutoff.most(), upstream).await?;
         cutoff.is_crowded |= cursors.iter().any(|c| c.request(&cutoff.through, 1).is_some());
@@ -136,6 +139,25 @@ pub async fn read(
         cutoff.through = merge(scan, &mut cursors, cutoff.wanted, upstream).await?;
     }
     Ok(cursors)
+}
+
+/// Fails, and says that the cutoff is crowded, if there are more entries than its ration.
+async fn read_all(
+    scan: &Scan,
+    cursors: &mut [Cursor],
+    cutoff: &mut Cutoff,
+    upstream: &impl Upstream,
+) -> SqlResult<()> {
+    let ration = cutoff.ration.unwrap_or(usize::MAX);
+    while read_more(scan, cursors, &None, PAGE.min(ration.saturating_add(1)), upstream).await? {
+        if cutoff.ration.is_some()
+            && cursors.iter().map(|it| it.entries.len()).sum::<usize>() > ration
+        {
+            cutoff.is_crowded = true;
+            return Err(SqlError::internal("a scan has used up its ration"));
+        }
+    }
+    Ok(())
 }
 
 /// Reads the first `wanted` entries of all the cursors together, and returns the last one's place

@@ -8,14 +8,18 @@
 //! are at least `offset + limit` of them or there is no cutoff. No unseen row can outrank a held
 //! one, so the first rows held are the first rows of all. When too few are left, or far too many
 //! have gathered, the window is read again around a new cutoff.
+//!
+//! If its input is [either](Operator::Either) of two, each in turn may read four times as much as
+//! before, until one is done. That costs a small multiple of what the better one would alone.
 
 use std::ops::Range;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Blob, Operator, Ranking};
+use tributary_schema::{Blob, KeyHash, Operator, Ranking};
 use tributary_value::{Expr, Scope, SqlError, SqlResult, SqlState, Value};
 
+use super::join::beneath_maps;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies};
 use super::{Env, Opened, State, Stepping, Upstream};
 
@@ -28,6 +32,12 @@ pub struct Cutoff {
     pub is_chosen: bool,
     /// Set by a scan that found more entries within the cutoff than it was willing to read.
     pub is_crowded: bool,
+    /// While two inputs compete: the most entries that a scan without a window may read.
+    #[serde(skip)]
+    pub ration: Option<usize>,
+    /// If each instance is to have a cutoff of its own, the windowed scan puts them here.
+    #[serde(skip)]
+    pub apart: Option<Vec<Option<Blob>>>,
 }
 
 impl Cutoff {
@@ -39,7 +49,9 @@ impl Cutoff {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Top {
-    pub input: State,
+    input: State,
+    /// Which of its input's [ways](Operator::ways) it runs.
+    way: usize,
     cutoff: Cutoff,
     /// The rows up to the last that is shown, in order, less any that are [taken](Top::take_shown).
     head: Vec<Blob>,
@@ -57,6 +69,17 @@ pub fn spare(needed: usize) -> usize {
     (needed / 8).max(3)
 }
 
+/// How many entries to read next, if `read` of them gave only `found` of the rows that are needed.
+pub fn widened(read: usize, found: usize, needed: usize) -> usize {
+    let at_that_rate = read.saturating_mul(needed + 2 * spare(needed)).checked_div(found);
+    at_that_rate
+        .map_or(read.saturating_mul(4), |it| it.clamp(read + read / 2, read.saturating_mul(8)))
+}
+
+/// An input without a window may read this many times as much as its rival. Once open, it hears
+/// only of its own rows, where a window over a whole table hears of every write.
+const HEAD_START: usize = if cfg!(test) { 1 } else { 16 };
+
 impl Top {
     pub async fn open(
         input: &Operator,
@@ -65,29 +88,42 @@ impl Top {
         upstream: &impl Upstream,
     ) -> SqlResult<Top> {
         let shown = shown_range(ranking, env)?;
-        let needed = shown.end;
-        let mut wanted = needed.saturating_add(spare(needed));
-        let envs = [env.into()];
+        let mut wanted = shown.end.saturating_add(spare(shown.end));
+        let (envs, ways) = ([env.into()], input.ways());
         loop {
-            let mut cutoff = Cutoff { wanted, ..Cutoff::default() };
-            let opened = super::open(input, &envs, &mut cutoff, upstream).await?.remove(0);
-            let length = total(&opened.rows) as usize;
-            if length >= needed || cutoff.through.is_none() {
-                let (head, tail) = Sorter::new(&ranking.order, env).split(opened.rows, needed)?;
-                cutoff.is_chosen = true;
-                let capacity = length.max(needed).saturating_add(spare(needed).saturating_mul(3));
-                return Ok(Top {
-                    input: opened.state,
-                    cutoff,
-                    head,
-                    tail,
-                    length,
-                    shown,
-                    capacity,
-                });
+            let mut found = 0;
+            for (way, input) in ways.iter().enumerate() {
+                let ration = (ways.len() > 1).then(|| wanted.saturating_mul(HEAD_START));
+                let mut cutoff = Cutoff { wanted, ration, ..Cutoff::default() };
+                let opened = match super::open(input, &envs, &mut cutoff, upstream).await {
+                    Err(_) if cutoff.is_crowded => continue,
+                    opened => opened?.remove(0),
+                };
+                found = total(&opened.rows) as usize;
+                if found >= shown.end || cutoff.through.is_none() {
+                    return Top::new((way, opened), (wanted, cutoff.through), ranking, env);
+                }
             }
-            wanted = wanted.saturating_mul(4);
+            wanted = widened(wanted, if ways.len() > 1 { 0 } else { found }, shown.end);
         }
+    }
+
+    /// Over the rows from the first `wanted` entries, which run `through` a place.
+    fn new(
+        (way, opened): (usize, Opened),
+        (wanted, through): (usize, Option<Blob>),
+        ranking: &Ranking,
+        env: &[Value],
+    ) -> SqlResult<Top> {
+        let (shown, length) = (shown_range(ranking, env)?, total(&opened.rows) as usize);
+        let (head, tail) = Sorter::new(&ranking.order, env).split(opened.rows, shown.end)?;
+        let capacity = length.max(shown.end).saturating_add(spare(shown.end).saturating_mul(3));
+        let cutoff = Cutoff { through, wanted, is_chosen: true, ..Cutoff::default() };
+        Ok(Top { input: opened.state, way, cutoff, head, tail, length, shown, capacity })
+    }
+
+    pub fn keys(&self, input: &Operator, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
+        super::keys(&input.ways()[self.way], &self.input, env, visit);
     }
 
     /// The first half of a step, which needs none of the rows that are shown. Unless those stay as
@@ -99,6 +135,7 @@ impl Top {
         env: &[Value],
         stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<Option<Rows>> {
+        let input = &input.ways()[self.way];
         let mut delta =
             super::step(input, &mut self.input, env, &mut self.cutoff, stepping).await?;
         self.length = self.length.saturating_add_signed(total(&delta) as isize);
@@ -131,10 +168,10 @@ impl Top {
         env: &[Value],
         stepping: &mut Stepping<'_, impl Upstream>,
     ) -> SqlResult<()> {
-        if self.must_read_again(input) {
-            stepping.reroute(input, &self.input, env, -1);
+        if self.must_read_again(&input.ways()[self.way]) {
+            self.keys(input, env, &mut |hash| stepping.reroutes.push((hash, -1)));
             *self = Top::open(input, ranking, env, stepping.upstream).await?;
-            stepping.reroute(input, &self.input, env, 1);
+            self.keys(input, env, &mut |hash| stepping.reroutes.push((hash, 1)));
             return Ok(());
         }
         let (mut sorter, end) = (Sorter::new(&ranking.order, env), self.shown.end);
@@ -198,19 +235,46 @@ fn counted(rows: &[Blob], count: i64) -> impl Iterator<Item = (Blob, i64)> {
     rows.iter().map(move |row| (row.clone(), count))
 }
 
-/// Each instance has a cutoff of its own, so they open side by side and not as a batch.
 pub async fn open(
     input: &Operator,
     ranking: &Ranking,
     envs: &[Env],
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let opening: Vec<_> = envs.iter().map(|env| Top::open(input, ranking, env, upstream)).collect();
+    let mut tops = open_together(input, ranking, envs, upstream).await?;
+    tops.resize_with(envs.len(), || None);
+    let rest = tops.iter().zip(envs).filter(|(top, _)| top.is_none());
+    let opening: Vec<_> = rest.map(|(_, env)| Top::open(input, ranking, env, upstream)).collect();
+    let mut rest = try_join_all(opening).await?.into_iter();
     let instance = |top: Top| Opened {
         rows: counted(top.shown(), 1).collect(),
         state: State::Top(Box::new(top)),
     };
-    Ok(try_join_all(opening).await?.into_iter().map(instance).collect())
+    Ok(tops.into_iter().filter_map(|top| top.or_else(|| rest.next())).map(instance).collect())
+}
+
+/// Each instance has a cutoff of its own, so in general they open side by side. But over a mere
+/// scan, one lookup can read a window for each, which is enough for most.
+async fn open_together(
+    input: &Operator,
+    ranking: &Ranking,
+    envs: &[Env],
+    upstream: &impl Upstream,
+) -> SqlResult<Vec<Option<Top>>> {
+    let is_scan = matches!(beneath_maps(input), Operator::Scan(scan) if scan.windowed);
+    let is_fixed = ranking.limit.iter().chain(&ranking.offset).all(|it| it.as_const().is_some());
+    if !(is_scan && is_fixed && envs.len() > 1) {
+        return Ok(Vec::new());
+    }
+    let needed = shown_range(ranking, &[])?.end;
+    let wanted = needed.saturating_add(spare(needed));
+    let mut cutoff = Cutoff { wanted, apart: Some(Vec::new()), ..Cutoff::default() };
+    let opened = super::open(input, envs, &mut cutoff, upstream).await?;
+    let top = |((opened, through), env): ((Opened, Option<Blob>), &Env)| {
+        let is_enough = total(&opened.rows) as usize >= needed || through.is_none();
+        is_enough.then(|| Top::new((0, opened), (wanted, through), ranking, env)).transpose()
+    };
+    opened.into_iter().zip(cutoff.apart.into_iter().flatten()).zip(envs).map(top).collect()
 }
 
 pub async fn step(

@@ -5,20 +5,20 @@
 //! and may have a cell, for as long as any readable version of any page shows it.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::collections::hash_map::Entry::Occupied;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tributary_epoch::Epoch;
-use tributary_schema::{KeyHash, SourceId};
+use tributary_schema::{Blob, Entry, KeyHash, SourceId};
 
 use super::changes::Backlog;
 use super::job::Update;
 use super::routes::Routes;
 use super::{Candidate, RESULT_OVERHEAD, Resting, least_size};
-use crate::cells::Content;
+use crate::cells::{Cells, Content};
 use crate::dataflow::{Page, Reroutes, Sorted};
 use crate::history::{History, Step, Version};
 use crate::parking::Parking;
@@ -29,6 +29,7 @@ use crate::resident::{HOT, Resident, Residents, Shown};
 const ROUTE_SIZE: usize = 32;
 /// An entry of a hash table that is half full.
 const WATCH_SIZE: usize = 32;
+const PLACE_SIZE: usize = 96;
 const OLD_CELL_SIZE: usize = 112;
 /// About this many changed rows cost a step as much as all else that it does.
 const ROWS_TO_A_STEP: f32 = 8.0;
@@ -46,6 +47,8 @@ pub struct Inventory {
     pub routes: Routes,
     /// How many slots of pages show each key.
     watched: FxHashMap<KeyHash, u32>,
+    /// Where each cell's row is among its key's, if that may have several.
+    places: FxHashMap<KeyHash, Blob>,
     /// Versions whose predecessors are still readable, oldest first.
     superseding: VecDeque<Superseding>,
     bytes: usize,
@@ -154,13 +157,14 @@ pub fn size_of_result(state: &Resting, keys: usize, page: &Page) -> usize {
 
 impl Inventory {
     pub fn new(residents: Arc<Residents>, routes: Routes) -> Self {
-        let (results, by_hash, watched, superseding) = Default::default();
+        let (results, by_hash, watched, places, superseding) = Default::default();
         Self {
             residents,
             results,
             by_hash,
             routes,
             watched,
+            places,
             superseding,
             bytes: 0,
             superseded_bytes: 0,
@@ -172,7 +176,8 @@ impl Inventory {
         let held = self.bytes
             + self.superseded_bytes
             + self.routes.bytes()
-            + self.watched.len() * WATCH_SIZE;
+            + self.watched.len() * WATCH_SIZE
+            + self.places.len() * PLACE_SIZE;
         held + held / 7
     }
 
@@ -343,8 +348,19 @@ impl Inventory {
         new
     }
 
-    pub fn set_cell(&mut self, hash: KeyHash, key: &[u8], step: Step, row: Option<&[u8]>) {
+    pub fn cells(&self) -> &Cells {
+        &self.residents.cells
+    }
+
+    pub fn place_of_cell(&self, hash: KeyHash) -> Blob {
+        self.places.get(&hash).cloned().unwrap_or_default()
+    }
+
+    pub fn set_cell(&mut self, hash: KeyHash, key: &[u8], step: Step, first: Option<Entry>) {
         if self.is_watched(hash) {
+            let placed = first.as_ref().filter(|first| !first.place.is_empty());
+            self.places.extend(placed.map(|first| (hash, Blob::copy(&first.place))));
+            let row = first.as_ref().map(|first| &*first.row);
             let (version, growth) = self.residents.cells.set(hash, key, step, row);
             self.bytes = self.bytes.wrapping_add_signed(growth) + OLD_CELL_SIZE;
             self.superseding.push_back(Superseding::Cell(version));
@@ -405,12 +421,13 @@ impl Inventory {
         shown.retire();
         shown.drop_reply();
         for hash in &shown.page.slots {
-            let Entry::Occupied(mut watchers) = self.watched.entry(*hash) else {
+            let Occupied(mut watchers) = self.watched.entry(*hash) else {
                 unreachable!("a page's keys are watched until it is released");
             };
             *watchers.get_mut() -= 1;
             if *watchers.get() == 0 {
                 watchers.remove();
+                self.places.remove(hash);
                 self.bytes -= self.residents.cells.remove(*hash);
             }
         }

@@ -5,6 +5,7 @@
 //! Since nothing else writes, it needs no locks, and since
 //! readers only follow atomic pointers, it blocks none of them.
 
+mod cell_steps;
 mod changes;
 mod inventory;
 mod job;

@@ -101,7 +101,9 @@ impl Writer {
         }
         let (mut key, body) = (Vec::new(), self.cache.definition.plan.body.width());
         key::write_all(&mut key, &ARGS);
-        self.inventory.set_cell(CELL, &key, step, Some(&row::encode(&self.fields(n)[body..])));
+        let row = row::encode(&self.fields(n)[body..]).into();
+        let entry = tributary_schema::Entry { place: Default::default(), row };
+        self.inventory.set_cell(CELL, &key, step, Some(entry));
         self.residents.set_done(step.end);
         self.inventory.forget_before(step.end);
 

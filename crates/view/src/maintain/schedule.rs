@@ -153,6 +153,7 @@ impl Maintainer {
         let price = held.price_of(state, rows);
         let is_in_use = !held.resident.parking.is_parked() && held.resident.reads.is_recent();
         match put_off {
+            _ if held.resident.parking.is_spoiled() => When::Never,
             0 => When::Now,
             _ if work.is_wanted => When::Now,
             _ if is_in_use && price <= self.most_awaited() => When::Perhaps,

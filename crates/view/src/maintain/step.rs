@@ -11,16 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::join_all;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, KeyHash, SourceId};
-use tributary_shard::KeyRange;
 
 use super::Maintainer;
+use super::cell_steps::CellSteps;
 use super::changes::{Backlog, Changes, Dated, Interest, Upqueries};
 use super::inventory::{Inventory, Slot, distinct};
 use super::routes::raise;
@@ -103,9 +101,6 @@ impl Interest for Wanted<'_> {
     }
 }
 
-/// A cell's new row, or `None` if that could not be learned.
-type CellUpdate = (KeyHash, Option<(Bytes, Option<Bytes>)>);
-
 impl Maintainer {
     /// `frames` run from the earliest newcomer's fill to the end of `step`. Returns whether any
     /// change was lost, in which case earlier versions of pages may be keeping stale cells alive.
@@ -137,13 +132,14 @@ impl Maintainer {
 
         let upqueries = Arc::new(Upqueries::new(shards, step.end));
         let deadline = Instant::now() + PATIENCE;
-        let cells = self.step_cells(step, &changes, catalog, &upqueries, deadline);
+        let cells = CellSteps::new(&self.inventory, step, &changes, catalog);
+        let cells = cells.finish(catalog, &upqueries, deadline);
         let work = self.work_for(step, &changes, arrivals);
         let (cells, ()) =
             futures::join!(cells, self.schedule(work, step.end, &upqueries, arrivals));
         for (hash, update) in cells {
             match update {
-                Some((key, row)) => self.inventory.set_cell(hash, &key, step, row.as_deref()),
+                Some((key, first)) => self.inventory.set_cell(hash, &key, step, first),
                 None => _ = lost.insert(hash),
             }
         }
@@ -181,62 +177,6 @@ impl Maintainer {
             work.entry(slot).or_insert_with(|| Work::new(step.start)).is_wanted = true;
         }
         work
-    }
-
-    /// A cell takes the step's changes. A total without one is looked up, since only pages have it.
-    fn step_cells<'a>(
-        &self,
-        step: Step,
-        changes: &'a Changes,
-        catalog: &'a Catalog,
-        upqueries: &'a Upqueries,
-        deadline: Instant,
-    ) -> impl Future<Output = Vec<CellUpdate>> + use<'a> {
-        let cells = &self.keeping.residents.cells;
-        let guard = cells.guard();
-        let mut updates = Vec::new();
-        let mut unknown: BTreeMap<SourceId, Vec<(KeyHash, Bytes)>> = BTreeMap::new();
-        for (hash, all) in
-            changes.by_hash.iter().filter(|(hash, _)| self.inventory.is_watched(**hash))
-        {
-            let (source, key) = (all[0].1.source, &all[0].1.key);
-            let cell = cells.get(*hash, &guard);
-            let is_one_key =
-                all.iter().all(|(_, other)| other.source == source && other.key == key)
-                    && cell.is_none_or(|cell| *cell.key == **key);
-            match (catalog.sources.get(&source).filter(|_| is_one_key), cell) {
-                (None, _) => updates.push((*hash, None)),
-                // Only a tally's changes are amounts. Any other carries the whole row.
-                (Some(source), None) if source.definition.tally.is_none() => {
-                    let last = all.iter().rev().find_map(|(_, it)| it.changes.last());
-                    updates.extend(last.map(|it| (*hash, Some((key.clone(), it.new.clone())))));
-                }
-                (Some(_), None) => unknown.entry(source).or_default().push((*hash, key.clone())),
-                (Some(source), Some(cell)) => {
-                    let mut new =
-                        changes.since(*hash, step.start).flat_map(|(_, c)| &c.changes).peekable();
-                    if new.peek().is_some() {
-                        let row = new
-                            .fold(cell.row(), |row, c| source.definition.apply(row.as_deref(), c));
-                        updates.push((*hash, Some((key.clone(), row))));
-                    }
-                }
-            }
-        }
-        let look_up = move |(source, keys): (SourceId, Vec<(KeyHash, Bytes)>)| async move {
-            let ranges: Vec<_> = keys.iter().map(|(_, key)| KeyRange::all(key.into())).collect();
-            let found =
-                timeout_at(deadline, upqueries.lookup(&catalog.sources[&source], &ranges)).await;
-            let mut windows = found.ok().and_then(Result::ok).into_iter().flatten();
-            let mut row = || {
-                windows.next().map(|w| w.entries.into_iter().next().map(|entry| entry.row.into()))
-            };
-            keys.into_iter()
-                .map(|(hash, key)| (hash, row().map(|row| (key, row))))
-                .collect::<Vec<_>>()
-        };
-        let lookups: Vec<_> = unknown.into_iter().map(look_up).collect();
-        async move { updates.into_iter().chain(join_all(lookups).await.into_iter().flatten()).collect() }
     }
 }
 

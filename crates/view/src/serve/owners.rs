@@ -74,6 +74,8 @@ fn first_scan(operator: &Operator) -> Option<&Scan> {
         Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => None,
         Operator::Join(join) => first_scan(&join.left).or_else(|| first_scan(&join.right)),
         Operator::Union { inputs } => inputs.iter().find_map(first_scan),
+        Operator::Either(ways) => first_scan(&ways[0]),
+        Operator::Presuming(it) => first_scan(&it.unchecked),
         Operator::Map { input, .. }
         | Operator::Aggregate { input, .. }
         | Operator::First { input, .. }

@@ -2,8 +2,6 @@
 
 mod model;
 
-use std::sync::Arc;
-
 use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -96,7 +94,10 @@ fn run(catalog: &Catalog, seed: u64) {
         }
         model = model.after(catalog, &tables);
         for (args, held) in &mut results {
-            let result = block_on(advance(cache, args, held.take(), seed % 2 == 1, &model));
+            let mut result = block_on(advance(cache, args, held.take(), seed % 2 == 1, &model));
+            if result.as_ref().is_ok_and(|(_, page)| outputs(cache, args, page, &model).is_none()) {
+                result = block_on(Circuit::open(&cache.plan, args, &model));
+            }
             let context = format!("seed {seed}, step {step}, {args:?}: {}", cache.sql);
             if flat::is_flat(&cache.plan.body) {
                 let bytes = |page: Page| (page.rows, page.fields);
@@ -106,7 +107,7 @@ fn run(catalog: &Catalog, seed: u64) {
             }
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {
-                    let mut actual = outputs(cache, args, &page, &model);
+                    let mut actual = outputs(cache, args, &page, &model).expect(&context);
                     if !is_ordered(&cache.query.rel) {
                         actual.sort();
                         expected.sort();
@@ -168,27 +169,30 @@ async fn advance(
     Circuit::open(&cache.plan, args, model).await
 }
 
-/// The page's rows, with their decorations as cells would have them.
-fn outputs(cache: &Arc<Cache>, args: &[Value], page: &Page, model: &Model) -> Vec<Row> {
+/// The page's rows, with their decorations as cells would have them. None if that spoils it.
+fn outputs(cache: &Cache, args: &[Value], page: &Page, model: &Model) -> Option<Vec<Row>> {
     let plan = &cache.plan;
     let width = plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>();
     let fields = row::decode(&page.fields).unwrap();
     let output = |number: usize| {
         let mut row = fields[number * width..][..plan.body.width()].to_vec();
-        for scan in &plan.decorations {
+        for (at, scan) in plan.decorations.iter().enumerate() {
             let key = super::key_of(scan, &row, args).unwrap();
-            let range = key.map(tributary_shard::KeyRange::all);
+            let range = key.map(|key| super::first_entry(&scan.source, key));
             let entry = block_on(model.lookup(&scan.source, range.as_slice()))
                 .unwrap()
                 .pop()
                 .and_then(|mut w| w.entries.pop());
+            if entry.is_none() && plan.required().contains(&at) {
+                return None;
+            }
             row.extend(
                 entry.map_or(vec![Value::Null; scan.width()], |e| row::decode(&e.row).unwrap()),
             );
         }
         plan.outputs
             .iter()
-            .map(|output: &Expr| output.eval(&row, &Scope::new(args)).unwrap())
+            .map(|output: &Expr| output.eval(&row, &Scope::new(args)).map(Some).unwrap())
             .collect()
     };
     (0..page.rows).map(output).collect()

@@ -118,3 +118,23 @@ SELECT a, id FROM b WHERE x = $1 OR y = $1 ORDER BY id, a LIMIT 2 OFFSET $2;
 SELECT a, id FROM b ORDER BY x - y DESC, a, id LIMIT 3;
 SELECT a, id FROM b WHERE a = $1 ORDER BY id / x, id LIMIT 1;
 SELECT sum(round(z, 2)::numeric(9, 2)), sum(DISTINCT z), avg(DISTINCT y) FROM a WHERE x = $1;
+
+-- Joins that are presumed, first rows in cells, and rival orders
+SELECT b.id, a.x FROM b JOIN a ON a.id = b.x WHERE b.a = $1 ORDER BY b.id DESC LIMIT 2 OFFSET $2;
+SELECT b.id, m.x, n.y FROM b JOIN a m ON m.id = b.x JOIN a n ON n.id = b.y WHERE b.a = $1 ORDER BY b.id LIMIT 2;
+SELECT b.a, b.id, a.z FROM b JOIN a ON a.id = b.x WHERE b.a = $1 OR b.y = $1 ORDER BY b.id, b.a LIMIT 2;
+SELECT id, EXISTS (SELECT FROM b WHERE b.x = a.id), (SELECT max(y) FROM b WHERE b.a = a.id) FROM a WHERE x = $1;
+SELECT a.id, d.n, d.y FROM a LEFT JOIN LATERAL (SELECT coalesce(x, 7) AS n, y FROM b WHERE b.a = a.id ORDER BY y DESC, id LIMIT 1) d
+    ON true WHERE a.x = $1;
+SELECT a.id FROM a JOIN c ON c.q = a.id WHERE c.x = $1 ORDER BY a.y, a.id LIMIT 1;
+SELECT id FROM a WHERE x = $1 AND id IN (SELECT x FROM b WHERE y = $2) ORDER BY y, id LIMIT 1;
+SELECT DISTINCT a.id, a.y FROM a JOIN b ON b.x = a.id WHERE b.y = ANY($1) ORDER BY a.y, a.id LIMIT 1;
+SELECT a.id, b.id FROM a JOIN b ON b.a = a.id WHERE a.x = $1 ORDER BY a.y, a.id, b.y, b.id LIMIT 3;
+SELECT a, id FROM b WHERE x = $1 OR x IN (SELECT q FROM c WHERE p = $1) ORDER BY y, a, id LIMIT 2;
+SELECT a, id FROM b WHERE ($1::int IS NULL OR x = $1) AND ($2::int IS NULL OR y = $2) ORDER BY id, a LIMIT 2;
+SELECT DISTINCT a.id FROM a LEFT JOIN c ON c.p = a.id WHERE a.x = $1 OR c.q = $1;
+SELECT count(*) FROM b JOIN a ON a.id = b.x WHERE b.x = $1 AND a.y > 1;
+SELECT a.y, count(*), sum(b.y) FROM b LEFT JOIN a ON a.id = b.x WHERE b.a = $1 GROUP BY a.y;
+SELECT a.id, m.y FROM a JOIN (SELECT a, max(y) AS y FROM b GROUP BY a) m ON m.a = a.id WHERE a.x = $1;
+SELECT a.id, f.id FROM a LEFT JOIN (SELECT DISTINCT ON (a) a, id FROM b ORDER BY a, y, id) f ON f.a = a.id WHERE a.x = $1;
+SELECT d.id, a.x FROM (SELECT * FROM b WHERE a = $1 ORDER BY y, id LIMIT 2) d LEFT JOIN a ON a.id = d.x ORDER BY d.y, d.id;

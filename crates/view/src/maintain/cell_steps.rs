@@ -1,0 +1,114 @@
+//! What a step makes of the [cells](crate::cells).
+//!
+//! A cell holds a key's first entry. Changes alone keep it current, except that it is looked up when
+//! the first of several entries leaves, and when a cell is made from a change that does not tell all.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{Instant, timeout_at};
+use tributary_schema::{Catalog, Change, Definition, Entry, KeyHash, SourceId};
+
+use super::changes::{Changes, Upqueries};
+use super::inventory::Inventory;
+use crate::dataflow::first_entry;
+use crate::history::Step;
+
+/// A key and its new first entry, or `None` if that could not be learned.
+type CellUpdate = (KeyHash, Option<(Bytes, Option<Entry>)>);
+
+#[derive(Default)]
+pub struct CellSteps {
+    known: Vec<CellUpdate>,
+    to_look_up: BTreeMap<SourceId, Vec<(KeyHash, Bytes)>>,
+}
+
+/// What changes made of a key's first entry.
+enum First {
+    Untouched,
+    Became(Option<Entry>),
+    Unknown,
+}
+
+impl First {
+    fn after<'a>(
+        mut first: Option<Entry>,
+        changes: impl Iterator<Item = &'a Change>,
+        definition: &Definition,
+    ) -> Self {
+        let mut is_touched = false;
+        for change in changes {
+            if first.as_ref().is_some_and(|first| *change.place > *first.place) {
+                continue;
+            }
+            let held = first.filter(|first| *first.place == *change.place);
+            let row = definition.apply(held.as_ref().map(|held| &*held.row), change);
+            if row.is_none() && !definition.order.is_empty() {
+                return Self::Unknown;
+            }
+            first = row.map(|row| Entry { place: (&change.place).into(), row: row.into() });
+            is_touched = true;
+        }
+        if is_touched { Self::Became(first) } else { Self::Untouched }
+    }
+}
+
+impl CellSteps {
+    pub fn new(inventory: &Inventory, step: Step, changes: &Changes, catalog: &Catalog) -> Self {
+        let (mut steps, cells) = (Self::default(), inventory.cells());
+        let guard = cells.guard();
+        for (hash, all) in changes.by_hash.iter().filter(|(hash, _)| inventory.is_watched(**hash)) {
+            let (source, key, cell) = (all[0].1.source, &all[0].1.key, cells.get(*hash, &guard));
+            let is_one_key = all.iter().all(|(_, it)| it.source == source && it.key == key)
+                && cell.is_none_or(|cell| *cell.key == **key);
+            let Some(definition) = catalog.sources.get(&source).filter(|_| is_one_key) else {
+                steps.known.push((*hash, None));
+                continue;
+            };
+            let definition = &definition.definition;
+            let first = match cell {
+                Some(cell) => {
+                    let new = changes.since(*hash, step.start).flat_map(|(_, it)| &it.changes);
+                    let place = inventory.place_of_cell(*hash);
+                    let first = cell.row().map(|row| Entry { place, row: row.into() });
+                    First::after(first, new, definition)
+                }
+                // A change to a key's only row carries it whole, unless it is an amount.
+                None if definition.tally.is_none() && definition.order.is_empty() => {
+                    let last = all.iter().rev().find_map(|(_, it)| it.changes.last());
+                    First::after(None, last.into_iter(), definition)
+                }
+                None => First::Unknown,
+            };
+            match first {
+                First::Untouched => {}
+                First::Became(first) => steps.known.push((*hash, Some((key.clone(), first)))),
+                First::Unknown => {
+                    steps.to_look_up.entry(source).or_default().push((*hash, key.clone()))
+                }
+            }
+        }
+        steps
+    }
+
+    pub async fn finish(
+        self,
+        catalog: &Catalog,
+        upqueries: &Upqueries,
+        deadline: Instant,
+    ) -> Vec<CellUpdate> {
+        let look_up = async |(source, keys): (SourceId, Vec<(KeyHash, Bytes)>)| {
+            let source = &catalog.sources[&source];
+            let ranges: Vec<_> =
+                keys.iter().map(|it| first_entry(source, (&it.1).into())).collect();
+            let found = timeout_at(deadline, upqueries.lookup(source, &ranges)).await;
+            let mut windows = found.ok().and_then(Result::ok).into_iter().flatten();
+            let mut first = || windows.next().map(|window| window.entries.into_iter().next());
+            let updates = keys.into_iter().map(|(hash, key)| (hash, first().map(|it| (key, it))));
+            updates.collect::<Vec<_>>()
+        };
+        let lookups: Vec<_> = self.to_look_up.into_iter().map(look_up).collect();
+        self.known.into_iter().chain(join_all(lookups).await.into_iter().flatten()).collect()
+    }
+}
