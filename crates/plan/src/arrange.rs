@@ -7,8 +7,11 @@
 use tributary_schema::{Matching, SortKey};
 use tributary_value::{Comparison, Expr};
 
+use crate::equalities::deciding_keys;
 use crate::logic::*;
 use crate::spelling::{has_spellings, may_see_spelling};
+use crate::spread::Spread;
+use crate::tally::table_of;
 
 /// One join of a block.
 pub struct JoinStep {
@@ -16,8 +19,8 @@ pub struct JoinStep {
     pub item: Item,
     /// Checked after the join, so also against padding.
     pub filter: Vec<Expr>,
-    /// Whether the block's order is this item's.
-    pub leads: bool,
+    /// The order in which to read a window of it, if the block's order is this item's.
+    pub leads: Option<Vec<SortKey>>,
 }
 
 /// When the item that is in the block's order is joined.
@@ -27,7 +30,7 @@ pub enum Lead {
     InTurn,
     /// Before any other that may have many rows.
     Early,
-    /// After every other that has a key.
+    /// After every other that has a narrow key.
     Late,
 }
 
@@ -40,7 +43,9 @@ pub fn arrange(
 ) -> Vec<JoinStep> {
     let leader =
         order.filter(|order| !order.is_empty()).and_then(|order| find_leader(&mut block, order));
-    let leads = |item: &Item| item.stored().is_some_and(|s| Some(s.base.witness()) == leader);
+    let leads = |item: &Item| {
+        item.stored().is_some_and(|s| Some(s.base.witness()) == leader.map(|it| it.0))
+    };
     let (all, mut steps) = (block.vars(), Vec::<JoinStep>::new());
     // What the environment alone decides must not wait for a row, or a window would never fill.
     let is_guard = |it: &mut Expr| it.is_total() && it.columns().is_subset(known);
@@ -74,7 +79,8 @@ pub fn arrange(
         if steps.is_empty() {
             filter = std::mem::take(&mut item.on);
         }
-        steps.push(JoinStep { leads: leads(&item), item, filter });
+        let leads = leader.filter(|_| leads(&item)).map(|(_, order)| order.to_vec());
+        steps.push(JoinStep { item, filter, leads });
     }
     if steps.is_empty() {
         steps.push(unit());
@@ -84,7 +90,7 @@ pub fn arrange(
     if order.is_some_and(<[SortKey]>::is_empty) {
         let stored = steps.iter_mut().filter(|it| it.item.is_inner() && it.item.stored().is_some());
         if let Some(leader) = stored.min_by_key(|it| it.item.is_at_most_one_row()) {
-            leader.leads = true;
+            leader.leads = Some(Vec::new());
         }
     }
     steps
@@ -92,7 +98,7 @@ pub fn arrange(
 
 fn unit() -> JoinStep {
     let relation = Relation::Derived { vars: Vec::new(), form: Form::Values(vec![Vec::new()]) };
-    JoinStep { item: Item::inner(relation), filter: Vec::new(), leads: false }
+    JoinStep { item: Item::inner(relation), filter: Vec::new(), leads: None }
 }
 
 /// A left join whose padding a condition rejects is an inner join, and may come first. Its own
@@ -118,8 +124,10 @@ pub fn tighten_outer_joins(block: &mut Block) {
 enum Cost {
     OneRow,
     KeyPrefix,
-    OtherKey,
+    OtherKey(Spread),
     Limited,
+    /// By a flag, say.
+    BroadKey,
     /// It removes no rows, so it can wait for all that do.
     Outer,
     Everything,
@@ -140,7 +148,10 @@ fn cost(item: &Item, conditions: &[Expr], pending: &Vars, joined: &Vars, known: 
     let bindings: Vec<_> =
         bindings.filter(|(_, value)| value.columns().is_disjoint(pending)).collect();
     let is_bound = |var: &Var| bindings.iter().any(|(inside, _)| **inside == Expr::Column(*var));
-    let is_keyed = bindings.iter().any(|(_, value)| !value.columns().is_empty());
+    let keys = bindings.iter().filter(|(_, value)| reads_any(value));
+    let spread = |(inside, _): &(&Expr, _)| {
+        item.stored().map_or(Spread::Unknown, |it| it.base.spread_of(inside))
+    };
     match &item.relation {
         Relation::Stored(stored) if stored.base.key.iter().all(is_bound) => Cost::OneRow,
         Relation::Stored(stored)
@@ -156,9 +167,14 @@ fn cost(item: &Item, conditions: &[Expr], pending: &Vars, joined: &Vars, known: 
             Cost::OneRow
         }
         Relation::Derived { form: Form::Top(_), .. } => Cost::Limited,
-        Relation::Derived { .. } if !item.mentions().is_disjoint(known) => Cost::OtherKey,
-        _ if is_keyed => Cost::OtherKey,
-        _ => Cost::Everything,
+        Relation::Derived { .. } if !item.mentions().is_disjoint(known) => {
+            Cost::OtherKey(Spread::Indexed)
+        }
+        _ => match keys.map(spread).min() {
+            Some(Spread::Few) => Cost::BroadKey,
+            Some(spread) => Cost::OtherKey(spread),
+            None => Cost::Everything,
+        },
     }
 }
 
@@ -239,15 +255,20 @@ fn push(relation: &mut Relation, condition: &Expr) -> bool {
 }
 
 /// The witness of a stored item that can be kept in `order`, after attaching to it any other
-/// items that the order reads.
-fn find_leader(block: &mut Block, order: &[SortKey]) -> Option<Var> {
+/// items that the order reads. Also as much of the order as it must be kept in.
+fn find_leader<'a>(block: &mut Block, order: &'a [SortKey]) -> Option<(Var, &'a [SortKey])> {
+    let decider =
+        |item: &Item| Some((table_of(item)?.witness(), deciding_keys(block, item, order)?));
+    if let Some(leader) = block.items.iter().find_map(decider) {
+        return Some(leader);
+    }
     let read = mentions(sorted_by(order));
     if !read.is_subset(&block.vars()) || !sorted_by(order).all(Expr::is_total) {
         return None;
     }
     let (fused, leader) = (0..block.items.len()).find_map(|leader| fuse(block, leader, &read))?;
     *block = fused;
-    Some(leader)
+    Some((leader, order))
 }
 
 fn fuse(block: &Block, leader: usize, read: &Vars) -> Option<(Block, Var)> {

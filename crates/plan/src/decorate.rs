@@ -75,7 +75,7 @@ fn peel_block(
         let item = rest.block.items.remove(index);
         let decoration = match (&item.relation, item.matching) {
             (Relation::Stored(_), Matching::Inner) => referenced_row(&item, &mut rest.block),
-            (Relation::Stored(_), _) => only_row(item.clone(), env),
+            (Relation::Stored(_), _) => only_row(item.clone(), env, &mut rest.columns),
             (Relation::Derived { .. }, Matching::Inner) => None,
             (Relation::Derived { .. }, _) => first_row(names, item.clone(), env, &mut rest.columns),
         };
@@ -88,16 +88,48 @@ fn peel_block(
     }
 }
 
-fn only_row(mut item: Item, env: &Vars) -> Option<Decoration> {
+/// The row with one primary key. What else it must pass is left to the `columns` that show it.
+fn only_row(mut item: Item, env: &Vars, columns: &mut [Expr]) -> Option<Decoration> {
     push_conditions(&mut item, env);
-    let Relation::Stored(stored) = item.relation else { return None };
-    let is_lookup =
-        stored.is_unique_under(&stored.conditions) && Conditions::of(&stored).residual.is_empty();
-    (item.on.is_empty() && is_lookup).then_some(Decoration {
-        stored,
-        order: None,
-        is_required: false,
-    })
+    let Relation::Stored(mut stored) = item.relation else { return None };
+    let residual = Conditions::of(&stored).residual;
+    stored.conditions.retain(|condition| !residual.contains(condition));
+    if let Some(test) = conjunction([residual, item.on].concat()) {
+        let (vars, test) = (stored.vars(), stored.padded(test));
+        let shown = columns_of(&vars).into_iter().map(|it| when(test.clone(), it, Expr::NULL));
+        let shown: Vec<_> = shown.collect();
+        columns.iter_mut().for_each(|column| *column = substitute(column, &vars, &shown));
+    }
+    let is_lookup = stored.is_unique_under(&stored.conditions) && columns.iter().all(is_manageable);
+    is_lookup.then_some(Decoration { stored, order: None, is_required: false })
+}
+
+/// Where many more rows of a table are read and held than shown, what is only shown of them is
+/// better looked up afterwards. The query's columns are made to read that decoration.
+pub fn defer_columns(
+    names: &mut Names,
+    query: &mut Ranked,
+    table: &Stored,
+    others: &[Decoration],
+) -> Option<Decoration> {
+    let (table, block) = (Stored::of(table.base.clone()), &query.select.block);
+    let mut early = &block.mentions() | &mentions(sorted_by(&query.whole_order()));
+    early.extend(
+        others.iter().flat_map(|it| mentions(&it.stored.conditions)).chain(table.base.key.clone()),
+    );
+    let late = &(&mentions(&query.select.columns) - &early) & &table.vars().into_iter().collect();
+    if late.is_empty() || table.base.tally.is_some() || !late.is_subset(&block.vars()) {
+        return None;
+    }
+    let block = Block::of(Relation::Stored(table.clone()));
+    let late: Vec<Var> = late.into_iter().collect();
+    let copy = Ranked::new(Select { block, columns: columns_of(&late) }, Ranking::default());
+    let Select { block, columns: copies } = renamed(names, copy).select;
+    let mut stored = block.single()?.stored()?.clone();
+    let keys = columns_of(&stored.base.key).into_iter().zip(columns_of(&table.base.key));
+    stored.conditions.extend(keys.map(|(own, theirs)| equal(own, theirs)));
+    query.select.columns.iter_mut().for_each(|column| *column = substitute(column, &late, &copies));
+    Some(Decoration { stored, order: None, is_required: false })
 }
 
 /// The row whose primary key is in columns of the `rest`, which loses the conditions that say so.

@@ -47,22 +47,45 @@ pub fn drop_idle_tests(block: &mut Block) {
     }
 }
 
-/// The start of `order` that already tells all of one table's rows apart. What follows orders only
-/// the rows that one of those is joined to, and a window holds all of them or none.
-pub fn deciding_keys<'a>(block: &Block, order: &'a [SortKey]) -> &'a [SortKey] {
-    let all = block.vars();
+/// `order` in the columns of a table that has a key, if it is by equal columns of one that has none.
+/// `ORDER BY users.id` over a group's members is then a window on the memberships.
+pub fn in_keyed_columns(block: &Block, order: &[SortKey]) -> Option<Vec<SortKey>> {
+    let is_keyed = |item: &Item| {
+        let keys = block.conditions.iter().filter(|it| block.is_narrow_key(it));
+        !mentions(keys).is_disjoint(&item.vars())
+    };
+    let keyed =
+        block.items.iter().filter(|it| it.is_inner() && it.stored().is_some() && is_keyed(it));
+    let keyed: Vec<Vars> = keyed.map(Item::vars).collect();
+    let read = mentions(sorted_by(order));
+    let in_columns_of = |own: &Vars| {
+        let equal = |key: &SortKey| {
+            let mut ties = block.conditions.iter().filter_map(|it| binding(it, own));
+            let tie = ties
+                .find(|(inside, other)| **other == key.expr && matches!(inside, Expr::Column(_)));
+            let expr = if is_over(&key.expr, own) { &key.expr } else { tie?.0 };
+            Some(SortKey { expr: expr.clone(), direction: key.direction })
+        };
+        order.iter().map(equal).collect()
+    };
+    keyed.iter().all(|own| !read.is_subset(own)).then(|| keyed.iter().find_map(in_columns_of))?
+}
+
+/// The start of `order`, if that already tells all the rows of `item` apart. What follows orders only
+/// the rows that one of those is joined to, and a window on `item` holds all of them or none.
+pub fn deciding_keys<'a>(
+    block: &Block,
+    item: &Item,
+    order: &'a [SortKey],
+) -> Option<&'a [SortKey]> {
+    let (all, key) =
+        (block.vars(), columns_of(&item.stored().filter(|_| item.is_inner())?.base.key));
     let given = block.conditions.iter().filter_map(|it| binding(it, &all)).map(|it| it.0);
     let given: Vec<&Expr> = given.collect();
+    let open: Vec<&Expr> = key.iter().filter(|it| !given.contains(it)).collect();
     let decides = |keys: &&[SortKey]| {
-        let is_settled = |it: &Expr| sorted_by(keys).chain(given.iter().copied()).any(|e| e == it);
-        let read = mentions(sorted_by(keys));
-        block.items.iter().filter(|item| item.is_inner()).any(|item| {
-            let key = item.stored().map(|stored| columns_of(&stored.base.key));
-            read.is_subset(&item.vars())
-                && key.is_some_and(|key| {
-                    key.iter().all(is_settled) && !key.iter().all(|it| given.contains(&it))
-                })
-        })
+        open.iter().all(|column| sorted_by(keys).any(|it| it == *column))
+            && sorted_by(keys).all(|it| it.is_total() && it.columns().is_subset(&item.vars()))
     };
-    (1..order.len()).map(|length| &order[..length]).find(decides).unwrap_or(order)
+    (1..order.len()).map(|length| &order[..length]).find(decides).filter(|_| !open.is_empty())
 }

@@ -10,6 +10,7 @@ use crate::logic::*;
 use crate::regroup::determined;
 use crate::rename::renamed;
 use crate::stages::int;
+use crate::summarise::summarise;
 
 fn first_only() -> Ranking {
     Ranking { limit: Some(int(1)), ..Ranking::default() }
@@ -59,10 +60,7 @@ impl Driver {
         let Select { mut block, mut columns } =
             renamed(names, Ranked::new(self.matches, Ranking::default())).select;
         if determined(&block, &columns).contains(&false) {
-            let (vars, input) = (names.fresh(columns.len()), Select { block, columns });
-            columns = columns_of(&vars);
-            let form = Form::Aggregate { input, aggregates: Vec::new() };
-            block = Block::of(Relation::Derived { vars, form });
+            Select { block, columns } = summarise(names, Select { block, columns }, Vec::new());
         }
         block.conditions.extend(columns.into_iter().zip(self.outside).map(|(a, b)| equal(a, b)));
         block

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tributary_schema::{Aggregate, Matching, Ranking, SortKey, TableId};
 use tributary_value::{Comparison, Direction, Expr, Value};
 
+use crate::spread::Spread;
+
 pub type Var = usize;
 pub type Vars = BTreeSet<Var>;
 
@@ -99,6 +101,7 @@ pub struct Base {
     pub key: Vec<Var>,
     /// Its other unique keys. They may be dropped later, so they only guide choices.
     pub uniques: Vec<Vec<Var>>,
+    pub spreads: BTreeMap<Var, Spread>,
     /// Those of `vars` that may hold two [spellings](crate::spelling) of one value.
     pub spelled: Vars,
     /// The scales of those that are numerics with few enough digits to be summed as integers.
@@ -267,7 +270,7 @@ impl Block {
                 && item.stored().is_none()
                 && item.reads_outside().any(|it| !own.contains(&it))
         };
-        self.conditions.iter().any(|it| self.is_key(it)) || self.items.iter().any(is_keyed)
+        self.conditions.iter().any(|it| self.is_narrow_key(it)) || self.items.iter().any(is_keyed)
     }
 
     /// Its only item, if that is an inner one.

@@ -7,8 +7,8 @@ use tributary_value::{Comparison, Expr};
 use crate::access::Sources;
 use crate::arrange::{JoinStep, Lead, arrange, tighten_outer_joins};
 use crate::attempt::storable_order;
-use crate::decorate::{Decoration, peel};
-use crate::equalities::{deciding_keys, drop_idle_tests, name_rows_directly};
+use crate::decorate::{Decoration, defer_columns, peel};
+use crate::equalities::{drop_idle_tests, in_keyed_columns, name_rows_directly};
 use crate::exists::drive_if_keyless;
 use crate::logic::*;
 use crate::rivals::rivals;
@@ -23,8 +23,12 @@ pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Pla
     let is_bag = ranked.ranking == Ranking::default() && ranked.ties.is_empty();
     let list = is_bag.then(|| find_list(&ranked.select, &env)).flatten();
     // Translation numbered its variables from the other end.
-    let mut names = Names(Var::MAX / 2);
-    let decorations = peel(&mut names, &mut ranked, &env.iter().copied().collect());
+    let mut lowering = Lowering { sources, names: Names(Var::MAX / 2), branches: BRANCHES };
+    let known = env.iter().copied().collect();
+    let mut decorations = peel(&mut lowering.names, &mut ranked, &known);
+    if let Some(table) = lowering.contested(&ranked, &known) {
+        decorations.extend(defer_columns(&mut lowering.names, &mut ranked, &table, &decorations));
+    }
     let whole = Ranking { order: ranked.whole_order(), ..ranked.ranking.clone() };
     let Ranked { select: Select { block, columns }, ranking, .. } = ranked;
     let shown = mentions(&columns);
@@ -32,7 +36,6 @@ pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Pla
     let keys: Vars = decorations.iter().flat_map(|it| mentions(&it.stored.conditions)).collect();
     needed.extend(&keys & &block.vars());
 
-    let mut lowering = Lowering { sources, names, branches: BRANCHES };
     let mut body = lowering.block(block.clone(), &needed, &env, window(&ranking));
     if decorations.iter().any(|it| it.is_required) {
         body = lowering.presuming(body, block, &decorations, (&needed, &env), window(&ranking));
@@ -98,14 +101,12 @@ impl Lowering<'_, '_> {
         window: Option<&Ranking>,
     ) -> Lowered {
         let known = env.iter().copied().collect();
-        self.simplify(&mut block, needed, window);
-        let order = window.map(|ranking| storable_order(deciding_keys(&block, &ranking.order)));
+        let order = self.simplify(&mut block, (needed, &known), window);
         let order = order.as_deref();
-        expand_lists(&mut block, &known, &mut self.names);
         match order.and_then(|order| rivals(&mut self.names, &block, (needed, &known), order)) {
-            None => self.steps(arrange(block, &known, order, Lead::InTurn), needed, env, order),
+            None => self.steps(arrange(block, &known, order, Lead::InTurn), needed, env),
             Some(both) => {
-                let [first, second] = both.map(|steps| self.steps(steps, needed, env, order));
+                let [first, second] = both.map(|steps| self.steps(steps, needed, env));
                 let ways = [first.operator, second.laid_out_as(&first.layout)];
                 Lowered { operator: Operator::Either(Box::new(ways)), layout: first.layout }
             }
@@ -113,7 +114,13 @@ impl Lowering<'_, '_> {
     }
 
     /// The rules that need all of a block's conditions, some of which have only now reached it.
-    fn simplify(&mut self, block: &mut Block, needed: &Vars, window: Option<&Ranking>) {
+    /// Returns the order in which to read a window, if there is to be one.
+    fn simplify(
+        &mut self,
+        block: &mut Block,
+        (needed, known): (&Vars, &Vars),
+        window: Option<&Ranking>,
+    ) -> Option<Vec<SortKey>> {
         block.drop_unread(needed, Item::changes_no_rows);
         tighten_outer_joins(block);
         drop_idle_tests(block);
@@ -124,6 +131,21 @@ impl Lowering<'_, '_> {
         if let Some(ranking) = window {
             limit_branches(block, ranking, &mut self.names);
         }
+        let order = window.map(|Ranking { order, .. }| {
+            storable_order(in_keyed_columns(block, order).as_ref().unwrap_or(order))
+        });
+        expand_lists(block, known, &mut self.names);
+        order
+    }
+
+    /// The table that the query is in the order of, if it will have [`rivals`].
+    fn contested(&mut self, query: &Ranked, known: &Vars) -> Option<Stored> {
+        let (mut block, needed) = (query.select.block.clone(), mentions(&query.select.columns));
+        let needed = &needed | &mentions(sorted_by(&query.whole_order()));
+        let order = self.simplify(&mut block, (&needed, known), window(&query.ranking));
+        self.branches = BRANCHES;
+        let [steps, _] = rivals(&mut self.names, &block, (&needed, known), &order?)?;
+        steps.into_iter().find(|step| step.leads.is_some())?.item.stored().cloned()
     }
 
     /// `unchecked`, which is `block`, beside the same with the required `decorations` joined to it.
@@ -148,19 +170,13 @@ impl Lowering<'_, '_> {
         Lowered { operator: Operator::Presuming(Box::new(presumption)), layout: unchecked.layout }
     }
 
-    fn steps(
-        &mut self,
-        steps: Vec<JoinStep>,
-        needed: &Vars,
-        env: &[Var],
-        order: Option<&[SortKey]>,
-    ) -> Lowered {
+    fn steps(&mut self, steps: Vec<JoinStep>, needed: &Vars, env: &[Var]) -> Lowered {
         let known = env.iter().copied().collect();
         let live = live_after_each(&steps, needed);
         let mut joined: Option<Lowered> = None;
         for (JoinStep { item, filter, leads }, live) in steps.into_iter().zip(live) {
             let read = &(&live | &mentions(&filter)) | &mentions(&item.on);
-            let order = order.filter(|_| leads).map(|order| varying(order, &item, &known));
+            let order = leads.map(|order| varying(&order, &item, &known));
             let order = order.as_deref();
             let next = match joined {
                 None => self.relation(item.relation, &read, env, order),

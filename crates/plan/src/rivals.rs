@@ -22,13 +22,16 @@ pub fn rivals(
     drive(names, &mut driven, Block::has_key);
     driven.drop_unread(needed, Item::changes_no_rows);
     let by_keys = arrange(driven, known, Some(order).filter(|it| !it.is_empty()), Lead::Late);
-    let (before, from) = by_keys.split_at(by_keys.iter().position(|step| step.leads)?);
+    let (before, from) = by_keys.split_at(by_keys.iter().position(|step| step.leads.is_some())?);
     if !from[0].item.is_at_most_one_row() || !before.iter().any(|step| may_be_many(&step.item)) {
         return None;
     }
     let in_order = arrange(block.clone(), known, Some(order), Lead::Early);
-    let leader =
-        in_order.iter().find(|step| step.leads && may_be_many(&step.item))?.item.stored()?;
+    let leader = in_order
+        .iter()
+        .find(|step| step.leads.is_some() && may_be_many(&step.item))?
+        .item
+        .stored()?;
     let own = leader.vars().into_iter().collect();
     let mut keys = leader.conditions.iter().filter_map(|it| binding(it, &own));
     // Without a key, every shard is asked, and every write to the table reaches the result.

@@ -235,6 +235,8 @@ impl Sums<'_> {
             groups: groups.iter().map(by_position).collect(),
             sums: self.sums.iter().map(|(term, _)| by_position(term)).collect(),
         };
+        let spreads =
+            key.iter().zip(groups).map(|(var, it)| (*var, self.table.spread_of(it))).collect();
         let totals = [self.rows].into_iter().chain(self.sums.iter().map(|(_, var)| *var));
         Base {
             table: self.table.table,
@@ -242,6 +244,7 @@ impl Sums<'_> {
             vars: key.iter().copied().chain(totals).collect(),
             key,
             uniques: Vec::new(),
+            spreads,
             spelled: Vars::new(),
             scales: Default::default(),
             colocated: groups.first() == Some(&Expr::Column(self.table.key[0])),

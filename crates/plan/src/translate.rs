@@ -14,7 +14,9 @@ use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Value};
 
 use crate::equalities::name_rows_directly;
 use crate::exists::{add_test, drive_if_keyless};
+use crate::limits::{count_after, drop_limit_of_one_row, drop_limit_of_test, take_offset_of_count};
 use crate::logic::*;
+use crate::spread::spreads;
 use crate::stages::int;
 use crate::summarise::summarise;
 use crate::tally::table_of;
@@ -88,7 +90,9 @@ impl Translator<'_> {
     }
 
     fn aggregate(&mut self, input: &Rel, by: &[Expr], all: &[Aggregate]) -> SqlResult<Select> {
-        let input = self.unlimited(input)?;
+        let mut input = self.rel(input)?;
+        let offset = take_offset_of_count(&mut input.ranking, by, all);
+        let input = self.enclosed(input);
         let (order, Select { block, columns }) = (input.whole_order(), input.select);
         let groups = self.bind_all(by, &columns)?;
         for expr in all.iter().flat_map(inputs_of) {
@@ -110,7 +114,11 @@ impl Translator<'_> {
             bound
         };
         let aggregates = all.iter().map(bind).collect();
-        Ok(summarise(&mut self.names, Select { block, columns: groups }, aggregates))
+        let mut summary = summarise(&mut self.names, Select { block, columns: groups }, aggregates);
+        if let Some(offset) = offset {
+            summary.columns.iter_mut().for_each(|it| *it = count_after(it.clone(), offset.clone()));
+        }
+        Ok(summary)
     }
 
     /// If any branch has an order, the branches follow each other, each in its own.
@@ -136,20 +144,25 @@ impl Translator<'_> {
 
     /// `rel` with any limit enclosed in a relation, so that conditions and joins can be added.
     fn unlimited(&mut self, rel: &Rel) -> SqlResult<Ranked> {
-        let mut ranked = self.rel(rel)?;
+        let ranked = self.rel(rel)?;
+        Ok(self.enclosed(ranked))
+    }
+
+    fn enclosed(&mut self, mut ranked: Ranked) -> Ranked {
+        drop_limit_of_one_row(&mut ranked);
         if ranked.ranking.limit.is_none() && ranked.ranking.offset.is_none() {
-            return Ok(ranked);
+            return ranked;
         }
         let (width, order) = (ranked.select.columns.len(), ranked.whole_order());
         ranked.select.columns.extend(sorted_by(&order).cloned());
         let select = self.derive(width + order.len(), Form::Top(ranked));
-        Ok(ordered_by_tail(select, &order))
+        ordered_by_tail(select, &order)
     }
 
     /// `rel`, which sees `columns` as its outer row.
     fn correlated(&mut self, rel: &Rel, columns: &[Expr]) -> SqlResult<Ranked> {
         self.outer.push(columns.to_vec());
-        let ranked = self.unlimited(rel);
+        let ranked = self.rel(rel);
         self.outer.pop();
         ranked
     }
@@ -172,8 +185,18 @@ impl Translator<'_> {
         let scales = vars.iter().zip(&table.columns);
         let scales =
             scales.filter_map(|(var, it)| Some((*var, it.ty.fixed_scale(it.modifier)?))).collect();
-        let base =
-            Base { table: id, tally: None, vars, key, uniques, spelled, scales, colocated: true };
+        let spreads = vars.iter().copied().zip(spreads(table)).collect();
+        let base = Base {
+            table: id,
+            tally: None,
+            vars,
+            key,
+            uniques,
+            spreads,
+            spelled,
+            scales,
+            colocated: true,
+        };
         Select { block: Block::of(Relation::Stored(Stored::of(base))), columns }
     }
 
@@ -197,7 +220,9 @@ impl Translator<'_> {
     fn filter(&mut self, input: &Rel, condition: &Expr) -> SqlResult<Ranked> {
         let mut input = self.unlimited(input)?;
         let conditions = as_filter(self.bind(condition, &input.select.columns)?).into_conjuncts();
-        input.select.block.conditions.extend(conditions);
+        // ORMs pad their conditions with the likes of `1 = 1`.
+        let is_idle = |it: &Expr| !reads_any(it) && it.clone().fold() == Expr::TRUE;
+        input.select.block.conditions.extend(conditions.into_iter().filter(|it| !is_idle(it)));
         name_rows_directly(&mut input.select.block);
         drive_if_keyless(&mut self.names, &mut input.select.block);
         Ok(input)
@@ -255,8 +280,8 @@ impl Translator<'_> {
         lateral: bool,
     ) -> SqlResult<Ranked> {
         let Ranked { select: mut left, ranking, mut ties } = self.unlimited(left)?;
-        let right =
-            if lateral { self.correlated(right, &left.columns)? } else { self.unlimited(right)? };
+        let right = if lateral { self.correlated(right, &left.columns)? } else { self.rel(right)? };
+        let right = self.enclosed(right);
         // Each left row's own list stays together and in order.
         let is_listed =
             lateral && !right.select.block.single().is_some_and(Item::is_at_most_one_row);
@@ -284,7 +309,11 @@ impl Translator<'_> {
     /// A subquery adds a column but no rows, so it may go beneath a limit.
     fn subquery(&mut self, kind: SubqueryKind, input: &Rel, query: &Rel) -> SqlResult<Ranked> {
         let mut input = self.rel(input)?;
-        let query = self.correlated(query, &input.select.columns)?.select;
+        let mut query = self.correlated(query, &input.select.columns)?;
+        if kind == SubqueryKind::Exists {
+            drop_limit_of_test(&mut query.ranking);
+        }
+        let query = self.enclosed(query).select;
         let block = &mut input.select.block;
         let column = match kind {
             SubqueryKind::Exists => self.exists(block, query.block),

@@ -57,3 +57,7 @@ CREATE CACHE paginator AS SELECT count(*) FROM (SELECT c.id, u.name FROM comment
 CREATE CACHE visible AS SELECT DISTINCT s.id, s.created FROM stories s LEFT JOIN ribbons r ON r.story_id = s.id WHERE s.user_id = $1 OR r.user_id = $1 ORDER BY s.created DESC LIMIT 25;
 CREATE CACHE allowed AS SELECT id FROM comments WHERE story_id = $1 AND EXISTS (SELECT FROM votes WHERE story_id = $1 AND user_id = $2) ORDER BY id DESC LIMIT 25;
 CREATE CACHE wrapped AS SELECT s.title, u.name FROM (SELECT * FROM stories WHERE user_id = $1 ORDER BY created DESC LIMIT 20) s LEFT JOIN users u ON u.id = s.user_id ORDER BY s.created DESC;
+CREATE CACHE lateral_author AS SELECT s.id, a.name FROM stories s LEFT JOIN LATERAL (SELECT upper(name) AS name FROM users WHERE id = s.user_id AND 1 = 1 LIMIT $2) a ON true WHERE s.merged = $1 ORDER BY s.id LIMIT $3;
+CREATE CACHE counted_from AS SELECT count(*) FROM (SELECT id FROM comments WHERE story_id = $1 OFFSET $2) sub;
+CREATE CACHE seen_stories AS SELECT s.id, s.title FROM stories s JOIN votes v ON v.story_id = s.id WHERE s.deleted = $2 AND v.user_id = $1;
+CREATE CACHE tagged_by_id AS SELECT s.title FROM stories s WHERE EXISTS (SELECT 1 FROM taggings WHERE story_id = s.id AND tag_id = $1 LIMIT 1) ORDER BY s.id LIMIT 20;

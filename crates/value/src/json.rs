@@ -47,7 +47,10 @@ fn read_members<'a, T: serde::Deserialize<'a>>(text: &'a str, steps_each: u64) -
 }
 
 pub fn quote(text: &str) -> String {
-    serde_json::Value::from(text).to_string()
+    match text.bytes().all(|byte| byte >= b' ' && byte != b'"' && byte != b'\\') {
+        true => ["\"", text, "\""].concat(),
+        false => serde_json::Value::from(text).to_string(),
+    }
 }
 
 /// `text` as a value of `ty`, which is `json` or `jsonb`.
@@ -62,6 +65,9 @@ fn normalize(text: &str, depth: usize) -> SqlResult<String> {
     if depth > MAX_DEPTH {
         let message = format!("a jsonb value is nested more than {MAX_DEPTH} deep");
         return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+    }
+    if is_plain_scalar(text) {
+        return Ok(text.to_owned());
     }
     let inner = |raw: &RawValue| normalize(raw.get(), depth + 1);
     let normal = match Json::read(text)? {
@@ -79,6 +85,14 @@ fn normalize(text: &str, depth: usize) -> SqlResult<String> {
         Json::Word(word) => word.to_owned(),
     };
     Ok(normal)
+}
+
+/// Whether a document is a string without escapes or a whole number, and so in normal form.
+fn is_plain_scalar(text: &str) -> bool {
+    match text.as_bytes() {
+        [b'"', inside @ .., b'"'] => !inside.contains(&b'\\'),
+        digits => (1..=18).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit),
+    }
 }
 
 /// Bounded as it goes, since a short number such as `1e9999` is long once normalized.

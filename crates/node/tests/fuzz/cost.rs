@@ -8,8 +8,10 @@ use std::fmt::Write;
 /// What any result takes beside its rows and state.
 const OVERHEAD: f64 = 512.0;
 
+type Shape = (&'static str, fn(&str) -> bool);
+
 /// The shapes that docs/sql.md names as expensive, and how `EXPLAIN` shows each. The first applies.
-const EXPENSIVE: [(&str, fn(&str) -> bool); 4] = [
+const EXPENSIVE: [Shape; 4] = [
     ("a whole table", |line| line.contains("asks all") && !line.contains("windowed")),
     ("a limit with no window", |line| line.contains("of all input rows")),
     ("groups in memory", |line| line.contains("> Aggregate") || line.contains("> First of")),

@@ -15,7 +15,7 @@ impl Generator<'_> {
             key: parent.key.clone(),
             can_filter: true,
         };
-        match self.dice.below(8) {
+        match self.dice.below(9) {
             0..3 => self.having_a_match(&mut body, &parent, &child),
             3..5 => self.with_first_child(&mut body, &parent, &child),
             5 => {
@@ -26,6 +26,7 @@ impl Generator<'_> {
                     filters.join(" AND ")
                 );
             }
+            6 => self.with_needless_limits(&mut body, &parent, &child),
             _ => self.totals_over_a_lookup(&mut body, &parent, &child),
         }
         body
@@ -70,7 +71,10 @@ impl Generator<'_> {
             }
             2 => {
                 body.sql += &format!(" {join} {table} ON {on} WHERE ({own}{wanted})");
-                body.key.iter_mut().for_each(|key| key.extend(child.key.iter().flatten().cloned()));
+                let ties =
+                    [vec![self.dice.pick(&child.columns)], child.key.clone().unwrap_or_default()];
+                body.columns.push(self.dice.pick(&child.columns).pickable());
+                body.key.iter_mut().for_each(|key| key.extend(ties.concat()));
             }
             _ => {
                 let groups = parent.columns.iter().chain(&body.columns).map(|it| it.sql.clone());
@@ -114,6 +118,34 @@ impl Generator<'_> {
         body.columns.push(column);
         body.sql +=
             &format!("{} WHERE {}", self.referenced(parent, &mut body.columns), self.keyed(parent));
+    }
+
+    fn with_needless_limits(&mut self, body: &mut Body, parent: &Relation, other: &Relation) {
+        let (table, alias, count) = (&other.sql, self.alias(), self.param(Param::Count));
+        let Term { sql: value, kind, .. } = self.any_value(&other.columns, 0).pickable();
+        let (query, kind) = match self.dice.below(3) {
+            0 => {
+                let rows = format!(
+                    "SELECT FROM {table} WHERE {} OFFSET {count}",
+                    self.belongs(other, parent)
+                );
+                (format!("SELECT count(*) AS x FROM ({rows}) sub"), Kind::Int)
+            }
+            choice => {
+                let (on, limit) =
+                    (self.lookup(&parent.columns, other), ["LIMIT", "LIMIT 1 OFFSET"][choice - 1]);
+                (
+                    format!(
+                        "SELECT {value} AS x FROM {table} WHERE {on} AND 1 = 1 {limit} {count}"
+                    ),
+                    kind,
+                )
+            }
+        };
+        let join = self.dice.pick(&["LEFT JOIN", "LEFT JOIN", "JOIN"]);
+        body.columns.push(Term::new(format!("{alias}.x"), kind));
+        body.sql +=
+            &format!(" {join} LATERAL ({query}) {alias} ON true WHERE {}", self.keyed(parent));
     }
 
     fn optional_filter(&mut self, table: &Relation) -> String {

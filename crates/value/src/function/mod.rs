@@ -23,7 +23,7 @@ pub use self::text::TextOp;
 pub use self::time::TimeOp;
 use crate::inet::InetOp;
 use crate::meter::{self, check_size};
-use crate::{Ambient, AmbientCall, Expr, SqlError, SqlResult, Type, Value, wire};
+use crate::{Ambient, AmbientCall, Expr, SqlError, SqlResult, SqlState, Type, Value, wire};
 
 /// One overload of a function or operator. Get one from [`resolve`](crate::resolve).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,6 +58,10 @@ pub enum Function {
     Inet(InetOp),
     /// See [`Enum::cast`](crate::Enum::cast).
     Enumerate,
+    /// The value of a `LIMIT` or an `OFFSET`, which fails as that would. Only planners call it.
+    RowCount {
+        is_offset: bool,
+    },
 }
 
 impl Function {
@@ -71,7 +75,7 @@ impl Function {
             Function::Math(op, ty) => op.is_total(ty, args),
             Function::Text(op) => op.is_total(),
             Function::Pattern(op) => op.is_total(args),
-            Function::Template(_) | Function::Enumerate => false,
+            Function::Template(_) | Function::Enumerate | Function::RowCount { .. } => false,
             Function::Array(op) => op.is_total(),
             Function::Time(op) => op.is_total(args),
             Function::Ambient(_) | Function::Json(_) | Function::Zone(_) => false,
@@ -96,6 +100,7 @@ impl Function {
     fn price(self) -> (u64, u64) {
         match self {
             Function::Subscript | Function::Text(TextOp::OctetLength) => (0, 0),
+            Function::RowCount { .. } => (0, 0),
             Function::Array(ArrayOp::Length | ArrayOp::Lower | ArrayOp::Cardinality) => (0, 0),
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => {
                 (0, 1)
@@ -151,6 +156,9 @@ impl Function {
             (Function::Math(op, ty), _) => op.call(ty, args),
             (Function::Attempt(op, ty), _) => Ok(op.call(ty, args).unwrap_or_default()),
             (Function::Units, [Value::Numeric(number)]) => Ok(number.units().into()),
+            (Function::RowCount { is_offset }, [Value::Int(count)]) => {
+                row_count(*count, is_offset).map(|_| Value::Int(*count))
+            }
             (Function::Text(op), _) => op.call(args),
             (Function::Pattern(op), _) => op.call(args),
             (Function::Time(op), _) => op.call(args),
@@ -162,6 +170,16 @@ impl Function {
             _ => Err(mistyped(self)),
         }
     }
+}
+
+/// The value of a `LIMIT`, or of an `OFFSET`.
+pub fn row_count(count: i64, is_offset: bool) -> SqlResult<usize> {
+    let (clause, state) = match is_offset {
+        true => ("OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET),
+        false => ("LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT),
+    };
+    usize::try_from(count)
+        .map_err(|_| SqlError::new(state, format!("{clause} must not be negative")))
 }
 
 #[cold]

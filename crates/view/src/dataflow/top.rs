@@ -17,7 +17,7 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Operator, Ranking};
-use tributary_value::{Expr, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 
 use super::join::beneath_maps;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies};
@@ -214,16 +214,12 @@ impl Top {
 }
 
 pub fn shown_range(ranking: &Ranking, env: &[Value]) -> SqlResult<Range<usize>> {
-    let count = |expr: &Option<Expr>, clause: &str, state: [u8; 5]| -> SqlResult<Option<usize>> {
+    let count = |expr: &Option<Expr>, is_offset| -> SqlResult<Option<usize>> {
         let value = expr.as_ref().map(|expr| expr.eval(&[], &Scope::new(env))).transpose()?;
-        let negative = |_| SqlError::new(SqlState(state), format!("{clause} must not be negative"));
-        value
-            .and_then(|value| value.as_int())
-            .map(|n| usize::try_from(n).map_err(negative))
-            .transpose()
+        value.and_then(|value| value.as_int()).map(|n| row_count(n, is_offset)).transpose()
     };
-    let offset = count(&ranking.offset, "OFFSET", *b"2201X")?.unwrap_or(0);
-    let limit = count(&ranking.limit, "LIMIT", *b"2201W")?.unwrap_or(usize::MAX);
+    let offset = count(&ranking.offset, true)?.unwrap_or(0);
+    let limit = count(&ranking.limit, false)?.unwrap_or(usize::MAX);
     Ok(offset..offset.saturating_add(limit))
 }
 

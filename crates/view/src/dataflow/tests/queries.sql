@@ -138,3 +138,9 @@ SELECT a.y, count(*), sum(b.y) FROM b LEFT JOIN a ON a.id = b.x WHERE b.a = $1 G
 SELECT a.id, m.y FROM a JOIN (SELECT a, max(y) AS y FROM b GROUP BY a) m ON m.a = a.id WHERE a.x = $1;
 SELECT a.id, f.id FROM a LEFT JOIN (SELECT DISTINCT ON (a) a, id FROM b ORDER BY a, y, id) f ON f.a = a.id WHERE a.x = $1;
 SELECT d.id, a.x FROM (SELECT * FROM b WHERE a = $1 ORDER BY y, id LIMIT 2) d LEFT JOIN a ON a.id = d.x ORDER BY d.y, d.id;
+SELECT b.id, d.x FROM b LEFT JOIN LATERAL (SELECT x + 1 AS x FROM a WHERE id = b.x LIMIT $2 OFFSET $3) d ON true WHERE b.a = $1;
+SELECT count(*) FROM (SELECT id FROM b WHERE a = $1 OFFSET $2) d;
+SELECT a.id, a.z FROM a JOIN c ON c.q = a.id WHERE c.x = $1 ORDER BY a.y, a.id, c.p LIMIT 2;
+SELECT a.z FROM a WHERE EXISTS (SELECT FROM c WHERE q = a.id AND p = $1 LIMIT 1) ORDER BY id DESC LIMIT 2;
+SELECT a.id, b.id FROM b JOIN a ON a.id = b.a ORDER BY a.y, a.id, b.y, b.id LIMIT 1;
+SELECT a.id, b.a, b.id FROM a JOIN b ON b.x = a.id WHERE b.y = $1 ORDER BY a.id, b.id DESC, b.a LIMIT 1;
