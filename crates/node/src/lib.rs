@@ -70,7 +70,7 @@ impl Node {
         let joining =
             Cluster::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
         let cluster = joining.joined().await?;
-        // The cache's own table takes an eighth, and it must keep some room for what is not mirrored.
+        // The cache's own table takes a sixteenth, and it must keep some room for what is not mirrored.
         let memory = config.lookup_memory / 16 * 13;
         let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
         let shards = Shards::start(host.clone(), cluster.clone(), store, replicas.clone(), mirrors);

@@ -33,6 +33,27 @@ pub fn without_waiting<T>(read: impl FnOnce() -> T) -> Option<T> {
     (MODE.replace(outer) != Mode::Refused).then_some(result)
 }
 
+/// Makes reads that do not depend on each other. One that is refused still fails them all, but only
+/// at the end, so that the disk is fetching for all of them at once.
+pub fn read_each<T, E>(
+    items: impl Iterator<Item = T>,
+    mut read: impl FnMut(T) -> std::result::Result<(), E>,
+) -> std::result::Result<(), E> {
+    let (mode, mut refusal) = (MODE.get(), None);
+    for item in items {
+        let result = read(item);
+        match MODE.replace(mode) {
+            Mode::Refused => refusal = Some(result),
+            Mode::MayWait | Mode::MustNotWait if refusal.is_none() => result?,
+            Mode::MayWait | Mode::MustNotWait => {}
+        }
+    }
+    if refusal.is_some() {
+        MODE.set(Mode::Refused);
+    }
+    refusal.unwrap_or(Ok(()))
+}
+
 /// For a store that is about to need its disk. Fails if that has to be left to another thread.
 pub(crate) fn need_disk() -> Result<()> {
     if MODE.get() == Mode::MustNotWait {

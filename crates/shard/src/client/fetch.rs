@@ -264,15 +264,20 @@ impl Search<'_> {
     ) -> impl Future<Output = Reply> + use<> {
         let question = |&index: &usize| (self.open[index].shard, self.open[index].question.clone());
         let read = Read { class: self.class, questions: inquiries.iter().map(question).collect() };
-        let membership = self.fetcher.cluster.membership();
-        let call =
-            membership.address(node).map(|to| self.fetcher.host.call(to, read, patience.call));
-        async move {
+        let (fetcher, service) = (self.fetcher, self.fetcher.service.clone());
+        if node == fetcher.cluster.node_id() {
+            return async move { (node, inquiries, Ok(service.answer_soon(&read).await)) }
+                .left_future();
+        }
+        let membership = fetcher.cluster.membership();
+        let call = membership.address(node).map(|to| fetcher.host.call(to, read, patience.call));
+        let reply = async move {
             match call {
                 Some(call) => (node, inquiries, call.await),
                 None => (node, inquiries, Err(CallError::NotDelivered)),
             }
-        }
+        };
+        reply.right_future()
     }
 
     fn hear(&mut self, reply: Reply, answers: &mut [Option<Answer>]) -> Result<(), ReadError> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tributary_epoch::Position;
 use tributary_schema::{Blob, Change, Definition, Entry, SourceId, Window};
-use tributary_store::{Order, PREFIX_LEN};
+use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
 use super::layout::Bucket;
@@ -79,9 +79,9 @@ impl<'a> AsOf<'a> {
         &self,
         shape: &Shape,
         Sheet { ranges, most, windows, scratch }: &mut Sheet,
-        mut slots: impl Iterator<Item = usize>,
+        slots: impl Iterator<Item = usize>,
     ) -> Answer<()> {
-        slots.try_for_each(|slot| {
+        read_each(slots, |slot| {
             let limit = ranges[slot].limit.min(*most);
             self.window(shape, &ranges[slot], limit, &mut windows[slot], scratch)
         })

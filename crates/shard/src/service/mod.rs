@@ -42,7 +42,7 @@ pub(crate) struct Service {
     cluster: Cluster,
     replicas: ArcSwap<FxHashMap<ShardId, Arc<LocalReplica>>>,
     pub admission: Admission,
-    disk_readers: Semaphore,
+    disk_readers: Arc<Semaphore>,
     counters: ReadCounters,
 }
 
@@ -67,7 +67,7 @@ impl Service {
         let service = Arc::new(Self {
             replicas: ArcSwap::default(),
             admission: Admission::new(host.clone()),
-            disk_readers: Semaphore::new(DISK_READERS),
+            disk_readers: Arc::new(Semaphore::new(DISK_READERS)),
             counters: ReadCounters::new(host.metrics()),
             host: host.clone(),
             cluster,

@@ -161,6 +161,14 @@ impl Service {
         });
     }
 
+    /// For this node's own questions, which it could not answer at once. They belong to work that has
+    /// been admitted already, so they wait for one round of the worker and not for a turn. By then
+    /// the disk has often delivered.
+    pub(crate) async fn answer_soon(&self, read: &Read) -> Vec<Result<Answer, Unanswered>> {
+        tokio::task::yield_now().await;
+        self.answer_all(read).await
+    }
+
     async fn answer_all(&self, read: &Read) -> Vec<Result<Answer, Unanswered>> {
         let now = Instant::now();
         let answers = read.questions.iter().map(|(shard, question)| {
@@ -201,16 +209,17 @@ impl Service {
         class: ReadClass,
     ) -> Result<Result<Answer, ReadFailure>, Unanswered> {
         // Maintenance makes few calls at a time, and must not queue behind a flood of misses.
-        let _turn = match class {
+        let turn = match class {
             ReadClass::Maintenance => None,
             ReadClass::Fill | ReadClass::Uncached => {
-                let turn = timeout(DISK_PATIENCE, self.disk_readers.acquire()).await;
+                let turn = timeout(DISK_PATIENCE, self.disk_readers.clone().acquire_owned()).await;
                 Some(turn.map_err(|_| Unanswered::Overloaded)?)
             }
         };
         self.counters.from_disk.increment();
         let (reader, question) = (reader.clone(), question.clone());
-        Ok(self.host.blocking(move || ask(&reader, &question)).await)
+        // The turn lasts as long as the thread is taken, even if the caller gives up.
+        Ok(self.host.blocking(move || (ask(&reader, &question), turn).0).await)
     }
 }
 

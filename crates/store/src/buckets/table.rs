@@ -15,7 +15,7 @@ use prefetch_index::prefetch_index;
 
 const WAYS: usize = 6;
 /// The share of the budget that the sets take.
-const SETS_ONE_IN: usize = 8;
+const SETS_ONE_IN: usize = 16;
 const KEY_BYTES: usize = size_of::<u64>();
 const LINE: usize = 64;
 /// The processor reads ahead by itself from there.

@@ -38,6 +38,18 @@ const NEW_FILE: &str = "buffer.new";
 /// the overwritten ones, and a few flushes bring on the compaction that drops the rest.
 const DEAD_ENTRIES_PER_SCAN: usize = 4096;
 
+/// How a file says which keys it lacks, from the quickest way to the one that takes least memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Filters {
+    /// Ten bits for each key, always in memory, and wrong once in a hundred times.
+    #[default]
+    Exact,
+    /// Three bits, and wrong once in seven.
+    Lean,
+    /// In pages, as is the index, which are cached like any other.
+    Paged,
+}
+
 pub struct Disk {
     db: Arc<DB>,
     cache: Cache,
@@ -106,13 +118,17 @@ impl Disk {
         self.cache.get_pinned_usage() as f64 / self.cache_bytes as f64
     }
 
-    /// Whether new files get their filters and indexes in pages, which are cached like any other.
-    pub fn set_paged(&self, paged: bool) -> Result<()> {
-        let table = match paged {
-            true => "{partition_filters=true;index_type=kTwoLevelIndexSearch}",
-            false => "{partition_filters=false;index_type=kBinarySearch}",
+    /// For the files that flushes and compactions write from now on. A buffer's file is small and
+    /// is asked about every key, so its filter is always exact.
+    pub fn set_filters(&self, filters: Filters) -> Result<()> {
+        let (policy, is_paged, index) = match filters {
+            Filters::Exact => ("bloomfilter:10", false, "kBinarySearch"),
+            Filters::Lean => ("ribbonfilter:4:-1", false, "kBinarySearch"),
+            Filters::Paged => ("bloomfilter:10", true, "kTwoLevelIndexSearch"),
         };
-        Ok(self.db.set_options(&[("block_based_table_factory", table)])?)
+        let table =
+            format!("{{filter_policy={policy};partition_filters={is_paged};index_type={index}}}");
+        Ok(self.db.set_options(&[("block_based_table_factory", &table)])?)
     }
 
     /// Deletes the ranges and then sets the keys, atomically, in the memtable.
@@ -250,6 +266,8 @@ fn options(cache: &Cache) -> Result<Options> {
     // A whole filter is megabytes, which no read should have to fetch. `Housekeeper` bounds their sum.
     table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
     table.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
+    // By default an index spells out every key and position, which takes half as much again.
+    table.set_index_block_restart_interval(8);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
     options.set_block_based_table_factory(&table);
     Ok(options)

@@ -1,11 +1,14 @@
 //! Adjusting RocksDB to what it holds and how it is being written. Only speed and memory depend on it.
 
-use super::disk::{Disk, LEVEL_0_FILES};
+use super::disk::{Disk, Filters, LEVEL_0_FILES};
 use crate::Result;
 
-/// Whole filters are the quicker to ask, so files have them until they take this much of the cache.
-const PAGED_ABOVE: f64 = 0.8;
-const WHOLE_BELOW: f64 = 0.5;
+/// The shares of the cache, held by filters and indexes, above which new files get smaller ones.
+/// A lean filter costs a needless read now and then, and a paged one costs one nearly every time.
+const LEAN_ABOVE: f64 = 0.35;
+const PAGED_ABOVE: f64 = 0.9;
+/// They go back once the share has fallen to this much of that.
+const RELAXED: f64 = 0.75;
 const LOADING_FILES: u64 = 8;
 /// RocksDB slows writes down at 20.
 const BEHIND_FILES: u64 = 18;
@@ -17,7 +20,7 @@ const QUIET_ROUNDS: u32 = 3;
 #[derive(Default)]
 pub struct Housekeeper {
     phase: Phase,
-    is_paged: bool,
+    filters: Filters,
     rounds: u64,
     /// The size of the files when the pinned memory was last added up.
     file_bytes: u64,
@@ -69,9 +72,16 @@ impl Housekeeper {
         if file_bytes == std::mem::replace(&mut self.file_bytes, file_bytes) {
             return Ok(());
         }
-        let paged = disk.pinned_share() > if self.is_paged { WHOLE_BELOW } else { PAGED_ABOVE };
-        if paged != std::mem::replace(&mut self.is_paged, paged) {
-            disk.set_paged(paged)?;
+        let share = disk.pinned_share();
+        let filters = match self.filters {
+            _ if share > PAGED_ABOVE => Filters::Paged,
+            Filters::Paged if share > PAGED_ABOVE * RELAXED => Filters::Paged,
+            _ if share > LEAN_ABOVE => Filters::Lean,
+            Filters::Lean if share > LEAN_ABOVE * RELAXED => Filters::Lean,
+            _ => Filters::Exact,
+        };
+        if filters != std::mem::replace(&mut self.filters, filters) {
+            disk.set_filters(filters)?;
         }
         Ok(())
     }
@@ -90,9 +100,24 @@ mod tests {
     }
 
     #[test]
+    fn filters_shrink_before_they_are_paged() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path(), 60 << 10, &Hurry::default()).unwrap();
+        add_file(&disk, 0);
+        let mut upkeep = Housekeeper::default();
+        upkeep.round(&disk, false).unwrap();
+        assert_eq!(upkeep.filters, Filters::Lean);
+        let exact = disk.pinned_share();
+        add_file(&disk, 1);
+        let lean = disk.pinned_share() - exact;
+        assert!(lean > exact / 5.0 && lean < exact / 2.0, "{exact} and then {lean}");
+        assert!((0..2u64).all(|key| disk.get(&key.to_be_bytes()).unwrap().is_some()));
+    }
+
+    #[test]
     fn filters_stop_being_pinned_when_they_outgrow_the_cache() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::open(dir.path(), 30 << 10, &Hurry::default()).unwrap();
+        let disk = Disk::open(dir.path(), 26 << 10, &Hurry::default()).unwrap();
         add_file(&disk, 0);
         Housekeeper::default().round(&disk, false).unwrap();
         let whole = disk.pinned_share();
