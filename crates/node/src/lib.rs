@@ -70,8 +70,8 @@ impl Node {
         let joining =
             Cluster::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
         let cluster = joining.joined().await?;
-        // The cache's own table takes a sixteenth, and it must keep some room for what is not mirrored.
-        let memory = config.lookup_memory / 16 * 13;
+        // The cache's own table takes a sixteenth. It also gets the room that mirrors leave to grow in.
+        let memory = config.lookup_memory / 16 * 15;
         let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
         let shards = Shards::start(host.clone(), cluster.clone(), store, replicas.clone(), mirrors);
         let views = tributary_view::Config {

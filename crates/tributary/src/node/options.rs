@@ -146,7 +146,7 @@ impl Options {
 
     /// RocksDB's share of the storage cache, for its write buffer, indexes, filters and blocks.
     pub(super) fn block_cache(&self) -> usize {
-        self.storage_cache.0 / 16 * 5
+        self.storage_cache.0 / 4
     }
 
     pub(super) fn config(&self, secrets: Option<Arc<NodeSecrets>>) -> Config {
