@@ -400,3 +400,27 @@ async fn tables_that_a_snapshot_has_locked_are_copied_as_they_were_however_late(
     sleep(Duration::from_secs(1)).await;
     assert_eq!(world.nodes[1].host.metrics().total("tributary_exports"), 0.0);
 }
+
+/// Two of three nodes are out of the operator's reach just as it freezes them, and the third then
+/// dies.
+#[tokio::test(start_paused = true)]
+async fn a_backup_does_not_rest_on_one_replica_while_others_are_up() {
+    let world = World::bank(3).await;
+    world.query("INSERT INTO journal (debit) SELECT generate_series(1, 20000)").await;
+    for table in ["a", "b", "c"] {
+        world.query(&format!("CREATE TABLE {table} (id int PRIMARY KEY)")).await;
+    }
+    for other in [0, 2] {
+        world.network.cut_one_way(world.operator.address(), world.nodes[other].host.address());
+    }
+    let faults = async {
+        while world.holds(1) == 0.0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        world.network.heal();
+        world.crash_soon(&[1]).await;
+    };
+    let (file, ()) = tokio::join!(world.backup(NonZeroU64::new(2000)), faults);
+    file.unwrap();
+}

@@ -9,6 +9,7 @@ mod majorities;
 mod mirrors;
 mod outages;
 mod seeds;
+mod snapshots;
 mod stage;
 mod stragglers;
 mod sweeps;
