@@ -104,6 +104,10 @@ reasoned. A farewell is for groups of up to three voters, since with five a barr
 The older way out, an empty node at the missing one's address, needed that address and a promise that the old node would
 never run again. `resume` needs neither.
 
+**`resume` at first refused a shard that a split had just made.** Its state was in the store and it had no log yet, which is also what
+a half-lost disk looks like. But a log is lost whole or from some time on, never for one group. So a newborn without one now counts
+as damaged only if the node's whole log was blank at this boot, or another group's did not meet the store.
+
 ## When a majority have lost their data
 
 At first the group carried on from the best log, and acknowledged writes vanished without a word. Now the survey does

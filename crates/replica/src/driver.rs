@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use crate::replica::Replica;
 use crate::rounds::Rounds;
 use crate::shared::{Metrics, Node, Shared};
 use crate::snapshot::{Applied, CONCURRENT_TRANSFERS, Chunk};
+use crate::stalls::Stalls;
 use crate::storage::LogState;
 use crate::wire::{Body, Envelope, Packet, Standing};
 use crate::{EntryId, GroupId, Log, LogWrite, Options};
@@ -99,6 +100,8 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         groups: Mutex::default(),
         leaving: false.into(),
         company: Arc::default(),
+        stalling: false.into(),
+        has_lost_log: log.groups().is_empty().into(),
         newborn: Mutex::default(),
         snapshot_permits: Semaphore::new(CONCURRENT_TRANSFERS),
         host,
@@ -168,6 +171,7 @@ impl Driver {
         let mut ticks = interval_at(Instant::now() + phase, TICK);
         // However long this node stood still, it counts one tick: the silence may be its own.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut stalls = Stalls::new(TICK);
         loop {
             let (mut ticked, gathering) = (false, self.gathering);
             tokio::select! {
@@ -189,10 +193,17 @@ impl Driver {
                     .for_each(|(from, packet)| self.receive(&from, packet));
             }
             if ticked {
+                self.set_stalling(stalls.tick(Instant::now()));
                 self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.turn));
                 self.touched.extend(self.replicas.keys());
             }
             self.finish_turn()?;
+        }
+    }
+
+    fn set_stalling(&self, is_stalling: bool) {
+        if !self.node.stalling.swap(is_stalling, Relaxed) && is_stalling {
+            tracing::warn!("this node keeps standing still, and hands over what it leads");
         }
     }
 

@@ -26,6 +26,7 @@ mod replica;
 mod rounds;
 mod shared;
 mod snapshot;
+mod stalls;
 mod storage;
 #[cfg(test)]
 mod tests;

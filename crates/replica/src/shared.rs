@@ -36,11 +36,18 @@ pub struct Node {
     pub metrics: Metrics,
     pub leaving: AtomicBool,
     pub company: Arc<Company>,
+    pub stalling: AtomicBool,
+    /// Whether the log was blank at this boot, or some group's part of it did not meet the store.
+    pub has_lost_log: AtomicBool,
 }
 
 impl Node {
     pub fn is_leaving(&self) -> bool {
         self.leaving.load(Ordering::Relaxed)
+    }
+
+    pub fn is_stalling(&self) -> bool {
+        self.stalling.load(Ordering::Relaxed)
     }
 
     /// Tells the driver of `event` once all that the store now holds is durable.

@@ -5,6 +5,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -71,8 +72,18 @@ pub struct Storage {
     reads_left: Cell<u8>,
     /// Whether a follower's entries were not read, for lack of those.
     pub has_put_off: Cell<bool>,
-    /// Whether it was opened blank, or had to be dropped for not meeting the store.
-    pub was_lost: bool,
+    found: Found,
+}
+
+/// What there was of a log when it was opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Found {
+    Whole,
+    /// Nothing, and the store has just the state that a split gave birth to. So the log was never
+    /// written, unless the node has lost others too.
+    Unbegun,
+    /// Nothing, or what had to be dropped for not meeting the store.
+    Lost,
 }
 
 impl Storage {
@@ -94,7 +105,7 @@ impl Storage {
             recent_bytes: 0,
             reads_left: Cell::new(READS_PER_TURN),
             has_put_off: Cell::new(false),
-            was_lost: false,
+            found: Found::Whole,
             node,
             group,
             state,
@@ -105,7 +116,13 @@ impl Storage {
         // A log that does not meet the store is from another time. Losing it makes an old disk.
         let mismatched =
             storage.term_at(applied.index) != Some(applied.term) || replica.needs_snapshot(applied);
-        storage.was_lost = mismatched || storage.last_index == 0;
+        let is_newborn = applied.index > 0 && applied == membership.entry;
+        if is_newborn && storage.node.log.state(group).is_none() {
+            storage.found = Found::Unbegun;
+        } else if mismatched || storage.last_index == 0 {
+            storage.found = Found::Lost;
+            storage.node.has_lost_log.fetch_or(mismatched && applied.index > 0, Relaxed);
+        }
         if mismatched {
             storage.reset(applied);
         }
@@ -114,6 +131,15 @@ impl Storage {
         }
         let write = LogWrite { clear: mismatched, ..storage.state_write() };
         Ok((storage, write))
+    }
+
+    /// Whether entries or votes that were once in this log may be gone, even if the disk is no copy.
+    pub fn was_lost(&self) -> bool {
+        match self.found {
+            Found::Whole => false,
+            Found::Unbegun => self.node.has_lost_log.load(Relaxed),
+            Found::Lost => true,
+        }
     }
 
     fn find_terms(&mut self) -> Result<()> {

@@ -40,6 +40,14 @@ pub enum Standing {
     Ready,
     /// Recovered, but about to stop. It still votes and acknowledges, but should not be made leader.
     Leaving,
+    /// Recovered, but it [keeps standing still](crate::stalls), and leads only if nobody else can.
+    Stalling,
+}
+
+impl Standing {
+    pub fn is_staying(self) -> bool {
+        matches!(self, Standing::Ready | Standing::Stalling)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

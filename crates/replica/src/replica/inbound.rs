@@ -214,7 +214,7 @@ impl Replica {
     fn disk(&self) -> Disk {
         if !self.group.is_trusted.load(Relaxed) || self.now < SILENCE_TICKS {
             Disk::Doubtful
-        } else if self.raft.store().was_lost && !self.node.options.accepts_loss {
+        } else if self.raft.store().was_lost() && !self.node.options.accepts_loss {
             Disk::Damaged
         } else {
             Disk::Current

@@ -29,6 +29,8 @@ const STRAGGLER_MEMORY_TICKS: u64 = 30;
 const TENURE_TICKS: u64 = 5;
 /// Proposals wait during a hand-over, so one that failed is not soon tried again.
 const HAND_OVER_RETRY_TICKS: u64 = 50;
+/// Writes wait for a leader that is stalling in any case.
+const STALLED_RETRY_TICKS: u64 = 2 * LEASE_TICKS as u64;
 /// How far behind a follower may be, and count as caught up.
 const FIT_LAG_ENTRIES: u64 = 256;
 /// How many more flushes' worth of log is kept for a follower that is catching up.
@@ -149,7 +151,7 @@ impl Replica {
                 progress.recent_active = false;
             }
         }
-        for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.standing != Standing::Ready) {
+        for (&id, peer) in self.peers.iter().filter(|(_, peer)| !peer.standing.is_staying()) {
             if let Some(barrier) = peer.barrier {
                 self.send(id, Body::Barrier(barrier), turn);
             }
@@ -167,7 +169,7 @@ impl Replica {
         self.commits.rotate_left(1);
         for (&id, peer) in &mut self.peers {
             let lags = raft.prs().get(id).is_some_and(|progress| progress.matched < overdue);
-            if lags && peer.standing == Standing::Ready {
+            if lags && peer.standing.is_staying() {
                 peer.straggles_until = self.now + STRAGGLER_MEMORY_TICKS;
             }
         }
@@ -186,6 +188,19 @@ impl Replica {
         node != self.address()
             && self.is_fit(node)
             && peer.is_some_and(|peer| self.now >= peer.straggles_until)
+            && (self.is_steady(node) || self.node.is_stalling())
+    }
+
+    fn is_steady(&self, node: &Address) -> bool {
+        self.peers.get(&raft_id(node)).is_some_and(|peer| peer.standing == Standing::Ready)
+    }
+
+    /// One of the other voters that are fit to lead and that `suit`, by hash, so that one node does
+    /// not inherit every group.
+    fn heir(&self, suits: impl Fn(&Address) -> bool) -> Option<u64> {
+        let voters = self.applied.membership.with(Seat::Voter);
+        let heirs = voters.filter(|it| *it != self.address() && self.is_fit(it) && suits(it));
+        heirs.map(raft_id).min_by_key(|id| id.rotate_left(self.group.id.0))
     }
 
     fn steer(&mut self) {
@@ -195,11 +210,15 @@ impl Replica {
             return;
         }
         if self.node.is_leaving() {
-            let voters = self.applied.membership.with(Seat::Voter);
-            let heirs = voters.filter(|node| *node != self.address() && self.is_fit(node));
-            // By hash, so that one node does not inherit every group.
-            let heir = heirs.map(raft_id).min_by_key(|id| id.rotate_left(self.group.id.0));
-            return heir.into_iter().for_each(|heir| self.raft.transfer_leader(heir));
+            return self.heir(|_| true).into_iter().for_each(|it| self.raft.transfer_leader(it));
+        }
+        let is_better = |node: &Address| self.is_steady(node) && self.may_inherit(node);
+        if self.node.is_stalling()
+            && self.now >= self.next_hand_over
+            && let Some(heir) = self.heir(is_better)
+        {
+            self.next_hand_over = self.now + STALLED_RETRY_TICKS;
+            return self.raft.transfer_leader(heir);
         }
         let goal = self.group.goal.lock();
         let step = goal.as_ref().and_then(|goal| {
@@ -226,7 +245,7 @@ impl Replica {
         let (Some(peer), Some(progress)) = (self.peers.get(&id), raft.prs().get(id)) else {
             return id == raft.id;
         };
-        peer.standing == Standing::Ready
+        peer.standing.is_staying()
             && peer.in_touch(self.now, LEASE_TICKS as u64 / 2)
             && progress.matched > 0
             && progress.matched + FIT_LAG_ENTRIES >= raft.raft_log.committed

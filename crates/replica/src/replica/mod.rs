@@ -323,6 +323,8 @@ impl Replica {
             Standing::CatchingUp
         } else if self.node.is_leaving() {
             Standing::Leaving
+        } else if self.node.is_stalling() {
+            Standing::Stalling
         } else {
             Standing::Ready
         };

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tributary_epoch::NodeId;
+use tributary_epoch::{NodeId, ShardId};
 use tributary_sim::Layout;
 
 use crate::stage::Stage;
@@ -86,4 +86,27 @@ async fn the_operators_word_is_not_taken_for_an_empty_disk() {
     fleet.boot(2);
     fleet.until_healthy().await;
     stage.expect(COUNT, "20").await;
+}
+
+/// The power fails at each moment of a split in turn. At some, the survivors have the split in
+/// their logs, and no trace yet of the shard that it makes.
+#[tokio::test(start_paused = true)]
+async fn the_operators_word_is_taken_for_a_shard_that_was_being_born() {
+    for millis in (0..120).step_by(4) {
+        let stage = Stage::new().await;
+        let fleet = &stage.fleet;
+        insert(&stage, 0, 0).await;
+        (0..3).for_each(|node| fleet.slow_disk(node, Duration::from_millis(5)));
+        let (operator, asked) = (fleet.network.start("splitter"), fleet.address(0));
+        let split = tributary_epoch::split(&operator, &asked, ShardId(1));
+        _ = tokio::time::timeout(Duration::from_millis(millis), split).await;
+        (0..3).for_each(|node| fleet.cut_power(node));
+        (0..2).for_each(|node| fleet.boot(node));
+        sleep(Duration::from_secs(3)).await;
+
+        let outcome = fleet.resume_service(0).await.unwrap();
+        assert!(outcome.waiting.is_empty(), "after {millis} ms: {outcome:?}");
+        insert(&stage, 0, 1).await;
+        stage.expect(COUNT, "40").await;
+    }
 }

@@ -146,3 +146,44 @@ async fn machines_that_each_stall_now_and_then() {
     println!("writes: {writes:?}");
     assert!(writes < 100 * MS);
 }
+
+/// It runs for a seventh of the time, and is never silent for long enough to be deposed.
+async fn stutter(fleet: &Fleet, node: usize, mut random: impl FnMut(u64) -> u32) {
+    loop {
+        fleet.pause(node);
+        sleep((20 + random(280)) * MS).await;
+        fleet.resume(node);
+        sleep((2 + random(58)) * MS).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stutters_soon_leads_nothing_and_gets_it_back_once_it_is_steady() {
+    for (nodes, victim) in [3, 5].into_iter().flat_map(|n| (0..n).map(move |it| (n, it))) {
+        let stage = Stage::with(Layout { nodes, shards: 2 * nodes, ..Layout::default() }).await;
+        let (fleet, other) = (&stage.fleet, (victim + 1) % nodes);
+        fleet.network.set_conditions(NETWORK);
+        (0..nodes).for_each(|node| fleet.slow_disk(node, 10 * MS));
+        sleep(3000 * MS).await;
+        let witness = fleet.node(other).unwrap();
+        let id = fleet.node(victim).unwrap().cluster.node_id();
+        let leads = || witness.cluster.membership().groups().any(|(_, it)| it.leader == Some(id));
+        assert!(leads());
+        let write = async {
+            sleep(1500 * MS).await;
+            for id in 0..30 {
+                assert!(!leads(), "node {victim} of {nodes} leads");
+                let started = Instant::now();
+                stage.on(other, &format!("INSERT INTO users VALUES ({id}, 'a')")).await;
+                assert!(started.elapsed() < 400 * MS, "{:?}", started.elapsed());
+            }
+        };
+        tokio::select! {
+            biased;
+            () = write => fleet.resume(victim),
+            () = stutter(fleet, victim, |below| (witness.host.random() % below) as u32) => {}
+        }
+        sleep(45_000 * MS).await;
+        assert!(leads());
+    }
+}
