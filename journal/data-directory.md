@@ -20,6 +20,10 @@ six runs of the corrupt-file test the node started, voted, and died later, when 
 entry, which is when it could least be spared. Now the log leaves the same note, both are read for up to
 250 ms on opening, and a node that meets corruption later restarts itself.
 
+**A second wrong guess:** that 250 ms was an amount. On a machine at a load of 100 it did not cover a file of 9 MB, and two long
+history checks failed by damage that was found minutes later, once while another node was missing. Opening now reads 256 MiB of each, and
+goes by time (3 s) only on a slow disk.
+
 A test that damaged one spot of each file of a running node then waited in vain for it to notice. We
 guessed that no query read that block, and added a scrub, which goes round the store for 4 ms in every
 2 s. The test still failed. The spot was in the record of a finished transaction, already in the block

@@ -4,16 +4,41 @@
 //! would open again, and fail again.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::waiting::unless_refused;
 use crate::{Error, Result};
 
 const NOTE: &str = "CORRUPT";
 
-/// How long opening spends reading just to find damage. A replica that votes on the strength of
-/// what it cannot read leaves its group a copy short, but a large disk must not delay a restart.
-pub const VERIFY_FOR: Duration = Duration::from_millis(250);
+/// How much opening reads just to find damage. A replica that votes on the strength of what it
+/// cannot read leaves its group a copy short, but a large disk must not delay a restart. It goes by
+/// bytes, so that a busy machine checks as much as an idle one, and by time only on a slow disk.
+const OPENING: (usize, Duration) = (256 << 20, Duration::from_secs(3));
+/// What finding an item costs, as so many more bytes.
+const ITEM_BYTES: usize = 64;
+
+/// What is left for one look for damage.
+pub struct Inspection {
+    bytes: usize,
+    until: Instant,
+}
+
+impl Inspection {
+    pub fn at_opening() -> Self {
+        Self { bytes: OPENING.0, until: Instant::now() + OPENING.1 }
+    }
+
+    pub fn lasting(time: Duration) -> Self {
+        Self { bytes: usize::MAX, until: Instant::now() + time }
+    }
+
+    /// Counts an item that has been read, and says whether to read another.
+    pub fn goes_on_after(&mut self, bytes: usize) -> bool {
+        self.bytes = self.bytes.saturating_sub(ITEM_BYTES + bytes);
+        self.bytes > 0 && Instant::now() < self.until
+    }
+}
 
 /// Fails if a note has been left in `dir`.
 pub fn check(dir: &Path) -> Result<()> {

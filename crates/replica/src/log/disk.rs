@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
@@ -61,12 +60,14 @@ impl DiskLog {
 
     /// The engine has checked its index, but not the entries that it points to.
     fn verify(&self) -> Result<()> {
-        let started = Instant::now();
+        let mut inspection = corruption::Inspection::at_opening();
         for group in self.engine.raft_groups() {
             let held = self.engine.first_index(group).zip(self.engine.last_index(group));
-            let indexes = held.into_iter().flat_map(|(first, last)| first..=last);
-            for index in indexes.take_while(|_| started.elapsed() < corruption::VERIFY_FOR) {
-                self.checked(self.engine.get_entry::<Entries>(group, index))?;
+            for index in held.into_iter().flat_map(|(first, last)| first..=last) {
+                let entry = self.checked(self.engine.get_entry::<Entries>(group, index))?;
+                if !inspection.goes_on_after(entry.map_or(0, |entry| entry.data.len())) {
+                    return Ok(());
+                }
             }
         }
         Ok(())

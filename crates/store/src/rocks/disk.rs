@@ -8,7 +8,6 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
@@ -22,7 +21,7 @@ use rocksdb::{
 use super::buffer::Buffer;
 use super::cursors::{Borrowed, Bounded, Iterators};
 use super::pace::{self, Hurry, Pace};
-use crate::corruption::{self, noting};
+use crate::corruption::{self, Inspection, noting};
 use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result};
 
 const MEMTABLE_BYTES: usize = 32 << 20;
@@ -76,15 +75,15 @@ impl Disk {
         Ok(Self { db, cache, cache_bytes, for_files, unlogged })
     }
 
-    pub fn verify(&self, start: &[u8], time: Duration) -> Result<Vec<u8>> {
-        let (started, mut options) = (Instant::now(), ReadOptions::default());
+    pub fn verify(&self, start: &[u8], mut inspection: Inspection) -> Result<Vec<u8>> {
+        let mut options = ReadOptions::default();
         options.set_total_order_seek(true);
         options.fill_cache(false);
         let mut iterator = self.db.raw_iterator_opt(options);
         iterator.seek(start);
-        while iterator.valid() {
+        while let Some(bytes) = iterator.item().map(|(key, value)| key.len() + value.len()) {
             iterator.next();
-            if started.elapsed() >= time {
+            if !inspection.goes_on_after(bytes) {
                 break;
             }
         }

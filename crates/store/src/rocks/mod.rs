@@ -33,7 +33,8 @@ use self::disk::{Disk, DiskSnapshot};
 use self::pace::Hurry;
 use self::reclaim::Deleted;
 use self::upkeep::Housekeeper;
-use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, corruption};
+use crate::corruption::Inspection;
+use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
 
 /// A batch this large is a bulk write, if enough of them come.
 const BULK_BYTES: usize = 64 << 10;
@@ -75,7 +76,7 @@ impl RocksStore {
     pub fn open(dir: &Path, memory: usize) -> Result<Self> {
         let (hurry, buffer_bytes) = (Hurry::default(), (memory / 4).min(MAX_BUFFER_BYTES));
         let disk = Disk::open(dir, memory - buffer_bytes, &hurry)?;
-        disk.verify(&[], corruption::VERIFY_FOR)?;
+        disk.verify(&[], Inspection::at_opening())?;
         let shared = Arc::new(Shared {
             disk,
             layers: RwLock::default(),
@@ -98,7 +99,7 @@ impl RocksStore {
     /// Reads from `start` on for about `time`, only to check checksums. Returns where to go on,
     /// which after the last key is the beginning.
     pub fn verify(&self, start: &[u8], time: Duration) -> Result<Vec<u8>> {
-        self.shared.disk.verify(start, time)
+        self.shared.disk.verify(start, Inspection::lasting(time))
     }
 }
 
