@@ -57,6 +57,8 @@ pub struct Target {
     pub twin: bool,
     /// Whether sessions set `synchronous_commit = local`.
     pub local_commit: bool,
+    /// Whether a connection that is lost moves to any other node, and not to the next.
+    pub spreads: bool,
 }
 
 enum Failure {
@@ -230,7 +232,9 @@ impl Link {
 
     /// Tries each node once, and the one that was lost last.
     async fn move_on(&self, lost: usize) {
-        for node in lost + 1..=lost + self.target.sql.len() {
+        let others = self.target.sql.len() - 1;
+        let first = if self.target.spreads { rand::random_range(0..others.max(1)) } else { 0 };
+        for node in (0..others).map(|turn| lost + 1 + (first + turn) % others).chain([lost]) {
             if let Ok(session) = Session::open(&self.target, node).await {
                 self.current.replace((node, Rc::new(session)));
                 return;

@@ -115,6 +115,7 @@ impl Servers {
             redis: Vec::new(),
             twin: false,
             local_commit: false,
+            spreads: false,
         };
         Servers {
             target,

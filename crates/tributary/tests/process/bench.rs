@@ -177,6 +177,12 @@ fn a_crash_and_a_lost_shard_give_no_wrong_answer() {
 }
 
 #[test]
+fn a_crash_beside_an_archive_gives_no_wrong_answer() {
+    let archive = "--archive 50 --archive-page 500 --archive-rate 200 --archive-sample 30 --spread";
+    play(&format!("crash --peak 2000 --warmup 1 --duration 2 {archive}"), &[]);
+}
+
+#[test]
 fn a_miss_on_a_large_count_is_one_lookup() {
     play("miss-cost --votes 20000 --misses 10", &["key lookups for each miss"]);
 }

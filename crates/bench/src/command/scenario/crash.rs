@@ -5,6 +5,7 @@
 
 use anyhow::{Result, ensure};
 
+use super::archive::{self, Archive};
 use super::scene::{Background, Common, Scene, p99, seconds_to_recover};
 use super::watch::Watch;
 use crate::engine::Engine;
@@ -18,6 +19,11 @@ pub struct Options {
     /// Seconds for which the node is away, and for which it is watched once it is restarted
     #[arg(long, value_name = "SECONDS", default_value_t = 35)]
     duration: usize,
+    /// Have the dead node's clients each move to any survivor, and not all to the next
+    #[arg(long)]
+    spread: bool,
+    #[command(flatten)]
+    archive: archive::Options,
     #[command(flatten)]
     background: Background,
     #[command(flatten)]
@@ -64,11 +70,15 @@ impl Options {
         ensure!(scene.facts.nodes >= 3, "it takes three nodes to lose one");
         let sequencer = scene.servers.placement().await?.sequencer;
         let victim = (sequencer + usize::from(!kills_sequencer)) % scene.facts.nodes;
-        let mut watch = Watch::start(&mut scene, Some(victim)).await?;
+        scene.servers.target.spreads = self.spread;
+        let watched = Watch::choose(&scene, Some(victim)).await?;
+        let mut archive = self.archive.start(&mut scene, victim).await?;
+        let mut watch = Watch::of(&mut scene, watched, Some(victim)).await?;
         let (mut load, _) = self.background.start(&mut scene, SHARE_OF_PEAK).await?;
         scene.second().await;
         let has_moved = scene.servers.placement().await?.sequencer != sequencer;
         ensure!(!(kills_sequencer && has_moved), "the sequencer moved before it could be killed");
+        let usual = probe(&mut archive, 3).await?;
         watch.take(&mut scene).await;
         scene.take(&mut load);
 
@@ -77,10 +87,21 @@ impl Options {
         outage.scene.series.mark("kill");
         outage.scene.servers.kill(victim)?;
         outage.observe(self.duration).await;
+        let away = probe(&mut archive, 2).await?;
         outage.scene.series.mark("restart");
         tokio::join!(outage.scene.servers.revive()?, outage.observe(self.duration)).0?;
 
         let Outage { mut scene, load, watch, refused } = outage;
+        let back = probe(&mut archive, 1).await?;
+        if let Some(archive) = archive {
+            archive.stop().await?;
+            scene.notes.push(format!("others' pages hit {usual:.1}, {away:.1}, {back:.1}%"));
+            scene.at_most(
+                "fall of the others' pages' hit rate, points",
+                usual - away.min(back),
+                1.0,
+            );
+        }
         scene.stop(load).await?;
         scene.stop(watch.engine).await?;
         scene.at_most("reads of resident keys refused", refused as f64, 0.0);
@@ -104,6 +125,13 @@ impl Outage<'_> {
                 ("memory_%", (100.0 * survivors.cache_bytes / survivors.cache_budget).round()),
             ]);
         }
+    }
+}
+
+async fn probe(archive: &mut Option<Archive>, parts: usize) -> Result<f64> {
+    match archive {
+        Some(archive) => archive.probe(parts).await,
+        None => Ok(100.0),
     }
 }
 

@@ -4,6 +4,7 @@
 //! Invariant: every answer is judged as in the main benchmark. A wrong one fails the command, while
 //! a bar that is missed is only reported, since most depend on the machine.
 
+mod archive;
 mod costs;
 mod crash;
 mod herd;

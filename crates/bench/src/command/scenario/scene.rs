@@ -148,6 +148,13 @@ impl Scene<'_> {
         Engine::start_with(mix, settings, self.model.clone()).await
     }
 
+    /// One of the generator's cores, which later engines leave alone unless it is the last.
+    pub fn take_core(&mut self) -> Cpus {
+        let core = self.generator.slice(0, 1).expect("there is a core");
+        self.generator = self.generator.slice(1, usize::MAX).unwrap_or(core.clone());
+        core
+    }
+
     /// Waits for the end of this second. After a long interruption, a new one starts.
     pub async fn second(&mut self) {
         if self.tick.elapsed() > SECOND / 2 {

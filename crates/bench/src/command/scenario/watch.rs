@@ -29,16 +29,28 @@ impl Watch {
     /// Reads from every node but `doomed`, and only keys that it does not own. The cluster must be
     /// idle. Takes one of the generator's cores for itself, if there are several.
     pub async fn start(scene: &mut Scene<'_>, doomed: Option<usize>) -> Result<Watch> {
+        let reads = Watch::choose(scene, doomed).await?;
+        Watch::of(scene, reads, doomed).await
+    }
+
+    /// The first half of [`Watch::start`], and the one for which the cluster must be idle.
+    pub async fn choose(scene: &Scene<'_>, doomed: Option<usize>) -> Result<Vec<Read>> {
         let client = connect(&scene.servers.target.sql[0]).await?;
         execute(&client, &format!("CREATE CACHE watched AS {}", twin_sql())).await?;
         let pages = (1..).map(|key| Read { query: Query::CommentPage, key });
-        let reads = match doomed {
+        Ok(match doomed {
             Some(doomed) => owned_elsewhere(&scene.servers.only(|it| it == doomed), pages).await?,
             None => pages.take(KEYS).collect(),
-        };
+        })
+    }
+
+    pub async fn of(
+        scene: &mut Scene<'_>,
+        reads: Vec<Read>,
+        doomed: Option<usize>,
+    ) -> Result<Watch> {
         let nodes = scene.servers.only(|node| Some(node) != doomed);
-        let cpus = scene.generator.slice(0, 1).expect("there is a core");
-        scene.generator = scene.generator.slice(1, usize::MAX).unwrap_or(cpus.clone());
+        let cpus = scene.take_core();
         let settings = Settings {
             target: twin(&nodes),
             cpus,
