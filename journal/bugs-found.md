@@ -114,7 +114,7 @@ someone who had not written the code, and "the same review" is the one last name
 - **An acknowledged write was lost with only one disk** (placement; simulator, seed 2008866 at `73f1235`). A move was
   called off after its newcomer had become a voter, but before the leader had reported that. The newcomer erased its
   replica, and the leader then lost its disk. The first fix rested on a timer. A replica is now erased only on
-  [proof from its group](recovery.md#erasing-a-replica). The script is in `epoch/tests/cluster/disks.rs`.
+  [proof from its group](recovery.md#erasing-a-replica). The script is in `fleet/tests/cluster/disks.rs`.
 - **A burst of writes made a healthy cluster rebuild its indexes** (sequencer; simulator, seed 1019719 at `2458dd2`). The
   limit on the frames kept for indexes that lag also took frames that were milliseconds old. We first blamed the check,
   since that run's limit was tiny, but it was right. The last second is now always kept.
@@ -210,7 +210,7 @@ someone who had not written the code, and "the same review" is the one last name
   it was missed:* both checks have about ten tables and caches, and simulated time does not pass while code runs.
 - **A new cache inherited a dropped one's counts** (the same review). Counters were found by name. No check compares them
   with what it sent.
-- **One cut link got two healthy nodes marked down** (relay tree; `epoch/tests/cluster/tree.rs`, once the tree followed zones).
+- **One cut link got two healthy nodes marked down** (relay tree; `fleet/tests/cluster/tree.rs`, once the tree followed zones).
   Their relay found a new parent in time, but the roll then climbed one level for each heartbeat, and the tree had become a level
   deeper. A roll that has grown is now passed up at once. The first version of that added up the children's counts, which
   grew for ever round a cycle in a tree that was being mended; the simulator's tests never ended.

@@ -70,7 +70,7 @@ met, Raft took their entries for the same, since they had the same terms and ind
 rolled back whole and hears nobody *is* a cluster of one that was restored, to any test that it can make. So we narrowed it to that:
 
 - **The grown cluster's first node refuses to run** with no other in its `--join`. The disk and the command line must now go back together.
-- **A start that nobody witnessed leaves a random mark**, which the cluster inherits when it grows (`epoch/src/solo.rs`). A disk
+- **A start that nobody witnessed leaves a random mark**, which the cluster inherits when it grows (`fleet/src/solo.rs`). A disk
   with a mark that the grown cluster lacks is a second history. It stops at the first contact, and notes on its disk that it must not start again.
 - **Such a start hears only greetings from other nodes.** Otherwise a lookup that was queued in a paused node would be answered from
   the wrong history before the greeting arrived.

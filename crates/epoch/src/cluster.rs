@@ -19,11 +19,11 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::service::ask;
-use crate::steward::Steward;
+use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
-    Pending, Position, Reporter, Schema, ShardHost, ShardId, Status, TokenError, Touch,
-    Transaction, Unreachable, token,
+    Pending, Position, Reporter, Schema, ShardId, Status, TokenError, Touch, Transaction,
+    Unreachable, token,
 };
 
 /// How long a request to the sequencer is retried. Several elections fit in it.
@@ -42,7 +42,6 @@ struct Numbers {
 struct Inner {
     id: u64,
     node: Arc<Node>,
-    steward: Arc<Steward>,
     sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
 }
 
@@ -51,17 +50,17 @@ struct Inner {
 #[derive(Clone)]
 pub struct Cluster(Arc<Inner>);
 
-/// Membership and placement.
+/// Membership.
 impl Cluster {
-    pub(crate) fn new(id: u64, node: Arc<Node>, steward: Arc<Steward>) -> Cluster {
+    pub(crate) fn new(id: u64, node: Arc<Node>) -> Cluster {
         let weak = Arc::downgrade(&node);
         let lag = move || weak.upgrade().map_or(0.0, |node| node.lag().as_secs_f64());
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
-        Cluster(Arc::new(Inner { id, node, steward, sequences: Mutex::default() }))
+        Cluster(Arc::new(Inner { id, node, sequences: Mutex::default() }))
     }
 
-    pub(crate) fn node(&self) -> &Node {
+    pub(crate) fn node(&self) -> &Arc<Node> {
         &self.0.node
     }
 
@@ -97,13 +96,12 @@ impl Cluster {
         self.node().membership.watchers.subscribe()
     }
 
-    /// Starts and stops this node's shard replicas to follow the placement, from now on. The
-    /// cluster also moves their voters and leaders, reports who leads, and marks this node up once
-    /// they have all caught up.
-    pub fn host_shards(&self, shards: impl ShardHost) {
-        self.node().host.spawn(crate::hosting::follow(self.0.steward.clone(), shards));
+    /// For whoever manages the nodes and their replicas.
+    pub fn steering(&self) -> Steering<'_> {
+        Steering(self)
     }
 
+    /// What this node knows of the cluster now.
     pub fn status(&self) -> Status {
         let (settled, lag) = (self.settled(), self.lag());
         let timeline = self.node().timeline.read();
@@ -304,7 +302,7 @@ impl Cluster {
     /// Waits for the first epoch whose cut covers `position`, or gives the oldest that this node
     /// has if that does too.
     pub async fn wait_covered(&self, shard: ShardId, position: Position) -> Epoch {
-        let Node { newest, timeline, .. } = self.node();
+        let Node { newest, timeline, .. } = &**self.node();
         let covering = || timeline.read().covering(shard, position);
         newest.until(|| covering().filter(|epoch| *epoch <= newest.get())).await
     }
@@ -460,7 +458,7 @@ impl Cluster {
     }
 
     /// For a shard's leader, for as long as it leads in one term.
-    pub fn reporter(&self, shard: ShardId) -> Reporter {
-        Reporter::new(self.0.node.clone(), shard, self.0.steward.term(shard))
+    pub fn reporter(&self, shard: ShardId, term: u64) -> Reporter {
+        Reporter::new(self.0.node.clone(), shard, term)
     }
 }

@@ -2,14 +2,9 @@
 
 use std::time::Duration;
 
-use tributary_host::Address;
-
+/// How often epochs come, how long they are waited for, and how long they are kept.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// A few nodes of the cluster. It may name this node, and nothing else.
-    pub join: Vec<Address>,
-    /// A group's replicas are placed in different zones if there are enough of them.
-    pub zone: String,
     /// The least time between epochs under load. Every epoch costs CPU on every node, and every
     /// write waits for one. A lone write does not wait for this. From nine nodes on,
     /// it is multiplied by half the square root of their number.
@@ -17,8 +12,6 @@ pub struct Config {
     /// The longest that the settled epoch waits for a node that lags or has fallen silent. Beyond
     /// eight nodes it waits less, if the others are quick.
     pub settle_deadline: Duration,
-    /// How long a node may be down before its replicas are rebuilt elsewhere.
-    pub rebuild_after: Duration,
     /// How long an epoch stays readable even if no index needs it.
     pub retention: Duration,
     /// The most that the sequencer keeps on disk of old frames for indexes that lag. It
@@ -32,18 +25,6 @@ pub struct Config {
     /// In a larger cluster than this, two nodes that seldom talk do so by way of a third. A node
     /// with a machine to itself can afford four times as many peers.
     pub fully_connected: usize,
-    /// When shards split by themselves. With `None`, only when an operator says so.
-    pub splitting: Option<Splitting>,
-}
-
-/// A shard also splits if the cluster has grown, and has fewer than two shards for each node.
-#[derive(Clone, Copy, Debug)]
-pub struct Splitting {
-    /// A shard splits once it is this large.
-    pub bytes: u64,
-    /// Or once it has a sixteenth of that, and keeps up this many operations a second, and twice
-    /// its share.
-    pub operations: u64,
 }
 
 impl Config {
@@ -60,17 +41,13 @@ impl Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
-            join: Vec::new(),
-            zone: String::new(),
             epoch_spacing: Duration::from_millis(4),
             settle_deadline: Duration::from_millis(150),
-            rebuild_after: Duration::from_secs(60),
             retention: Duration::from_secs(10),
             retained_bytes: 1 << 30,
             timeline_bytes: 32 << 20,
             inline_bytes: Config::INLINE_COUNT_BYTES,
             fully_connected: 128,
-            splitting: None,
         }
     }
 }

@@ -12,58 +12,46 @@
 //! | --- | --- | --- |
 //! | `sequencer::ledger` | the replicated state; makes frames | `sequencer::service` |
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
-//! | `placement` | where replicas and leaders should be | the leader; `steward` and `hosting` follow it |
-//! | `growth` | what shards weigh, and which should split | the leader |
 //! | `relay` | the tree, *done* and *settled*, and who is late | `node`, `trailing` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
-//! `charter`, `join` and `admin` bring a node, and a cluster, into being, and `resume` back. `solo`
-//! keeps a cluster of one from mixing two histories.
+//! Where replicas should be, and how a node finds its cluster, is for the `fleet` crate. All that it
+//! needs of this one is in [`steering`].
 
-mod admin;
-mod charter;
 mod cluster;
 mod config;
+mod entrance;
 mod error;
 mod fetch;
 mod frame;
 mod grid;
-mod growth;
-mod hosting;
-mod join;
 mod membership;
 mod node;
 mod notice;
 mod owners;
 mod pending;
-mod placement;
 mod relay;
 mod report;
 mod reporter;
-mod resume;
 mod sequencer;
-mod solo;
 mod state;
-mod steward;
+mod status;
+pub mod steering;
 mod timeline;
 mod token;
 mod touched;
 mod trailing;
 
-pub use admin::{Init, Status, drain, init, inquire, resume, split, status};
 pub use cluster::Cluster;
-pub use config::{Config, Splitting};
+pub use config::Config;
 pub use error::*;
 pub use frame::*;
-pub use growth::Load;
-pub use hosting::{Opening, ShardHost};
-pub use join::Joining;
 pub use membership::*;
 pub use notice::{Notice, Notices};
 pub use pending::Pending;
 pub use report::*;
 pub use reporter::Reporter;
-pub use resume::Inquiry;
 pub use sequencer::command::Census;
 pub use state::{Schema, SourceState};
+pub use status::Status;
 pub use timeline::Touch;

@@ -245,12 +245,12 @@ impl Membership {
         self.replication_factor
     }
 
-    pub(crate) fn founders(&self) -> usize {
+    pub fn founders(&self) -> usize {
         self.founders
     }
 
     /// The order that would halve a shard, unless it has one already or too few hashes.
-    pub(crate) fn halve(&self, shard: ShardId) -> Option<Amendment> {
+    pub fn halve(&self, shard: ShardId) -> Option<Amendment> {
         let info = self.shard(shard).filter(|info| info.splitting.is_none())?;
         let (first, last) = (*info.hashes.start(), *info.hashes.end());
         let ids = self.shards().map(|info| info.splitting.map_or(info.id, |split| split.child));
@@ -325,7 +325,7 @@ impl Membership {
 }
 
 /// The SplitMix64 finalizer: a bijection in which every bit affects every other.
-pub(crate) fn mix(mut bits: u64) -> u64 {
+pub fn mix(mut bits: u64) -> u64 {
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ (bits >> 31)

@@ -286,7 +286,7 @@ impl Node {
                 Output::Up(to, up) => self.host.send(&to, up),
                 Output::Down(to, down) => self.host.broadcast(&to, &down),
                 Output::Parcel(parcel) => self.sequencer.take_parcel(parcel, now),
-                Output::Attendance(attendance) => self.sequencer.take_roll(attendance, now),
+                Output::Attendance(attendance) => self.sequencer.take_attendance(attendance, now),
                 Output::Rerouted => rerouted = true,
             }
         }

@@ -144,3 +144,12 @@ pub struct Unresolved {
     pub prepare: Position,
     pub outcome: Outcome,
 }
+
+/// What a shard's leader says of it every few seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub bytes: u64,
+    /// Steps of writes in a second. Reads are left out: caches and mirrors take the hot ones, any
+    /// replica takes the rest, and a shard that was moved for them would only draw others.
+    pub operations: u64,
+}

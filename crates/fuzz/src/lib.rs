@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
-use tributary_epoch::Init;
+use tributary_fleet::Init;
 use tributary_host::memory::Network;
 use tributary_node::{Config, Node};
 use tributary_query::PreparedWrite;
@@ -72,7 +72,7 @@ impl World {
             let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
             let node = host.run(Node::start(host.clone(), store, log, Config::default()));
             let init = Init { nodes: 1, shards: Some(2), replicas: 1 };
-            tributary_epoch::init(&operator, host.address(), init, |_| {}).await.expect("init");
+            tributary_fleet::init(&operator, host.address(), init, |_| {}).await.expect("init");
             let node = node.await.and_then(Result::ok).expect("the node starts");
             for statement in SETUP.split_terminator(";\n") {
                 node.gateway.session().execute(statement, &[]).await.expect(statement);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tributary_dashboard::Dashboard;
 use tributary_epoch::{Cluster, Refusal};
+use tributary_fleet::Fleet;
 use tributary_gateway::Gateway;
 use tributary_host::Host;
 use tributary_replica::{Log, Replicas};
@@ -26,7 +27,7 @@ pub struct Config {
     pub lookup_memory: usize,
     /// See [`MirrorConfig`].
     pub survey_every: Duration,
-    pub cluster: tributary_epoch::Config,
+    pub cluster: tributary_fleet::Config,
     pub replicas: tributary_replica::Options,
     pub gateway: tributary_gateway::Config,
 }
@@ -67,13 +68,13 @@ impl Node {
     ) -> Result<Node, Refusal> {
         let store: Arc<dyn Store> = Arc::new(BucketCache::new(store, config.lookup_memory));
         let replicas = Replicas::start(host.clone(), store.clone(), log, config.replicas);
-        let joining =
-            Cluster::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
-        let cluster = joining.joined().await?;
+        let joining = Fleet::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
+        let fleet = joining.joined().await?;
+        let cluster = fleet.cluster().clone();
         // The cache's own table takes a sixteenth. It also gets the room that mirrors leave to grow in.
         let memory = config.lookup_memory / 16 * 15;
         let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
-        let shards = Shards::start(host.clone(), cluster.clone(), store, replicas.clone(), mirrors);
+        let shards = Shards::start(host.clone(), &fleet, store, replicas.clone(), mirrors);
         let views = tributary_view::Config {
             budget: config.cache_memory,
             eager_results: config.eager_results,

@@ -9,7 +9,8 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_backup::{restore, take};
-use tributary_epoch::{Init, ShardId};
+use tributary_epoch::ShardId;
+use tributary_fleet::Init;
 use tributary_host::Host;
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::{Config, Node};
@@ -51,7 +52,7 @@ impl World {
         let starting: Vec<_> = (0..nodes).map(start).collect();
         let (operator, init) =
             (network.start("operator"), Init { nodes, shards: Some(shards), replicas: 3 });
-        tributary_epoch::init(&operator, &"n0:1".into(), init, |_| {}).await.unwrap();
+        tributary_fleet::init(&operator, &"n0:1".into(), init, |_| {}).await.unwrap();
         let mut nodes = Vec::new();
         for node in starting {
             nodes.push(node.await.unwrap().unwrap());
@@ -178,7 +179,7 @@ async fn quick_backups_are_each_one_epoch_while_shards_split() {
     let operator = world.operator.clone();
     let splits = tokio::spawn(async move {
         for shard in 1..=2 {
-            tributary_epoch::split(&operator, &"n0:1".into(), ShardId(shard)).await.unwrap();
+            tributary_fleet::split(&operator, &"n0:1".into(), ShardId(shard)).await.unwrap();
         }
     });
     while files.len() < 20 || !splits.is_finished() {

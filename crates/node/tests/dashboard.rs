@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tokio::time::sleep;
-use tributary_epoch::Init;
+use tributary_fleet::Init;
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
@@ -28,7 +28,7 @@ async fn start(network: &Network, count: usize) -> Vec<Node> {
     };
     let starting: Vec<_> = (0..count).map(start).collect();
     let init = Init { nodes: count, shards: Some(4), replicas: 3 };
-    tributary_epoch::init(&network.start("operator"), &"n0:1".into(), init, |_| {}).await.unwrap();
+    tributary_fleet::init(&network.start("operator"), &"n0:1".into(), init, |_| {}).await.unwrap();
     let mut nodes = Vec::new();
     for node in starting {
         nodes.push(node.await.unwrap().unwrap());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tributary_epoch::Init;
+use tributary_fleet::Init;
 use tributary_gateway::Session;
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::{Config, Node};
@@ -32,7 +32,7 @@ async fn start(seed: u64) -> (Network, Vec<Node>) {
         ))
     });
     let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
-    tributary_epoch::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
+    tributary_fleet::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
     let mut nodes = Vec::new();
     for node in starting {
         nodes.push(node.await.unwrap().unwrap());

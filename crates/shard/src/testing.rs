@@ -5,7 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tributary_epoch::{Cluster, Config, Init, NodeState};
+use tributary_epoch::{Cluster, NodeState};
+use tributary_fleet::{Config, Fleet, Init};
 use tributary_host::memory::Network;
 use tributary_host::watch;
 use tributary_host::{Address, Host};
@@ -68,7 +69,7 @@ impl TestCluster {
         let Setup { nodes, shards, replicas, .. } = this.setup;
         let init = Init { nodes, shards: Some(shards), replicas };
         let operator = this.network.start("operator");
-        let initialised = tributary_epoch::init(&operator, &Self::address(0), init, |_| {}).await;
+        let initialised = tributary_fleet::init(&operator, &Self::address(0), init, |_| {}).await;
         initialised.expect("a healthy cluster can be initialised");
         this.wait_up().await;
         this
@@ -130,13 +131,10 @@ impl TestCluster {
         let (store, log, setup) = (slot.store.clone(), slot.log.clone(), self.setup.clone());
         host.clone().spawn(async move {
             let replicas = Replicas::start(host.clone(), store.clone(), log, setup.options);
-            let joining =
-                Cluster::start(host.clone(), store.clone(), replicas.clone(), setup.config);
-            let cluster =
-                joining.expect("the disk is sound").joined().await.expect("it is welcome");
-            let shards =
-                Shards::start(host.clone(), cluster.clone(), store, replicas, setup.mirrors);
-            joined.send_replace(Some(TestNode { host, cluster, shards }));
+            let joining = Fleet::start(host.clone(), store.clone(), replicas.clone(), setup.config);
+            let fleet = joining.expect("the disk is sound").joined().await.expect("it is welcome");
+            let shards = Shards::start(host.clone(), &fleet, store, replicas, setup.mirrors);
+            joined.send_replace(Some(TestNode { host, cluster: fleet.cluster().clone(), shards }));
         });
         slot
     }

@@ -380,7 +380,7 @@ impl Track<'_> {
         fleet.machine(target).was_drained.set(true);
         loop {
             let peer = fleet.address(self.dice.pick(&fleet.members()));
-            let drained = tributary_epoch::drain(&fleet.operator, &peer, id);
+            let drained = tributary_fleet::drain(&fleet.operator, &peer, id);
             match timeout(Duration::from_secs(2), drained).await {
                 Ok(Ok(())) => break,
                 // Nodes that have not joined, or are down, are no place for its replicas yet.
@@ -423,7 +423,7 @@ pub async fn split_shards(world: &World, mut dice: Dice, until: Instant) {
         let shard = membership.shard_of(dice.below(1 << 32) as u32);
         let peer = fleet.address(dice.pick(&fleet.members()));
         tracing::info!("splitting {shard:?}");
-        _ = timeout(dice.millis(100..1000), tributary_epoch::split(&fleet.operator, &peer, shard))
+        _ = timeout(dice.millis(100..1000), tributary_fleet::split(&fleet.operator, &peer, shard))
             .await;
     }
 }

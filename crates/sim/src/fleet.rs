@@ -8,7 +8,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tributary_epoch::{Init, Inquiry, Membership, NodeId, NodeState};
+use tributary_epoch::{Membership, NodeId, NodeState};
+use tributary_fleet::{Init, Inquiry};
 use tributary_host::{Address, Host};
 use tributary_host::{Bug, memory::Network};
 use tributary_node::{Config, Node};
@@ -110,7 +111,7 @@ impl Fleet {
         let Layout { nodes, shards, replicas, .. } = fleet.layout;
         (0..nodes).for_each(|_| _ = fleet.add());
         let (init, first) = (Init { nodes, shards: Some(shards), replicas }, fleet.address(0));
-        tributary_epoch::init(&fleet.operator, &first, init, |_| {}).await.map_err(|e| e.0)?;
+        tributary_fleet::init(&fleet.operator, &first, init, |_| {}).await.map_err(|e| e.0)?;
         fleet.until_healthy().await;
         Ok(fleet)
     }
@@ -197,7 +198,7 @@ impl Fleet {
 
     /// The operator's `tributary resume --disks-are-current`, through one machine.
     pub async fn resume_service(&self, index: usize) -> Verdict<Inquiry> {
-        tributary_epoch::resume(&self.operator, &self.address(index)).await.map_err(|it| it.0)
+        tributary_fleet::resume(&self.operator, &self.address(index)).await.map_err(|it| it.0)
     }
 
     pub fn cut_power(&self, index: usize) {

@@ -57,7 +57,8 @@ impl Scenario {
         let Layout { nodes, shards, zones, per_host, config, .. } = &mut self.layout;
         (*nodes, *shards) = (17 + dice.below(16), 9 + dice.below(12));
         (*zones, *per_host) = (dice.pick(&[1, 3]), dice.pick(&[1, 1, 2, 4]));
-        config.cluster.fully_connected = dice.pick(&[8, config.cluster.fully_connected]);
+        config.cluster.epochs.fully_connected =
+            dice.pick(&[8, config.cluster.epochs.fully_connected]);
         self
     }
 
@@ -132,13 +133,14 @@ fn draw_layout(dice: &mut Dice) -> Layout {
         config.replicas.snapshot_chunk_bytes = dice.pick(&[1 << 10, 64 << 10]);
     }
     config.cluster.rebuild_after = Duration::from_millis(dice.pick(&[500, 2000, 60_000]));
-    config.cluster.retention = Duration::from_secs(dice.pick(&[3, 10]));
-    config.cluster.retained_bytes = dice.pick(&[64 << 10, 1 << 30, 1 << 30]);
-    config.cluster.timeline_bytes = dice.pick(&[32 << 10, 16 << 20, 16 << 20]);
+    config.cluster.epochs.retention = Duration::from_secs(dice.pick(&[3, 10]));
+    config.cluster.epochs.retained_bytes = dice.pick(&[64 << 10, 1 << 30, 1 << 30]);
+    config.cluster.epochs.timeline_bytes = dice.pick(&[32 << 10, 16 << 20, 16 << 20]);
     let replicas = if nodes >= 5 && dice.chance(0.2) { 5 } else { 3 };
     let shards = dice.pick(&[1, 2, 3, 4, 4, 7]);
     config.eager_results = [0, 1, config.eager_results][(nodes + shards) % 3];
-    config.cluster.inline_bytes = [config.cluster.inline_bytes, 2048][(nodes + shards) % 2];
+    config.cluster.epochs.inline_bytes =
+        [config.cluster.epochs.inline_bytes, 2048][(nodes + shards) % 2];
     // From no room for mirrors, through slices of them and gaps, to all of them whole.
     config.lookup_memory = [256 << 10, 0, 256 << 10, 2 << 10, 6 << 10][(nodes + 2 * shards) % 5];
     config.survey_every = Duration::from_millis(100);

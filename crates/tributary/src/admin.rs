@@ -7,7 +7,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
-use tributary_epoch::{Inquiry, NodeId, Replication, ShardId};
+use tributary_epoch::{NodeId, Replication, ShardId};
+use tributary_fleet::Inquiry;
 use tributary_host::{Address, Host, tcp};
 use tributary_security::{PeerClient, certs};
 
@@ -84,8 +85,8 @@ impl Layout {
         progress: impl FnMut(&str),
     ) -> Result<tributary_epoch::Status> {
         let shards = self.shards.map(NonZeroUsize::get);
-        let init = tributary_epoch::Init { nodes, shards, replicas: self.replicas.get() };
-        Ok(tributary_epoch::init(&at.host().await?, &at.peer, init, progress).await?)
+        let init = tributary_fleet::Init { nodes, shards, replicas: self.replicas.get() };
+        Ok(tributary_fleet::init(&at.host().await?, &at.peer, init, progress).await?)
     }
 }
 
@@ -124,10 +125,10 @@ impl Drain {
         let (host, peer) = (self.at.host().await?, &self.at.peer);
         let node = match self.node {
             Some(id) => NodeId(id),
-            None => tributary_epoch::status(&host, peer).await?.node,
+            None => tributary_fleet::status(&host, peer).await?.node,
         };
         eprintln!("moving the replicas of node {} elsewhere", node.0);
-        tributary_epoch::drain(&host, peer, node).await?;
+        tributary_fleet::drain(&host, peer, node).await?;
         println!("node {} holds nothing, and may be stopped for good", node.0);
         Ok(())
     }
@@ -151,12 +152,12 @@ Nothing is assumed of the missing nodes, and they may come back.";
 impl Resume {
     pub async fn run(self) -> Result<()> {
         let (host, peer) = (self.at.host().await?, &self.at.peer);
-        let inquiry = tributary_epoch::inquire(&host, peer).await?;
+        let inquiry = tributary_fleet::inquire(&host, peer).await?;
         print_inquiry(&inquiry);
         if !inquiry.waiting.is_empty() {
             println!("\n{ASSUMPTION}\n");
             ensure!(self.disks_are_current, "if that is so, add --disks-are-current");
-            let outcome = tributary_epoch::resume(&host, peer).await?;
+            let outcome = tributary_fleet::resume(&host, peer).await?;
             print_inquiry(&outcome);
             ensure!(outcome.waiting.is_empty(), "some nodes are not up yet; see the runbook");
         }
@@ -185,7 +186,7 @@ pub struct Split {
 impl Split {
     pub async fn run(self) -> Result<()> {
         let child =
-            tributary_epoch::split(&self.at.host().await?, &self.at.peer, ShardId(self.shard))
+            tributary_fleet::split(&self.at.host().await?, &self.at.peer, ShardId(self.shard))
                 .await?;
         println!("shard {} gave half of its keys to shard {}", self.shard, child.0);
         Ok(())
@@ -204,7 +205,7 @@ pub struct Status {
 impl Status {
     pub async fn run(self) -> Result<()> {
         let host = self.at.host().await?;
-        let status = tributary_epoch::status(&host, &self.at.peer).await?;
+        let status = tributary_fleet::status(&host, &self.at.peer).await?;
         let following = tributary_follow::status(&host, &self.at.peer).await;
         let text = if self.json {
             let mut json = as_json(&status);

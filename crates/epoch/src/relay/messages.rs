@@ -94,7 +94,7 @@ pub(crate) enum Parcel {
 
 /// A group's leader says that the membership has its group wrong.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Correction {
+pub struct Correction {
     pub group: Group,
     pub leader: NodeId,
     pub term: u64,

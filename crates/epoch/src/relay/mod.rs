@@ -27,7 +27,7 @@ use self::tree::Tree;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// After this much silence a parent or a child is given up.
 const SILENCE: Duration = Duration::from_millis(350);
 /// How long a first choice that is alive but out of touch gets to mend its own path.

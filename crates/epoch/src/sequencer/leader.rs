@@ -3,7 +3,7 @@
 //! All of it may be lost: whoever sent a parcel repeats it until a frame shows its effect. The
 //! leader has one command in flight at a time, so it always decides on the ledger's latest state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +13,13 @@ use tributary_schema::SourceId;
 use super::command::{Command, Orders, Request, ShardReport};
 use super::ledger::Ledger;
 use super::stragglers::Stragglers;
-use crate::growth::Growth;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Correction, Parcel};
 use crate::state::State;
+use crate::steering::Placer;
 use crate::{
     Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Membership, NodeId, NodeState,
-    Position, Replication, ShardId, Transaction, TransactionId, placement,
+    Position, Replication, ShardId, Transaction, TransactionId,
 };
 
 /// How long a node may be out of attendance. Mending the tree round a dead relay takes about half that.
@@ -28,8 +28,6 @@ const DOWN_AFTER: Duration = Duration::from_millis(800);
 pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
 /// An epoch with this many more reports than one is followed by the full spacing.
 const BUSY_REPORTS: u32 = 4;
-/// How often placement is reconsidered for what shards weigh, and a split may start.
-const WEIGH_INTERVAL: Duration = Duration::from_secs(1);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 /// Shards report in bursts, one for each beat of their replicas. While epochs have had several
 /// reports each, the first of a burst waits this share of the spacing for the rest.
@@ -52,13 +50,10 @@ pub(super) struct Leader<Caller> {
     next_audit: Instant,
     /// The oldest epoch whose following frames an index needs.
     needed: Epoch,
-    census: Liveness,
+    liveness: Liveness,
     stragglers: Stragglers,
-    claims: BTreeMap<Group, Correction>,
-    /// The last input for which the planner found nothing to do.
-    planned: Option<(Arc<Membership>, BTreeSet<NodeId>)>,
-    growth: Growth,
-    next_weighing: Instant,
+    corrections: BTreeMap<Group, Correction>,
+    placer: Box<dyn Placer>,
     next_review: Instant,
     next_epoch: Instant,
     /// A moving average of the reports without votes in an epoch that has any.
@@ -121,7 +116,12 @@ impl Liveness {
 }
 
 impl<Caller> Leader<Caller> {
-    pub fn new(config: Config, clock: ClusterTime, now: Instant) -> Leader<Caller> {
+    pub fn new(
+        config: Config,
+        placer: Box<dyn Placer>,
+        clock: ClusterTime,
+        now: Instant,
+    ) -> Leader<Caller> {
         Leader {
             config,
             started: (clock, now),
@@ -131,7 +131,7 @@ impl<Caller> Leader<Caller> {
             ingestion: BTreeMap::new(),
             next_audit: now,
             needed: Epoch(0),
-            census: Liveness {
+            liveness: Liveness {
                 heard: BTreeMap::new(),
                 attendance: None,
                 presences: BTreeMap::new(),
@@ -140,10 +140,8 @@ impl<Caller> Leader<Caller> {
                 down_since: BTreeMap::new(),
             },
             stragglers: Stragglers::default(),
-            claims: BTreeMap::new(),
-            planned: None,
-            growth: Growth::default(),
-            next_weighing: now,
+            corrections: BTreeMap::new(),
+            placer,
             next_review: now,
             next_epoch: now,
             crowd: 1.0,
@@ -167,12 +165,12 @@ impl<Caller> Leader<Caller> {
     /// Every node that is not down has the schema changes through this epoch.
     pub fn everywhere(&self, state: &State) -> Epoch {
         let live = state.membership.live_nodes().iter();
-        let schemas = live.map(|node| self.census.heard.get(node).map_or(Epoch(0), |it| it.1));
+        let schemas = live.map(|node| self.liveness.heard.get(node).map_or(Epoch(0), |it| it.1));
         schemas.min().unwrap_or_default()
     }
 
-    pub fn take_roll(&mut self, attendance: Attendance, now: Instant) {
-        self.census.attendance = Some(attendance);
+    pub fn take_attendance(&mut self, attendance: Attendance, now: Instant) {
+        self.liveness.attendance = Some(attendance);
         self.next_review = now;
     }
 
@@ -187,7 +185,7 @@ impl<Caller> Leader<Caller> {
 
     /// A node that has just joined gets time to find its way into the tree.
     pub fn note_joined(&mut self, node: NodeId, now: Instant) {
-        self.census.note(node, now);
+        self.liveness.note(node, now);
     }
 
     pub fn take_parcel(&mut self, parcel: Parcel, now: Instant) {
@@ -215,19 +213,18 @@ impl<Caller> Leader<Caller> {
                 }
                 self.review_soon(now);
             }
-            Parcel::Load(shard, end, load) => {
-                self.growth.note(shard, end, load, self.config.splitting)
-            }
+            Parcel::Load(shard, end, load) => self.placer.weigh(shard, end, load),
             Parcel::Presence(node, state) => {
-                self.census.note(node, now);
-                self.census.presences.insert(node, state);
+                self.liveness.note(node, now);
+                self.liveness.presences.insert(node, state);
                 self.review_soon(now);
             }
             Parcel::Slow(node) => self.stragglers.complain(node, now),
-            Parcel::Correction(claim) => {
-                let known = self.claims.get(&claim.group).map(|it| (it.term, it.revision));
-                if known < Some((claim.term, claim.revision)) {
-                    self.claims.insert(claim.group, claim);
+            Parcel::Correction(correction) => {
+                let known =
+                    self.corrections.get(&correction.group).map(|it| (it.term, it.revision));
+                if known < Some((correction.term, correction.revision)) {
+                    self.corrections.insert(correction.group, correction);
                 }
                 self.review_soon(now);
             }
@@ -236,7 +233,7 @@ impl<Caller> Leader<Caller> {
 
     /// A review looks at every node, so many parcels share one.
     fn review_soon(&mut self, now: Instant) {
-        self.next_review = self.next_review.min(now.max(self.census.reviewed + HEARTBEAT / 5));
+        self.next_review = self.next_review.min(now.max(self.liveness.reviewed + HEARTBEAT / 5));
     }
 
     /// The next command, if there is anything to say, and whom its answers go to.
@@ -295,46 +292,28 @@ impl<Caller> Leader<Caller> {
         self.reports
             .retain(|shard, waiting| !waiting.is_empty() && state.shards.contains_key(shard));
         if weight >= MAX_COMMAND_WEIGHT {
-            self.next_review = self.census.reviewed;
+            self.next_review = self.liveness.reviewed;
         }
         taken
     }
 
     fn review_membership(&mut self, membership: &Arc<Membership>, now: Instant) -> Vec<Amendment> {
-        let mut amendments = self.census.review(membership, now);
+        let mut amendments = self.liveness.review(membership, now);
         amendments.extend(self.stragglers.review(membership, now));
-        for (group, claim) in std::mem::take(&mut self.claims) {
+        for (group, correction) in std::mem::take(&mut self.corrections) {
             let Some(known) = membership.replication(group) else { continue };
-            if (claim.term, claim.revision) > (known.term, known.revision) {
-                let Correction { leader, term, revision, voters: replicas, .. } = claim;
-                let claimed =
+            if (correction.term, correction.revision) > (known.term, known.revision) {
+                let Correction { leader, term, revision, voters: replicas, .. } = correction;
+                let corrected =
                     Replication { leader: Some(leader), term, revision, replicas, ..known.clone() };
-                amendments.push(Amendment::Replication(group, claimed));
+                amendments.push(Amendment::Replication(group, corrected));
             }
         }
-        if amendments.is_empty() { self.plan(membership, now) } else { amendments }
-    }
-
-    fn plan(&mut self, membership: &Arc<Membership>, now: Instant) -> Vec<Amendment> {
-        let down = self.census.down_since.iter();
-        let lost = down.filter(|(_, since)| now - **since >= self.config.rebuild_after);
-        let lost: BTreeSet<_> = lost.map(|(node, _)| *node).collect();
-        if now >= self.next_weighing {
-            (self.next_weighing, self.planned) = (now + WEIGH_INTERVAL, None);
-            if let Some(split) =
-                self.config.splitting.and_then(|it| self.growth.next_split(membership, it))
-            {
-                tracing::info!(?split, "splitting");
-                return vec![split];
-            }
+        if amendments.is_empty() {
+            self.placer.amend(membership, &self.liveness.down_since, now)
+        } else {
+            amendments
         }
-        if self.planned.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, membership) && it.1 == lost) {
-            return Vec::new();
-        }
-        let amendments = placement::plan(membership, &lost, &self.growth.weights(membership));
-        amendments.iter().for_each(|amendment| tracing::info!(?amendment, "placement"));
-        self.planned = amendments.is_empty().then(|| (membership.clone(), lost));
-        amendments
     }
 
     /// The least label and the least epoch needed, of an index's shards. A shard that has not been

@@ -13,4 +13,4 @@ mod transactions;
 
 use tributary_replica::GroupId;
 
-pub(crate) const GROUP: GroupId = GroupId(0);
+pub const GROUP: GroupId = GroupId(0);

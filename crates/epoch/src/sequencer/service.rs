@@ -17,10 +17,10 @@ use super::GROUP;
 use super::command::{Answer, Applied, Command, Request};
 use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
-use crate::charter::Registry;
 use crate::node::Node;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
+use crate::steering::Policy;
 use crate::timeline::Page;
 use crate::{ClusterTime, Config, Epoch, NodeId};
 
@@ -65,7 +65,7 @@ pub(crate) async fn ask(host: &Host, voters: &[Address], request: &Request) -> O
     None
 }
 
-pub(crate) struct SequencerMachine {
+struct SequencerMachine {
     store: Arc<dyn Store>,
     ledger: Arc<Mutex<Ledger>>,
 }
@@ -101,11 +101,12 @@ impl Machine for SequencerMachine {
     fn unload(&mut self) {}
 }
 
-pub(crate) struct Sequencer {
+/// This node's place in the sequencer's group, where it may or may not have a replica.
+pub struct Sequencer {
     host: Host,
     store: Arc<dyn Store>,
     replicas: Replicas,
-    registry: Arc<Registry>,
+    policy: Box<dyn Policy>,
     config: Config,
     ledger: Arc<Mutex<Ledger>>,
     replica: Mutex<Option<(Group<SequencerMachine>, AbortHandle)>>,
@@ -116,18 +117,18 @@ pub(crate) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn start(
+    pub(crate) fn start(
         host: Host,
         store: Arc<dyn Store>,
         replicas: Replicas,
-        registry: Arc<Registry>,
+        policy: Box<dyn Policy>,
         config: Config,
     ) -> Arc<Self> {
         let sequencer = Arc::new(Sequencer {
             host: host.clone(),
             store,
             replicas,
-            registry,
+            policy,
             config,
             ledger: Arc::default(),
             replica: Mutex::new(None),
@@ -140,7 +141,7 @@ impl Sequencer {
         sequencer
     }
 
-    pub fn attach(&self, node: &Arc<Node>) {
+    pub(crate) fn attach(&self, node: &Arc<Node>) {
         _ = self.node.set(Arc::downgrade(node));
         self.wake.notify_one();
     }
@@ -149,16 +150,18 @@ impl Sequencer {
         self.node.get()?.upgrade()
     }
 
-    pub fn replica(&self) -> Option<Group<SequencerMachine>> {
+    /// The replica, if it is open.
+    pub fn replica(&self) -> Option<Group<impl Machine + use<>>> {
         self.replica.lock().as_ref().map(|(group, _)| group.clone())
     }
 
+    /// Whether the disk has a replica, open or not.
     pub fn is_stored(&self) -> bool {
         self.replicas.stored().contains(&GROUP)
     }
 
     /// Opens the replica, unless it is open.
-    pub fn open(self: &Arc<Self>, founders: &[Address]) -> Group<SequencerMachine> {
+    pub fn open(self: &Arc<Self>, founders: &[Address]) -> Group<impl Machine + use<>> {
         let mut replica = self.replica.lock();
         let (group, _) = replica.get_or_insert_with(|| {
             let machine =
@@ -169,6 +172,7 @@ impl Sequencer {
         group.clone()
     }
 
+    /// Erases the replica, which its group must have released.
     pub async fn remove(&self) {
         let Some((group, task)) = self.replica.lock().take() else { return };
         task.abort();
@@ -177,26 +181,26 @@ impl Sequencer {
     }
 
     /// The state of this replica, which may be old.
-    pub fn state(&self, at_least: Epoch) -> Option<State> {
+    pub(crate) fn state(&self, at_least: Epoch) -> Option<State> {
         Some(self.ledger.lock().state()).filter(|state| state.epoch >= at_least).cloned()
     }
 
-    pub async fn frames(&self, after: Epoch, limit: usize) -> Option<Page> {
+    pub(crate) async fn frames(&self, after: Epoch, limit: usize) -> Option<Page> {
         let store = self.store.clone();
         let read = self.host.blocking(move || stored_frames(&*store, after, limit)).await;
         read.inspect_err(|error| self.host.fail(error)).ok()?
     }
 
-    pub fn take_parcel(&self, parcel: Parcel, now: Instant) {
+    pub(crate) fn take_parcel(&self, parcel: Parcel, now: Instant) {
         if let Some(leader) = &mut *self.leader.lock() {
             leader.take_parcel(parcel, now);
         }
         self.wake.notify_one();
     }
 
-    pub fn take_roll(&self, attendance: Attendance, now: Instant) {
+    pub(crate) fn take_attendance(&self, attendance: Attendance, now: Instant) {
         if let Some(leader) = &mut *self.leader.lock() {
-            leader.take_roll(attendance, now);
+            leader.take_attendance(attendance, now);
         }
         self.wake.notify_one();
     }
@@ -209,13 +213,13 @@ impl Sequencer {
     fn must_turn_away(&self, joiner: &Address) -> bool {
         let me = self.host.address();
         let is_alone = self.replica().is_some_and(|group| group.status().voters == [me.clone()]);
-        is_alone && joiner != me && !self.registry.names(joiner)
+        is_alone && joiner != me && !self.policy.names(joiner)
     }
 
     fn on_ask(&self, from: &Address, Ask { request, forwarded }: Ask, responder: Responder<Ask>) {
         let is_unnamed =
             matches!(&request, Request::Join { address, .. } if self.must_turn_away(address));
-        if self.registry.is_solo() && from != self.host.address() && !is_unnamed {
+        if self.policy.is_solo() && from != self.host.address() && !is_unnamed {
             return responder.reply(None);
         }
         if let Some(leader) = &mut *self.leader.lock() {
@@ -246,7 +250,8 @@ impl Sequencer {
             let Ok(term) = status.wait_for(|it| it.leading).await.map(|it| it.term) else { return };
             tracing::info!(term, "leading the sequencer");
             let clock = self.first_clock();
-            *self.leader.lock() = Some(Leader::new(self.config.clone(), clock, Instant::now()));
+            *self.leader.lock() =
+                Some(Leader::new(self.config.clone(), self.policy.placer(), clock, Instant::now()));
             tokio::select! {
                 biased;
                 _ = status.wait_for(|it| !it.leading || it.term != term) => {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
-use tributary_epoch::Init;
+use tributary_fleet::Init;
 use tributary_host::memory::Network;
 use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
@@ -95,7 +95,7 @@ impl Cluster {
         let starting: Vec<_> = (0..script.nodes).map(start).collect();
         let init = Init { nodes: script.nodes as _, shards: Some(3), replicas: script.nodes as _ };
         let operator = network.start("operator");
-        tributary_epoch::init(&operator, &"n0:1".into(), init, |_| {}).await.unwrap();
+        tributary_fleet::init(&operator, &"n0:1".into(), init, |_| {}).await.unwrap();
         let mut clients = Vec::new();
         for node in starting {
             let Node { host, gateway, .. } = node.await.unwrap().unwrap();

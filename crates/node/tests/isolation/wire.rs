@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tributary_epoch::Init;
+use tributary_fleet::Init;
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
@@ -22,7 +22,7 @@ pub async fn start(seed: u64) -> (Network, Vec<Node>) {
         host.run(Node::start(host.clone(), store, log, config))
     });
     let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
-    tributary_epoch::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
+    tributary_fleet::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
     let mut nodes = Vec::new();
     for node in starting {
         nodes.push(node.await.unwrap().unwrap());

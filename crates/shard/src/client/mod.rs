@@ -36,7 +36,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use tributary_epoch::{Advance, Cluster, Epoch, Span};
+use tributary_epoch::{Advance, Epoch, Span};
+use tributary_fleet::Fleet;
 use tributary_host::Host;
 use tributary_replica::Replicas;
 use tributary_schema::{Catalog, Definition, KeyHash, Source, SourceId, Window};
@@ -82,11 +83,12 @@ impl Shards {
     /// Also starts serving the replicas that the placement gives to this node.
     pub fn start(
         host: Host,
-        cluster: Cluster,
+        fleet: &Fleet,
         store: Arc<dyn Store>,
         replicas: Replicas,
         mirrors: MirrorConfig,
     ) -> Self {
+        let cluster = fleet.cluster();
         let service = Service::start(host.clone(), cluster.clone());
         let health = Arc::new(Health::default());
         health::answer_pings(&host);
@@ -103,12 +105,7 @@ impl Shards {
         let lookups = Arc::new(Lookups { fetcher: fetcher.clone(), mirrors, store: store.clone() });
         Gatherer::start(lookups.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
-        cluster.host_shards(service::Hosting {
-            service,
-            fetcher: fetcher.clone(),
-            store,
-            replicas,
-        });
+        fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
         Shards(Arc::new(Parts { fetcher, lookups, writer }))
     }
 

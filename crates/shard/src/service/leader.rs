@@ -91,7 +91,7 @@ impl<'a> Leader<'a> {
         Self {
             context,
             term,
-            reporter: context.cluster.reporter(context.shard.id),
+            reporter: context.cluster.reporter(context.shard.id, term),
             proposals: VecDeque::new(),
             queue: Queue::default(),
             rewrites: Rewrites::new(context.shard.id, context.reader.status().visible),

@@ -273,9 +273,9 @@ impl World {
             sleep(millis(&mut rng, 0..1500)).await;
             let peer = TestCluster::address(rng.random_range(0..nodes));
             let split = async {
-                let membership = tributary_epoch::status(&operator, &peer).await.ok()?.membership;
+                let membership = tributary_fleet::status(&operator, &peer).await.ok()?.membership;
                 let shard = membership.shard_of(rng.random());
-                tributary_epoch::split(&operator, &peer, shard).await.ok()
+                tributary_fleet::split(&operator, &peer, shard).await.ok()
             };
             _ = timeout(Duration::from_millis(700), split).await;
         }

@@ -6,7 +6,8 @@ use futures::FutureExt;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, timeout};
-use tributary_epoch::{Config, Epoch, ShardId};
+use tributary_epoch::{Epoch, ShardId};
+use tributary_fleet::Config;
 use tributary_schema::SourceKind;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
 use tributary_shard::{KeyRange, ReadClass, ReadError};
@@ -195,7 +196,14 @@ async fn an_index_refuses_only_owed_keys_and_is_repaid() {
 
 #[tokio::test(start_paused = true)]
 async fn an_index_that_falls_past_retention_is_rebuilt() {
-    let config = Config { retained_bytes: 4 << 10, timeline_bytes: 64 << 10, ..Config::default() };
+    let config = Config {
+        epochs: tributary_epoch::Config {
+            retained_bytes: 4 << 10,
+            timeline_bytes: 64 << 10,
+            ..Default::default()
+        },
+        ..Config::default()
+    };
     let setup = Setup { nodes: 4, shards: 4, replicas: 1, config, ..Setup::default() };
     let (mut cluster, bank) = Bank::open(setup, 24, vec![ranking(SourceKind::Index)]).await;
     let node = cluster.node(0).await;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tributary_epoch::{Config, Membership, ShardId, Splitting};
+use tributary_epoch::{Membership, ShardId};
+use tributary_fleet::{Config, Splitting};
 use tributary_host::memory::Conditions;
 use tributary_replica::Options;
 use tributary_schema::SourceKind;
@@ -17,7 +18,7 @@ use crate::reads::audit;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 async fn split(node: &TestNode, shard: ShardId) -> ShardId {
-    let splitting = tributary_epoch::split(&node.host, node.host.address(), shard);
+    let splitting = tributary_fleet::split(&node.host, node.host.address(), shard);
     timeout(PATIENCE, splitting).await.expect("the split ends").unwrap()
 }
 
@@ -78,7 +79,7 @@ async fn a_parent_that_moves_in_with_its_child_leaves_the_childs_rows_alone() {
     let membership = node.cluster.membership().clone();
     let shared =
         replicas(&membership, parent).iter().find(|it| replicas(&membership, child).contains(it));
-    tributary_epoch::drain(&node.host, node.host.address(), *shared.unwrap()).await.unwrap();
+    tributary_fleet::drain(&node.host, node.host.address(), *shared.unwrap()).await.unwrap();
     until(&node, |it| replicas(it, parent) == replicas(it, child)).await;
     for number in 0..4 {
         assert_balances(&cluster.node(number).await, 40, OPENING_BALANCE + 2).await;

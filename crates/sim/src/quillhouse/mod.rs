@@ -97,10 +97,10 @@ impl Setting {
         let share = (results as f64 * VIEW_SHARE) as usize / self.nodes;
         layout.config.cache_memory = self.view_memory.unwrap_or(share);
         if let Some(spacing) = self.epoch_spacing {
-            layout.config.cluster.epoch_spacing = Duration::from_millis(spacing);
+            layout.config.cluster.epochs.epoch_spacing = Duration::from_millis(spacing);
         }
         layout.config.lookup_memory = self.storage_cache;
-        layout.config.cluster.inline_bytes = 2048;
+        layout.config.cluster.epochs.inline_bytes = 2048;
         layout
     }
 }

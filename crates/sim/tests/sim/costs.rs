@@ -75,7 +75,8 @@ async fn a_budget_of_two_mebibytes_serves_several_times_that() {
 #[tokio::test(start_paused = true)]
 async fn an_index_that_falls_past_retention_rebuilds_itself_and_its_cache() {
     let mut layout = Layout { nodes: 4, replicas: 1, ..Layout::default() };
-    (layout.config.cluster.retained_bytes, layout.config.cluster.timeline_bytes) = (4096, 32 << 10);
+    (layout.config.cluster.epochs.retained_bytes, layout.config.cluster.epochs.timeline_bytes) =
+        (4096, 32 << 10);
     let stage = Stage::with(layout).await;
     stage.run("CREATE CACHE c AS SELECT count(*) FROM votes WHERE voter = $1").await;
     let sources = || Vec::from_iter(stage.fleet.node(0).unwrap().cluster.catalog().sources.clone());

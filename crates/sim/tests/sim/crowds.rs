@@ -11,7 +11,7 @@ const FIRST_VOTES: &str = "SELECT thread FROM votes WHERE voter = $1 ORDER BY th
 #[tokio::test(start_paused = true)]
 async fn building_an_index_connects_each_node_only_to_its_row_and_its_column() {
     let mut layout = Layout { nodes: NODES, shards: NODES, ..Layout::default() };
-    layout.config.cluster.fully_connected = 16;
+    layout.config.cluster.epochs.fully_connected = 16;
     let stage = Stage::with(layout).await;
     stage.run("INSERT INTO votes SELECT n, n % 1000 FROM generate_series(1, 20000) n").await;
     let before = stage.total("tributary_peer_dials_total");

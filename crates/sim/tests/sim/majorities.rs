@@ -98,7 +98,7 @@ async fn the_operators_word_is_taken_for_a_shard_that_was_being_born() {
         insert(&stage, 0, 0).await;
         (0..3).for_each(|node| fleet.slow_disk(node, Duration::from_millis(5)));
         let (operator, asked) = (fleet.network.start("splitter"), fleet.address(0));
-        let split = tributary_epoch::split(&operator, &asked, ShardId(1));
+        let split = tributary_fleet::split(&operator, &asked, ShardId(1));
         _ = tokio::time::timeout(Duration::from_millis(millis), split).await;
         (0..3).for_each(|node| fleet.cut_power(node));
         (0..2).for_each(|node| fleet.boot(node));

@@ -130,7 +130,7 @@ async fn splits_deaths_and_gaps_in_the_frames_cost_only_time() {
         check(&stage).await;
     };
     let (operator, peer) = (stage.fleet.node(0).unwrap().host, stage.fleet.address(1));
-    tributary_epoch::split(&operator, &peer, ShardId(3)).await.unwrap();
+    tributary_fleet::split(&operator, &peer, ShardId(3)).await.unwrap();
     write_and_check().await;
 
     stage.fleet.cut_power(4);

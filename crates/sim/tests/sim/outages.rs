@@ -41,7 +41,7 @@ async fn a_replica_of_an_index_that_is_older_than_retention_is_passed_over() {
 #[tokio::test(start_paused = true)]
 async fn old_frames_are_fetched_from_another_voter_if_the_first_is_out_of_reach() {
     let mut layout = Layout::default();
-    layout.config.cluster.timeline_bytes = 8 << 10;
+    layout.config.cluster.epochs.timeline_bytes = 8 << 10;
     read_past_a_broken_link(layout, 5).await;
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tributary_epoch::Splitting;
+use tributary_fleet::Splitting;
 use tributary_host::{Address, Bug};
 use tributary_node::Config;
 use tributary_replica::GroupId;
@@ -65,11 +65,11 @@ pub struct Options {
     #[arg(long, value_name = "GROUP:INDEX", value_delimiter = ',', value_parser = entry, env = "TRIBUTARY_SKIP_ENTRY")]
     skip_entry: Vec<(GroupId, u64)>,
     /// The least time between epochs under load. More saves CPU, and makes writes wait longer
-    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epochs.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
     epoch_spacing: u16,
     /// The longest that a write's reply waits for a node whose caches are late. Less makes writes
     /// quicker, and sends more of that node's reads elsewhere
-    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.settle_deadline.as_millis() as u16, value_parser = clap::value_parser!(u16).range(10..), env = "TRIBUTARY_SETTLE_DEADLINE")]
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epochs.settle_deadline.as_millis() as u16, value_parser = clap::value_parser!(u16).range(10..), env = "TRIBUTARY_SETTLE_DEADLINE")]
     settle_deadline: u16,
     /// How long writes are gathered while several clients are writing. More saves CPU too
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().replicas.beat.as_millis() as u16, env = "TRIBUTARY_WRITE_BEAT")]
@@ -156,13 +156,13 @@ impl Options {
         config.cluster.join = self.join.clone();
         config.cluster.zone = self.zone.clone().unwrap_or_default();
         config.cluster.rebuild_after = Duration::from_secs(self.rebuild_after);
-        config.cluster.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
-        config.cluster.settle_deadline = Duration::from_millis(self.settle_deadline.into());
+        config.cluster.epochs.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
+        config.cluster.epochs.settle_deadline = Duration::from_millis(self.settle_deadline.into());
         config.replicas.beat = Duration::from_millis(self.write_beat.into());
         config.replicas.accepts_loss = self.accept_data_loss;
         config.replicas.skipped.clone_from(&self.skip_entry);
         config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);
-        config.cluster.inline_bytes = self.inline_size.0;
+        config.cluster.epochs.inline_bytes = self.inline_size.0;
         let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };
         config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
         config.gateway.max_connections = self.max_connections;

@@ -8,7 +8,7 @@ use tributary_store::{MemoryStore, Store};
 use super::*;
 use crate::timeline::{Indexed, Timeline, Touch};
 use crate::touched::TouchTable;
-use crate::{Notice, Outcome, Prepare, Report, Transaction, TransactionId, Vote, placement};
+use crate::{Group, Notice, Outcome, Prepare, Report, Transaction, TransactionId, Vote};
 
 const SHARDS: usize = 3;
 const TRANSACTIONS: usize = 6;
@@ -89,11 +89,35 @@ struct Model {
     outcomes: BTreeMap<TransactionId, Outcome>,
 }
 
+/// A cluster of one node, which has every shard.
+fn founding(member: Member) -> Vec<Amendment> {
+    let alone = Replication {
+        replicas: vec![member.id],
+        wanted: vec![member.id],
+        ..Replication::default()
+    };
+    let boundary = |shard: usize| ((shard as u64) << 32) / SHARDS as u64;
+    let shards = (0..SHARDS).map(|shard| {
+        let end = (boundary(shard + 1) - 1) as u32;
+        Amendment::Shard(ShardInfo {
+            id: ShardId(shard as u32 + 1),
+            hashes: boundary(shard) as u32..=end,
+            first_end: end,
+            birth: Position(0),
+            splitting: None,
+            replication: Replication { wanted_leader: Some(member.id), ..alone.clone() },
+        })
+    });
+    let sequencer = Amendment::Replication(Group::Sequencer, alone.clone());
+    let first = [Amendment::Member(member.clone()), Amendment::ReplicationFactor(1), sequencer];
+    first.into_iter().chain(shards).collect()
+}
+
 impl Model {
     fn new() -> Model {
         let (address, zone, state) = ("a:1".into(), String::new(), NodeState::Up);
         let member = Member { id: NodeId(1), address, zone, state, draining: false };
-        let found = Request::Found(placement::found(&[member], vec![NodeId(1)], SHARDS, 1));
+        let found = Request::Found(founding(member));
         let mut model = Model {
             store: MemoryStore::new(),
             ledger: Ledger::default(),

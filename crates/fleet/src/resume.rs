@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tributary_epoch::NodeState;
+use tributary_epoch::steering::SEQUENCER;
 use tributary_host::{Address, Lane, Message, Request};
 use tributary_replica::{GroupId, Obstacle};
 
-use crate::NodeState;
 use crate::join::Boot;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,7 +61,7 @@ pub(crate) fn serve(boot: &Arc<Boot>) {
 }
 
 fn is_up(boot: &Boot) -> bool {
-    boot.cluster.get().is_some_and(|cluster| {
+    boot.entrance.cluster().is_some_and(|cluster| {
         let state = cluster.membership().node(cluster.node_id()).map(|it| it.state);
         state == Some(NodeState::Up) && !cluster.is_cut_off()
     })
@@ -79,7 +80,7 @@ pub(crate) fn complaints(boot: &Boot) -> Vec<String> {
 
 fn name(group: GroupId) -> String {
     match group {
-        crate::sequencer::GROUP => "the sequencer".into(),
+        SEQUENCER => "the sequencer".into(),
         GroupId(shard) => format!("shard {shard}"),
     }
 }
@@ -88,7 +89,7 @@ fn name(group: GroupId) -> String {
 async fn canvass(boot: &Boot, trusts_disks: bool) -> Inquiry {
     let mut nodes = BTreeSet::from([boot.host.address().clone()]);
     nodes.extend(boot.registry.charter().into_iter().flat_map(|charter| charter.voters));
-    if let Some(cluster) = boot.cluster.get() {
+    if let Some(cluster) = boot.entrance.cluster() {
         nodes.extend(cluster.membership().nodes().map(|member| member.address.clone()));
     }
     let calls = nodes.iter().map(|node| boot.host.call(node, Inquire { trusts_disks }, TIMEOUT));

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tributary_epoch::*;
+use tributary_fleet::*;
 use tributary_host::{AbortHandle, Host, Lane, Message, Request};
 use tributary_replica::{EntryId, Group, Machine, Replicas};
 use tributary_schema::{KeyHash, SourceId};
@@ -119,11 +120,16 @@ struct Lists {
     open: Open,
 }
 
-pub fn serve(host: Host, store: Arc<dyn Store>, replicas: Replicas, cluster: Cluster) {
+pub fn serve(host: Host, store: Arc<dyn Store>, replicas: Replicas, fleet: &Fleet) {
     let open = Open::default();
-    let lists =
-        Lists { host: host.clone(), store, replicas, cluster: cluster.clone(), open: open.clone() };
-    cluster.host_shards(lists);
+    let lists = Lists {
+        host: host.clone(),
+        store,
+        replicas,
+        cluster: fleet.cluster().clone(),
+        open: open.clone(),
+    };
+    fleet.host_shards(lists);
     host.clone().on_request(move |_, Append(shard, entry), responder| {
         let Some(proposal) = open.lock().get(&shard).map(|(group, _)| group.propose(&entry)) else {
             return responder.reply(None);
@@ -135,7 +141,7 @@ pub fn serve(host: Host, store: Arc<dyn Store>, replicas: Replicas, cluster: Clu
 impl ShardHost for Lists {
     type Machine = List;
 
-    fn open(&mut self, shard: &ShardInfo, how: tributary_epoch::Opening) -> Group<List> {
+    fn open(&mut self, shard: &ShardInfo, how: Opening) -> Group<List> {
         let (shard, log) = (shard.id, Arc::<Log>::default());
         let machine = List { shard, store: self.store.clone(), log: log.clone() };
         let group = self.replicas.open(shard.group(), &how.founders, machine);
@@ -146,7 +152,7 @@ impl ShardHost for Lists {
                 tokio::select! {
                     biased;
                     _ = status.wait_for(|it| !it.leading || it.term != term) => {}
-                    () = lead(&cluster, shard, &led, &log) => {}
+                    () = lead(&cluster, (shard, term), &led, &log) => {}
                 }
             }
         });
@@ -163,8 +169,8 @@ impl ShardHost for Lists {
     }
 }
 
-async fn lead(cluster: &Cluster, shard: ShardId, group: &Group<List>, log: &Log) {
-    let (mut reporter, mut logged) = (cluster.reporter(shard), BTreeSet::new());
+async fn lead(cluster: &Cluster, (shard, term): (ShardId, u64), group: &Group<List>, log: &Log) {
+    let (mut reporter, mut logged) = (cluster.reporter(shard, term), BTreeSet::new());
     loop {
         if let Some(report) = reporter.next_after().and_then(|after| log.report(after)) {
             reporter.send(report);

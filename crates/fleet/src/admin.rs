@@ -13,18 +13,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use tributary_epoch::steering::HEARTBEAT;
+use tributary_epoch::{
+    Cluster, Epoch, Member, Membership, NodeId, NodeState, Refusal, Replication, ShardId, Status,
+};
 use tributary_host::{Address, Host, Lane, Message, Request};
 
 use crate::charter::Charter;
 use crate::join::Boot;
-use crate::relay::{CUT_OFF, HEARTBEAT};
+use crate::placement;
 use crate::resume::{Inquiry, Resume, complaints};
-use crate::sequencer::command::{self, Answer};
-use crate::sequencer::service::ask;
-use crate::{
-    Cluster, Epoch, Member, Membership, NodeId, NodeState, Position, Refusal, Replication, ShardId,
-    placement,
-};
 
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
 /// costs heartbeats, reports and a part in every scattered lookup, so a large one gets fewer.
@@ -48,44 +46,6 @@ pub struct Init {
     /// By default, four for each node.
     pub shards: Option<usize>,
     pub replicas: usize,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Status {
-    pub cluster: u64,
-    pub node: NodeId,
-    pub newest: Epoch,
-    pub settled: Epoch,
-    pub lag: Duration,
-    pub membership: Membership,
-    /// Each shard's place in the newest cut, and that entry's term.
-    pub cut: Vec<(ShardId, Position, u64)>,
-}
-
-impl Status {
-    /// The nodes of which any one may be stopped now, leaving each of its groups a majority that has
-    /// caught up, before and after any move. None, if this node's knowledge is old.
-    pub fn safe_to_stop(&self) -> BTreeSet<NodeId> {
-        let membership = &self.membership;
-        let is_up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
-        let mut safe = BTreeSet::from_iter(membership.live_nodes().iter().copied());
-        for (_, group) in membership.groups() {
-            // A newcomer's node is up without its replica, so that counts only as a seat to fill.
-            let able = Vec::from_iter(group.replicas.iter().filter(|it| is_up(it)));
-            let staying =
-                Vec::from_iter(able.iter().copied().filter(|it| group.wanted.contains(it)));
-            let seats = BTreeSet::from_iter(group.replicas.iter().chain(&group.wanted)).len();
-            let outlives = |able: &[&NodeId], node: &NodeId, seats: usize| {
-                2 * able.iter().filter(|it| **it != node).count() > seats
-            };
-            for node in group.replicas.iter().chain(&group.wanted) {
-                if !outlives(&able, node, seats) || !outlives(&staying, node, group.wanted.len()) {
-                    safe.remove(node);
-                }
-            }
-        }
-        if self.lag < CUT_OFF / 2 { safe } else { BTreeSet::new() }
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -222,10 +182,10 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
     if let Operation::Init(init) = &operation {
         init.validate()?;
     }
-    match (operation, boot.cluster.get()) {
+    match (operation, boot.entrance.cluster()) {
         (Operation::Status, Some(cluster)) => Ok(cluster.status()),
         (Operation::Init(_), Some(cluster)) => {
-            when_serving(cluster.status(), cluster.node().age() < FOUNDING_PATIENCE)
+            when_serving(cluster.status(), cluster.steering().age() < FOUNDING_PATIENCE)
         }
         (Operation::Drain(node), Some(cluster)) => drain_step(cluster, node).await,
         (Operation::Split(shard, end), Some(cluster)) => split_step(cluster, shard, end).await,
@@ -292,13 +252,10 @@ async fn drain_step(cluster: &Cluster, node: NodeId) -> Verdict {
             Err(Unfinished::Refused(format!("there is no node {}", node.0)))
         };
     };
-    if !member.draining {
-        let answer = cluster.ask(command::Request::Drain(node)).await;
-        if let Ok(Answer::Rejected(_)) = answer {
-            return Err(Unfinished::Refused(
-                "too few nodes would be left to hold the replicas; add one first".into(),
-            ));
-        }
+    if !member.draining && !cluster.steering().drain(node).await {
+        return Err(Unfinished::Refused(
+            "too few nodes would be left to hold the replicas; add one first".into(),
+        ));
     }
     match status.membership.groups().filter(|(_, it)| it.involves(node)).count() {
         0 if member.draining => Ok(status),
@@ -319,9 +276,7 @@ async fn split_step(cluster: &Cluster, shard: ShardId, end: u32) -> Verdict {
             None => Err(Unfinished::Waiting("waiting for the new shard to elect a leader".into())),
         };
     }
-    if info.splitting.is_none()
-        && let Ok(Answer::Rejected(_)) = cluster.ask(command::Request::Split { shard, end }).await
-    {
+    if info.splitting.is_none() && !cluster.steering().split(shard, end).await {
         return Err(Unfinished::Refused(format!("shard {} is too narrow to split", shard.0)));
     }
     Err(Unfinished::Waiting(format!("shard {} is splitting", shard.0)))
@@ -376,7 +331,7 @@ async fn found(boot: &Boot, init: &Init, charter: &Charter, members: &[Member]) 
         let per_node = (ENOUGH_SHARDS / members.len()).clamp(1, MOST_SHARDS_PER_NODE);
         let shards = init.shards.unwrap_or((per_node * members.len()).min(MAX_SHARDS));
         let amendments = placement::found(members, voters, shards, init.replicas);
-        ask(&boot.host, &charter.voters, &command::Request::Found(amendments)).await;
+        boot.entrance.found(&charter.voters, amendments).await;
     }
 }
 

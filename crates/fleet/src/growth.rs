@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use tributary_epoch::{Amendment, Load, Membership, NodeState, ShardId, ShardInfo};
 
-use crate::{Amendment, Membership, NodeState, ShardId, ShardInfo, Splitting};
+use crate::Splitting;
 
 /// What a shard weighs if it is empty and idle, and what an average size or load adds.
 pub(crate) const UNIT: usize = 4;
@@ -22,15 +22,6 @@ const MIN_SHARDS_PER_NODE: usize = 2;
 const FINEST_HOT: u64 = 64;
 const FINEST_LARGE: u64 = 4096;
 const NODES_PER_SPLIT: usize = 8;
-
-/// What a shard's leader says of it every few seconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Load {
-    pub bytes: u64,
-    /// Steps of writes in a second. Reads are left out: caches and mirrors take the hot ones, any
-    /// replica takes the rest, and a shard that was moved for them would only draw others.
-    pub operations: u64,
-}
 
 /// By shard. One that is missing weighs [`UNIT`].
 pub(crate) type Weights = BTreeMap<ShardId, usize>;

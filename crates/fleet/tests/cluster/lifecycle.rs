@@ -2,6 +2,7 @@
 
 use tokio::time::{sleep, timeout};
 use tributary_epoch::*;
+use tributary_fleet::{Config, *};
 
 use crate::harness::*;
 

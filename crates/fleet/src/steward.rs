@@ -9,21 +9,22 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
-use tributary_host::Address;
+use tributary_epoch::steering::{Correction, HEARTBEAT, Sequencer};
+use tributary_epoch::{Cluster, Group, Membership, NodeId, NodeState, Replication};
 use tributary_host::watch;
+use tributary_host::{Address, Host};
 use tributary_replica::{Evidence, Goal, Replicas, Status};
 
 use crate::charter::{Charter, Registry};
-use crate::node::Node;
-use crate::relay::HEARTBEAT;
-use crate::relay::messages::{Correction, Parcel};
-use crate::{Group, Membership, NodeId, NodeState, Replication, ShardId};
+use crate::join::Boot;
 
 /// How many nodes that are down the sequencer's leader calls on at each heartbeat.
 const INVITATIONS: usize = 4;
 
 pub(crate) struct Steward {
-    pub node: Arc<Node>,
+    pub host: Host,
+    pub cluster: Cluster,
+    sequencer: Arc<Sequencer>,
     registry: Arc<Registry>,
     pub replicas: Replicas,
     /// Of every open replica.
@@ -42,22 +43,25 @@ struct Notes {
 }
 
 impl Steward {
-    pub fn start(node: Arc<Node>, registry: Arc<Registry>, replicas: Replicas) -> Arc<Steward> {
-        let (statuses, status_changed) = (Mutex::default(), Notify::new());
-        let steward = Arc::new(Steward { node, registry, replicas, statuses, status_changed });
-        steward.node.host.spawn(steward.clone().follow_sequencer());
-        steward.node.host.spawn(steward.clone().report());
+    pub fn start(boot: &Boot, cluster: Cluster) -> Arc<Steward> {
+        let steward = Arc::new(Steward {
+            host: boot.host.clone(),
+            cluster,
+            sequencer: boot.entrance.sequencer().clone(),
+            registry: boot.registry.clone(),
+            replicas: boot.replicas.clone(),
+            statuses: Mutex::default(),
+            status_changed: Notify::new(),
+        });
+        steward.host.spawn(steward.clone().follow_sequencer());
+        steward.host.spawn(steward.clone().report());
         steward
-    }
-
-    pub fn term(&self, shard: ShardId) -> u64 {
-        self.statuses.lock().get(&Group::Shard(shard)).map_or(0, |status| status.borrow().term)
     }
 
     pub fn track(self: &Arc<Self>, group: Group, mut status: watch::Receiver<Status>) {
         if self.statuses.lock().insert(group, status.clone()).is_none() {
             let this = self.clone();
-            self.node.host.spawn(async move {
+            self.host.spawn(async move {
                 this.status_changed.notify_one();
                 while status.changed().await.is_ok() {
                     this.status_changed.notify_one();
@@ -71,16 +75,13 @@ impl Steward {
     }
 
     async fn follow_sequencer(self: Arc<Self>) {
-        let (node, sequencer) = (&self.node, &self.node.sequencer);
-        let mut memberships = node.membership.watchers.subscribe();
+        let (me, sequencer) = (self.cluster.node_id(), &self.sequencer);
+        let mut memberships = self.cluster.watch_membership();
         loop {
             memberships.mark_unchanged();
-            let (epoch, membership) = {
-                let timeline = node.timeline.read();
-                (timeline.state().epoch, timeline.state().membership.clone())
-            };
-            if membership.node(node.id).is_none() {
-                return node.host.fail("this node was drained and retired; start it to join anew");
+            let (epoch, membership) = self.cluster.steering().dated_membership();
+            if membership.node(me).is_none() {
+                return self.host.fail("this node was drained and retired; start it to join anew");
             }
             let replication = membership.sequencer();
             // First, so that after a restart a new voter can learn that the others wait for it.
@@ -91,9 +92,9 @@ impl Steward {
                 self.registry.adopt(Charter { voters, epoch, ..own });
             }
             if let Err(error) = self.registry.save().await {
-                return node.host.fail(error);
+                return self.host.fail(error);
             }
-            let is_wanted = replication.involves(node.id);
+            let is_wanted = replication.involves(me);
             if sequencer.replica().is_some_and(|group| group.set_wanted(is_wanted)) {
                 self.untrack(Group::Sequencer);
                 sequencer.remove().await;
@@ -118,18 +119,17 @@ impl Steward {
         let (mut notes, mut next_call) = (Notes::default(), Instant::now());
         let mut membership = Arc::default();
         loop {
-            let latest = self.node.membership.current.load_full();
+            let latest = self.cluster.membership().clone();
             if !Arc::ptr_eq(&membership, &latest) {
                 membership = latest;
-                let voting =
-                    membership.groups().filter(|(_, it)| it.replicas.contains(&self.node.id));
+                let voting = membership
+                    .groups()
+                    .filter(|(_, it)| it.replicas.contains(&self.cluster.node_id()));
                 notes.voting = voting.map(|(group, _)| group).collect();
                 let down = membership.nodes().filter(|member| member.state == NodeState::Down);
                 notes.down = down.map(|member| member.address.clone()).collect();
             }
-            for parcel in self.corrections(&membership, &mut notes) {
-                self.node.send(parcel);
-            }
+            self.correct(&membership, &mut notes);
             if Instant::now() >= next_call {
                 next_call = Instant::now() + 2 * HEARTBEAT;
                 self.call_on_absentees(&mut notes);
@@ -138,33 +138,32 @@ impl Steward {
         }
     }
 
-    fn corrections(&self, membership: &Membership, notes: &mut Notes) -> Vec<Parcel> {
-        let (me, behind) = (self.node.id, self.node.gap().is_some_and(|gap| gap.is_old()));
+    fn correct(&self, membership: &Membership, notes: &mut Notes) {
+        let steering = self.cluster.steering();
+        let (me, behind) = (self.cluster.node_id(), steering.is_behind());
         let statuses = self.statuses.lock();
         let caught_up = |group| statuses.get(group).is_some_and(|it| !it.borrow().recovering);
         let up = !behind && notes.voting.iter().all(caught_up);
         let state = if up { NodeState::Up } else { NodeState::Recovering };
         let wrong = membership.node(me).is_some_and(|member| member.state != state);
-        let mut parcels = Vec::from_iter(wrong.then_some(Parcel::Presence(me, state)));
+        let mut corrections = Vec::new();
         for (group, status) in statuses.iter() {
             let status = status.borrow();
             let Some(voters) = unreported_voters(membership, *group, &status) else { continue };
             notes.revision += 1;
             let (term, revision) = (status.term, notes.revision);
-            parcels.push(Parcel::Correction(Correction {
-                group: *group,
-                leader: me,
-                term,
-                revision,
-                voters,
-            }));
+            corrections.push(Correction { group: *group, leader: me, term, revision, voters });
         }
-        parcels
+        drop(statuses);
+        if wrong {
+            steering.report_state(state);
+        }
+        corrections.into_iter().for_each(|correction| steering.report_group(correction));
     }
 
     /// A node that lost its disk may know of no other node, and must be told where it belongs.
     fn call_on_absentees(&self, notes: &mut Notes) {
-        if self.node.is_cut_off() {
+        if self.cluster.is_cut_off() {
             return self.registry.greet_all();
         }
         if self.statuses.lock().get(&Group::Sequencer).is_some_and(|it| it.borrow().leading) {
@@ -172,7 +171,7 @@ impl Steward {
                 notes.invited += 1;
                 let address = &notes.down[notes.invited % notes.down.len()];
                 self.registry.invite(address.clone());
-                self.node.nudge(address);
+                self.cluster.steering().nudge(address);
             }
         }
     }

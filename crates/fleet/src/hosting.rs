@@ -14,13 +14,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
+use tributary_epoch::steering::HEARTBEAT;
+use tributary_epoch::steering::SEQUENCER;
+use tributary_epoch::{Group, Membership, NodeId, Position, ShardId, ShardInfo};
 use tributary_host::Address;
-use tributary_replica::{EntryId, Evidence, Machine};
+use tributary_replica::{Evidence, Machine};
 use tributary_store::Result;
 
-use crate::relay::HEARTBEAT;
 use crate::steward::{Steward, addresses, goal};
-use crate::{Group, Membership, NodeId, Position, ShardId, ShardInfo};
 
 /// The first pause while a replica is in the way of another, or has yet to split. It grows.
 const PAUSE: Duration = Duration::from_millis(2);
@@ -54,7 +55,7 @@ struct Hosting<H: ShardHost> {
 }
 
 pub(crate) async fn follow(steward: Arc<Steward>, shards: impl ShardHost) {
-    let mut memberships = steward.node.membership.watchers.subscribe();
+    let mut memberships = steward.cluster.watch_membership();
     let mut hosting = Hosting { steward, shards, open: BTreeMap::new() };
     let mut pause = PAUSE;
     loop {
@@ -62,7 +63,7 @@ pub(crate) async fn follow(steward: Arc<Steward>, shards: impl ShardHost) {
         let changed = match hosting.review(&membership).await {
             Ok(true) => Ok(memberships.changed().await),
             Ok(false) => timeout(pause, memberships.changed()).await,
-            Err(error) => return hosting.steward.node.host.fail(error),
+            Err(error) => return hosting.steward.host.fail(error),
         };
         pause = match changed {
             Ok(Ok(())) => PAUSE,
@@ -82,7 +83,8 @@ impl<H: ShardHost> Hosting<H> {
         let mut finished = self.open.keys().all(is_current);
         let stored = [self.steward.replicas.stored(), self.steward.replicas.in_store()?].concat();
         for shard in membership.shards() {
-            let (id, involved) = (shard.id, shard.replication.involves(self.steward.node.id));
+            let (id, involved) =
+                (shard.id, shard.replication.involves(self.steward.cluster.node_id()));
             // A replica that belongs elsewhere by now is opened only to be removed.
             if (involved || stored.contains(&id.group())) && !self.open.contains_key(&id) {
                 self.try_open(membership, shard).await?;
@@ -105,14 +107,11 @@ impl<H: ShardHost> Hosting<H> {
 
     /// The cut says how far a shard has got, whatever its replicas remember.
     fn evidence(&self, shard: ShardId) -> Evidence {
-        let timeline = self.steward.node.timeline.read();
-        timeline.state().shards.get(&shard).map_or(Evidence::Nothing, |cut| {
-            Evidence::Reached(EntryId { term: cut.term, index: cut.position.0 })
-        })
+        self.steward.cluster.steering().reached(shard).map_or(Evidence::Nothing, Evidence::Reached)
     }
 
     async fn try_open(&mut self, membership: &Membership, shard: &ShardInfo) -> Result<()> {
-        let opening = self.holdings()?.opening(self.steward.node.id, membership, shard);
+        let opening = self.holdings()?.opening(self.steward.cluster.node_id(), membership, shard);
         let Some(opening) = opening else { return Ok(()) };
         // Its log must never be durable without the state that it starts from.
         if shard.birth > Position(0) && !self.steward.replicas.stored().contains(&shard.id.group())
@@ -127,7 +126,7 @@ impl<H: ShardHost> Hosting<H> {
 
     fn holdings(&self) -> Result<Holdings> {
         let mut in_store = self.steward.replicas.in_store()?;
-        in_store.retain(|group| *group != crate::sequencer::GROUP);
+        in_store.retain(|group| *group != SEQUENCER);
         Ok(Holdings {
             open: self.open.keys().map(|id| (*id, self.shards.last_hash(*id))).collect(),
             in_store: in_store.into_iter().map(|group| ShardId(group.0)).collect(),
@@ -176,7 +175,7 @@ impl Holdings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Amendment, Replication};
+    use tributary_epoch::{Amendment, Replication};
 
     #[test]
     fn a_grandchild_waits_for_a_child_that_is_only_stored() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::*;
+use tributary_fleet::{Config, *};
 use tributary_host::memory::{Conditions, Network};
 use tributary_host::{Address, Host};
 use tributary_replica::{MemoryLog, Options, Replicas};
@@ -95,13 +96,15 @@ impl Harness {
         let replicas =
             Replicas::start(host.clone(), store.clone(), Arc::new(disk.1), Options::default());
         let config = Config { zone: format!("zone{}", node % 3), ..self.config.clone() };
-        let joining = Cluster::start(host.clone(), store.clone(), replicas.clone(), config);
+        let joining = Fleet::start(host.clone(), store.clone(), replicas.clone(), config);
         host.clone().spawn(async move {
-            let cluster = async { joining?.joined().await }.await;
-            *joined.lock() = Some(cluster.clone());
-            let Ok(cluster) = cluster else { return };
+            let fleet = async { joining?.joined().await }.await;
+            *joined.lock() =
+                Some(fleet.as_ref().map(|it| it.cluster().clone()).map_err(Clone::clone));
+            let Ok(fleet) = fleet else { return };
+            let cluster = fleet.cluster().clone();
             assert!(Some(cluster.settled()) > present, "a node never starts in the past");
-            shard::serve(host, store, replicas, cluster.clone());
+            shard::serve(host, store, replicas, &fleet);
             witness(cluster, frames).await;
         });
     }

@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+use tributary_epoch::steering::HEARTBEAT;
+use tributary_epoch::steering::SEQUENCER_REQUEST;
+use tributary_epoch::{Epoch, Refusal};
 use tributary_host::{Address, Host, Lane, Message, Request};
 use tributary_replica::GroupId;
 use tributary_store::{Batch, Store};
 
-use crate::relay::HEARTBEAT;
-use crate::sequencer::service::Ask;
 use crate::solo::Solos;
-use crate::{Epoch, Refusal};
 
 /// No group has this id, so its keys are free for the node's own use.
 const LOCAL: GroupId = GroupId(u32::MAX - 1);
@@ -311,7 +311,7 @@ impl Registry {
     fn seclude(self: &Arc<Self>) {
         let (registry, last_asked) = (Arc::downgrade(self), Mutex::new(None::<Instant>));
         self.host.screen(move |from, name| {
-            if !from.is_a_node() || [Hello::NAME, Ask::NAME].contains(&name) {
+            if !from.is_a_node() || [Hello::NAME, SEQUENCER_REQUEST].contains(&name) {
                 return true;
             }
             let mut last_asked = last_asked.lock();

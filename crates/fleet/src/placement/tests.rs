@@ -2,9 +2,11 @@
 
 use proptest::prelude::*;
 
+use tributary_epoch::Load;
+
 use super::*;
+use crate::Splitting;
 use crate::growth::Growth;
-use crate::{Load, Splitting};
 
 fn member(id: u32, zones: u32) -> Member {
     let (address, zone) = (format!("node{id}:1").into(), format!("zone{}", id % zones));
@@ -245,7 +247,7 @@ fn a_hot_key_that_moves_on_every_few_reports_moves_no_replica() {
     let load = |operations| Load { bytes: 1 << 30, operations };
     report(&mut growth, &membership, |_| load(1500));
     for turn in 0..120 {
-        let hot = ShardId(1 + crate::membership::mix(turn / 3) as u32 % 40);
+        let hot = ShardId(1 + mix(turn / 3) as u32 % 40);
         report(&mut growth, &membership, |id| load(if id == hot { 12_000 } else { 1500 }));
         assert_eq!(plan(&membership, &BTreeSet::new(), &growth.weights(&membership)), []);
     }

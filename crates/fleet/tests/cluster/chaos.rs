@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tributary_epoch::*;
+use tributary_fleet::Config;
 use tributary_host::memory::Conditions;
 use tributary_schema::KeyHash;
 
@@ -143,8 +144,11 @@ async fn check(harness: &Harness, record: &Record) {
 
 async fn run(seed: u64) {
     let nodes = [3, 5, 12][seed as usize % 3];
-    let config =
-        Config { retention: millis(2000), rebuild_after: millis(2500), ..Config::default() };
+    let config = Config {
+        rebuild_after: millis(2500),
+        epochs: tributary_epoch::Config { retention: millis(2000), ..Default::default() },
+        ..Config::default()
+    };
     let (harness, record) = (&Harness::up(seed, nodes, config).await, &Record::default());
     let faults = async {
         sleep(millis(500)).await;

@@ -10,12 +10,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::growth::{UNIT, Weights};
-use crate::membership::mix;
-use crate::{
+use tributary_epoch::steering::mix;
+use tributary_epoch::{
     Amendment, Group, Member, Membership, NodeId, NodeState, Position, Replication, ShardId,
     ShardInfo,
 };
+
+use crate::growth::{UNIT, Weights};
 
 /// Five voters outlive the loss of any shard's majority of three.
 pub(crate) fn sequencer_size(nodes: usize) -> usize {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::*;
+use tributary_fleet::Config;
 use tributary_schema::*;
 
 use crate::harness::*;
@@ -32,7 +33,10 @@ async fn a_settled_write_has_reached_every_node() {
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_cluster_makes_no_epochs_and_a_busy_one_spaces_them() {
-    let config = Config { epoch_spacing: millis(20), ..Config::default() };
+    let config = Config {
+        epochs: tributary_epoch::Config { epoch_spacing: millis(20), ..Default::default() },
+        ..Config::default()
+    };
     let harness = &Harness::up(1, 3, config).await;
     sleep(millis(5000)).await;
     let (cluster, idle) = (harness.cluster(1), harness.cluster(1).newest());
@@ -157,7 +161,15 @@ async fn a_sequence_never_repeats_a_number() {
 
 #[tokio::test(start_paused = true)]
 async fn old_frames_come_from_the_sequencer_until_the_horizon_passes_them() {
-    let harness = Harness::up(1, 3, Config { timeline_bytes: 4096, ..Config::default() }).await;
+    let harness = Harness::up(
+        1,
+        3,
+        Config {
+            epochs: tributary_epoch::Config { timeline_bytes: 4096, ..Default::default() },
+            ..Config::default()
+        },
+    )
+    .await;
     let (cluster, start) = (harness.cluster(2), harness.cluster(2).newest());
     let mut epochs = Vec::new();
     for key in 0..100 {

@@ -2,6 +2,7 @@
 
 use tokio::time::sleep;
 use tributary_epoch::*;
+use tributary_fleet::Config;
 
 use crate::harness::*;
 

@@ -1,0 +1,66 @@
+//! What the sequencer's leader asks, for one term, about where things should be.
+//!
+//! It joins [`Growth`], which says when to split, to the [`placement`], which says what to move.
+//! All of it may be lost with the term.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_epoch::steering::Placer;
+use tributary_epoch::{Amendment, Load, Membership, NodeId, ShardId};
+
+use crate::growth::Growth;
+use crate::{Config, Splitting, placement};
+
+/// How often placement is reconsidered for what shards weigh, and a split may start.
+const WEIGH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Balancer {
+    rebuild_after: Duration,
+    splitting: Option<Splitting>,
+    growth: Growth,
+    /// The last input for which the placement found nothing to do.
+    planned: Option<(Arc<Membership>, BTreeSet<NodeId>)>,
+    next_weighing: Instant,
+}
+
+impl Balancer {
+    pub fn new(&Config { rebuild_after, splitting, .. }: &Config) -> Balancer {
+        let (growth, next_weighing) = (Growth::default(), Instant::now());
+        Balancer { rebuild_after, splitting, growth, planned: None, next_weighing }
+    }
+}
+
+impl Placer for Balancer {
+    fn weigh(&mut self, shard: ShardId, end: u32, load: Load) {
+        self.growth.note(shard, end, load, self.splitting);
+    }
+
+    fn amend(
+        &mut self,
+        membership: &Arc<Membership>,
+        down_since: &BTreeMap<NodeId, Instant>,
+        now: Instant,
+    ) -> Vec<Amendment> {
+        let lost = down_since.iter().filter(|(_, since)| now - **since >= self.rebuild_after);
+        let lost: BTreeSet<_> = lost.map(|(node, _)| *node).collect();
+        if now >= self.next_weighing {
+            (self.next_weighing, self.planned) = (now + WEIGH_INTERVAL, None);
+            if let Some(split) =
+                self.splitting.and_then(|it| self.growth.next_split(membership, it))
+            {
+                tracing::info!(?split, "splitting");
+                return vec![split];
+            }
+        }
+        if self.planned.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, membership) && it.1 == lost) {
+            return Vec::new();
+        }
+        let amendments = placement::plan(membership, &lost, &self.growth.weights(membership));
+        amendments.iter().for_each(|amendment| tracing::info!(?amendment, "placement"));
+        self.planned = amendments.is_empty().then(|| (membership.clone(), lost));
+        amendments
+    }
+}

@@ -1,0 +1,42 @@
+//! What an operator may tune.
+
+use std::time::Duration;
+
+use tributary_host::Address;
+
+/// Where a node finds its cluster, and when replicas are moved or split.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A few nodes of the cluster. It may name this node, and nothing else.
+    pub join: Vec<Address>,
+    /// A group's replicas are placed in different zones if there are enough of them.
+    pub zone: String,
+    /// How long a node may be down before its replicas are rebuilt elsewhere.
+    pub rebuild_after: Duration,
+    /// When shards split by themselves. With `None`, only when an operator says so.
+    pub splitting: Option<Splitting>,
+    /// For this node's part in the flow of epochs.
+    pub epochs: tributary_epoch::Config,
+}
+
+/// A shard also splits if the cluster has grown, and has fewer than two shards for each node.
+#[derive(Clone, Copy, Debug)]
+pub struct Splitting {
+    /// A shard splits once it is this large.
+    pub bytes: u64,
+    /// Or once it has a sixteenth of that, and keeps up this many operations a second, and twice
+    /// its share.
+    pub operations: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            join: Vec::new(),
+            zone: String::new(),
+            rebuild_after: Duration::from_secs(60),
+            splitting: None,
+            epochs: tributary_epoch::Config::default(),
+        }
+    }
+}

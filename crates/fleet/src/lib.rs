@@ -1,0 +1,41 @@
+//! Managing the nodes: founding a cluster, joining it, and keeping replicas where they belong.
+//!
+//! ```text
+//!  operator ──> admin ──> the sequencer <──asks── balancer <── placement, growth
+//!                           │ membership    ^ what the replicas have done
+//!                           v               │
+//!                       hosting, steward ───┘
+//! ```
+//!
+//! The sequencer (in `epoch`) makes every node see the same membership. This crate decides what that
+//! should be, and makes it true.
+//!
+//! | module | its job |
+//! | --- | --- |
+//! | `charter`, `join` | finding the sequencer, and being admitted by it |
+//! | `solo` | keeping a cluster of one from mixing two histories |
+//! | `placement`, `growth` | where replicas and leaders should be, and which shard should split; no I/O |
+//! | `balancer` | asking those two, at the sequencer's leader |
+//! | `hosting`, `steward` | opening, steering and removing this node's replicas, and reporting on them |
+//! | `admin`, `resume` | an operator's commands |
+//!
+//! Invariant: the placement only says what is wanted. A group's own leader carries that out, and a
+//! replica is erased only once its group has released it.
+
+mod admin;
+mod balancer;
+mod charter;
+mod config;
+mod growth;
+mod hosting;
+mod join;
+mod placement;
+mod resume;
+mod solo;
+mod steward;
+
+pub use admin::{Init, drain, init, inquire, resume, split, status};
+pub use config::{Config, Splitting};
+pub use hosting::{Opening, ShardHost};
+pub use join::{Fleet, Joining};
+pub use resume::Inquiry;
