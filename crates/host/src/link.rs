@@ -76,6 +76,8 @@ pub(crate) type Answer = Result<Bytes, CallError>;
 pub(crate) struct Link {
     pub peer: Address,
     pub lane: Lane,
+    /// Whether this end opened it.
+    pub is_dialled: bool,
     state: Mutex<State>,
     earlier_deadline: Notify,
 }
@@ -116,8 +118,13 @@ impl State {
 }
 
 impl Link {
-    pub fn new(peer: Address, lane: Lane) -> Link {
-        Link { peer, lane, state: Mutex::default(), earlier_deadline: Notify::new() }
+    pub fn dialled(peer: Address, lane: Lane) -> Link {
+        Link { is_dialled: true, ..Link::accepted(peer, lane) }
+    }
+
+    pub fn accepted(peer: Address, lane: Lane) -> Link {
+        let (state, earlier_deadline) = Default::default();
+        Link { peer, lane, is_dialled: false, state, earlier_deadline }
     }
 
     /// Queues a packet, unless the link is closed or full.
@@ -214,6 +221,11 @@ impl Link {
     /// Must precede the first byte sent: from here on, a failed call may have been handled.
     pub fn establish(&self) {
         self.state.lock().established = true;
+    }
+
+    /// Something has arrived, so the other end is using the link.
+    pub fn note_use(&self) {
+        self.state.lock().used = true;
     }
 
     /// Whether the link has had nothing to do since this was last asked.

@@ -55,7 +55,7 @@ impl fmt::Debug for Address {
     }
 }
 
-/// Each lane to a peer has its own connection and queue, so that none delays or fills another.
+/// Each lane between two nodes has its own connection and queues, so that none delays or fills another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Raft, epochs and membership. Flushed without waiting for more to batch.

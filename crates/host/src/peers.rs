@@ -136,6 +136,19 @@ impl Peers {
         }
     }
 
+    /// Sends on a link that the peer opened, unless there is a better one. A connection that carries
+    /// both directions needs no packets of its own to acknowledge what it carried.
+    ///
+    /// If both ends have dialled, both keep the link from the lower address, and the other falls idle.
+    pub fn adopt(&self, me: &Address, link: &Arc<Link>) {
+        link.establish();
+        let mut links = self.links[link.lane as usize].write();
+        let is_better = |old: &Arc<Link>| !old.is_dialled || link.peer < *me;
+        if !self.stopped.load(Ordering::Relaxed) && links.get(&link.peer).is_none_or(is_better) {
+            links.insert(link.peer.clone(), link.clone());
+        }
+    }
+
     /// Makes the next message for this link's peer and lane open a new link.
     pub fn forget(&self, link: &Arc<Link>) {
         let mut links = self.links[link.lane as usize].write();
@@ -341,7 +354,7 @@ impl Host {
         if self.0.peers.stopped.load(Ordering::Relaxed) {
             return None;
         }
-        let new = Arc::new(Link::new(to.clone(), lane));
+        let new = Arc::new(Link::dialled(to.clone(), lane));
         let link = links.write().entry(to.clone()).or_insert_with(|| new.clone()).clone();
         if Arc::ptr_eq(&link, &new) {
             self.0.peers.dials.increment();

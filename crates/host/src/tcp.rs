@@ -1,4 +1,4 @@
-//! The production host: real threads, and one TCP connection per peer and lane, made on demand, at a
+//! The production host: real threads, and one TCP connection per pair and lane, made on demand, at a
 //! bounded rate, and closed when idle.
 //!
 //! A connection that stops making progress is given up rather than left to TCP's exponential
@@ -271,9 +271,21 @@ async fn answer(
     drop(stranger);
     send_hello(host, hello.lane, &mut stream).await?;
     check_cluster(host, &hello)?;
-    let link = Arc::new(Link::new(hello.from.clone(), hello.lane));
+    let link = Arc::new(Link::accepted(hello.from.clone(), hello.lane));
+    host.0.peers.adopt(host.address(), &link);
     let (reader, writer) = tokio::io::split(stream);
-    let result = carry(host, &link, &hello, reader, writer).await;
+    // Only the end that dialled closes an idle link. This one stops sending on it well before.
+    let give_up = async {
+        idle(host, &link, IDLE_PERIOD * 2 / 3).await;
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        biased;
+        result = carry(host, &link, &hello, reader, writer) => result,
+        () = link.expire_calls() => Ok(()),
+        () = give_up => Ok(()),
+    };
+    host.0.peers.forget(&link);
     link.close();
     result
 }
@@ -321,7 +333,7 @@ async fn dial(
         biased;
         result = connection => result,
         () = link.expire_calls() => Ok(()),
-        () = idle(&host, &link) => Ok(()),
+        () = idle(&host, &link, IDLE_PERIOD) => Ok(()),
     };
     if !connected {
         link.close();
@@ -345,15 +357,16 @@ async fn dial(
 }
 
 /// Returns once the link is unused, and no sender can still be about to use it.
-async fn idle(host: &Host, link: &Arc<Link>) {
-    let mut forgotten = false;
+async fn idle(host: &Host, link: &Arc<Link>, period: Duration) {
+    let mut was_idle = false;
     loop {
-        sleep(IDLE_PERIOD).await;
-        if link.was_idle() {
-            if std::mem::replace(&mut forgotten, true) {
-                return;
-            }
+        sleep(period).await;
+        let is_idle = link.was_idle();
+        if is_idle {
             host.0.peers.forget(link);
+        }
+        if std::mem::replace(&mut was_idle, is_idle) && is_idle {
+            return;
         }
     }
 }
@@ -428,6 +441,7 @@ async fn read_frames(
                 room = (16 * read).max(room - room / 16).clamp(LEAST_READ_BYTES, MOST_READ_BYTES)
             }
         }
+        link.note_use();
         // This node may have joined a cluster since the handshake.
         check_cluster(host, hello)?;
         while let Some(packet) = Packet::take(&mut input)? {

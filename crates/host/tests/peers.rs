@@ -149,6 +149,20 @@ async fn tcp_matches_many_answers_to_their_calls() {
 }
 
 #[tokio::test]
+async fn one_connection_carries_the_calls_of_both_its_ends() {
+    let network = Network::new(1);
+    let simulated = [network.start("a"), network.start("b")];
+    for pair in [simulated, [listen("127.0.0.1").await, listen("127.0.0.1").await]] {
+        let [a, b] = pair.map(echoing);
+        for (from, to) in [(&b, &a), (&a, &b), (&b, &a)] {
+            assert_eq!(from.call(to.address(), echo(1), PATIENCE).await, Ok(echo(1)));
+        }
+        assert!(a.metrics().render().contains("tributary_peer_dials_total 0"));
+        assert!(b.metrics().render().contains("tributary_peer_dials_total 1"));
+    }
+}
+
+#[tokio::test]
 async fn tcp_turns_away_strangers() {
     let (a, b) = (listen("127.0.0.1").await, echoing(listen("127.0.0.1").await));
     let mut stranger = TcpStream::connect(b.address().as_str()).await.unwrap();

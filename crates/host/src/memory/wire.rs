@@ -137,7 +137,8 @@ impl End {
         if remote.is_none() {
             let peer = self.network.host_at(&self.link.peer);
             let peer = peer.filter(|peer| peer.0.peers.may_talk_to(self.host.0.peers.cluster()))?;
-            let link = Arc::new(Link::new(self.host.address().clone(), self.link.lane));
+            let link = Arc::new(Link::accepted(self.host.address().clone(), self.link.lane));
+            peer.0.peers.adopt(peer.address(), &link);
             self.link.establish();
             *remote = Some(End::start(&self.network, &peer, link, Some(self.inbox.clone())));
         }
