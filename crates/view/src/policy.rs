@@ -351,6 +351,11 @@ impl Policy {
         self.counters(hash).iter().for_each(|counter| counter.raise_to(count));
     }
 
+    /// Has a key earn its place again from nothing.
+    pub fn forget(&self, hash: u64) {
+        self.counters(hash).iter().for_each(|counter| counter.0.store(0, Relaxed));
+    }
+
     /// Moves `now` on if a tick is due. Says whether that halved the sketch, in which case
     /// residents' counts must be halved too.
     pub fn age(&self, now: &mut Tick) -> bool {

@@ -88,6 +88,8 @@ enum When {
     OnceWanted,
     /// It is cheaper to fill it again, if that is ever needed.
     Never,
+    /// The same, because its changes have outrun its reads. So those no longer speak for keeping it.
+    Outrun,
 }
 
 impl Maintainer {
@@ -113,6 +115,11 @@ impl Maintainer {
             let work = work.remove(&slot).expect("it was just listed");
             match when {
                 When::Never => self.evict(slot),
+                When::Outrun => {
+                    let hash = self.inventory.results()[slot].resident.key.hash;
+                    self.evict(slot);
+                    self.keeping.policy.forget(hash);
+                }
                 When::OnceWanted if host.has_bug(Bug::ParkedChangesLost) => {
                     self.inventory.park(slot, work.start, Backlog::default());
                 }
@@ -158,7 +165,7 @@ impl Maintainer {
             _ if work.is_wanted => When::Now,
             _ if is_in_use && price <= self.most_awaited() => When::Perhaps,
             1..=FEW_PUT_OFF => When::OnceWanted,
-            _ if !held.is_worth(price) => When::Never,
+            _ if !held.is_worth(price) => When::Outrun,
             MOST_PUT_OFF.. => When::InBackground,
             _ => When::OnceWanted,
         }
