@@ -37,8 +37,9 @@ const GLANCE: Duration = Duration::from_millis(50);
 /// Filling fails if memory has not grown for this long.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+// What archive is wanted, if any.
 #[derive(clap::Args)]
-pub struct Options {
+pub struct Order {
     /// First fill this percentage of --view-memory with pages of articles, and keep reading those too
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=97))]
     archive: Option<u8>,
@@ -86,7 +87,7 @@ impl Reader {
     }
 }
 
-impl Options {
+impl Order {
     /// The cluster must be idle. Takes one of the generator's cores for itself, if there are several.
     pub async fn start(&self, scene: &mut Scene<'_>, doomed: usize) -> Result<Option<Archive>> {
         let Some(percent) = self.archive else { return Ok(None) };

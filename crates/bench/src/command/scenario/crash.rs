@@ -23,7 +23,7 @@ pub struct Options {
     #[arg(long)]
     spread: bool,
     #[command(flatten)]
-    archive: archive::Options,
+    archive: archive::Order,
     #[command(flatten)]
     background: Background,
     #[command(flatten)]
