@@ -21,7 +21,8 @@ pub struct Plan {
     pub decorations: Vec<Scan>,
     pub outputs: Vec<Expr>,
     /// An array argument for which the result is the union, in any order, of the results for each
-    /// distinct element alone. Then each element is a key of its own.
+    /// distinct element alone. Then each element is a key of its own. That holds only for
+    /// arguments that make the offset zero, as an ORM's usually do.
     pub list: Option<usize>,
 }
 

@@ -264,10 +264,11 @@ impl Views {
     /// Drops one key of a cache, or all of them, on every node that is up.
     pub async fn evict(&self, cache: CacheId, args: Option<&[Value]>) -> SqlResult<()> {
         let Some(handle) = self.handle_of(cache) else { return Ok(()) };
-        let keys =
-            args.map(|args| serve::parts(&handle, args).unwrap_or_else(|| vec![args.to_vec()]));
-        let hashes =
-            keys.map(|keys| keys.iter().map(|args| Key::new(&handle, args).hash).collect());
+        let hashes = args.map(|args| {
+            let list = serve::List::of(&handle, args);
+            let keys = list.iter().flat_map(serve::List::parts).chain([args.to_vec()]);
+            keys.map(|args| Key::new(&handle, &args).hash).collect()
+        });
         let eviction = Eviction { cache, hashes };
         let message = postcard::to_stdvec(&eviction).expect("an eviction is plain data");
         let announced = self.0.cluster.announce(message.into()).await;

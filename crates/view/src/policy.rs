@@ -152,6 +152,20 @@ impl Saving {
         Self(28.0 + reply_bytes as f32 / 1000.0)
     }
 
+    /// For a node that has all of a list's `parts`, and would have to read each.
+    pub fn of_parts(parts: usize) -> Self {
+        Self(AROUND_A_FILL / 2.0 + parts as f32)
+    }
+
+    pub fn shared_by(self, parts: usize) -> Self {
+        Self(self.0 / parts.max(1) as f32)
+    }
+
+    /// Whether so many reads have lost as much as it takes to fill a small key and let it in.
+    pub fn repays_keeping(self, reads: u8) -> bool {
+        reads >= 2 && f32::from(reads) * self.0 >= 2.0 * Self::of_fill(1, 0).0
+    }
+
     /// What is left for each of so many `reads` after so many `steps` at a `price` each. A result
     /// that is not read is not stepped, so no more steps count than reads.
     pub fn less_upkeep(self, reads: u8, steps: u8, price: Saving) -> Self {
@@ -161,6 +175,14 @@ impl Saving {
 
     pub fn score(self, reads: u8, bytes: usize) -> f32 {
         (f32::from(reads) + 0.25) * self.0 / bytes as f32
+    }
+}
+
+impl std::ops::Add for Saving {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
     }
 }
 
@@ -247,6 +269,8 @@ pub struct FillCost {
     pace: Slowness,
     /// That pace, less what has been added to this cache's savings for it.
     unit: Slowness,
+    /// What one more element of its list adds to the work.
+    part: Average,
 }
 
 #[derive(Default)]
@@ -285,6 +309,18 @@ impl FillCost {
         if self.work.get() == 0.0 && calls > self.calls.get() {
             self.calls.set(calls);
         }
+    }
+
+    pub fn record_parts(&self, parts: usize, lookups: usize, bytes_read: usize) {
+        // Past the first lookups, which a fill makes however short its list is.
+        let [with, without] = [(100 + lookups, bytes_read), (100, 0)]
+            .map(|(lookups, bytes)| Saving::of_fill(lookups, bytes).0);
+        self.part.record((with - without) / parts.max(1) as f32);
+    }
+
+    /// Whether asking an element's owner is less work than adding the element to a fill.
+    pub fn has_costly_parts(&self) -> bool {
+        self.part.get() > Saving::of_hop(0).0
     }
 
     /// What a fill takes, here and on the nodes that it calls.
@@ -409,9 +445,14 @@ impl Policy {
     /// What a copy of another node's result would save, if one should be made here. A copy takes a
     /// fill, which is worth it once asking has cost as much.
     pub fn saving_of_copy(&self, cost: &FillCost, reads: u8, reply_bytes: usize) -> Option<Saving> {
-        let (saving, size) = (Saving::of_hop(reply_bytes), RESULT_OVERHEAD + reply_bytes * 3 / 2);
+        let saving = Saving::of_hop(reply_bytes);
         let is_due = reads >= COPIED_FROM.saturating_add(cost.in_hops() as u8);
-        (is_due && self.admits(saving, reads, size)).then_some(saving)
+        (is_due && self.admits_copy(saving, reads, reply_bytes)).then_some(saving)
+    }
+
+    /// Judges a result that has yet to be filled by the size of its reply.
+    pub fn admits_copy(&self, saving: Saving, reads: u8, reply_bytes: usize) -> bool {
+        self.admits(saving, reads, RESULT_OVERHEAD + reply_bytes * 3 / 2)
     }
 
     pub fn set_overloaded(&self, is_overloaded: bool) {

@@ -26,10 +26,11 @@ pub use self::world::World;
 
 /// The applications that are run when none is named.
 pub const USUAL: [&str; 3] = ["bazaar", "docket", "huddle"];
-const BUILT_IN: [(&str, &str); 3] = [
+const BUILT_IN: [(&str, &str); 4] = [
     ("bazaar", include_str!("../../apps/bazaar.sql")),
     ("docket", include_str!("../../apps/docket.sql")),
     ("huddle", include_str!("../../apps/huddle.sql")),
+    ("hog", include_str!("../../apps/hog.sql")),
 ];
 
 /// The built-in application of that name, or else the one in that file.

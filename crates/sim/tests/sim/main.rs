@@ -4,6 +4,7 @@ mod costs;
 mod crowds;
 mod growth;
 mod hazards;
+mod lists;
 mod losses;
 mod majorities;
 mod mirrors;

@@ -45,6 +45,7 @@ use self::rows::Rows;
 pub use self::scan::key_of;
 pub use self::sorted::Sorted;
 use self::top::Cutoff;
+pub use self::top::shown_range;
 
 /// What an instance's expressions read as their parameters.
 type Env = SmallVec<[Value; 3]>;

@@ -135,15 +135,19 @@ impl Inbox {
             }
             match parking.away() {
                 Some(worth_waiting) => for_job = worth_waiting,
-                None if parking.want() => {
-                    self.wanted.lock().insert(parked.key.hash);
-                    self.is_wanted.notify_one();
-                }
-                None => {}
+                None => self.want(&parked),
             }
             timeout_at(started + WAKE_PATIENCE + for_job, done.changed()).await.ok()?.ok()?;
         }
         None
+    }
+
+    /// Has a parked result brought up to date, unless that is being done.
+    pub fn want(&self, parked: &Resident) {
+        if parked.parking.away().is_none() && parked.parking.want() {
+            self.wanted.lock().insert(parked.key.hash);
+            self.is_wanted.notify_one();
+        }
     }
 
     pub async fn wait_done(&self, epoch: Epoch) {

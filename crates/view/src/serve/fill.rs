@@ -189,12 +189,22 @@ impl Filler {
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
+        Ok(self.read_priced(request, epoch, out).await?.0)
+    }
+
+    /// The same, and says what it cost.
+    pub(super) async fn read_priced(
+        &self,
+        request: &Request<'_>,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> SqlResult<(Answer, Saving)> {
         if epoch < request.cache.published {
             return Err(SqlError::refused("the cache is newer than this transaction's snapshot"));
         }
         let evaluated =
             self.evaluate(request.cache, request.args, epoch, Purpose::OneAnswer).await?;
-        write(request, epoch, &evaluated.page, out)
+        Ok((write(request, epoch, &evaluated.page, out)?, evaluated.cost))
     }
 
     /// Starts to keep a key that another node owns, without making any reader wait for it.
@@ -287,7 +297,11 @@ impl Filler {
         };
         let (opened, took) = timed(self.budget.run(opening)).await;
         let (circuit, page) = opened?;
-        let work = Saving::of_fill(upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
+        let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
+        if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {
+            cache.fill_cost.record_parts(parts.len(), lookups, bytes);
+        }
+        let work = Saving::of_fill(lookups, bytes);
         let work = self.keeping.policy.saving_of_fill(&cache.fill_cost, work, took);
         let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
         Ok(Evaluated { circuit, page, cost })

@@ -18,7 +18,7 @@ use tributary_value::SqlResult;
 pub use self::fill::FillFlight;
 use self::fill::Filler;
 use self::forward::{Forwarder, Owner};
-pub use self::list::parts;
+pub use self::list::List;
 pub use self::owners::start_of;
 use crate::caches::Caches;
 use crate::resident::Key;
@@ -54,9 +54,9 @@ impl Misses {
     }
 
     async fn answer(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {
-        match (request.at, parts(request.cache, request.args)) {
+        match (request.at, List::of(request.cache, request.args)) {
             (At::Exactly(epoch), _) => self.filler.read_once(request, epoch, out).await,
-            (_, Some(parts)) => Box::pin(list::answer(self, request, &parts, out)).await,
+            (_, Some(list)) => Box::pin(list.answer(self, request, out)).await,
             (_, None) => {
                 self.answer_key(request, request.earliest(&self.keeping.cluster), out).await
             }

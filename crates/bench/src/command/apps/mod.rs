@@ -24,6 +24,7 @@ use crate::servers::{Resources, Servers};
 const STORAGE_CACHE: u64 = 512 << 20;
 
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct Options {
     /// Built-in applications, or files like theirs
     #[arg(value_name = "APP", default_values = apps::USUAL)]
@@ -34,7 +35,7 @@ pub struct Options {
     /// Instead, start Tributary with no caches, and compare pages before and after taking all its advice
     #[arg(long, conflicts_with = "target")]
     advice: bool,
-    /// Instead, compare Tributary's latencies without and with this application running beside
+    /// Instead, compare Tributary's latencies without and with another application, such as hog, beside it
     #[arg(long, value_name = "APP", conflicts_with_all = ["target", "advice"])]
     beside: Option<String>,
     /// The size of the data; 1 is about a million rows
@@ -62,7 +63,7 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
     /// Seconds of full load before anything is measured
-    #[arg(long, value_name = "S", default_value_t = 10)]
+    #[arg(long, value_name = "S", default_value_t = 60)]
     warmup: u64,
     /// Seconds of each measurement
     #[arg(long, value_name = "S", default_value_t = 10)]
