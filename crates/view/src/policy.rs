@@ -414,10 +414,13 @@ impl Policy {
     /// keys are not read again, and letting one in and out costs about as much as its fill.
     ///
     /// In a flood of cold keys, many seem to have been read a few times. They would push out keys
-    /// whose readers then join the flood, so under overload only a popular key displaces another.
+    /// whose readers then join the flood, so under overload only a popular key displaces another
+    /// on the strength of its count. One that would win even if it were never read again needs no
+    /// count, or a few huge results could keep out for good the small ones that would end the overload.
     pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
         let (bar, least) = (self.bar(), if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 });
-        bar == 0.0 || reads >= least && saving.score(reads, bytes) >= bar
+        let believed = if reads >= least { reads } else { 0 };
+        bar == 0.0 || reads >= 2 && saving.score(believed, bytes) >= bar
     }
 
     /// The work of a fill that was `reckoned` from its lookups and `took` so long. A cache whose fills
