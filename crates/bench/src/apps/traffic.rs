@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use super::{App, Call, Session, World};
 use crate::client::Target;
-use crate::engine::{Latencies, Timer};
+use crate::engine::{EMPTY_TURN, Latencies, Timer};
 use crate::machine::{Cpus, spawn_local_thread};
 
 /// How many of each statement's latest calls a thread remembers.
@@ -36,6 +36,8 @@ pub struct Tally {
     /// Likewise. Each from when it was due.
     pub pages: Vec<Latencies>,
     pub retries: u64,
+    /// Polling that found nothing to do.
+    pub idle: Duration,
     /// For each statement, some of its latest calls.
     pub calls: Vec<Vec<Call>>,
 }
@@ -46,6 +48,7 @@ impl Tally {
             statements: vec![Latencies::default(); app.statements.len()],
             pages: vec![Latencies::default(); app.pages.len()],
             retries: 0,
+            idle: Duration::ZERO,
             calls: vec![Vec::new(); app.statements.len()],
         }
     }
@@ -64,6 +67,7 @@ impl Tally {
         self.statements.iter_mut().zip(&other.statements).for_each(|(own, other)| own.add(other));
         self.pages.iter_mut().zip(&other.pages).for_each(|(own, other)| own.add(other));
         self.retries += other.retries;
+        self.idle += other.idle;
         self.calls.iter_mut().zip(other.calls).for_each(|(own, other)| own.extend(other));
     }
 }
@@ -76,6 +80,8 @@ pub struct Traffic {
     pub cpus: Cpus,
     pub connections: usize,
     pub pace: Pace,
+    /// Whether its threads stay awake. Over loopback, the server pays for waking them.
+    pub polls: bool,
 }
 
 /// Lets the owner of running traffic see what it does.
@@ -130,7 +136,7 @@ impl Traffic {
     async fn thread(
         &self,
         index: usize,
-        tally: &Mutex<Tally>,
+        tally: &Arc<Mutex<Tally>>,
         over: &AtomicBool,
         ready: oneshot::Sender<()>,
     ) -> Result<()> {
@@ -138,6 +144,9 @@ impl Traffic {
         let mut sessions = Vec::new();
         for number in index * count..(index + 1) * count {
             sessions.push(Session::open(&self.world, &addresses[number % addresses.len()]).await?);
+        }
+        if self.polls {
+            tokio::task::spawn_local(poll(tally.clone()));
         }
         _ = ready.send(());
         let next_due = RefCell::new(Instant::now());
@@ -168,5 +177,14 @@ impl Traffic {
     fn gap(&self, rate: f64) -> Duration {
         let mean = self.cpus.len() as f64 / rate;
         Duration::from_secs_f64(mean * rand::rng().sample::<f64, _>(Exp1))
+    }
+}
+
+/// A thread with a task that keeps yielding looks at its sockets without ever sleeping.
+async fn poll(tally: Arc<Mutex<Tally>>) {
+    loop {
+        let turn = Instant::now();
+        tokio::task::yield_now().await;
+        tally.lock().idle += Some(turn.elapsed()).filter(|it| *it < EMPTY_TURN).unwrap_or_default();
     }
 }

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 pub use self::mix::{Mix, Reads};
 pub use self::sample::{Latencies, Sample};
 pub use self::timer::Timer;
+pub use self::worker::EMPTY_TURN;
 use crate::client::{PATIENCE, Target};
 use crate::machine::{Cpus, own_cpu_time, spawn_local_thread};
 use crate::model::Model;

@@ -28,7 +28,7 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(40);
 /// How soon a change of rate is noticed.
 pub const LONGEST_SLEEP: Duration = Duration::from_millis(10);
 /// A turn of the scheduler that was over this soon had nothing to do.
-const EMPTY_TURN: Duration = Duration::from_micros(4);
+pub const EMPTY_TURN: Duration = Duration::from_micros(4);
 /// Requests beyond this many waiting ones are dropped.
 const QUEUE_CAPACITY: usize = 200_000;
 /// The clock lets answers be handled after this many requests, however far behind it is.

@@ -39,7 +39,7 @@ fn the_model_agrees_with_postgresql_and_with_tributary_on_every_key() {
 fn every_app_gets_the_answers_that_postgresql_gives() {
     let ports = Ports::claim();
     let flags = "--scale 0.01 --seed 1 --connections 12 --generator-cores 2 --replay 300 \
-        --samples 3 --warmup 0 --duration 1 --rate 300 --json";
+        --samples 3 --warmup 0 --duration 1 --rate 300 --sleeping-generator --json";
     let report = report(&mut tributary(&format!("bench apps --base-port {} {flags}", ports.base)));
     let apps = report.as_array().unwrap();
     assert_eq!(apps.len(), 3);

@@ -56,6 +56,9 @@ pub struct Options {
     /// Cores of the generator [default: the rest, up to a third more than the servers']
     #[arg(long, value_name = "N")]
     generator_cores: Option<NonZeroUsize>,
+    /// Let the generator sleep between requests. Over loopback, the servers pay for waking it
+    #[arg(long)]
+    sleeping_generator: bool,
     /// Memory for cached results, over the whole cluster
     #[arg(long, value_name = "SIZE", default_value = "1536MiB")]
     cache_memory: ByteSize,
@@ -157,6 +160,7 @@ impl Options {
             Some(rest) => (all.slice(0, cores), rest),
             None => (None, all.slice(0, wanted).expect("there is a core")),
         };
+        let polls = cpus.is_some() && !self.sleeping_generator;
         let per_core = if system == System::Tributary { 64 } else { 12 };
         let connections = self.connections.map_or(per_core * cores, NonZeroUsize::get);
         eprintln!("{app} on {}: scale {}, seed {seed}, {cores} cores", system.name(), self.scale);
@@ -180,6 +184,6 @@ impl Options {
         all.confine()?;
         let servers = Servers::start(system, &resources).await?;
         generator.confine()?;
-        Ok(Trial { options: self, seed, world, servers, generator, connections })
+        Ok(Trial { options: self, seed, world, servers, generator, connections, polls })
     }
 }

@@ -29,6 +29,7 @@ pub struct Trial<'a> {
     pub servers: Servers,
     pub generator: Cpus,
     pub connections: usize,
+    pub polls: bool,
 }
 
 impl Trial<'_> {
@@ -73,8 +74,13 @@ impl Trial<'_> {
         let (before, _) = self.stretch(self.moderate(), 1).await?;
         let (made, cpus) = (vec![other.app.name.clone()], self.generator.slice(0, 1));
         let cpus = cpus.expect("there is a core");
-        let neighbour =
-            Traffic { world: other, cpus, connections: NEIGHBOURS, ..self.traffic(Pace::FlatOut) };
+        let neighbour = Traffic {
+            world: other,
+            cpus,
+            connections: NEIGHBOURS,
+            polls: false,
+            ..self.traffic(Pace::FlatOut)
+        };
         let measure = async |_: &_| self.stretch(self.moderate(), self.options.warmup).await;
         let (after, _) = neighbour.during(measure).await?;
         Ok(Change { app: self.world.app.name.clone(), made, before, after })
@@ -96,7 +102,8 @@ impl Trial<'_> {
 
     fn traffic(&self, pace: Pace) -> Traffic {
         let (world, target) = (self.world.clone(), self.servers.target.clone());
-        Traffic { world, target, cpus: self.generator.clone(), connections: self.connections, pace }
+        let (cpus, connections, polls) = (self.generator.clone(), self.connections, self.polls);
+        Traffic { world, target, cpus, connections, pace, polls }
     }
 
     /// With the application's caches, or else its indexes. Returns the seconds that it took.
@@ -177,7 +184,8 @@ impl Trial<'_> {
             sleep(Duration::from_secs(self.options.duration)).await;
             let (seconds, cpu, tally) = (started.elapsed(), own_cpu_time() - cpu, meter.take());
             let counters = self.servers.counters().await.since(counters);
-            let busy = cpu.div_duration_f64(seconds) / self.generator.len() as f64;
+            let busy = cpu.saturating_sub(tally.idle).div_duration_f64(seconds)
+                / self.generator.len() as f64;
             let stretch = Stretch::of(&self.world.app, &tally, seconds, counters, busy);
             eprintln!("{stretch}");
             Ok((stretch, tally.calls.concat()))
