@@ -2,13 +2,15 @@
 //!
 //! A [`Gateway`] is what one node's connections share. A [`Session`] is one client's state and runs
 //! its statements; it knows nothing of sockets. `wire` speaks the protocol over any byte stream. In
-//! a cluster that follows a PostgreSQL, clients are served by `relay` instead.
+//! a cluster that follows a PostgreSQL, clients are served by `relay` instead. All three read and
+//! write messages with `codec`.
 //!
 //! Invariant: whatever a client sends, or fails to read, costs only that client its connection.
 
 #![recursion_limit = "256"]
 
 mod advice;
+mod codec;
 mod leases;
 mod prepared;
 mod relay;
@@ -61,6 +63,8 @@ struct Shared {
     uncached: uncached::Costs,
     sampler: sampler::Sampler,
     connections: wire::Connections,
+    /// For the large results that clients have yet to take.
+    results: Arc<codec::Pool>,
     /// DDL from one node takes turns, rather than lose races for the catalog to itself.
     ddl_turn: tokio::sync::Mutex<()>,
     /// Large statements take turns to be parsed and bound, which takes a core and much memory.
@@ -118,6 +122,7 @@ impl Gateway {
             uncached: uncached::Costs::default(),
             sampler: sampler::Sampler::default(),
             connections: wire::Connections::new(&host, config.max_connections),
+            results: Arc::default(),
             ddl_turn: tokio::sync::Mutex::new(()),
             parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
             tenants: leases::Tenants::start(&host, &cluster),

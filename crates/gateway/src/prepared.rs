@@ -13,8 +13,8 @@ use tributary_sql::{Bound, Parsed, Statement};
 use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter};
 use tributary_view::{CacheHandle, Views};
 
+use crate::codec::{RowDescription, is_instant};
 use crate::session::{is_private, report_fields};
-use crate::wire::RowDescription;
 
 const GENERATION_STATEMENTS: usize = 2048;
 const GENERATION_TEXT_BYTES: usize = 1 << 20;
@@ -148,10 +148,6 @@ impl Prepared {
     pub fn shape(&self) -> &str {
         self.shape.get_or_init(|| self.parsed.as_ref().map(Parsed::normalized).unwrap_or_default())
     }
-}
-
-pub fn is_instant(ty: Type) -> bool {
-    ty.element().unwrap_or(ty) == Type::Timestamptz
 }
 
 pub fn matches(query: &Query, params: usize, catalog: &Catalog) -> Vec<Match> {

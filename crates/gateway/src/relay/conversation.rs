@@ -23,8 +23,8 @@ use tributary_upstream::put_message;
 
 use super::routes::Route;
 use super::scan::{Effects, Frees, Kind, Traits};
+use crate::codec::Body;
 use crate::session::Name;
-use crate::wire::Body;
 
 /// No more statements are remembered while those that are take this much.
 const MAX_STATEMENT_BYTES: usize = 64 << 20;

@@ -27,9 +27,8 @@ use super::routes::{Cached, MAX_TEXT_BYTES, Route};
 use super::scan::{Kind, Traits};
 use super::vet::{self, Vetted};
 use super::{Client, Ended, Relay};
-use crate::prepared::is_instant;
+use crate::codec::{Body, Signal, Tag, is_instant, messages};
 use crate::session::Name;
-use crate::wire::{Body, Signal, Tag, messages};
 
 /// A miss that takes longer is left to PostgreSQL.
 const MISS_PATIENCE: Duration = Duration::from_secs(2);

@@ -14,7 +14,7 @@ use tributary_upstream::{Message, Wire, prove_by_scram, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Client;
-use crate::wire::Body;
+use crate::codec::Body;
 
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 

@@ -38,9 +38,10 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::conversation::{Conversation, Finished, Reply, Timed};
 use self::scan::{Kind, Traits};
+use crate::codec::{Body, Output, Unsent, messages};
 use crate::sampler::Countdown;
 use crate::session::Canceller;
-use crate::wire::{self, Body, CANCEL_REQUEST, Output, Unsent, messages};
+use crate::wire::{self, CANCEL_REQUEST};
 use crate::{Gateway, Shared};
 
 const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
@@ -133,7 +134,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         following: login.is_followed.then_some(upstream.position),
         requests: Inbound::default(),
         out: Output(login.greeting),
-        unsent: Unsent::new(shared.connections.results.clone()),
+        unsent: Unsent::new(shared.results.clone()),
         replies: Inbound { buffer: login.wire.input, passing: 0 },
         upstream: login.wire.stream,
         unread: 0,

@@ -17,9 +17,9 @@ use super::caches::Edit;
 use super::local::{Attempt, Stop};
 use super::scan::{Kind, after_first_word};
 use super::{Client, Relay};
+use crate::codec::RowDescription;
 use crate::prepared::Prepared;
 use crate::session::{reads_tables, uncached_rows};
-use crate::wire::RowDescription;
 
 /// Ends a token whose session had seen more upstream than its epoch is known to show.
 const BEYOND: char = '+';

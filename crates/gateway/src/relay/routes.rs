@@ -15,8 +15,8 @@ use tributary_sql::{Parsed, Statement};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Type, Value, Zone};
 
+use crate::codec::{Body, Output};
 use crate::prepared::Prepared;
-use crate::wire::{Body, Output};
 
 /// Longer queries are relayed unread.
 pub const MAX_TEXT_BYTES: usize = 32 << 10;

@@ -9,13 +9,12 @@
 
 use std::sync::Arc;
 
-use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::Catalog;
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult};
 
-use super::Session;
-use super::settings::NO_TIMEOUT;
+use super::block::Blocks;
+use super::caller::Caller;
 
 const OUTDATED: &str = "the catalog changed while the statement was starting";
 
@@ -24,80 +23,51 @@ pub fn is_outdated(error: &SqlError) -> bool {
     error.message == OUTDATED
 }
 
-impl Session {
-    pub(super) fn own_catalog(&self) -> Option<&Arc<Catalog>> {
-        let block = self.block.as_ref()?;
-        block.migration.as_ref().map(|it| it.catalog()).or(block.pinned.as_ref())
-    }
+/// [`epoch_now`], once this node has caught up with the session and the catalog.
+pub async fn epoch_for(
+    caller: &mut Caller,
+    blocks: &mut Blocks,
+    catalog: &Arc<Catalog>,
+) -> SqlResult<Epoch> {
+    caller.progress.raise(Epoch(catalog.since));
+    caller.catch_up().await?;
+    epoch_now(caller, blocks, catalog)
+}
 
-    pub(super) fn catalog(&self) -> Arc<Catalog> {
-        self.own_catalog().cloned().unwrap_or_else(|| self.shared.cluster.catalog())
+/// The epoch at which a statement that is bound to `catalog` reads, unless its transaction has
+/// a snapshot already. The session rises to it.
+pub fn epoch_now(
+    caller: &mut Caller,
+    blocks: &mut Blocks,
+    catalog: &Arc<Catalog>,
+) -> SqlResult<Epoch> {
+    // A node has each catalog before it has its epoch. So one that is still the newest after
+    // the epoch was chosen had not been replaced by then.
+    let (epoch, cluster) = (caller.read_epoch(), &caller.cluster);
+    if let Some(migration) = blocks.open.as_mut().and_then(|block| block.migration.as_mut())
+        && migration.base_version() != cluster.catalog_version()
+    {
+        migration.rebase(cluster.catalog())?;
     }
-
-    pub(super) fn catalog_version(&self) -> u64 {
-        self.own_catalog().map_or_else(|| self.shared.cluster.catalog_version(), |it| it.version)
+    if catalog.version != blocks.catalog_version() || epoch.0 < catalog.since {
+        return Err(SqlError::refused(OUTDATED));
     }
-
-    /// Lets a migration see others' DDL. If that clashes with its own, [`Session::epoch_for`] and
-    /// its commit say so, which leaves it free to roll back.
-    pub(super) fn refresh_catalog(&mut self) {
-        if let Some(migration) = self.block.as_mut().and_then(|block| block.migration.as_mut()) {
-            _ = migration.rebase(self.shared.cluster.catalog());
+    if let Some(block) = &mut blocks.open
+        && block.transaction.take_snapshot(epoch)
+    {
+        match &mut block.migration {
+            Some(migration) => migration.freeze(&mut block.pinned),
+            None => _ = block.pinned.get_or_insert_with(|| catalog.clone()),
         }
     }
+    Ok(epoch)
+}
 
-    /// [`Session::epoch_now`], once this node has caught up with the session and the catalog.
-    pub(super) async fn epoch_for(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Epoch> {
-        self.progress.raise(Epoch(catalog.since));
-        self.catch_up().await?;
-        self.epoch_now(catalog)
+/// Waits until this node holds any catalog that the session may have seen.
+pub async fn catch_up_to_bind(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<()> {
+    blocks.refresh_catalog();
+    if caller.progress.epoch() <= caller.cluster.newest() {
+        return Ok(());
     }
-
-    /// The epoch at which a statement that is bound to `catalog` reads, unless its transaction has
-    /// a snapshot already. The session rises to it.
-    pub(super) fn epoch_now(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Epoch> {
-        // A node has each catalog before it has its epoch. So one that is still the newest after
-        // the epoch was chosen had not been replaced by then.
-        let cluster = &self.shared.cluster;
-        let epoch = self.progress.read_epoch(cluster);
-        if let Some(migration) = self.block.as_mut().and_then(|block| block.migration.as_mut())
-            && migration.base_version() != cluster.catalog_version()
-        {
-            migration.rebase(cluster.catalog())?;
-        }
-        if catalog.version != self.catalog_version() || epoch.0 < catalog.since {
-            return Err(SqlError::refused(OUTDATED));
-        }
-        if let Some(block) = &mut self.block
-            && block.transaction.take_snapshot(epoch)
-        {
-            match &mut block.migration {
-                Some(migration) => migration.freeze(&mut block.pinned),
-                None => _ = block.pinned.get_or_insert_with(|| catalog.clone()),
-            }
-        }
-        Ok(epoch)
-    }
-
-    /// Waits while `is_locked` says that another's lease is in the way.
-    pub(super) async fn await_unlocked(
-        &mut self,
-        deadline: Instant,
-        is_locked: impl Fn(&Catalog) -> bool,
-    ) -> SqlResult<()> {
-        let is_free = |catalog: &Catalog| catalog.leases.is_empty() || !is_locked(catalog);
-        if is_free(&self.shared.cluster.schema().catalog) {
-            return Ok(());
-        }
-        let mut schema = self.shared.cluster.watch_schema();
-        let patience = self.locals.settings.lock_timeout().unwrap_or(2 * NO_TIMEOUT);
-        let freed = Box::pin(async {
-            let freed = tokio::time::timeout(patience, schema.wait_for(|it| is_free(&it.catalog)));
-            let message = "canceling statement due to lock timeout";
-            freed.await.map(drop).map_err(|_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message))
-        });
-        self.interrupts.guard(deadline, freed).await.flatten().map_err(|error| {
-            error.with_detail("A table is locked by an open transaction that has run DDL.")
-        })
-    }
+    caller.catch_up().await
 }

@@ -12,9 +12,14 @@ use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field};
 use tributary_sql::Statement;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Zone};
 
-use super::{Done, Session};
-use crate::prepared::{Prepared, is_instant};
-use crate::wire::{Output, Signal, Tag};
+use super::Done;
+use super::block::Blocks;
+use super::caller::Caller;
+use super::catalog::epoch_for;
+use super::ddl::Definer;
+use crate::Shared;
+use crate::codec::{Output, Signal, Tag, is_instant};
+use crate::prepared::Prepared;
 
 /// `COPY … TO` writes to the client in pieces of about this size.
 const PIECE_BYTES: usize = 64 << 10;
@@ -27,69 +32,74 @@ pub struct Copying {
     catalog: Arc<Catalog>,
 }
 
-/// A `COPY … TO STDOUT` that is ready for [`Session::copy_to`], which needs the connection.
+/// A `COPY … TO STDOUT` that is ready for [`Copier::copy_to`], which needs the connection.
 pub struct Export {
     prepared: Arc<Prepared>,
     epoch: Epoch,
 }
 
-impl Session {
-    pub(super) async fn start_copy(
-        &mut self,
-        copy: &CopyFrom,
-        catalog: &Arc<Catalog>,
-    ) -> SqlResult<Done> {
-        self.check_writable("COPY FROM")?;
-        if self.block.is_none() {
+/// Runs a session's `COPY`s.
+pub struct Copier<'a> {
+    pub shared: &'a Shared,
+    pub caller: &'a mut Caller,
+    pub blocks: &'a mut Blocks,
+    pub out: &'a mut Output,
+}
+
+impl Copier<'_> {
+    fn definer(&mut self) -> Definer<'_> {
+        Definer { shared: self.shared, caller: self.caller, blocks: self.blocks, out: self.out }
+    }
+
+    pub async fn start_copy(&mut self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> SqlResult<Done> {
+        self.caller.settings().check_writable("COPY FROM")?;
+        if self.blocks.open.is_none() {
             let is_locked = |catalog: &Catalog| catalog.lessee(copy.table).is_some();
-            self.await_unlocked(self.locals.deadline, is_locked).await?;
+            self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
         }
-        self.epoch_for(catalog).await?;
+        epoch_for(self.caller, self.blocks, catalog).await?;
         let started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;
         self.out.start_copy(b'G', copy.fields.len(), copy.options.format == CopyFormat::Binary);
         Ok(Done::CopyIn(Box::new(Copying { copy: started, catalog: catalog.clone() })))
     }
 
     /// Returns false if the copy has failed, and is to be ended now.
-    pub(crate) async fn copy_data(&mut self, copying: &mut Copying, data: &[u8]) -> bool {
-        let epoch = self.progress.read_epoch(&self.shared.cluster);
-        let transaction = self.block.as_mut().map(|block| &mut block.transaction);
+    pub async fn copy_data(&mut self, copying: &mut Copying, data: &[u8]) -> bool {
+        let epoch = self.caller.read_epoch();
+        let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
         copying
             .copy
-            .feed(data, transaction, &mut self.locals.context(&copying.catalog, epoch))
+            .feed(data, transaction, &mut self.caller.locals.context(&copying.catalog, epoch))
             .await
     }
 
     /// `failure` is why the client gave up, if it did.
-    pub(crate) async fn end_copy(
-        &mut self,
-        copying: Copying,
-        failure: Option<&str>,
-    ) -> SqlResult<Tag> {
-        let epoch = self.progress.read_epoch(&self.shared.cluster);
-        let transaction = self.block.as_mut().map(|block| &mut block.transaction);
-        let mut context = self.locals.context(&copying.catalog, epoch);
+    pub async fn end_copy(&mut self, copying: Copying, failure: Option<&str>) -> SqlResult<Tag> {
+        let epoch = self.caller.read_epoch();
+        let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
+        let mut context = self.caller.locals.context(&copying.catalog, epoch);
         let outcome = match failure {
             None => copying.copy.finish(transaction, &mut context).await,
             Some(reason) => copying.copy.fail(reason, &mut context).await,
         };
-        self.start_clock();
+        self.caller.start_clock();
         // An error says how many rows were loaded, which no error about waiting may replace.
         let failure = outcome.result.as_ref().err().cloned();
-        self.progress.raise(outcome.epoch);
-        let rows = self.acknowledge(outcome).await.map_err(|error| failure.unwrap_or(error))?;
+        self.caller.progress.raise(outcome.epoch);
+        let rows =
+            self.caller.acknowledge(outcome).await.map_err(|error| failure.unwrap_or(error))?;
         Ok(Tag::counted("COPY", rows))
     }
 
-    pub(super) async fn start_export(&mut self, prepared: &Arc<Prepared>) -> SqlResult<Done> {
-        self.start_query();
-        let epoch = self.epoch_for(&prepared.catalog).await?;
+    pub async fn start_export(&mut self, prepared: &Arc<Prepared>) -> SqlResult<Done> {
+        self.blocks.start_query(self.caller.settings());
+        let epoch = epoch_for(self.caller, self.blocks, &prepared.catalog).await?;
         Ok(Done::CopyOut(Export { prepared: prepared.clone(), epoch }))
     }
 
     /// Runs a `COPY … TO STDOUT`, writing to `client` as it goes. Only a few batches of rows are ever
     /// held, since the query waits for the client.
-    pub(crate) async fn copy_to(
+    pub async fn copy_to(
         &mut self,
         Export { prepared, epoch }: Export,
         client: &mut (impl AsyncWrite + Unpin),
@@ -97,37 +107,39 @@ impl Session {
         let Statement::CopyTo { query, options } = &prepared.statement else {
             unreachable!("only this statement leads here")
         };
-        self.locals.deadline += super::settings::NO_TIMEOUT;
-        let (zone, deadline) = (self.locals.settings.zone().cloned(), self.locals.deadline);
+        self.caller.locals.deadline += super::settings::NO_TIMEOUT;
+        let (zone, deadline) =
+            (self.caller.settings().zone().cloned(), self.caller.locals.deadline);
         let (mut context, (outlet, rows)) =
-            (self.locals.context(&prepared.catalog, epoch), Outlet::new());
+            (self.caller.locals.context(&prepared.catalog, epoch), Outlet::new());
         let export = async {
-            match &mut self.block {
+            match &mut self.blocks.open {
                 Some(block) => block.transaction.export(query, outlet, &mut context).await,
                 None => self.shared.engine.export(query, outlet, &mut context).await,
             }
         };
         // Cancelling stops the rows, and not a message that is half written.
-        let export = async { Ok(self.interrupts.guard(deadline, export).await.flatten()) };
+        let export = async { Ok(self.caller.interrupts.guard(deadline, export).await.flatten()) };
         self.out.start_copy(b'H', query.columns.len(), options.format == CopyFormat::Binary);
-        let send = send_rows(rows, (&query.columns, options), zone, &mut self.out, client);
+        let send = send_rows(rows, (&query.columns, options), zone, self.out, client);
         let (exported, (copy, count)) = tokio::try_join!(biased; export, send)?;
-        Ok(self.conclude_query(exported).await.map(|()| {
-            copy.finish(|data| copy_data(&mut self.out, data));
+        Ok(self.definer().conclude_query(exported).await.map(|()| {
+            copy.finish(|data| copy_data(self.out, data));
             self.out.signal(Signal::CopyDone);
             Tag::counted("COPY", count)
         }))
     }
 
     /// `LOCK TABLE … IN ACCESS SHARE MODE`, with which `pg_dump` asks that its tables stay readable.
-    pub(super) async fn hold_tables(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Tag> {
-        let epoch = self.epoch_for(catalog).await?;
-        let (deadline, context) = (self.locals.deadline, self.locals.context(catalog, epoch));
-        let Some(block) = &mut self.block else {
+    pub async fn hold_tables(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Tag> {
+        let epoch = epoch_for(self.caller, self.blocks, catalog).await?;
+        let (deadline, context) =
+            (self.caller.locals.deadline, self.caller.locals.context(catalog, epoch));
+        let Some(block) = &mut self.blocks.open else {
             let message = "LOCK TABLE can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         };
-        self.interrupts.guard(deadline, block.transaction.hold_tables(&context)).await??;
+        self.caller.interrupts.guard(deadline, block.transaction.hold_tables(&context)).await??;
         Ok(Tag::plain("LOCK TABLE"))
     }
 }

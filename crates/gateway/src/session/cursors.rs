@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use tributary_schema::Query;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
-use super::{Call, Session};
-use crate::wire::{Room, RowDescription, Tag};
+use super::Call;
+use super::read::Reader;
+use super::settings::Settings;
+use crate::codec::{Output, Room, RowDescription, Tag, Unsent};
 
 const MAX_CURSORS: usize = 256;
 const MAX_BYTES: usize = 256 << 20;
@@ -49,66 +51,67 @@ impl Cursors {
         };
         self.0.remove(name).map(|_| Tag::plain("CLOSE CURSOR")).ok_or_else(|| no_such_cursor(name))
     }
-}
 
-impl Session {
     /// Describes the cursor of this name, if there is one. The protocol takes it for a portal.
-    pub(crate) fn describe_cursor(&mut self, name: &[u8]) -> bool {
-        let cursor = std::str::from_utf8(name).ok().and_then(|name| self.cursors.0.get(name));
-        cursor.map(|cursor| self.out.describe(Some(&cursor.description), &[])).is_some()
+    pub fn describe(&self, name: &[u8], out: &mut Output) -> bool {
+        let cursor = std::str::from_utf8(name).ok().and_then(|name| self.0.get(name));
+        cursor.map(|cursor| out.describe(Some(&cursor.description), &[])).is_some()
     }
 
-    pub(super) async fn declare(
+    pub async fn declare(
         &mut self,
         name: &str,
         query: &Query,
         hold: bool,
         call: Call<'_>,
+        mut reader: Reader<'_>,
     ) -> SqlResult<Tag> {
-        if self.cursors.0.contains_key(name) {
+        if self.0.contains_key(name) {
             return Err(SqlError::new(
                 SqlState::DUPLICATE_CURSOR,
                 format!("cursor \"{name}\" already exists"),
             ));
         }
-        if !hold && (!self.in_block() || self.in_implicit_block()) {
+        if !hold && !reader.blocks.is_explicit() {
             return Err(SqlError::new(
                 SqlState::NO_ACTIVE_SQL_TRANSACTION,
                 "DECLARE CURSOR can only be used in transaction blocks",
             ));
         }
-        let rows = self.evaluate(query, call.params, false, &call.prepared.catalog).await?;
+        let rows = reader.evaluate(query, call.params, false, &call.prepared.catalog).await?;
         let size = |row: &Row| {
             size_of::<Row>()
                 + row.iter().map(|value| size_of::<Value>() + value.heap_size()).sum::<usize>()
         };
         let bytes = rows.iter().map(size).sum();
-        let held: usize = self.cursors.0.values().map(|cursor| cursor.bytes).sum();
-        if self.cursors.0.len() == MAX_CURSORS || held + bytes > MAX_BYTES {
+        let held: usize = self.0.values().map(|cursor| cursor.bytes).sum();
+        if self.0.len() == MAX_CURSORS || held + bytes > MAX_BYTES {
             return Err(SqlError::new(
                 SqlState::PROGRAM_LIMIT_EXCEEDED,
                 "too many cursors are open, or they hold too much",
             ));
         }
-        let mut room = Room::new(self.shared.connections.results.clone());
+        let mut room = Room::new(reader.shared.results.clone());
         room.grow(bytes >> 20)?;
         let (description, committed) =
-            (RowDescription::new(query.columns.clone()), !self.in_block());
-        self.cursors.0.insert(
+            (RowDescription::new(query.columns.clone()), !reader.blocks.is_open());
+        self.0.insert(
             name.to_owned(),
             Cursor { description, rows: rows.into_iter(), bytes, _room: room, hold, committed },
         );
         Ok(Tag::plain("DECLARE CURSOR"))
     }
 
-    pub(super) fn fetch(
+    pub fn fetch(
         &mut self,
         name: &str,
         count: usize,
         skips: bool,
         call: Call<'_>,
+        settings: &Settings,
+        (out, unsent): (&mut Output, &mut Unsent),
     ) -> SqlResult<Tag> {
-        let cursor = self.cursors.0.get_mut(name).ok_or_else(|| no_such_cursor(name))?;
+        let cursor = self.0.get_mut(name).ok_or_else(|| no_such_cursor(name))?;
         if skips {
             return Ok(Tag::counted("MOVE", cursor.rows.by_ref().take(count).count() as u64));
         }
@@ -117,12 +120,11 @@ impl Session {
                 "a FETCH that was prepared for another cursor of this name",
             ));
         }
-        let (count, start) = (count.min(cursor.rows.len()), self.out.0.len());
-        self.out.rows(&cursor.rows.as_slice()[..count], call.prepared.fields(), call.formats);
-        self.localize(start, call);
+        let (count, start) = (count.min(cursor.rows.len()), out.0.len());
+        out.rows(&cursor.rows.as_slice()[..count], call.prepared.fields(), call.formats);
+        call.finish_rows(start, settings, out, unsent)?;
         // Only then does the cursor move, so that a refusal may be retried.
-        self.find_room(start)?;
-        self.fetch(name, count, true, call)?;
+        cursor.rows.by_ref().take(count).for_each(drop);
         Ok(Tag::counted("FETCH", count as u64))
     }
 }

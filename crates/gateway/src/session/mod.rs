@@ -1,54 +1,85 @@
 //! One client's state, and the running of its statements.
 //!
-//! A session appends the rows and notices of each statement to its output, already encoded.
+//! A session appends the rows and notices of each statement to its output, already encoded. It owns
+//! the state, and hands each statement to a part that borrows only what it needs of that:
+//!
+//! | state | what it is |
+//! | --- | --- |
+//! | [`Caller`] | the client's settings, how far it has got, and the statement's deadline |
+//! | [`Blocks`] | its transaction block, and so its catalog |
+//! | [`Named`], [`Cursors`], [`Deferred`] | its prepared statements, its cursors, and the writes that wait for `Sync` |
+//!
+//! | part | what it runs | the other parts that it calls |
+//! | --- | --- | --- |
+//! | [`Binder`] | parsing and binding | |
+//! | [`Controller`] | `BEGIN`, `COMMIT` and savepoints | |
+//! | [`Reports`] | `SHOW` and `EXPLAIN` | |
+//! | [`Migrator`] | leases, for DDL in a block | |
+//! | [`Definer`] | DDL | `Migrator` |
+//! | [`Reader`], [`Writer`], [`Copier`] | queries, writes and `COPY` | the last three |
 //!
 //! Invariants: `progress` only rises, and is raised before a reply that depends on it is released.
 //! Everything between two calls of [`Session::commit_implicit`], outside `BEGIN`, is one write.
 
 mod block;
 mod bounds;
+mod caller;
 mod catalog;
+mod control;
 mod copy;
 mod cursors;
 mod ddl;
 mod direct;
 mod interrupts;
+mod login;
 mod migration;
+mod migrator;
 mod progress;
 mod read;
 mod report;
 mod roles;
+mod set;
 mod settings;
 mod statements;
+mod swap;
 mod write;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tributary_epoch::Epoch;
-use tributary_host::Bug;
-use tributary_query::{Context, SessionState};
-use tributary_schema::Catalog;
-use tributary_sql::{Parsed, Statement};
+use tributary_query::SessionState;
+use tributary_schema::Query;
+use tributary_sql::{Arguments, Statement};
 use tributary_value::wire::Format;
-use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
+use self::block::Blocks;
+use self::caller::Caller;
+pub(crate) use self::catalog::catch_up_to_bind;
+use self::control::Controller;
+use self::copy::Copier;
+pub(crate) use self::copy::{Copying, Export};
+use self::cursors::Cursors;
+use self::ddl::Definer;
+pub use self::direct::Answer;
+pub(crate) use self::interrupts::Canceller;
+pub(crate) use self::login::Login;
+pub use self::login::verifier_of;
+pub(crate) use self::migration::is_private;
+use self::migrator::Migrator;
+use self::read::Reader;
+use self::report::Reports;
+pub(crate) use self::report::{reads_tables, report_fields, uncached_rows};
+use self::roles::change_roles;
+pub(crate) use self::set::set_at_startup;
+use self::settings::Settings;
+use self::statements::{Binder, Named, same_result};
+pub(crate) use self::statements::{Held, Name};
+use self::write::{Deferred, Writer};
 use crate::Shared;
+use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
-use crate::wire::{Output, Tag, Unsent};
-use block::Block;
-pub(crate) use copy::{Copying, Export};
-pub use direct::Answer;
-pub(crate) use interrupts::Canceller;
-use interrupts::Interrupts;
-pub(crate) use migration::is_private;
-use progress::Progress;
-pub(crate) use report::{reads_tables, report_fields, uncached_rows};
-pub use roles::verifier_of;
-use settings::Settings;
-
-pub(crate) use statements::{Held, Name};
 
 /// A client: what it has seen, its settings, its prepared statements and its transaction.
 pub struct Session {
@@ -56,31 +87,12 @@ pub struct Session {
     pub(crate) out: Output,
     /// Room for the large results in the output and in portals.
     pub(crate) unsent: Unsent,
-    progress: Progress,
-    locals: Locals,
-    interrupts: Interrupts,
-    named: statements::Named,
-    cursors: cursors::Cursors,
-    block: Option<Box<Block>>,
-    /// Whether the implicit transaction has run a query, for which it needs no block.
-    has_queried: bool,
-    deferred: write::Deferred,
+    pub(crate) caller: Caller,
+    pub(crate) blocks: Blocks,
+    pub(crate) named: Named,
+    pub(crate) cursors: Cursors,
+    deferred: Deferred,
     next_sample: Countdown,
-}
-
-/// The part of a session that the engine sees.
-struct Locals {
-    settings: Settings,
-    state: SessionState,
-    /// When the current statement must end.
-    deadline: tokio::time::Instant,
-}
-
-impl Locals {
-    fn context<'a>(&'a mut self, catalog: &'a Catalog, epoch: Epoch) -> Context<'a> {
-        let (session, environment) = (&mut self.state, &self.settings);
-        Context { catalog, epoch, deadline: self.deadline, session, environment }
-    }
 }
 
 /// One execution of a statement.
@@ -90,6 +102,22 @@ pub(crate) struct Call<'a> {
     pub params: &'a [Value],
     /// Of the result's columns. Those left out are text.
     pub formats: &'a [Format],
+}
+
+impl Call<'_> {
+    /// For its rows, which `out` holds from `start` on: adapts them to the session's time zone, and
+    /// takes them back if they are large and too many others are unsent.
+    #[inline]
+    fn finish_rows(
+        self,
+        start: usize,
+        settings: &Settings,
+        out: &mut Output,
+        unsent: &mut Unsent,
+    ) -> SqlResult<()> {
+        out.localize(start, self.prepared.fields(), self.formats, settings.zone());
+        unsent.cover(out.0.len()).inspect_err(|_| out.take_back(start))
+    }
 }
 
 pub(crate) enum Done {
@@ -113,52 +141,84 @@ impl Done {
 
 impl Session {
     pub(crate) fn new(shared: Arc<Shared>) -> Session {
-        let deadline = tokio::time::Instant::now();
-        let settings = Settings::default();
+        let Shared { host, cluster, shards, engine, .. } = &*shared;
         Session {
-            interrupts: Interrupts::new(deadline, settings.canceller.clone()),
-            unsent: Unsent::new(shared.connections.results.clone()),
+            caller: Caller::new(host.clone(), cluster.clone(), shards.clone()),
+            blocks: Blocks::new(engine.clone(), cluster.clone()),
+            out: Output::default(),
+            unsent: Unsent::new(shared.results.clone()),
+            named: Named::default(),
+            cursors: Cursors::default(),
+            deferred: Deferred::default(),
             next_sample: shared.sampler.countdown(),
             shared,
-            out: Output::default(),
-            progress: Progress::default(),
-            locals: Locals { settings, state: SessionState::default(), deadline },
-            named: statements::Named::default(),
-            cursors: cursors::Cursors::default(),
-            block: None,
-            has_queried: false,
-            deferred: write::Deferred::default(),
         }
     }
 
+    pub(crate) fn binder(&mut self) -> Binder<'_> {
+        let Session { shared, caller, blocks, named, cursors, .. } = self;
+        Binder { shared, caller, blocks, named, cursors }
+    }
+
+    pub(crate) fn reader(&mut self) -> Reader<'_> {
+        let Session { shared, caller, blocks, out, unsent, next_sample, .. } = self;
+        Reader { shared, caller, blocks, out, unsent, next_sample }
+    }
+
+    pub(crate) fn writer(&mut self) -> Writer<'_> {
+        let Session { shared, caller, blocks, out, unsent, deferred, .. } = self;
+        Writer { shared, caller, blocks, out, unsent, deferred }
+    }
+
+    pub(crate) fn copier(&mut self) -> Copier<'_> {
+        let Session { shared, caller, blocks, out, .. } = self;
+        Copier { shared, caller, blocks, out }
+    }
+
+    fn definer(&mut self) -> Definer<'_> {
+        let Session { shared, caller, blocks, out, .. } = self;
+        Definer { shared, caller, blocks, out }
+    }
+
+    fn controller(&mut self) -> Controller<'_> {
+        let Session { shared, caller, blocks, cursors, out, .. } = self;
+        Controller { shared, caller, blocks, cursors, out }
+    }
+
     pub(crate) fn canceller(&self) -> &Arc<Canceller> {
-        self.interrupts.canceller()
+        self.caller.interrupts.canceller()
     }
 
-    /// Starts the `statement_timeout` of whatever runs next.
-    pub(crate) fn start_clock(&mut self) {
-        self.resume_clock(Duration::ZERO);
+    pub(crate) fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
     }
 
-    /// The same for a statement that has `spent` some of it already.
-    pub(crate) fn resume_clock(&mut self, spent: Duration) {
-        let left = self.locals.settings.timeout().saturating_sub(spent);
-        self.locals.deadline = tokio::time::Instant::now() + left;
+    /// Takes on any new rights of its role. It fails for good if some were lost.
+    pub(crate) fn renew_login(&mut self) -> SqlResult<()> {
+        let Some(login) = &mut self.caller.locals.settings.login else { return Ok(()) };
+        login.renew(&self.shared.cluster.schema().catalog)
     }
 
-    pub(crate) fn time_spent(&self) -> Duration {
-        let left = self.locals.deadline - tokio::time::Instant::now();
-        self.locals.settings.timeout().saturating_sub(left)
+    async fn declare(
+        &mut self,
+        name: &str,
+        query: &Query,
+        hold: bool,
+        call: Call<'_>,
+    ) -> SqlResult<Tag> {
+        let Session { shared, caller, blocks, out, unsent, next_sample, cursors, .. } = self;
+        let reader = Reader { shared, caller, blocks, out, unsent, next_sample };
+        cursors.declare(name, query, hold, call, reader).await
     }
 
     /// Ends, with the reason, once a client that says nothing is to lose its connection. That also
     /// frees the tables that its transaction has locked.
     pub(crate) fn idled_out(&self) -> impl Future<Output = SqlError> + use<> {
-        let (state, timeout) = match self.in_block() {
+        let (state, timeout) = match self.blocks.is_open() {
             true => (SqlState::IDLE_IN_TRANSACTION_TIMEOUT, "idle-in-transaction"),
             false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
-        let limit = self.locals.settings.idle_timeout(self.in_block());
+        let limit = self.caller.settings().idle_timeout(self.blocks.is_open());
         async move {
             let Some(limit) = limit else { return std::future::pending().await };
             Box::pin(tokio::time::sleep(limit)).await;
@@ -168,67 +228,37 @@ impl Session {
 
     /// Whether nothing has to be waited for before a statement is bound or read.
     pub(crate) fn is_at_rest(&self) -> bool {
+        let (cluster, login) = (&self.shared.cluster, &self.caller.settings().login);
         !self.has_deferred()
-            && self.progress.is_reached(&self.shared.cluster)
-            && self.is_login_current()
+            && self.caller.progress.is_reached(cluster)
+            && login.as_ref().is_none_or(|login| login.is_current(cluster))
     }
 
-    /// Waits until this node holds all that the session has seen or written.
-    async fn catch_up(&mut self) -> SqlResult<()> {
-        let Shared { cluster, host, .. } = &*self.shared;
-        if self.progress.is_reached(cluster) || host.has_bug(Bug::SessionIgnored) {
-            return Ok(());
-        }
-        let reached = Box::pin(self.progress.reach(&self.shared));
-        self.interrupts.guard(self.locals.deadline, reached).await.map_err(progress::explain_wait)
-    }
-
-    /// Waits until this node holds any catalog that the session may have seen.
-    pub(crate) async fn catch_up_to_bind(&mut self) -> SqlResult<()> {
-        self.refresh_catalog();
-        if self.progress.epoch() <= self.shared.cluster.newest() {
-            return Ok(());
-        }
-        self.catch_up().await
-    }
-
-    /// A transaction that has failed accepts only its end.
-    pub(crate) fn admit(&self, parsed: Option<&Parsed>) -> SqlResult<()> {
-        if self.has_failed() && parsed.is_some_and(|parsed| !parsed.ends_failure()) {
-            return Err(SqlError::new(
-                SqlState::IN_FAILED_SQL_TRANSACTION,
-                "current transaction is aborted, commands ignored until end of transaction block",
-            ));
-        }
-        Ok(())
-    }
-
-    /// Runs a statement that was admitted. `try_hit` is false if [`Session::hit`] just failed.
+    /// Runs a statement that was admitted. `try_hit` is false if [`Reader::hit`] just failed.
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
-        self.authorize(&call.prepared.statement)?;
+        self.renew_login()?;
+        if let Some(login) = &self.caller.settings().login {
+            login.authorize(&call.prepared.statement)?;
+        }
         loop {
             match self.bind_and_run(call, try_hit).await {
-                Err(error) if catalog::is_outdated(&error) && !self.is_overdue() => {}
+                Err(error) if catalog::is_outdated(&error) && !self.caller.is_overdue() => {}
                 result => return result,
             }
         }
     }
 
-    fn is_overdue(&self) -> bool {
-        tokio::time::Instant::now() >= self.locals.deadline
-    }
-
     async fn bind_and_run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
-        self.refresh_catalog();
-        let rebound = self.rebound(call.prepared)?;
+        self.blocks.refresh_catalog();
+        let rebound = self.binder().rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
-        if self.may_defer(call.prepared) {
-            return self.defer(call).map(|()| Done::Deferred);
+        if self.writer().may_defer(call.prepared) {
+            return self.writer().defer(call).map(|()| Done::Deferred);
         }
-        self.undefer().await?;
+        self.writer().undefer().await?;
         match &call.prepared.statement {
             Statement::Select { query, locks } => {
-                match self.select(call, query, *locks, try_hit).await {
+                match self.reader().select(call, query, *locks, try_hit).await {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
                     Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
                         Box::pin(self.run(call, true)).await
@@ -243,102 +273,100 @@ impl Session {
     /// Whether a read may have failed only because its cache or index was replaced meanwhile.
     fn is_outdated(&self, prepared: &Prepared, error: &SqlError) -> bool {
         error.state == SqlState::REFUSED
-            && !self.is_current(prepared)
-            && tokio::time::Instant::now() < self.locals.deadline
+            && !self.blocks.is_current(prepared, self.caller.settings())
+            && !self.caller.is_overdue()
     }
 
     /// Like [`Session::run`], for a statement whose rows are wanted before its transaction ends.
     pub(crate) async fn run_now(&mut self, call: Call<'_>) -> SqlResult<Tag> {
         if call.prepared.write.is_some() {
-            self.open_block();
+            self.blocks.begin_implicitly(self.caller.settings());
         }
         Ok(self.run(call, true).await?.tag(call.prepared))
     }
 
     async fn run_other(&mut self, call: Call<'_>) -> SqlResult<Done> {
-        self.block.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
+        self.blocks.open.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
         let catalog = &call.prepared.catalog;
         let tag = match &call.prepared.statement {
             Statement::Select { .. } => unreachable!("the caller runs these"),
-            Statement::Mutation(_) | Statement::Truncate(..) => self.write_in_block(call).await?,
-            Statement::CopyFrom(copy) => return self.start_copy(copy, catalog).await,
-            Statement::CopyTo { .. } => return self.start_export(call.prepared).await,
-            Statement::HoldTables => self.hold_tables(catalog).await?,
-            Statement::LockTables(tables) => self.run_lock(tables).await?,
-            Statement::Ddl(ddl) => self.run_ddl(ddl).await?,
-            Statement::Role(change) => self.change_roles(change).await?,
-            Statement::CreateCache { .. } => self.create_cache(call.prepared).await?,
-            Statement::DropCache { name, if_exists } => self.drop_cache(name, *if_exists).await?,
+            Statement::Mutation(_) | Statement::Truncate(..) => {
+                self.writer().write_in_block(call).await?
+            }
+            Statement::CopyFrom(copy) => return self.copier().start_copy(copy, catalog).await,
+            Statement::CopyTo { .. } => return self.copier().start_export(call.prepared).await,
+            Statement::HoldTables => self.copier().hold_tables(catalog).await?,
+            Statement::LockTables(tables) => {
+                Migrator::new(&self.shared, &mut self.caller, &mut self.blocks)
+                    .run_lock(tables)
+                    .await?
+            }
+            Statement::Ddl(ddl) => self.definer().run_ddl(ddl).await?,
+            Statement::Role(change) => change_roles(self.definer(), change).await?,
+            Statement::CreateCache { .. } => self.definer().create_cache(call.prepared).await?,
+            Statement::DropCache { name, if_exists } => {
+                self.definer().drop_cache(name, *if_exists).await?
+            }
             Statement::EvictCache { cache, arguments } => {
-                self.evict_cache(*cache, arguments.as_deref(), catalog).await?
+                self.definer().evict_cache(*cache, arguments.as_deref(), catalog).await?
             }
             Statement::ShowCaches
             | Statement::ShowUncachedQueries
             | Statement::Explain(_)
-            | Statement::Show { .. } => self.report(call).await?,
-            Statement::Transaction(control) => self.control(control).await?,
-            Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
+            | Statement::Show { .. } => {
+                Reports { shared: &self.shared, caller: &mut self.caller }
+                    .report(call, &mut self.out)
+                    .await?
+            }
+            Statement::Transaction(control) => self.controller().run(control).await?,
+            Statement::Set { name, value, local } => {
+                set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?
+            }
             Statement::ResetAll => {
-                self.locals.settings.reset_all();
+                self.caller.locals.settings.reset_all();
                 Tag::plain("RESET")
             }
             Statement::DiscardAll => self.discard_all()?,
             Statement::Prepare { name, statement, declared } => {
-                let prepared = self.bind(Some(statement.clone()), declared).await?;
-                self.name_statement(name.as_bytes(), prepared)?;
+                let prepared = self.binder().bind(Some(statement.clone()), declared).await?;
+                self.named.add(name.as_bytes(), prepared)?;
                 Tag::plain("PREPARE")
             }
             Statement::Execute { name, arguments } => {
                 return self.execute_named(name, arguments, call).await;
             }
-            Statement::Deallocate(name) => self.deallocate_named(name.as_deref())?,
+            Statement::Deallocate(name) => self.named.deallocate(name.as_deref())?,
             Statement::Declare { name, query, hold } => {
                 self.declare(name, query, *hold, call).await?
             }
-            Statement::Fetch { name, count, skips } => self.fetch(name, *count, *skips, call)?,
+            Statement::Fetch { name, count, skips } => {
+                let output = (&mut self.out, &mut self.unsent);
+                self.cursors.fetch(name, *count, *skips, call, self.caller.settings(), output)?
+            }
             Statement::Close(name) => self.cursors.close(name.as_deref())?,
             Statement::Nothing { tag } => Tag::plain(tag),
         };
         Ok(Done::Complete(tag))
     }
 
-    /// Adapts the rows of `call`, which the output holds from `start` on, to the session's time zone.
-    fn localize(&mut self, start: usize, call: Call) {
-        self.out.localize(start, call.prepared.fields(), call.formats, self.locals.settings.zone());
-    }
-
-    /// Evaluates expressions that refer to no column or parameter.
-    async fn constants(
-        &mut self,
-        expressions: &[Expr],
-        catalog: &Catalog,
-    ) -> SqlResult<Vec<Value>> {
-        let mut context = self.locals.context(catalog, self.shared.cluster.settled());
-        let mut values = Vec::new();
-        for expression in expressions {
-            values.push(self.shared.engine.constant(expression, &[], &mut context).await?);
-        }
-        Ok(values)
-    }
-
     /// What the session has seen stays, since going backwards is never of use to a client.
     fn discard_all(&mut self) -> SqlResult<Tag> {
-        if self.block.is_some() {
+        if self.blocks.open.is_some() {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.locals.settings.reset_all();
-        self.locals.state = SessionState::default();
+        self.caller.locals.settings.reset_all();
+        self.caller.locals.state = SessionState::default();
         self.cursors.close(None)?;
-        self.deallocate_all();
+        self.named.clear();
         Ok(Tag::plain("DISCARD ALL"))
     }
 
     /// Reports an error, and fails the transaction that it happened in.
     pub(crate) async fn fail(&mut self, error: SqlError) {
         // Writes that came before are answered first, and one of them may fail instead.
-        let error = self.undefer().await.err().unwrap_or(error);
-        self.abort_block();
+        let error = self.writer().undefer().await.err().unwrap_or(error);
+        self.controller().abort();
         match error.state {
             SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN => {
                 self.shared.metrics.refusals.increment()
@@ -350,13 +378,79 @@ impl Session {
 
     /// Ends a reply with `ReadyForQuery`.
     pub(crate) fn ready(&mut self) {
-        self.has_queried = false;
-        self.locals.settings.report_changes(&mut self.out);
-        let status = match self.block {
+        self.blocks.has_queried = false;
+        self.caller.locals.settings.report_changes(&mut self.out);
+        let status = match self.blocks.open {
             None => b'I',
-            Some(_) if self.has_failed() => b'E',
+            Some(_) if self.blocks.has_failed() => b'E',
             Some(_) => b'T',
         };
         self.out.ready(status);
+    }
+
+    /// For DDL that other statements may follow in the same implicit transaction.
+    pub(crate) async fn expect_more(&mut self) -> SqlResult<()> {
+        self.writer().undefer().await?;
+        self.blocks.begin_implicitly(self.caller.settings());
+        Ok(())
+    }
+
+    /// Commits whatever was written outside `BEGIN` since the last call.
+    pub(crate) async fn commit_implicit(&mut self) -> SqlResult<()> {
+        self.blocks.has_queried = false;
+        if self.has_deferred() {
+            Box::pin(self.writer().commit_deferred()).await
+        } else if self.blocks.is_implicit() {
+            Box::pin(self.controller().commit_open()).await
+        } else {
+            Ok(())
+        }
+    }
+
+    /// SQL's `EXECUTE`.
+    async fn execute_named(
+        &mut self,
+        name: &str,
+        arguments: &Arguments,
+        call: Call<'_>,
+    ) -> SqlResult<Done> {
+        let prepared = &self.binder().statement(name.as_bytes())?.0.clone();
+        if matches!(prepared.statement, Statement::Execute { .. }) {
+            return Err(SqlError::unsupported("EXECUTE of an EXECUTE"));
+        }
+        same_result(call.prepared, prepared)?;
+        let arguments =
+            arguments.bind(&prepared.catalog, &prepared.params, self.caller.settings().zone())?;
+        let params =
+            &self.caller.constants(&self.shared.engine, &arguments, &prepared.catalog).await?;
+        let call = Call { prepared, params, formats: call.formats };
+        if prepared.description.is_some() {
+            return Box::pin(self.run_now(call)).await.map(Done::Complete);
+        }
+        Box::pin(self.run(call, true)).await
+    }
+
+    /// A connection from before `tributary follow` has none of PostgreSQL's rights. It cannot reach a
+    /// cache without passing here, since it first has to prepare a statement for the new catalog.
+    pub(crate) fn check_not_following(&self) -> SqlResult<()> {
+        if self.shared.cluster.schema().catalog.upstream.is_none() {
+            return Ok(());
+        }
+        let message = "the cluster now follows a PostgreSQL; connect again as one of its users";
+        Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))
+    }
+
+    /// Runs one statement, as `Parse`, `Bind`, `Execute` and `Sync` would. Each of `params` must
+    /// be of the type that is inferred for it.
+    ///
+    /// The future must be run to its end, or the session dropped with it.
+    pub async fn execute(&mut self, sql: &str, params: &[Value]) -> SqlResult<Answer> {
+        direct::execute(self, sql, params).await
+    }
+
+    /// The highest epoch that the session has read or written at. After a read outside a
+    /// transaction, that read was exact at this epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.caller.progress.epoch()
     }
 }

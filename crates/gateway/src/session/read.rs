@@ -4,6 +4,7 @@
 //! epoch at which it was answered. A read that fails leaves no rows in the output.
 
 use std::borrow::Cow;
+use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::time::Instant;
@@ -15,8 +16,15 @@ use tributary_value::wire::Format;
 use tributary_value::{Row, Scope, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
-use super::{Call, Session};
-use crate::wire::Tag;
+use super::Call;
+use super::block::Blocks;
+use super::caller::Caller;
+use super::catalog::{epoch_for, epoch_now};
+use super::ddl::Definer;
+use super::report::{Reports, reads_tables};
+use crate::Shared;
+use crate::codec::{Output, Tag, Unsent};
+use crate::sampler::Countdown;
 
 /// A statement as a question to its cache.
 struct Lookup<'a> {
@@ -33,7 +41,21 @@ impl Lookup<'_> {
     }
 }
 
-impl Session {
+/// Runs a session's queries.
+pub struct Reader<'a> {
+    pub shared: &'a Shared,
+    pub caller: &'a mut Caller,
+    pub blocks: &'a mut Blocks,
+    pub out: &'a mut Output,
+    pub unsent: &'a mut Unsent,
+    pub next_sample: &'a mut Countdown,
+}
+
+impl Reader<'_> {
+    fn definer(&mut self) -> Definer<'_> {
+        Definer { shared: self.shared, caller: self.caller, blocks: self.blocks, out: self.out }
+    }
+
     /// `None` if no cache may serve this call, or if only the engine can evaluate its arguments.
     fn lookup<'a>(&mut self, call: Call<'a>) -> Option<Lookup<'a>> {
         let (matched, cache) = call.prepared.cache(&self.shared.views)?;
@@ -58,50 +80,50 @@ impl Session {
         args: &[Value],
         catalog: &Arc<Catalog>,
     ) -> Option<At> {
-        if self.has_failed() {
+        if self.blocks.has_failed() {
             return None;
         }
-        self.start_query();
-        match &self.block {
+        self.blocks.start_query(self.caller.settings());
+        match &self.blocks.open {
             Some(block) if !block.transaction.may_read_caches() => {
                 // A cache that is too new must not fix the snapshot. The uncached read that follows
                 // may wait its turn, and would then raise the session beyond what it answered at.
                 let cluster = &self.shared.cluster;
                 let published = cluster.schema().published(&cache.sources)?;
-                if published > self.progress.read_epoch(cluster) {
+                if published > self.caller.read_epoch() {
                     return None;
                 }
-                let now = self.epoch_now(catalog).ok()?;
-                let snapshot = self.block.as_mut()?.transaction.snapshot_for(cache, args, now)?;
+                let now = epoch_now(self.caller, self.blocks, catalog).ok()?;
+                let snapshot =
+                    self.blocks.open.as_mut()?.transaction.snapshot_for(cache, args, now)?;
                 (published <= snapshot).then_some(At::Exactly(snapshot))
             }
             _ if self.shared.host.has_bug(Bug::SessionIgnored) => Some(At::Latest(Epoch(0))),
-            _ => Some(At::Latest(self.progress.epoch().max(Epoch(catalog.since)))),
+            _ => Some(At::Latest(self.caller.progress.epoch().max(Epoch(catalog.since)))),
         }
     }
 
     fn served(&mut self, served: Served) -> u64 {
-        self.progress.raise(served.epoch);
+        self.caller.progress.raise(served.epoch);
         served.rows
     }
 
     /// Every cached read starts here, once.
     fn resident(&mut self, lookup: &Lookup, call: Call) -> Option<Served> {
         let start = self.out.0.len();
-        let sample = self.shared.sampler.start(&mut self.next_sample);
+        let sample = self.shared.sampler.start(self.next_sample);
         let served = self.shared.views.hit(&lookup.request(), &mut self.out.0);
         if let Some(started) = sample {
             self.shared.sampler.record(started, served.is_some(), lookup.definition, &lookup.args);
         }
         let served = served?;
-        self.localize(start, call);
-        self.find_room(start).ok().map(|()| served)
+        call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok().map(|()| served)
     }
 
     /// Answers from this node's memory, if it can. The session must be at rest.
-    pub(crate) fn hit(&mut self, call: Call) -> Option<Tag> {
+    pub fn hit(&mut self, call: Call) -> Option<Tag> {
         let lookup = self.lookup(call)?;
-        if !self.is_current(call.prepared) {
+        if !self.blocks.is_current(call.prepared, self.caller.settings()) {
             return None;
         }
         let served = self.resident(&lookup, call)?;
@@ -109,15 +131,15 @@ impl Session {
     }
 
     /// Returns the number of rows.
-    pub(super) async fn select(
+    pub async fn select(
         &mut self,
         call: Call<'_>,
         query: &Query,
         locks: bool,
         try_hit: bool,
     ) -> SqlResult<u64> {
-        self.progress.raise(Epoch(call.prepared.catalog.since));
-        self.catch_up().await?;
+        self.caller.progress.raise(Epoch(call.prepared.catalog.since));
+        self.caller.catch_up().await?;
         let Some(lookup) = self.lookup(call) else {
             return Box::pin(self.select_uncached(call, query, locks)).await;
         };
@@ -126,8 +148,10 @@ impl Session {
         }
         let (request, views) = (lookup.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
-        let read = views.read(&request, &mut self.out.0);
-        let served = self.interrupts.guard(self.locals.deadline, read).await.flatten();
+        let served = {
+            let read = pin!(views.read(&request, &mut self.out.0));
+            self.caller.interrupts.guard(self.caller.locals.deadline, read).await.flatten()
+        };
         self.shared.metrics.slow_reads.observe(started.elapsed());
         let served = match served.inspect_err(|_| self.out.take_back(length)) {
             // A fill holds all its rows at once, where an uncached read may stream them. Making a
@@ -137,15 +161,8 @@ impl Session {
             }
             served => served?,
         };
-        self.localize(length, call);
-        self.find_room(length)?;
+        call.finish_rows(length, self.caller.settings(), self.out, self.unsent)?;
         Ok(self.served(served))
-    }
-
-    /// Takes back a result, which begins at `start`, if it is large and too many others are unsent.
-    #[inline]
-    pub(super) fn find_room(&mut self, start: usize) -> SqlResult<()> {
-        self.unsent.cover(self.out.0.len()).inspect_err(|_| self.out.take_back(start))
     }
 
     async fn select_uncached(
@@ -155,8 +172,7 @@ impl Session {
         locks: bool,
     ) -> SqlResult<u64> {
         let started = Instant::now();
-        let (shards, reads_tables) =
-            (self.shared.shards.clone(), super::report::reads_tables(&query.rel));
+        let (shards, reads_tables) = (&self.shared.shards, reads_tables(&query.rel));
         let rows = self.evaluate(query, call.params, locks, &call.prepared.catalog);
         // What asks only about the cluster itself is most needed when that is overloaded.
         let rows = if reads_tables {
@@ -174,43 +190,34 @@ impl Session {
         }
         let (rows, start) = (rows?, self.out.0.len());
         self.out.rows(&rows, &query.columns, call.formats);
-        self.localize(start, call);
-        self.find_room(start)?;
+        call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
         Ok(rows.len() as u64)
     }
 
     /// Without a cache, and over the writes of the open transaction.
-    pub(super) async fn evaluate(
+    pub async fn evaluate(
         &mut self,
         query: &Query,
         params: &[Value],
         locks: bool,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Vec<Row>> {
-        self.start_query();
+        self.blocks.start_query(self.caller.settings());
         if locks {
-            self.open_block();
+            self.blocks.begin_implicitly(self.caller.settings());
         }
-        let query = &*self.with_caches_listed(query, catalog).await?;
-        let (epoch, deadline) = (self.epoch_for(catalog).await?, self.locals.deadline);
-        let mut context = self.locals.context(catalog, epoch);
+        let mut reports = Reports { shared: self.shared, caller: self.caller };
+        let query = &*reports.with_caches_listed(query, catalog).await?;
+        let (epoch, deadline) =
+            (epoch_for(self.caller, self.blocks, catalog).await?, self.caller.locals.deadline);
+        let mut context = self.caller.locals.context(catalog, epoch);
         let rows = async {
-            match &mut self.block {
+            match &mut self.blocks.open {
                 Some(block) => block.transaction.select(query, params, locks, &mut context).await,
                 None => self.shared.engine.select(query, params, &mut context).await,
             }
         };
-        let rows = self.interrupts.guard(deadline, rows).await.flatten();
-        self.conclude_query(rows).await
-    }
-
-    /// Carries out the calls of `set_config` and `setval` that a query has made.
-    pub(super) async fn conclude_query<T>(&mut self, rows: SqlResult<T>) -> SqlResult<T> {
-        let restarts = self.locals.state.take_restarts();
-        let rows = self.apply_set_config(rows)?;
-        if !restarts.is_empty() {
-            Box::pin(self.restart_sequences(restarts)).await?;
-        }
-        Ok(rows)
+        let rows = self.caller.interrupts.guard(deadline, rows).await.flatten();
+        self.definer().conclude_query(rows).await
     }
 }

@@ -9,11 +9,13 @@ use tributary_schema::{Cache, Catalog, Field, Query, Rel, SystemRelation};
 use tributary_sql::Statement;
 use tributary_value::{Expr, Row, SqlError, SqlResult, Type, Value};
 
-use super::{Call, Session, settings};
+use super::caller::Caller;
+use super::{Call, settings};
+use crate::Shared;
 use crate::advice::{self, Adviser};
+use crate::codec::{Output, Tag};
 use crate::prepared;
 use crate::uncached::Cost;
-use crate::wire::Tag;
 
 const UNCACHED_SHOWN: usize = 50;
 
@@ -86,8 +88,14 @@ pub fn uncached_rows(shapes: Vec<(String, Cost)>, catalog: &Catalog) -> Vec<Row>
     shapes.into_iter().filter_map(row).take(UNCACHED_SHOWN).collect()
 }
 
-impl Session {
-    pub(super) async fn report(&mut self, call: Call<'_>) -> SqlResult<Tag> {
+/// Describes the node and the session.
+pub struct Reports<'a> {
+    pub shared: &'a Shared,
+    pub caller: &'a mut Caller,
+}
+
+impl Reports<'_> {
+    pub async fn report(&mut self, call: Call<'_>, out: &mut Output) -> SqlResult<Tag> {
         let catalog = &call.prepared.catalog;
         let (rows, tag) = match &call.prepared.statement {
             Statement::Explain(statement) => {
@@ -98,7 +106,7 @@ impl Session {
             Statement::ShowCaches => (self.show_caches(catalog).await?, "SHOW"),
             _ => (uncached_rows(self.shared.uncached.costliest_first(), catalog), "SHOW"),
         };
-        self.out.rows(&rows, call.prepared.fields(), call.formats);
+        out.rows(&rows, call.prepared.fields(), call.formats);
         Ok(Tag::plain(tag))
     }
 
@@ -107,22 +115,23 @@ impl Session {
             "all" => {
                 let row =
                     |(name, value)| vec![Value::text(name), Value::text(value), Value::text("")];
-                return Ok(self.locals.settings.all().map(row).collect());
+                return Ok(self.caller.settings().all().map(row).collect());
             }
             settings::TOKEN => {
-                if self.progress.has_unconfirmed() {
-                    self.catch_up().await?;
+                if self.caller.progress.has_unconfirmed() {
+                    self.caller.catch_up().await?;
                 }
-                &self.shared.cluster.token(self.progress.epoch())
+                &self.shared.cluster.token(self.caller.progress.epoch())
             }
-            _ => self.locals.settings.get(name).ok_or_else(|| settings::unrecognized(name))?,
+            _ => self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?,
         };
         Ok(vec![vec![Value::text(value)]])
     }
 
     async fn show_caches(&mut self, catalog: &Catalog) -> SqlResult<Vec<Row>> {
         let (cluster, views) = (&self.shared.cluster, &self.shared.views);
-        let stats = self.interrupts.guard(self.locals.deadline, views.stats()).await?;
+        let stats =
+            self.caller.interrupts.guard(self.caller.locals.deadline, views.stats()).await?;
         let rows = catalog.caches.values().map(|cache| {
             let stats = stats.get(&cache.id);
             let [keys, bytes, hits, misses] = stats.map_or([0; 4], |stats| {
@@ -146,7 +155,7 @@ impl Session {
     }
 
     /// `query` with the rows of `tributary.caches` written into it, since the engine knows no views.
-    pub(super) async fn with_caches_listed<'a>(
+    pub async fn with_caches_listed<'a>(
         &mut self,
         query: &'a Query,
         catalog: &Catalog,

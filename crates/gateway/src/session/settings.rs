@@ -1,4 +1,4 @@
-//! `SET` and `SHOW`.
+//! A session's settings.
 //!
 //! Invariant: a value that would change what PostgreSQL answers is either honoured or refused with
 //! `0A000`. Only settings that cannot change an answer are stored and otherwise ignored.
@@ -10,14 +10,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tributary_query::{Environment, Isolation};
 use tributary_schema::Access;
-use tributary_sql::Modes;
 use tributary_system::{DATABASE, USER};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, Zone};
 
-use super::Session;
-use super::roles::Login;
-use crate::wire::{Output, Tag};
+use super::interrupts::Canceller;
+use super::login::Login;
+use crate::codec::Output;
 
 pub const TOKEN: &str = "tributary.token";
 pub const ISOLATION: &str = "transaction_isolation";
@@ -183,7 +182,7 @@ fn finds_public(path: &str) -> bool {
 }
 
 /// The value as `SHOW` gives it.
-fn normalize(name: &str, value: &str) -> SqlResult<String> {
+pub fn normalize(name: &str, value: &str) -> SqlResult<String> {
     let Some(definition) = definition(name) else {
         // Applications keep values of their own under dotted names.
         let custom = name.contains('.') && !name.starts_with("tributary.");
@@ -246,9 +245,9 @@ pub struct Settings {
     changed: bool,
     /// What `set_config` has asked for in the running statement, and whether locally.
     requested: Mutex<BTreeMap<String, (String, bool)>>,
-    process_id: u32,
+    pub process_id: u32,
     pub login: Option<Login>,
-    pub canceller: Arc<super::Canceller>,
+    pub canceller: Arc<Canceller>,
     // Worked out on each change, since every statement needs them.
     timeout: Duration,
     /// Outside a transaction, and in one.
@@ -354,6 +353,27 @@ impl Settings {
         Arc::make_mut(locals).remove(name);
         Arc::make_mut(if local { locals } else { session }).insert(name.into(), value.into());
         self.refresh();
+        Ok(())
+    }
+
+    /// Sets what `RESET` returns to. `name` is in lower case.
+    pub fn set_at_startup(&mut self, name: String, value: &str) -> SqlResult<()> {
+        let value = normalize(&name, value)?;
+        self.startup.insert(name.into(), value.into());
+        self.refresh();
+        Ok(())
+    }
+
+    /// What `set_config` has asked for since this was last called, and whether locally.
+    pub fn take_requested(&mut self) -> BTreeMap<String, (String, bool)> {
+        std::mem::take(self.requested.get_mut())
+    }
+
+    pub fn check_writable(&self, command: &str) -> SqlResult<()> {
+        if self.is_read_only() {
+            let message = format!("cannot execute {command} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
         Ok(())
     }
 
@@ -476,71 +496,5 @@ impl Environment for Settings {
             }
             other => return Err(SqlError::internal(format!("a session cannot answer {other:?}"))),
         })
-    }
-}
-
-impl Session {
-    pub(crate) fn set_at_startup(&mut self, name: &str, value: &str) -> SqlResult<()> {
-        let name = name.to_ascii_lowercase();
-        if name == TOKEN {
-            return self.merge_token(value);
-        }
-        let value = normalize(&name, value)?;
-        self.locals.settings.startup.insert(name.into(), value.into());
-        self.locals.settings.refresh();
-        Ok(())
-    }
-
-    pub(crate) fn set_process_id(&mut self, id: u32) {
-        self.locals.settings.process_id = id;
-    }
-
-    /// Carries out the `set_config` calls of a statement, if it succeeded.
-    pub(super) fn apply_set_config<T>(&mut self, result: SqlResult<T>) -> SqlResult<T> {
-        let requested = std::mem::take(self.locals.settings.requested.get_mut());
-        let value = result?;
-        for (name, (value, local)) in requested {
-            self.set(&name, Some(&value), local)?;
-        }
-        Ok(value)
-    }
-
-    pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> SqlResult<Tag> {
-        match (name, value) {
-            (TOKEN, Some(token)) => self.merge_token(token)?,
-            (TOKEN | ISOLATION | READ_ONLY, None) => {}
-            (ISOLATION, Some(level)) => {
-                self.set_modes(&Modes {
-                    isolation: Some(normalize(name, level)?),
-                    read_only: None,
-                })?;
-            }
-            (READ_ONLY, Some(on)) => {
-                let read_only = Some(normalize(name, on)? == "on");
-                self.set_modes(&Modes { isolation: None, read_only })?;
-            }
-            _ => {
-                if local {
-                    self.open_block();
-                }
-                if matches!(name, DEFAULT_ISOLATION | DEFAULT_READ_ONLY) {
-                    self.keep_modes()?;
-                }
-                self.locals.settings.set(name, value, local)?;
-            }
-        }
-        Ok(Tag::plain(if value.is_some() { "SET" } else { "RESET" }))
-    }
-
-    /// Takes effect at once, and for good. If this node is behind the token, it is the next
-    /// statement that waits: a client that ignored a failed `SET` would otherwise go backwards.
-    fn merge_token(&mut self, token: &str) -> SqlResult<()> {
-        let epoch = self.shared.cluster.parse_token(token).map_err(|error| {
-            let message = format!("invalid value for parameter \"{TOKEN}\": {error}");
-            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
-                .with_hint(format!("Pass on what SHOW {TOKEN} returned, unchanged."))
-        })?;
-        self.progress.raise(epoch);
-        Ok(())
     }
 }

@@ -7,12 +7,17 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tributary_sql::{Arguments, Parsed, Statement, Template};
+use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::{Call, Done, Session, settings};
+use super::block::Blocks;
+use super::caller::Caller;
+use super::catalog::catch_up_to_bind;
+use super::cursors::Cursors;
+use super::settings::{self, Settings};
+use crate::Shared;
+use crate::codec::Tag;
 use crate::prepared::Prepared;
-use crate::wire::Tag;
 
 /// No more statements are named while those that are take this much.
 const MAX_NAMED_BYTES: usize = 128 << 20;
@@ -44,7 +49,39 @@ impl Named {
         self.statements.insert(name.into(), Arc::new(Held(prepared)));
     }
 
-    fn remove(&mut self, name: &[u8]) -> bool {
+    /// Only the empty name may be given again without being freed first.
+    pub fn add(&mut self, name: &[u8], prepared: Arc<Prepared>) -> SqlResult<()> {
+        if !name.is_empty() && self.statements.contains_key(name) {
+            let message = format!("prepared statement \"{}\" already exists", name.escape_ascii());
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        if !name.is_empty() && self.bytes > MAX_NAMED_BYTES {
+            let message = "too many statements are prepared on this connection";
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.insert(name, prepared);
+        Ok(())
+    }
+
+    /// Leaves the unnamed statement, which may be the one that asked for this.
+    pub fn clear(&mut self) {
+        if let Some(unnamed) = std::mem::take(self).statements.get(&b""[..]) {
+            self.insert(b"", unnamed.0.clone());
+        }
+    }
+
+    pub fn deallocate(&mut self, name: Option<&str>) -> SqlResult<Tag> {
+        match name.map(str::as_bytes) {
+            Some(name) if self.remove(name) => Ok(Tag::plain("DEALLOCATE")),
+            Some(name) => Err(no_such_statement(name)),
+            None => {
+                self.clear();
+                Ok(Tag::plain("DEALLOCATE ALL"))
+            }
+        }
+    }
+
+    pub fn remove(&mut self, name: &[u8]) -> bool {
         let Some(held) = self.statements.remove(name) else { return false };
         self.bytes -= name.len() + held.0.weight();
         true
@@ -56,28 +93,92 @@ fn no_such_statement(name: &[u8]) -> SqlError {
     SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
 }
 
-impl Session {
+/// The statements that a node's sessions have in common, as one session sees them.
+#[derive(Clone, Copy)]
+pub struct Common<'a> {
+    pub shared: &'a Shared,
+    pub blocks: &'a Blocks,
+}
+
+impl Common<'_> {
     /// The statement, if some connection has prepared it since the catalog last changed.
-    pub(crate) fn shared_statement(
-        &self,
-        text: &str,
-        declared: &[Option<Type>],
-    ) -> Option<Arc<Prepared>> {
-        let prepared = self.shared.statements.get(text, declared, self.catalog_version())?;
-        self.admit(prepared.parsed.as_ref()).is_ok().then_some(prepared)
+    pub fn get(&self, text: &str, declared: &[Option<Type>]) -> Option<Arc<Prepared>> {
+        let prepared = self.shared.statements.get(text, declared, self.blocks.catalog_version())?;
+        self.blocks.admit(prepared.parsed.as_ref()).is_ok().then_some(prepared)
     }
 
-    /// [`Session::shared_statement`], once this node has caught up.
-    pub(crate) async fn known(
+    pub fn share(&self, text: &str, declared: &[Option<Type>], prepared: &Arc<Prepared>) {
+        // The first two depend on the session, and the last may hold a password.
+        if !matches!(
+            prepared.statement,
+            Statement::Execute { .. } | Statement::Fetch { .. } | Statement::Role(_)
+        ) && prepared.catalog.version == self.shared.cluster.catalog_version()
+        {
+            self.shared.statements.insert(text, declared, prepared);
+        }
+    }
+
+    /// A replacement for `old`, if the catalog has changed or it is meant for another time zone.
+    pub fn rebound(
+        &self,
+        old: &Prepared,
+        settings: &Settings,
+        finish: impl FnOnce(Prepared) -> SqlResult<Arc<Prepared>>,
+    ) -> SqlResult<Option<Arc<Prepared>>> {
+        if self.blocks.is_current(old, settings) {
+            return Ok(None);
+        }
+        let zone = settings.zone();
+        let declared: Vec<_> = old.params.iter().copied().map(Some).collect();
+        let text = old.parsed.as_ref().map_or("", Parsed::text);
+        // No client's text holds a NUL.
+        let in_zone = zone.map(|zone| format!("{text}\0{}", zone.name()));
+        let text = in_zone.as_deref().unwrap_or(text);
+        let new = match self.get(text, &declared) {
+            Some(new) => new,
+            None => {
+                let new =
+                    Prepared::bind(old.parsed.clone(), &declared, self.blocks.catalog(), zone)?;
+                let new = finish(new)?;
+                self.share(text, &declared, &new);
+                new
+            }
+        };
+        same_result(old, &new)?;
+        Ok(Some(new))
+    }
+}
+
+/// Parses and binds a session's statements.
+pub struct Binder<'a> {
+    pub shared: &'a Shared,
+    pub caller: &'a mut Caller,
+    pub blocks: &'a mut Blocks,
+    pub named: &'a mut Named,
+    pub cursors: &'a Cursors,
+}
+
+impl<'a> Binder<'a> {
+    pub fn common(&self) -> Common<'_> {
+        Common { shared: self.shared, blocks: self.blocks }
+    }
+
+    /// See [`Common::rebound`].
+    pub fn rebound(&self, old: &Prepared) -> SqlResult<Option<Arc<Prepared>>> {
+        self.common().rebound(old, self.caller.settings(), |new| self.finish_binding(new))
+    }
+
+    /// [`Common::get`], once this node has caught up.
+    pub async fn known(
         &mut self,
         text: &str,
         declared: &[Option<Type>],
     ) -> SqlResult<Option<Arc<Prepared>>> {
-        self.catch_up_to_bind().await?;
-        Ok(self.shared_statement(text, declared))
+        catch_up_to_bind(self.caller, self.blocks).await?;
+        Ok(self.common().get(text, declared))
     }
 
-    pub(crate) async fn parse(&mut self, text: &str) -> SqlResult<Vec<Parsed>> {
+    pub async fn parse(&mut self, text: &str) -> SqlResult<Vec<Parsed>> {
         if text.len() <= INLINE_PARSE_BYTES {
             return tributary_sql::parse(text);
         }
@@ -92,11 +193,14 @@ impl Session {
     ) -> SqlResult<T> {
         let shared = &self.shared;
         let turn = shared.parsing_turns.clone().acquire_owned();
-        let turn = self.interrupts.guard(self.locals.deadline, turn).await?;
-        self.interrupts.cancellable(shared.host.blocking(move || (work(), drop(turn)).0)).await?
+        let turn = self.caller.interrupts.guard(self.caller.locals.deadline, turn).await?;
+        self.caller
+            .interrupts
+            .cancellable(shared.host.blocking(move || (work(), drop(turn)).0))
+            .await?
     }
 
-    pub(crate) async fn prepare(
+    pub async fn prepare(
         &mut self,
         text: &str,
         declared: &[Option<Type>],
@@ -114,41 +218,41 @@ impl Session {
 
     /// A write or a cached read with its literals as parameters, and their values. `None` leaves
     /// the text to be bound as it is: for its errors, or for a cache that has the same literals.
-    pub(crate) async fn templated(&mut self, text: &str) -> Option<(Arc<Prepared>, Vec<Value>)> {
+    pub async fn templated(&mut self, text: &str) -> Option<(Arc<Prepared>, Vec<Value>)> {
         let template = Template::of(text)?;
-        let prepared = match self.shared_statement(&template.text, &template.declared) {
+        let prepared = match self.common().get(&template.text, &template.declared) {
             Some(prepared) => prepared,
             None => {
                 let parsed = tributary_sql::parse(&template.text).ok()?.pop();
                 self.bind_and_share(&template.text, parsed, &template.declared).await.ok()?
             }
         };
-        if prepared.reads_zone && self.locals.settings.zone().is_some() {
+        if prepared.reads_zone && self.caller.settings().zone().is_some() {
             return None;
         }
         let params = template.arguments(&prepared.params, &prepared.catalog)?;
         (prepared.write.is_some() || prepared.matches_a_cache()).then_some((prepared, params))
     }
 
-    pub(crate) async fn bind_and_share(
+    pub async fn bind_and_share(
         &mut self,
         text: &str,
         parsed: Option<Parsed>,
         declared: &[Option<Type>],
     ) -> SqlResult<Arc<Prepared>> {
         let prepared = self.bind(parsed, declared).await?;
-        self.share(text, declared, &prepared);
+        self.common().share(text, declared, &prepared);
         Ok(prepared)
     }
 
-    pub(crate) async fn bind(
+    pub async fn bind(
         &mut self,
         parsed: Option<Parsed>,
         declared: &[Option<Type>],
     ) -> SqlResult<Arc<Prepared>> {
-        self.admit(parsed.as_ref())?;
-        self.refresh_catalog();
-        let catalog = self.catalog();
+        self.blocks.admit(parsed.as_ref())?;
+        self.blocks.refresh_catalog();
+        let catalog = self.blocks.catalog();
         let prepared =
             if parsed.as_ref().is_some_and(|parsed| parsed.text().len() > INLINE_PARSE_BYTES) {
                 let declared = declared.to_vec();
@@ -171,124 +275,25 @@ impl Session {
                 prepared.description = Some(self.cursors.description(name)?.clone());
             }
             Statement::Show { name } if name != "all" && name != settings::TOKEN => {
-                self.locals.settings.get(name).ok_or_else(|| settings::unrecognized(name))?;
+                self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?;
             }
             _ => {}
         }
         Ok(Arc::new(prepared))
     }
 
-    fn share(&self, text: &str, declared: &[Option<Type>], prepared: &Arc<Prepared>) {
-        // The first two depend on the session, and the last may hold a password.
-        if !matches!(
-            prepared.statement,
-            Statement::Execute { .. } | Statement::Fetch { .. } | Statement::Role(_)
-        ) && prepared.catalog.version == self.shared.cluster.catalog_version()
-        {
-            self.shared.statements.insert(text, declared, prepared);
-        }
-    }
-
-    /// Whether it was bound for this catalog and, if that matters, for this time zone.
-    pub(super) fn is_current(&self, prepared: &Prepared) -> bool {
-        prepared.catalog.version == self.catalog_version()
-            && (!prepared.reads_zone || prepared.zone.as_ref() == self.locals.settings.zone())
-    }
-
-    /// A replacement for `old`, if the catalog has changed or it is meant for another time zone.
-    pub(super) fn rebound(&self, old: &Prepared) -> SqlResult<Option<Arc<Prepared>>> {
-        if self.is_current(old) {
-            return Ok(None);
-        }
-        let zone = self.locals.settings.zone();
-        let declared: Vec<_> = old.params.iter().copied().map(Some).collect();
-        let text = old.parsed.as_ref().map_or("", Parsed::text);
-        // No client's text holds a NUL.
-        let in_zone = zone.map(|zone| format!("{text}\0{}", zone.name()));
-        let text = in_zone.as_deref().unwrap_or(text);
-        let new = match self.shared_statement(text, &declared) {
-            Some(new) => new,
-            None => {
-                let new = Prepared::bind(old.parsed.clone(), &declared, self.catalog(), zone)?;
-                let new = self.finish_binding(new)?;
-                self.share(text, &declared, &new);
-                new
-            }
-        };
-        same_result(old, &new)?;
-        Ok(Some(new))
-    }
-
     /// A named statement, good for the current catalog.
-    pub(crate) fn statement(&mut self, name: &[u8]) -> SqlResult<&Arc<Held>> {
+    pub fn statement(self, name: &[u8]) -> SqlResult<&'a Arc<Held>> {
         let held = self.named.get(name)?;
-        self.admit(held.0.parsed.as_ref())?;
+        self.blocks.admit(held.0.parsed.as_ref())?;
         if let Some(new) = self.rebound(&held.0)? {
             self.named.insert(name, new);
         }
         self.named.get(name)
     }
-
-    /// Only the empty name may be given again without being freed first.
-    pub(crate) fn name_statement(&mut self, name: &[u8], prepared: Arc<Prepared>) -> SqlResult<()> {
-        if !name.is_empty() && self.named.statements.contains_key(name) {
-            let message = format!("prepared statement \"{}\" already exists", name.escape_ascii());
-            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
-        }
-        if !name.is_empty() && self.named.bytes > MAX_NAMED_BYTES {
-            let message = "too many statements are prepared on this connection";
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
-        self.named.insert(name, prepared);
-        Ok(())
-    }
-
-    pub(crate) fn deallocate(&mut self, name: &[u8]) -> bool {
-        self.named.remove(name)
-    }
-
-    /// Leaves the unnamed statement, which may be the one that asked for this.
-    pub(super) fn deallocate_all(&mut self) {
-        if let Some(unnamed) = std::mem::take(&mut self.named).statements.get(&b""[..]) {
-            self.named.insert(b"", unnamed.0.clone());
-        }
-    }
-
-    pub(super) fn deallocate_named(&mut self, name: Option<&str>) -> SqlResult<Tag> {
-        match name.map(str::as_bytes) {
-            Some(name) if self.deallocate(name) => Ok(Tag::plain("DEALLOCATE")),
-            Some(name) => Err(no_such_statement(name)),
-            None => {
-                self.deallocate_all();
-                Ok(Tag::plain("DEALLOCATE ALL"))
-            }
-        }
-    }
-
-    /// SQL's `EXECUTE`.
-    pub(super) async fn execute_named(
-        &mut self,
-        name: &str,
-        arguments: &Arguments,
-        call: Call<'_>,
-    ) -> SqlResult<Done> {
-        let prepared = &self.statement(name.as_bytes())?.0.clone();
-        if matches!(prepared.statement, Statement::Execute { .. }) {
-            return Err(SqlError::unsupported("EXECUTE of an EXECUTE"));
-        }
-        same_result(call.prepared, prepared)?;
-        let arguments =
-            arguments.bind(&prepared.catalog, &prepared.params, self.locals.settings.zone())?;
-        let params = &self.constants(&arguments, &prepared.catalog).await?;
-        let call = Call { prepared, params, formats: call.formats };
-        if prepared.description.is_some() {
-            return Box::pin(self.run_now(call)).await.map(Done::Complete);
-        }
-        Box::pin(self.run(call, true)).await
-    }
 }
 
-fn same_result(old: &Prepared, new: &Prepared) -> SqlResult<()> {
+pub fn same_result(old: &Prepared, new: &Prepared) -> SqlResult<()> {
     if old.fields() == new.fields() {
         return Ok(());
     }

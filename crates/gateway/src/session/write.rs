@@ -21,11 +21,17 @@ use tributary_sql::Statement;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Value, Zone};
 
-use super::catalog::is_outdated;
-use super::ddl::restart;
-use super::{Call, Session};
+use super::Call;
+use super::block::Blocks;
+use super::caller::Caller;
+use super::catalog::{catch_up_to_bind, epoch_for, is_outdated};
+use super::ddl::{Definer, restart};
+use super::migrator::Migrator;
+use super::set::apply_set_config;
+use super::statements::Common;
+use crate::Shared;
+use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
-use crate::wire::{Output, Tag};
 
 /// Past this much in parameters and held-back output, deferred writes become a transaction.
 const MAX_DEFERRED_BYTES: usize = 128 << 20;
@@ -38,6 +44,12 @@ pub struct Deferred {
     writes: Vec<(Arc<PreparedWrite>, Vec<Value>)>,
     places: Vec<Place>,
     bytes: usize,
+}
+
+impl Deferred {
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
 }
 
 /// Where in the output a deferred write's result belongs, and how to encode it.
@@ -84,22 +96,38 @@ fn splice(out: &mut Output, places: &[Place], results: &[Affected], zone: Option
     }
 }
 
-impl Session {
-    pub(crate) fn has_deferred(&self) -> bool {
-        !self.deferred.writes.is_empty()
+/// Runs a session's writes.
+pub struct Writer<'a> {
+    pub shared: &'a Shared,
+    pub caller: &'a mut Caller,
+    pub blocks: &'a mut Blocks,
+    pub out: &'a mut Output,
+    pub unsent: &'a mut Unsent,
+    pub deferred: &'a mut Deferred,
+}
+
+impl Writer<'_> {
+    fn definer(&mut self) -> Definer<'_> {
+        Definer { shared: self.shared, caller: self.caller, blocks: self.blocks, out: self.out }
+    }
+
+    /// A write's result depends on nothing else of the session.
+    fn rebound(&self, old: &Prepared) -> SqlResult<Option<Arc<Prepared>>> {
+        let common = Common { shared: self.shared, blocks: self.blocks };
+        common.rebound(old, self.caller.settings(), |new| Ok(Arc::new(new)))
     }
 
     /// Only a transaction keeps to a snapshot, and checks what a write found there.
-    pub(super) fn may_defer(&self, prepared: &Prepared) -> bool {
+    pub fn may_defer(&self, prepared: &Prepared) -> bool {
         let Some((write, _)) = &prepared.write else { return false };
-        self.block.is_none()
+        self.blocks.open.is_none()
             && restarts(prepared).is_none()
             && (write.is_self_contained()
-                || self.locals.settings.isolation() == Isolation::ReadCommitted)
+                || self.caller.settings().isolation() == Isolation::ReadCommitted)
     }
 
-    pub(super) fn defer(&mut self, call: Call) -> SqlResult<()> {
-        self.check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
+    pub fn defer(&mut self, call: Call) -> SqlResult<()> {
+        self.caller.settings().check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
         let repeated = self
             .deferred
             .places
@@ -117,7 +145,7 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) async fn limit_deferred(&mut self) -> SqlResult<()> {
+    pub async fn limit_deferred(&mut self) -> SqlResult<()> {
         if self.deferred.bytes + self.out.0.len() > MAX_DEFERRED_BYTES {
             self.undefer().await?;
         }
@@ -125,11 +153,11 @@ impl Session {
     }
 
     /// Moves any deferred writes into an implicit transaction, which tells their results.
-    pub(crate) async fn undefer(&mut self) -> SqlResult<()> {
-        if !self.has_deferred() {
+    pub async fn undefer(&mut self) -> SqlResult<()> {
+        if self.deferred.is_empty() {
             return Ok(());
         }
-        let deferred = std::mem::take(&mut self.deferred);
+        let deferred = std::mem::take(self.deferred);
         Box::pin(self.rehearse(&deferred, deferred.writes.len())).await
     }
 
@@ -145,71 +173,61 @@ impl Session {
                     break;
                 }
             }
-            self.start_clock();
+            self.caller.start_clock();
         }
-        splice(&mut self.out, &deferred.places, &results, self.locals.settings.zone());
+        splice(self.out, &deferred.places, &results, self.caller.settings().zone());
         outcome
     }
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
-        self.open_block();
+        self.blocks.begin_implicitly(self.caller.settings());
         let mut rebound = None;
         let epoch = loop {
             let prepared = rebound.as_deref().unwrap_or(prepared);
             if let (Statement::Mutation(mutation), Some(_)) =
-                (&prepared.statement, self.migration())
+                (&prepared.statement, self.blocks.migration())
             {
-                Box::pin(self.hold_inputs(mutation)).await?;
+                Box::pin(
+                    Migrator::new(self.shared, self.caller, self.blocks).hold_inputs(mutation),
+                )
+                .await?;
             }
-            match self.epoch_for(&prepared.catalog).await {
-                Err(error) if is_outdated(&error) && !self.is_overdue() => {
+            match epoch_for(self.caller, self.blocks, &prepared.catalog).await {
+                Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {
                     rebound = self.rebound(prepared)?.or(rebound.clone());
                 }
                 epoch => break epoch?,
             }
         };
         let prepared = rebound.as_deref().unwrap_or(prepared);
-        let block = self.block.as_mut().expect("a block was just opened");
-        let mut context = self.locals.context(&prepared.catalog, epoch);
+        let block = self.blocks.open.as_mut().expect("a block was just opened");
+        let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
-        self.apply_set_config(affected)
+        apply_set_config(self.caller, self.blocks, affected)
     }
 
-    pub(super) async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
-        self.check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
+    pub async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
+        self.caller.settings().check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
         if let Some(sequences) = restarts(call.prepared) {
-            self.open_block();
-            Box::pin(self.alter(restart(sequences.clone()))).await?;
-            self.start_clock();
+            self.blocks.begin_implicitly(self.caller.settings());
+            Box::pin(self.definer().alter(restart(sequences.clone()))).await?;
+            self.caller.start_clock();
         }
         let affected = self.buffer(call.prepared, call.params).await?;
         let start = self.out.0.len();
         self.out.rows(&affected.rows, call.prepared.fields(), call.formats);
-        self.localize(start, call);
-        self.find_room(start)?;
+        call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
         Ok(tag(call.prepared, affected.count))
     }
 
-    /// Commits whatever was written outside `BEGIN` since the last call.
-    pub(crate) async fn commit_implicit(&mut self) -> SqlResult<()> {
-        self.has_queried = false;
-        if self.has_deferred() {
-            Box::pin(self.commit_deferred()).await
-        } else if self.in_implicit_block() {
-            Box::pin(self.commit_block()).await
-        } else {
-            Ok(())
-        }
-    }
-
-    async fn commit_deferred(&mut self) -> SqlResult<()> {
+    pub async fn commit_deferred(&mut self) -> SqlResult<()> {
         let started = Instant::now();
-        let mut deferred = std::mem::take(&mut self.deferred);
+        let mut deferred = std::mem::take(self.deferred);
         let (result, culprit) = self.send_writes(&mut deferred).await;
         self.shared.metrics.writes.observe(started.elapsed());
         match result {
             Ok(results) => {
-                splice(&mut self.out, &deferred.places, &results, self.locals.settings.zone());
+                splice(self.out, &deferred.places, &results, self.caller.settings().zone());
                 Ok(())
             }
             Err(error) => {
@@ -229,8 +247,8 @@ impl Session {
                 Ok(catalog) => catalog,
                 Err(error) => return (Err(error), 0),
             };
-            let epoch = self.progress.read_epoch(&self.shared.cluster);
-            let mut context = self.locals.context(&catalog, epoch);
+            let epoch = self.caller.read_epoch();
+            let mut context = self.caller.locals.context(&catalog, epoch);
             let (outcome, culprit) =
                 self.shared.engine.write_batch(&deferred.writes, &mut context).await;
             // A shard refuses a write that was planned before its table was altered.
@@ -240,11 +258,11 @@ impl Session {
                 Box::pin(self.await_catalog_after(catalog.version)).await;
             }
             if !refused
-                || catalog.version == self.catalog_version()
-                || Instant::now() >= self.locals.deadline
+                || catalog.version == self.blocks.catalog_version()
+                || Instant::now() >= self.caller.locals.deadline
             {
-                let result = self.acknowledge(outcome).await;
-                return (self.apply_set_config(result), culprit);
+                let result = self.caller.acknowledge(outcome).await;
+                return (apply_set_config(self.caller, self.blocks, result), culprit);
             }
         }
     }
@@ -252,17 +270,17 @@ impl Session {
     async fn await_catalog_after(&mut self, version: u64) {
         let mut schema = self.shared.cluster.watch_schema();
         let changed = async { drop(schema.wait_for(|it| it.catalog.version > version).await) };
-        let deadline = self.locals.deadline.min(Instant::now() + CATALOG_LAG);
-        self.interrupts.time_limit(deadline, changed).await;
+        let deadline = self.caller.locals.deadline.min(Instant::now() + CATALOG_LAG);
+        self.caller.interrupts.time_limit(deadline, changed).await;
     }
 
     /// Returns the catalog that all of the writes are now bound to.
     async fn prepare_to_send(&mut self, deferred: &mut Deferred) -> SqlResult<Arc<Catalog>> {
         // A write that only the shards evaluate follows the session's earlier ones in their logs.
         if deferred.writes.iter().all(|(write, _)| write.is_blind()) {
-            self.catch_up_to_bind().await?;
+            catch_up_to_bind(self.caller, self.blocks).await?;
         } else {
-            self.catch_up().await?;
+            self.caller.catch_up().await?;
         }
         loop {
             let catalog = self.shared.cluster.catalog();
@@ -276,12 +294,12 @@ impl Session {
                 let mut tables = deferred.writes.iter().flat_map(|(it, _)| it.tables(catalog));
                 tables.any(|table| catalog.lessee(table.id).is_some())
             };
-            self.await_unlocked(self.locals.deadline, is_locked).await?;
-            if self.progress.epoch().0 < catalog.since {
-                self.progress.raise(Epoch(catalog.since));
-                self.catch_up_to_bind().await?;
+            self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+            if self.caller.progress.epoch().0 < catalog.since {
+                self.caller.progress.raise(Epoch(catalog.since));
+                catch_up_to_bind(self.caller, self.blocks).await?;
             }
-            if catalog.version == self.catalog_version() {
+            if catalog.version == self.blocks.catalog_version() {
                 return Ok(catalog);
             }
         }

@@ -10,7 +10,6 @@ use tokio::sync::{Notify, Semaphore};
 use tributary_host::{Gauge, Host};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::unsent::Pool;
 use crate::session::Canceller;
 
 const LARGE_MESSAGE_MEBIBYTES: usize = 512;
@@ -23,7 +22,6 @@ pub struct Connections {
     closing: AtomicBool,
     one_left: Notify,
     pub large_message_mebibytes: Semaphore,
-    pub results: Arc<Pool>,
 }
 
 struct Connection {
@@ -46,7 +44,6 @@ impl Connections {
             closing: AtomicBool::new(false),
             one_left: Notify::new(),
             large_message_mebibytes: Semaphore::new(LARGE_MESSAGE_MEBIBYTES),
-            results: Arc::default(),
         }
     }
 

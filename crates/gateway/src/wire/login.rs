@@ -11,10 +11,9 @@ use tributary_security::scram::{BOUND_MECHANISM, Exchange, MECHANISM};
 use tributary_value::{SqlError, SqlState};
 
 use super::Closed;
-use super::backend::{Output, put_string};
-use super::frontend::{Body, violation};
 use super::startup::{self, CANCEL_REQUEST, MAX_PACKET_BYTES, PATIENCE, SSL_REQUEST};
-use crate::session::verifier_of;
+use crate::codec::{Body, Output, put_string, violation};
+use crate::session::{Login, verifier_of};
 use crate::{Session, Shared};
 
 const SASL: u32 = 10;
@@ -78,7 +77,7 @@ pub(super) async fn authenticate(
         );
     };
     put_step(&mut session.out, SASL_FINAL, &proof);
-    session.log_in(user, &catalog);
+    session.caller.locals.settings.login = Login::of(user, &catalog);
     Ok(session.renew_login()?)
 }
 

@@ -5,15 +5,12 @@
 //!
 //! Invariant: nothing more is read from a client until it has taken what it was sent.
 
-mod backend;
 mod connections;
-mod frontend;
 mod login;
 mod portal;
 mod protocol;
 mod spare;
 mod startup;
-mod unsent;
 
 use std::io;
 use std::time::Duration;
@@ -23,23 +20,18 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tributary_host::workers::{HangUp, Socket};
 use tributary_value::{SqlError, SqlState};
 
+use crate::codec::{HEADER_BYTES, LARGE_MESSAGE_BYTES, message_size};
 use crate::{Gateway, Shared};
-pub use backend::{Output, RowDescription, Signal, Tag, messages};
 pub use connections::Connections;
-pub use frontend::Body;
-use frontend::HEADER_BYTES;
 pub use login::encrypt;
 use protocol::Protocol;
 pub use startup::{CANCEL_REQUEST, refuse, say_farewell, startup_packet};
-pub use unsent::{Room, Unsent};
 
 const READ_BYTES: usize = 8 << 10;
 /// Replies are written once this much has collected.
 const SEND_BYTES: usize = 128 << 10;
 /// A larger message is read into a buffer of its own.
 const BUFFER_BYTES: usize = 64 << 10;
-/// A larger message needs room in a budget that all connections share.
-const LARGE_MESSAGE_BYTES: usize = 1 << 20;
 const LARGE_RESULT_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a client has for a result that found no room, and how much longer for each mebibyte.
 const OVERDRAWN_PATIENCE: Duration = Duration::from_secs(1);
@@ -140,7 +132,7 @@ async fn converse(
         while protocol.is_copying_out() {
             Box::pin(protocol.copy_out(stream)).await?;
         }
-        let size = frontend::message_size(&input)?;
+        let size = message_size(&input)?;
         let Some(size) = size.filter(|size| *size <= input.len()) else {
             send(stream, protocol).await?;
             match size {

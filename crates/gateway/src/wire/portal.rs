@@ -8,8 +8,7 @@ use bytes::Bytes;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::backend::{Output, Signal, Tag, messages};
-use super::frontend::{Body, violation};
+use crate::codec::{Body, Output, Signal, Tag, messages, violation};
 use crate::session::{Call, Held, Name};
 
 const MAX_PORTALS: usize = 256;
@@ -98,7 +97,7 @@ impl Portals {
         }
         for (i, ty) in prepared.params.iter().enumerate() {
             portal.params.push(match (&prepared.zone, codes.get(i)) {
-                (Some(zone), Format::Text) if crate::prepared::is_instant(*ty) => {
+                (Some(zone), Format::Text) if crate::codec::is_instant(*ty) => {
                     let text = body.value(Type::Text, Format::Text)?;
                     text.as_str().map_or(Ok(Value::Null), |text| zone.parse(text, *ty))?
                 }

@@ -16,12 +16,11 @@ use tributary_sql::Parsed;
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter};
 
 use super::Closed;
-use super::backend::{Signal, messages};
-use super::frontend::{Body, message_size, violation};
 use super::portal::{Portals, Stage};
 use crate::Session;
+use crate::codec::{Body, Signal, message_size, messages, violation};
 use crate::prepared::Prepared;
-use crate::session::{Call, Copying, Done, Export};
+use crate::session::{Call, Copying, Done, Export, catch_up_to_bind};
 
 const BIND: u8 = b'B';
 const CLOSE: u8 = b'C';
@@ -114,7 +113,7 @@ impl Protocol {
             EXECUTE => self.execute_hit(Body(body)).map(|()| self.spent = Duration::ZERO).is_some(),
             PARSE => self.parse_known(Body(body)).is_some(),
             CLOSE => self.close(Body(body)).is_ok(),
-            SYNC if !self.session.in_implicit_block() => {
+            SYNC if !self.session.blocks.is_implicit() => {
                 self.ready();
                 true
             }
@@ -135,7 +134,7 @@ impl Protocol {
         let spent = std::mem::take(&mut self.spent);
         let spent =
             if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };
-        self.session.resume_clock(spent);
+        self.session.caller.resume_clock(spent);
         let result = match (&self.mode, tag) {
             (_, TERMINATE) => return Err(Closed::ByClient),
             (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body)).await,
@@ -153,7 +152,7 @@ impl Protocol {
         } else if matches!(tag, PARSE | BIND | DESCRIBE)
             || tag == EXECUTE && self.session.has_deferred()
         {
-            self.spent = self.session.time_spent();
+            self.spent = self.session.caller.time_spent();
         }
         self.end_script().await;
         Ok(())
@@ -171,7 +170,7 @@ impl Protocol {
         let Mode::CopyOut(export) = std::mem::replace(&mut self.mode, Mode::Normal) else {
             unreachable!("only called during COPY")
         };
-        let result = match self.session.copy_to(export, client).await? {
+        let result = match self.session.copier().copy_to(export, client).await? {
             Ok(tag) => {
                 self.session.out.complete(tag);
                 self.run_script().await
@@ -199,23 +198,23 @@ impl Protocol {
     }
 
     async fn dispatch(&mut self, tag: u8, body: Body<'_>, later: &[u8]) -> SqlResult<()> {
-        self.session.limit_deferred().await?;
+        self.session.writer().limit_deferred().await?;
         match tag {
             QUERY => Box::pin(self.query(body)).await,
             PARSE => Box::pin(self.parse(body)).await,
             BIND => {
-                self.session.catch_up_to_bind().await?;
+                catch_up_to_bind(&mut self.session.caller, &mut self.session.blocks).await?;
                 self.bind(body)
             }
             DESCRIBE => self.describe(body),
             EXECUTE => self.execute(body, later).await,
             CLOSE => {
                 if body.0.first() == Some(&b'S') {
-                    self.session.undefer().await?;
+                    self.session.writer().undefer().await?;
                 }
                 self.close(body)
             }
-            FLUSH => self.session.undefer().await,
+            FLUSH => self.session.writer().undefer().await,
             FUNCTION_CALL => {
                 self.script = Some(VecDeque::new());
                 Err(SqlError::unsupported("the function call protocol"))
@@ -235,7 +234,7 @@ impl Protocol {
     }
 
     fn ready(&mut self) {
-        if !self.session.in_block() {
+        if !self.session.blocks.is_open() {
             self.portals.close_all();
         }
         self.session.ready();
@@ -245,21 +244,21 @@ impl Protocol {
     async fn query(&mut self, mut body: Body<'_>) -> SqlResult<()> {
         self.script = Some(VecDeque::new());
         self.portals.close(b"");
-        self.session.deallocate(b"");
+        self.session.named.remove(b"");
         let text = body.text()?;
         body.end()?;
-        if let Some(prepared) = self.session.known(text, &[]).await? {
+        if let Some(prepared) = self.session.binder().known(text, &[]).await? {
             return self.run_simple(&prepared, &[]).await;
         }
-        if let Some((prepared, params)) = self.session.templated(text).await {
+        if let Some((prepared, params)) = self.session.binder().templated(text).await {
             return self.run_simple(&prepared, &params).await;
         }
-        let mut statements = self.session.parse(text).await?;
+        let mut statements = self.session.binder().parse(text).await?;
         if statements.len() > 1 {
             self.script = Some(statements.into());
             return self.run_script().await;
         }
-        let prepared = self.session.bind_and_share(text, statements.pop(), &[]).await?;
+        let prepared = self.session.binder().bind_and_share(text, statements.pop(), &[]).await?;
         self.run_simple(&prepared, &[]).await
     }
 
@@ -269,9 +268,9 @@ impl Protocol {
         {
             // Each of a hundred thousand statements may be too short to look for itself.
             self.session.canceller().check_is_not_cancelled()?;
-            self.session.start_clock();
-            self.session.limit_deferred().await?;
-            let prepared = self.session.bind(Some(parsed), &[]).await?;
+            self.session.caller.start_clock();
+            self.session.writer().limit_deferred().await?;
+            let prepared = self.session.binder().bind(Some(parsed), &[]).await?;
             if prepared.changes_catalog() && self.script.as_ref().is_some_and(|it| !it.is_empty()) {
                 self.session.expect_more().await?;
             }
@@ -285,7 +284,7 @@ impl Protocol {
         if prepared.params.len() != params.len() {
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
         }
-        self.session.admit(prepared.parsed.as_ref())?;
+        self.session.blocks.admit(prepared.parsed.as_ref())?;
         if let Some(description) = &prepared.description {
             self.session.out.describe(Some(description), &[]);
         }
@@ -307,8 +306,8 @@ impl Protocol {
         let (name, text) = (body.name().ok()?, body.text().ok()?);
         let declared = body.declared_types().ok()?;
         body.end().ok()?;
-        let prepared = self.session.shared_statement(text, &declared)?;
-        self.session.name_statement(name, prepared).ok()?;
+        let prepared = self.session.binder().common().get(text, &declared)?;
+        self.session.named.add(name, prepared).ok()?;
         self.session.out.signal(Signal::ParseComplete);
         Some(())
     }
@@ -317,20 +316,20 @@ impl Protocol {
         let (name, text, declared) = (body.name()?, body.text()?, body.declared_types()?);
         body.end()?;
         if name.is_empty() {
-            self.session.deallocate(name);
+            self.session.named.remove(name);
         } else {
             // If an earlier write fails, the client takes it that this name was never made.
-            self.session.undefer().await?;
+            self.session.writer().undefer().await?;
         }
-        let prepared = self.session.prepare(text, &declared).await?;
-        self.session.name_statement(name, prepared)?;
+        let prepared = self.session.binder().prepare(text, &declared).await?;
+        self.session.named.add(name, prepared)?;
         self.session.out.signal(Signal::ParseComplete);
         Ok(())
     }
 
     fn bind(&mut self, mut body: Body) -> SqlResult<()> {
         let (portal, statement) = (body.name()?, body.name()?);
-        let statement = self.session.statement(statement)?;
+        let statement = self.session.binder().statement(statement)?;
         // A short parameter can be a large value, and there may be thousands.
         Meter::new(meter::EVALUATION_STEPS).run(|| self.portals.bind(portal, statement, body))?;
         self.session.out.signal(Signal::BindComplete);
@@ -346,11 +345,11 @@ impl Protocol {
                     .session
                     .out
                     .describe(portal.statement.0.description.as_ref(), &portal.formats),
-                Err(_) if self.session.describe_cursor(name) => {}
+                Err(_) if self.session.cursors.describe(name, &mut self.session.out) => {}
                 Err(error) => return Err(error),
             },
             b'S' => {
-                let statement = self.session.statement(name)?.clone();
+                let statement = self.session.binder().statement(name)?.clone();
                 self.session.out.describe_params(&statement.0.params);
                 self.session.out.describe(statement.0.description.as_ref(), &[]);
             }
@@ -364,7 +363,7 @@ impl Protocol {
         body.end()?;
         match kind {
             b'P' => self.portals.close(name),
-            b'S' => _ = self.session.deallocate(name),
+            b'S' => _ = self.session.named.remove(name),
             _ => return Err(violation(format!("invalid CLOSE message subtype {kind}"))),
         }
         self.session.out.signal(Signal::CloseComplete);
@@ -376,7 +375,7 @@ impl Protocol {
         if body.0 != [0; 4] || !matches!(portal.stage, Stage::Bound) {
             return None;
         }
-        let Some(tag) = self.session.hit(portal.call()) else {
+        let Some(tag) = self.session.reader().hit(portal.call()) else {
             portal.stage = Stage::Missed;
             return None;
         };
@@ -389,7 +388,7 @@ impl Protocol {
         let (name, limit) = (body.name()?, body.int()?);
         body.end()?;
         let portal = self.portals.get(name)?;
-        self.session.admit(portal.statement.0.parsed.as_ref())?;
+        self.session.blocks.admit(portal.statement.0.parsed.as_ref())?;
         let returns_rows = portal.statement.0.description.is_some();
         let limit = usize::try_from(limit).ok().filter(|limit| *limit > 0 && returns_rows);
         if matches!(portal.stage, Stage::Ran(..)) {
@@ -410,7 +409,7 @@ impl Protocol {
             self.conclude(done);
             return Ok(());
         };
-        self.session.undefer().await?;
+        self.session.writer().undefer().await?;
         let start = self.session.out.0.len();
         let tag = Box::pin(self.session.run_now(portal.call())).await?;
         let produced = self.session.out.0.split_off(start);
@@ -430,7 +429,7 @@ impl Protocol {
             unreachable!("only called during COPY")
         };
         let failure = match tag {
-            COPY_DATA if !self.session.copy_data(&mut copying, body).await => None,
+            COPY_DATA if !self.session.copier().copy_data(&mut copying, body).await => None,
             COPY_DATA | FLUSH | SYNC => {
                 self.mode = Mode::CopyIn(copying);
                 return Ok(());
@@ -439,7 +438,7 @@ impl Protocol {
             COPY_FAIL => Some(Body(body).text().unwrap_or_default().to_owned()),
             _ => Some(format!("unexpected message type 0x{tag:02X}")),
         };
-        let tag = self.session.end_copy(*copying, failure.as_deref()).await?;
+        let tag = self.session.copier().end_copy(*copying, failure.as_deref()).await?;
         self.session.out.complete(tag);
         self.run_script().await
     }

@@ -11,10 +11,10 @@ use tributary_security::NodeSecrets;
 use tributary_system::{DATABASE, USER};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::backend::{Output, put_string};
 use super::connections::Listing;
-use super::frontend::{Body, violation};
 use super::{Closed, login};
+use crate::codec::{Body, Output, put_string, violation};
+use crate::session::set_at_startup;
 use crate::{Session, Shared};
 
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -88,14 +88,14 @@ pub(super) async fn accept<'a>(
         match name {
             "options" => apply_options(value, session)?,
             "replication" => return Err(SqlError::unsupported("a replication connection").into()),
-            _ => session.set_at_startup(name, value)?,
+            _ => set_at_startup(&mut session.caller, name, value)?,
         }
     }
     let listing =
         shared.connections.admit(shared.host.random(), session.canceller().clone()).await?;
     session.out.message(b'R', |authenticated| authenticated.put_u32(0));
     session.out.message(b'K', |body| body.put_u64(listing.key));
-    session.set_process_id((listing.key >> 32) as u32);
+    session.caller.locals.settings.process_id = (listing.key >> 32) as u32;
     session.ready();
     Ok(listing)
 }
@@ -182,7 +182,7 @@ fn apply_options(options: &str, session: &mut Session) -> SqlResult<()> {
         let Some((name, value)) = setting.split_once('=') else {
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("invalid option: {word}")));
         };
-        session.set_at_startup(&name.replace('-', "_"), &value.replace('\0', " "))?;
+        set_at_startup(&mut session.caller, &name.replace('-', "_"), &value.replace('\0', " "))?;
     }
     Ok(())
 }

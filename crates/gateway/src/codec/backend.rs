@@ -6,7 +6,7 @@ use tributary_value::wire::{self, Format};
 use tributary_value::{Row, SqlError, SqlState, Type, Zone};
 
 use super::frontend::Body;
-use crate::prepared::is_instant;
+use super::is_instant;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]

@@ -1,0 +1,175 @@
+//! What every statement knows of its client: its settings, how far it has got, and how long it waits.
+//!
+//! Invariant: `progress` is raised before a reply that depends on it is released, and every wait
+//! here ends at the statement's deadline.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_epoch::{Cluster, Epoch};
+use tributary_host::{Bug, Host};
+use tributary_query::{Context, Engine, Outcome, SessionState};
+use tributary_schema::Catalog;
+use tributary_shard::Shards;
+use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
+
+use super::interrupts::Interrupts;
+use super::progress::{Progress, explain_wait};
+use super::settings::{NO_TIMEOUT, Settings};
+
+/// It knows nothing of transactions, statements or output.
+pub struct Caller {
+    host: Host,
+    pub cluster: Cluster,
+    pub shards: Shards,
+    pub progress: Progress,
+    pub locals: Locals,
+    pub interrupts: Interrupts,
+}
+
+/// The part of a session that the engine sees.
+pub struct Locals {
+    pub settings: Settings,
+    pub state: SessionState,
+    /// When the current statement must end.
+    pub deadline: Instant,
+}
+
+impl Locals {
+    pub fn context<'a>(&'a mut self, catalog: &'a Catalog, epoch: Epoch) -> Context<'a> {
+        let (session, environment) = (&mut self.state, &self.settings);
+        Context { catalog, epoch, deadline: self.deadline, session, environment }
+    }
+}
+
+impl Caller {
+    pub fn new(host: Host, cluster: Cluster, shards: Shards) -> Caller {
+        let (deadline, settings) = (Instant::now(), Settings::default());
+        Caller {
+            host,
+            cluster,
+            shards,
+            progress: Progress::default(),
+            interrupts: Interrupts::new(deadline, settings.canceller.clone()),
+            locals: Locals { settings, state: SessionState::default(), deadline },
+        }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.locals.settings
+    }
+
+    /// The epoch for a read that no cache serves. The session rises to it.
+    pub fn read_epoch(&mut self) -> Epoch {
+        self.progress.raise(self.cluster.settled());
+        self.progress.epoch()
+    }
+
+    /// Starts the `statement_timeout` of whatever runs next.
+    pub fn start_clock(&mut self) {
+        self.resume_clock(Duration::ZERO);
+    }
+
+    /// The same for a statement that has `spent` some of it already.
+    pub fn resume_clock(&mut self, spent: Duration) {
+        let left = self.locals.settings.timeout().saturating_sub(spent);
+        self.locals.deadline = Instant::now() + left;
+    }
+
+    pub fn stop_clock(&mut self) {
+        self.locals.deadline = Instant::now() + NO_TIMEOUT;
+    }
+
+    pub fn time_spent(&self) -> Duration {
+        let left = self.locals.deadline - Instant::now();
+        self.locals.settings.timeout().saturating_sub(left)
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        Instant::now() >= self.locals.deadline
+    }
+
+    /// Waits until this node holds all that the session has seen or written.
+    pub async fn catch_up(&mut self) -> SqlResult<()> {
+        let Caller { cluster, host, .. } = &*self;
+        if self.progress.is_reached(cluster) || host.has_bug(Bug::SessionIgnored) {
+            return Ok(());
+        }
+        let reached = Box::pin(self.progress.reach(&self.cluster, &self.shards));
+        self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)
+    }
+
+    /// Releases the result of a write once all that it reveals is settled, be it an error.
+    pub async fn acknowledge<T>(&mut self, outcome: Outcome<T>) -> SqlResult<T> {
+        let Outcome { result, epoch, commit } = outcome;
+        let reveals_nothing = |error: &SqlError| {
+            commit.is_none() && matches!(error.state, SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN)
+        };
+        if result.as_ref().is_err_and(reveals_nothing) {
+            return result;
+        }
+        if !self.locals.settings.waits_until_visible() {
+            self.progress.raise(epoch);
+            commit.into_iter().for_each(|commit| self.progress.owe(commit));
+            return result;
+        }
+        let Caller { cluster, shards, .. } = self;
+        let settled = async {
+            let epoch = match commit {
+                Some(commit) => epoch.max(shards.visible(commit).await),
+                None => epoch,
+            };
+            cluster.wait_settled(epoch).await;
+            epoch
+        };
+        match (self.interrupts.time_limit(self.locals.deadline, settled).await, result) {
+            (Some(epoch), result) => {
+                self.progress.raise(epoch);
+                result
+            }
+            (None, Err(error)) if error.state == SqlState::OUTCOME_UNKNOWN => Err(error),
+            (None, Err(_)) => Err(SqlError::refused("the write had no effect, and timed out")),
+            (None, Ok(_)) => Err(SqlError::new(
+                SqlState::OUTCOME_UNKNOWN,
+                "the write did not become visible in time: it is applied once or not at all",
+            )),
+        }
+    }
+
+    /// Waits while `is_locked` says that another's lease is in the way.
+    pub async fn await_unlocked(
+        &mut self,
+        deadline: Instant,
+        is_locked: impl Fn(&Catalog) -> bool,
+    ) -> SqlResult<()> {
+        let is_free = |catalog: &Catalog| catalog.leases.is_empty() || !is_locked(catalog);
+        if is_free(&self.cluster.schema().catalog) {
+            return Ok(());
+        }
+        let mut schema = self.cluster.watch_schema();
+        let patience = self.locals.settings.lock_timeout().unwrap_or(2 * NO_TIMEOUT);
+        let freed = Box::pin(async {
+            let freed = tokio::time::timeout(patience, schema.wait_for(|it| is_free(&it.catalog)));
+            let message = "canceling statement due to lock timeout";
+            freed.await.map(drop).map_err(|_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message))
+        });
+        self.interrupts.guard(deadline, freed).await.flatten().map_err(|error| {
+            error.with_detail("A table is locked by an open transaction that has run DDL.")
+        })
+    }
+
+    /// Evaluates expressions that refer to no column or parameter.
+    pub async fn constants(
+        &mut self,
+        engine: &Engine,
+        expressions: &[Expr],
+        catalog: &Catalog,
+    ) -> SqlResult<Vec<Value>> {
+        let mut context = self.locals.context(catalog, self.cluster.settled());
+        let mut values = Vec::new();
+        for expression in expressions {
+            values.push(engine.constant(expression, &[], &mut context).await?);
+        }
+        Ok(values)
+    }
+}

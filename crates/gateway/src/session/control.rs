@@ -1,0 +1,116 @@
+//! `BEGIN`, `COMMIT`, `ROLLBACK` and their kin.
+//!
+//! Invariant: however a block ends, its cursors and its local settings end with it.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use tributary_query::Transaction;
+use tributary_schema::Catalog;
+use tributary_sql::{Control, Modes};
+use tributary_value::{SqlResult, SqlState};
+
+use super::block::Blocks;
+use super::caller::Caller;
+use super::cursors::Cursors;
+use crate::Shared;
+use crate::codec::{Output, Tag};
+
+/// Begins and ends a session's transaction blocks.
+pub struct Controller<'a> {
+    pub shared: &'a Shared,
+    pub caller: &'a mut Caller,
+    pub blocks: &'a mut Blocks,
+    pub cursors: &'a mut Cursors,
+    pub out: &'a mut Output,
+}
+
+impl Controller<'_> {
+    /// After an error.
+    pub fn abort(&mut self) {
+        if !self.blocks.fail(&mut self.caller.locals.settings) {
+            self.roll_back();
+        }
+    }
+
+    fn roll_back(&mut self) {
+        if let Some(block) = self.blocks.open.take() {
+            self.caller.locals.settings.restore(block.settings_before);
+            self.cursors.end_transaction(false);
+        }
+    }
+
+    pub async fn commit_open(&mut self) -> SqlResult<()> {
+        let Some(block) = self.blocks.open.take() else { return Ok(()) };
+        let result = match block.migration {
+            Some(migration) => {
+                let committing = migration.commit(block.transaction, self.caller, self.out);
+                Box::pin(committing).await
+            }
+            None => self.commit(block.transaction, block.pinned).await,
+        };
+        self.cursors.end_transaction(result.is_ok());
+        match result {
+            Ok(()) => self.caller.locals.settings.end_transaction(),
+            Err(_) => self.caller.locals.settings.restore(block.settings_before),
+        }
+        result
+    }
+
+    async fn commit(
+        &mut self,
+        transaction: Transaction,
+        pinned: Option<Arc<Catalog>>,
+    ) -> SqlResult<()> {
+        let started = Instant::now();
+        let is_locked = |catalog: &Catalog| transaction.involves(|it| catalog.lessee(it).is_some());
+        self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+        let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
+        let epoch = self.caller.read_epoch();
+        let outcome = transaction.commit(&mut self.caller.locals.context(&catalog, epoch)).await;
+        if outcome.commit.is_none() && outcome.result.is_ok() && outcome.epoch <= epoch {
+            return Ok(());
+        }
+        let result = self.caller.acknowledge(outcome).await;
+        self.shared.metrics.writes.observe(started.elapsed());
+        result
+    }
+
+    pub async fn run(&mut self, control: &Control) -> SqlResult<Tag> {
+        if matches!(control, Control::Commit | Control::Rollback) && !self.blocks.is_explicit() {
+            self.blocks.has_queried = false;
+            self.out.warning(
+                SqlState::NO_ACTIVE_SQL_TRANSACTION,
+                "there is no transaction in progress",
+            );
+        }
+        let settings = &mut self.caller.locals.settings;
+        Ok(Tag::plain(match control {
+            Control::Begin(modes) => self.begin(modes).map(|()| "BEGIN")?,
+            Control::Set(modes) => self.blocks.set_modes(modes, settings).map(|()| "SET")?,
+            Control::SetDefault(modes) => {
+                self.blocks.set_default_modes(modes, settings).map(|()| "SET")?
+            }
+            Control::Commit if !self.blocks.has_failed() => {
+                self.commit_open().await.map(|()| "COMMIT")?
+            }
+            Control::Commit | Control::Rollback => {
+                self.roll_back();
+                "ROLLBACK"
+            }
+            Control::Savepoint(name) => self.blocks.save(name, settings).map(|()| "SAVEPOINT")?,
+            Control::Release(name) => self.blocks.release(name, settings).map(|()| "RELEASE")?,
+            Control::RollbackTo(name) => {
+                self.blocks.roll_back_to(name, settings).map(|()| "ROLLBACK")?
+            }
+        }))
+    }
+
+    fn begin(&mut self, modes: &Modes) -> SqlResult<()> {
+        if !self.blocks.begin(self.caller.settings()) {
+            let message = "there is already a transaction in progress";
+            self.out.warning(SqlState::ACTIVE_SQL_TRANSACTION, message);
+        }
+        self.blocks.set_modes(modes, &mut self.caller.locals.settings)
+    }
+}

@@ -1,0 +1,93 @@
+//! What a session's role may do.
+//!
+//! Invariant: once this node's catalog says that a role has lost a right, no further message from
+//! its sessions is acted on. They are ended, so nothing that they had begun can commit either.
+
+use tributary_epoch::Cluster;
+use tributary_schema::{Access, BUILT_IN_ROLE, Catalog};
+use tributary_security::NodeSecrets;
+use tributary_security::scram::Verifier;
+use tributary_sql::Statement;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+/// A role of the catalog, as a session last saw it. Any other session is the built-in administrator's.
+pub struct Login {
+    pub name: String,
+    pub access: Access,
+    id: u32,
+    catalog_version: u64,
+}
+
+/// What `user` has to prove. For one who may not log in, nothing can.
+pub fn verifier_of(user: &str, secrets: &NodeSecrets, catalog: &Catalog) -> Verifier {
+    if user == BUILT_IN_ROLE {
+        return secrets.admin.clone();
+    }
+    let stored = catalog.roles.get(user).and_then(|role| role.verifier.as_ref());
+    let stored = stored.and_then(|stored| Verifier::decode(&stored.0));
+    stored.unwrap_or_else(|| secrets.admin.decoy(user))
+}
+
+/// There is no wildcard here, so that a new kind of statement has to be placed.
+fn needed(statement: &Statement) -> Access {
+    use Statement::*;
+    match statement {
+        Ddl(_) | Role(_) | CreateCache { .. } | DropCache { .. } | EvictCache { .. } => {
+            Access::Admin
+        }
+        Mutation(_) | Truncate(..) | CopyFrom(_) | Select { locks: true, .. } => Access::ReadWrite,
+        LockTables(_) => Access::ReadWrite,
+        Select { locks: false, .. } | CopyTo { .. } | HoldTables | Explain(_) => Access::ReadOnly,
+        ShowCaches | ShowUncachedQueries | Show { .. } | Set { .. } | ResetAll => Access::ReadOnly,
+        Transaction(_) | DiscardAll | Deallocate(_) | Nothing { .. } => Access::ReadOnly,
+        Declare { .. } | Fetch { .. } | Close(_) => Access::ReadOnly,
+        // What they name is judged when it runs.
+        Prepare { .. } | Execute { .. } => Access::ReadOnly,
+    }
+}
+
+impl Login {
+    /// For a `user` who has proved the password that `catalog` knows.
+    pub fn of(user: &str, catalog: &Catalog) -> Option<Login> {
+        catalog.roles.get(user).map(|role| Login {
+            name: user.into(),
+            access: role.access,
+            id: role.id,
+            catalog_version: catalog.version,
+        })
+    }
+
+    pub fn is_current(&self, cluster: &Cluster) -> bool {
+        self.catalog_version == cluster.catalog_version()
+    }
+
+    /// Takes on any new rights. It fails for good if some were lost.
+    pub fn renew(&mut self, catalog: &Catalog) -> SqlResult<()> {
+        if self.catalog_version == catalog.version {
+            return Ok(());
+        }
+        let role = catalog.roles.get(&self.name).filter(|role| role.id == self.id);
+        let Some(role) = role.filter(|role| role.access >= self.access) else {
+            let message = format!("role \"{}\" has been dropped, or has lost rights", self.name);
+            return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION, message));
+        };
+        (self.access, self.catalog_version) = (role.access, catalog.version);
+        Ok(())
+    }
+
+    pub fn authorize(&self, statement: &Statement) -> SqlResult<()> {
+        match statement {
+            Statement::Role(it) if it.only_sets_password_of(&self.name) => Ok(()),
+            _ => self.require(needed(statement)),
+        }
+    }
+
+    pub fn require(&self, needed: Access) -> SqlResult<()> {
+        if self.access >= needed {
+            return Ok(());
+        }
+        let message = format!("permission denied for role \"{}\"", self.name);
+        let detail = format!("It has {}, and this needs {}.", self.access.name(), needed.name());
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_detail(detail))
+    }
+}

@@ -1,0 +1,206 @@
+//! The steps of a [migration](super::migration) that wait: taking leases, and checking constraints.
+//!
+//! Invariant: a definition enters the private catalog only once the lease that covers it is granted.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, TableId};
+use tributary_sql::Task;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::block::Blocks;
+use super::caller::Caller;
+use super::migration::{Alteration, CatalogEdit, Migration, overtaken};
+use super::settings::NO_TIMEOUT;
+use super::swap::{MAX_ATTEMPTS, PATIENCE, contended, fence, swap};
+use crate::Shared;
+use crate::codec::Tag;
+
+fn tables_read(rel: &Rel, tables: &mut BTreeSet<TableId>) {
+    if let Rel::Table { table, .. } = rel {
+        tables.insert(*table);
+    }
+    rel.inputs().into_iter().for_each(|(input, _)| tables_read(input, tables));
+}
+
+/// Takes the open block through DDL, and so makes it a migration.
+pub struct Migrator<'a> {
+    shared: &'a Shared,
+    caller: &'a mut Caller,
+    blocks: &'a mut Blocks,
+}
+
+impl<'a> Migrator<'a> {
+    pub fn new(shared: &'a Shared, caller: &'a mut Caller, blocks: &'a mut Blocks) -> Self {
+        Migrator { shared, caller, blocks }
+    }
+
+    /// That of the open block, which becomes one if need be, on the cluster's newest catalog.
+    fn migrate(&mut self) -> SqlResult<&mut Migration> {
+        let (shared, block) = (self.shared, self.blocks.open.as_mut().expect("a block is open"));
+        let migration = block.migration.get_or_insert_with(|| {
+            let base = block.pinned.clone().unwrap_or_else(|| shared.cluster.catalog());
+            let tenancy = shared.tenants.admit(&shared.host, &shared.cluster);
+            Box::new(Migration::new(tenancy, base, block.pinned.is_some()))
+        });
+        migration.rebase(shared.cluster.catalog())?;
+        Ok(migration)
+    }
+
+    /// Applies `change` to the private catalog, and passes on what else it returns. Then its tables
+    /// are held. An error fails the transaction, so what is left half done is rolled back.
+    pub async fn alter<T>(
+        &mut self,
+        change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
+    ) -> SqlResult<T> {
+        let change = Arc::new(change);
+        let replay: CatalogEdit = {
+            let change = change.clone();
+            Arc::new(move |catalog| Ok(change(catalog)?.0))
+        };
+        for _ in 0..MAX_ATTEMPTS {
+            let migration = self.migrate()?;
+            let last_id = migration.private.last_id.max(migration.base.last_id);
+            let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
+            let (new, extra) = change(&old)?;
+            let step = Alteration::new(replay.clone(), &old, &new);
+            let (lease, ids) = (migration.lease_for(&step.tables, &new), step.ids.clone());
+            if self.take_lease(lease, ids.map(|ids| *ids.end())).await? {
+                let migration =
+                    self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
+                let migration = migration.expect("it was made above");
+                migration.push(step, new);
+                self.hold_leased().await?;
+                return Ok(extra);
+            }
+        }
+        Err(contended())
+    }
+
+    /// What fills a held table must not miss a row that others add to the tables that it copies
+    /// from, since those are likely to be dropped next. So they are locked too.
+    pub async fn hold_inputs(&mut self, mutation: &Mutation) -> SqlResult<()> {
+        let Some(block) =
+            self.blocks.open.as_ref().filter(|it| it.transaction.holds(mutation.table))
+        else {
+            return Ok(());
+        };
+        let (Action::Insert { rows, .. }
+        | Action::Update { target: rows, .. }
+        | Action::Delete { target: rows }) = &mutation.action;
+        let mut inputs = BTreeSet::new();
+        tables_read(rows, &mut inputs);
+        if inputs.iter().all(|table| block.transaction.holds(*table)) {
+            return Ok(());
+        }
+        self.lock_tables(&inputs).await
+    }
+
+    /// Keeps others from writing `tables` until the open block ends.
+    async fn lock_tables(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let migration = self.migrate()?;
+            if !tables.iter().all(|id| migration.private.tables.contains_key(id)) {
+                return Err(overtaken());
+            }
+            let lease = migration.lease_for(tables, &migration.private);
+            if self.take_lease(lease, None).await? {
+                self.hold_leased().await?;
+                self.caller.start_clock();
+                return Ok(());
+            }
+        }
+        Err(contended())
+    }
+
+    /// Makes `lease` the migration's, and reserves the ids through `last_id`. Says false if the
+    /// catalog has changed instead, and what is needed has to be worked out again.
+    async fn take_lease(&mut self, lease: Lease, last_id: Option<u32>) -> SqlResult<bool> {
+        let migration = self.blocks.migration().expect("the caller has begun it");
+        if lease == migration.lease && last_id.is_none() {
+            return Ok(true);
+        }
+        let (id, base) = (migration.tenancy.id, migration.base.clone());
+        let is_taken = |catalog: &Catalog| {
+            lease.locked.iter().any(|table| catalog.lessee(*table).is_some_and(|it| it != id))
+        };
+        if is_taken(&base) {
+            // Two that each hold something may be waiting for one another.
+            let patience = if migration.lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE };
+            self.caller.await_unlocked(Instant::now() + patience, is_taken).await?;
+            return Ok(false);
+        }
+        let mut next = Catalog { version: base.version + 1, ..Catalog::clone(&base) };
+        next.last_id = next.last_id.max(last_id.unwrap_or(0));
+        next.leases.insert(id, Arc::new(lease.clone()));
+        // A lease that was granted after all ends with the transaction, and is nothing that stays.
+        let unseen = |error: SqlError| match error.state {
+            SqlState::OUTCOME_UNKNOWN => SqlError::refused("the sequencer cannot be reached"),
+            _ => error,
+        };
+        if !swap(self.caller, &base, next.clone()).await.map_err(unseen)? {
+            return Ok(false);
+        }
+        let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
+        let migration = migration.expect("it was there above");
+        (migration.lease, migration.base) = (lease, Arc::new(next));
+        Ok(true)
+    }
+
+    /// Has the transaction hold whatever in its lease it does not yet.
+    async fn hold_leased(&mut self) -> SqlResult<()> {
+        let block = self.blocks.open.as_ref().expect("a block is open");
+        let migration = block.migration.as_ref().expect("it has a lease");
+        let new = migration.leased().filter(|table| !block.transaction.holds(table.id));
+        let (new, base): (Vec<_>, _) = (new.cloned().collect(), migration.base.clone());
+        if new.is_empty() {
+            return Ok(());
+        }
+        if new.iter().any(|table| base.tables.contains_key(&table.id)) {
+            fence(self.caller, &base).await?;
+        }
+        let epoch = self.caller.read_epoch();
+        let block = self.blocks.open.as_mut().expect("a block is open");
+        self.caller.interrupts.cancellable(block.transaction.hold(&new, &base, epoch)).await?
+    }
+
+    /// Checks the constraints that the last step added, against the rows as the transaction sees them.
+    pub async fn run_tasks(&mut self, tasks: &[Task], catalog: &Catalog) -> SqlResult<()> {
+        for task in tasks {
+            let epoch = self.caller.read_epoch();
+            let block = self.blocks.open.as_mut().expect("a block is open");
+            let (transaction, mut context) =
+                (&mut block.transaction, self.caller.locals.context(catalog, epoch));
+            match task {
+                Task::Validate { violations, error } => {
+                    let found = transaction.finds_any(violations, &mut context);
+                    if self.caller.interrupts.cancellable(found).await?? {
+                        return Err(error.clone());
+                    }
+                }
+                Task::BuildClaims { table, claims } => {
+                    if self.shared.cluster.catalog().tables.contains_key(claims) {
+                        let message = "a unique constraint cannot be validated in a transaction";
+                        return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+                    }
+                    let built = transaction.build_claims(*table, *claims, &context);
+                    self.caller.progress.raise(self.caller.interrupts.cancellable(built).await??);
+                    self.caller.catch_up().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `LOCK TABLE`.
+    pub async fn run_lock(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<Tag> {
+        self.caller.settings().check_writable("LOCK TABLE")?;
+        if self.blocks.open.is_none() {
+            let message = "LOCK TABLE can only be used in transaction blocks";
+            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.lock_tables(tables).await.map(|()| Tag::plain("LOCK TABLE"))
+    }
+}

@@ -1,0 +1,80 @@
+//! `SET` and `set_config`, for the settings that are more than a value: the token, and those that
+//! belong to a transaction.
+
+use tributary_sql::Modes;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::block::Blocks;
+use super::caller::Caller;
+use super::settings::{
+    DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, TOKEN, normalize,
+};
+use crate::codec::Tag;
+
+/// For a setting in the startup packet.
+pub fn set_at_startup(caller: &mut Caller, name: &str, value: &str) -> SqlResult<()> {
+    match name.to_ascii_lowercase() {
+        name if name == TOKEN => merge_token(caller, value),
+        name => caller.locals.settings.set_at_startup(name, value),
+    }
+}
+
+/// Carries out the `set_config` calls of a statement, if it succeeded.
+pub fn apply_set_config<T>(
+    caller: &mut Caller,
+    blocks: &mut Blocks,
+    result: SqlResult<T>,
+) -> SqlResult<T> {
+    let requested = caller.locals.settings.take_requested();
+    let value = result?;
+    for (name, (value, local)) in requested {
+        set(caller, blocks, &name, Some(&value), local)?;
+    }
+    Ok(value)
+}
+
+pub fn set(
+    caller: &mut Caller,
+    blocks: &mut Blocks,
+    name: &str,
+    value: Option<&str>,
+    local: bool,
+) -> SqlResult<Tag> {
+    let settings = &mut caller.locals.settings;
+    match (name, value) {
+        (TOKEN, Some(token)) => merge_token(caller, token)?,
+        (TOKEN | ISOLATION | READ_ONLY, None) => {}
+        (ISOLATION, Some(level)) => {
+            blocks.set_modes(
+                &Modes { isolation: Some(normalize(name, level)?), read_only: None },
+                settings,
+            )?;
+        }
+        (READ_ONLY, Some(on)) => {
+            let read_only = Some(normalize(name, on)? == "on");
+            blocks.set_modes(&Modes { isolation: None, read_only }, settings)?;
+        }
+        _ => {
+            if local {
+                blocks.begin_implicitly(settings);
+            }
+            if matches!(name, DEFAULT_ISOLATION | DEFAULT_READ_ONLY) {
+                blocks.keep_modes(settings)?;
+            }
+            settings.set(name, value, local)?;
+        }
+    }
+    Ok(Tag::plain(if value.is_some() { "SET" } else { "RESET" }))
+}
+
+/// Takes effect at once, and for good. If this node is behind the token, it is the next
+/// statement that waits: a client that ignored a failed `SET` would otherwise go backwards.
+fn merge_token(caller: &mut Caller, token: &str) -> SqlResult<()> {
+    let epoch = caller.cluster.parse_token(token).map_err(|error| {
+        let message = format!("invalid value for parameter \"{TOKEN}\": {error}");
+        SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            .with_hint(format!("Pass on what SHOW {TOKEN} returned, unchanged."))
+    })?;
+    caller.progress.raise(epoch);
+    Ok(())
+}

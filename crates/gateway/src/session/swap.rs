@@ -1,0 +1,81 @@
+//! Replacing the cluster's catalog, and waiting for that to take effect. Both lone DDL and
+//! migrations are made of these steps.
+
+use std::time::Duration;
+
+use tributary_epoch::{CatalogError, Epoch};
+use tributary_schema::{Catalog, SourceId};
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::caller::Caller;
+use crate::codec::Output;
+
+/// Each lost race for the catalog means that another's DDL got through, so this is a busy minute's.
+pub const MAX_ATTEMPTS: usize = 100;
+/// How long DDL waits for a shard or an epoch that is out of reach. Several elections fit in it.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+pub fn contended() -> SqlError {
+    SqlError::refused("the catalog keeps being changed by others")
+}
+
+pub fn check_connected(caller: &Caller) -> SqlResult<()> {
+    match caller.cluster.is_cut_off() {
+        true => Err(SqlError::refused("this node cannot reach the sequencer")),
+        false => Ok(()),
+    }
+}
+
+/// Says false if the catalog's version was no longer `current`'s.
+pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlResult<bool> {
+    check_connected(caller)?;
+    super::bounds::check_swap(current, &next)?;
+    match caller.cluster.swap_catalog(current.version, next).await {
+        Ok(epoch) => caller.progress.raise(epoch),
+        Err(CatalogError::Conflict) => return Ok(false),
+        Err(error @ CatalogError::OutcomeUnknown) => {
+            return Err(SqlError::new(SqlState::OUTCOME_UNKNOWN, error.to_string()));
+        }
+    }
+    Ok(true)
+}
+
+/// Raises the session to an epoch that shows every write that knew nothing of `catalog`. A shard
+/// accepts those until it has logged that.
+pub async fn fence(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
+    let fence = caller.shards.fence(catalog);
+    let fence = caller.interrupts.cancellable(tokio::time::timeout(PATIENCE, fence)).await?;
+    caller.progress.raise(fence.map_err(|_| SqlError::refused("a shard cannot be reached"))?);
+    Ok(())
+}
+
+/// Waits until every node that is up has the change that the session has just committed.
+pub async fn await_everywhere(caller: &mut Caller, epoch: Epoch) -> SqlResult<()> {
+    let known = tokio::time::timeout(PATIENCE, caller.cluster.wait_everywhere(epoch));
+    let message = "the transaction has committed, but not every node has heard of it";
+    known.await.map(drop).map_err(|_| SqlError::new(SqlState::OUTCOME_UNKNOWN, message))
+}
+
+/// Waits until the sources of a change that has committed can be read.
+pub async fn await_published(
+    caller: &mut Caller,
+    out: &mut Output,
+    sources: &[SourceId],
+) -> SqlResult<()> {
+    if sources.is_empty() {
+        return Ok(());
+    }
+    let published = caller.cluster.wait_published(sources);
+    let published = caller.interrupts.cancellable(published).await.map_err(|cancelled| {
+        cancelled.with_detail("It goes on being built, until it is dropped.")
+    })?;
+    // The statement has taken effect either way, so it must not say that it can be retried.
+    match published {
+        Ok(epoch) => caller.progress.raise(epoch),
+        Err(_) => out.warning(
+            SqlState::WARNING,
+            "it is not ready: it was dropped, or started afresh, while it was being built",
+        ),
+    }
+    Ok(())
+}
