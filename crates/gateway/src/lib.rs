@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use tributary_epoch::Cluster;
 use tributary_follow::Follow;
-use tributary_host::{Counter, Histogram, Host};
+use tributary_host::{Counter, Histogram, Host, MetricName};
 use tributary_query::Engine;
 use tributary_security::NodeSecrets;
 use tributary_shard::Shards;
@@ -82,8 +82,8 @@ impl Shared {
 
 /// Counts the wrong passwords given at one of a node's ports.
 pub fn failed_logins(host: &Host, port: &str) -> Counter {
-    let name = format!("tributary_failed_logins_total{{port=\"{port}\"}}");
-    host.metrics().counter(&name, "Logins with a wrong password or an unknown role.")
+    let name = MetricName::labelled("tributary_failed_logins_total", &[("port", port)]);
+    host.metrics().counter(name, "Logins with a wrong password or an unknown role.")
 }
 
 struct Metrics {
@@ -99,12 +99,12 @@ impl Gateway {
     pub fn new(host: Host, cluster: Cluster, shards: Shards, views: Views, config: Config) -> Self {
         let registry = host.metrics();
         let errors = |kind: &str| {
-            let name = format!("tributary_sql_errors_total{{kind=\"{kind}\"}}");
-            registry.counter(&name, "Errors sent to clients. Refusals are 40001 and 40003.")
+            let name = MetricName::labelled("tributary_sql_errors_total", &[("kind", kind)]);
+            registry.counter(name, "Errors sent to clients. Refusals are 40001 and 40003.")
         };
         let latency = |kind: &str| {
-            let name = format!("tributary_statement_seconds{{kind=\"{kind}\"}}");
-            registry.histogram(&name, "Time taken by statements, other than hits on this node.")
+            let name = MetricName::labelled("tributary_statement_seconds", &[("kind", kind)]);
+            registry.histogram(name, "Time taken by statements, other than hits on this node.")
         };
         let metrics = Metrics {
             errors: errors("other"),

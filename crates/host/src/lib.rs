@@ -48,7 +48,7 @@ use tokio::sync::oneshot;
 
 pub use futures::future::AbortHandle;
 pub use message::{Address, CallError, Lane, Message, Request};
-pub use metrics::{Buckets, Counter, Gauge, Histogram, Metrics};
+pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
 

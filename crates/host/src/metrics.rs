@@ -1,17 +1,23 @@
-//! A node's metrics, and their Prometheus text.
+//! A node's metrics.
 //!
-//! A name may carry labels, as in `reads_total{cache="feed"}`. Asking for a name twice gives the
-//! same metric. Counting writes only to a cache line that the calling thread rarely shares.
+//! Gauges, histograms and the text format are the `prometheus` crate's. The counter is not, since
+//! every cache hit adds to one: the crate's is a single word that all threads would fight over, and
+//! this one writes only to a cache line that the calling thread rarely shares. Nor is the registry,
+//! since here asking for a name twice gives the same metric, and a counter can be replaced.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+pub use prometheus::Gauge;
+use prometheus::core::Metric as _;
+use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
+use prometheus::{HistogramOpts, TextEncoder};
 
+/// A kibibyte for each counter. With more threads than this, some share a line.
 const STRIPES: usize = 16;
 
 #[derive(Default)]
@@ -40,49 +46,42 @@ impl Counter {
     }
 }
 
-/// A level that rises and falls.
-#[derive(Clone, Default)]
-pub struct Gauge(Arc<AtomicU64>);
-
-impl Gauge {
-    pub fn set(&self, level: f64) {
-        self.0.store(level.to_bits(), Relaxed);
-    }
-
-    pub fn add(&self, change: f64) {
-        self.0.update(Relaxed, Relaxed, |bits| (f64::from_bits(bits) + change).to_bits());
-    }
-
-    pub fn get(&self) -> f64 {
-        f64::from_bits(self.0.load(Relaxed))
-    }
-}
-
 /// Durations, in buckets that double from 1 µs to 8 s. Not striped: keep it off cache hits.
-#[derive(Clone, Default)]
-pub struct Histogram(Arc<Observations>);
+#[derive(Clone)]
+pub struct Histogram(prometheus::Histogram);
 
 /// One for each bucket of a [`Histogram`].
 pub type Buckets<T> = [T; Histogram::BOUNDED + 1];
 
-#[derive(Default)]
-struct Observations {
-    counts: Buckets<AtomicU64>,
-    total_micros: AtomicU64,
+/// The library wants a name and help for each metric. The registry has the real ones.
+const UNNAMED: &str = "unnamed";
+
+impl Default for Histogram {
+    fn default() -> Self {
+        let bounds = (0..Self::BOUNDED).map(|bucket| f64::from(1 << bucket) / 1e6).collect();
+        let options = HistogramOpts::new(UNNAMED, UNNAMED).buckets(bounds);
+        Self(prometheus::Histogram::with_opts(options).expect("the bounds rise"))
+    }
 }
 
 impl Histogram {
+    /// The last bound, 8.4 s, is past the default timeout of a statement.
     const BOUNDED: usize = 24;
 
+    /// Counts one more that took this long.
     pub fn observe(&self, duration: Duration) {
-        let micros = duration.as_micros().min(1 << 40) as u64;
-        let bucket = micros.next_power_of_two().trailing_zeros() as usize;
-        self.0.counts[bucket.min(Self::BOUNDED)].fetch_add(1, Relaxed);
-        self.0.total_micros.fetch_add(micros, Relaxed);
+        self.0.observe(duration.as_secs_f64());
     }
 
+    /// How many have fallen in each bucket, and in none before it.
     pub fn counts(&self) -> Buckets<u64> {
-        self.0.counts.each_ref().map(|count| count.load(Relaxed))
+        let metric = self.0.metric();
+        let histogram = metric.get_histogram();
+        let through = |bucket: usize| match histogram.get_bucket().get(bucket) {
+            Some(bucket) => bucket.get_cumulative_count(),
+            None => histogram.get_sample_count(),
+        };
+        std::array::from_fn(|bucket| through(bucket) - bucket.checked_sub(1).map_or(0, through))
     }
 
     /// Interpolated within a bucket, so it may be off by a factor of two. `None` if all are empty.
@@ -96,21 +95,6 @@ impl Histogram {
             left -= weight;
         }
         None
-    }
-
-    fn render(&self, family: &str, labels: &str, text: &mut String) -> std::fmt::Result {
-        let others = labels.strip_prefix('{').map_or("}".into(), |rest| format!(",{rest}"));
-        let mut count = 0;
-        for (bucket, counted) in self.0.counts.iter().enumerate() {
-            count += counted.load(Relaxed);
-            let bound = match bucket {
-                Self::BOUNDED => "+Inf".into(),
-                _ => (f64::from(1 << bucket) / 1e6).to_string(),
-            };
-            writeln!(text, "{family}_bucket{{le=\"{bound}\"{others} {count}")?;
-        }
-        writeln!(text, "{family}_sum{labels} {}", self.0.total_micros.load(Relaxed) as f64 / 1e6)?;
-        writeln!(text, "{family}_count{labels} {count}")
     }
 }
 
@@ -127,11 +111,18 @@ impl Metric {
         matches!(self, Metric::Counter(own) if Arc::ptr_eq(&own.0, &counter.0))
     }
 
-    fn kind(&self) -> &'static str {
+    fn sample(&self) -> (MetricType, proto::Metric) {
+        let mut sample = proto::Metric::default();
         match self {
-            Metric::Counter(_) => "counter",
-            Metric::Gauge(_) | Metric::Computed(_) => "gauge",
-            Metric::Histogram(_) => "histogram",
+            Metric::Histogram(histogram) => (MetricType::HISTOGRAM, histogram.0.metric()),
+            Metric::Counter(_) => {
+                sample.mut_counter().set_value(self.value());
+                (MetricType::COUNTER, sample)
+            }
+            Metric::Gauge(_) | Metric::Computed(_) => {
+                sample.mut_gauge().set_value(self.value());
+                (MetricType::GAUGE, sample)
+            }
         }
     }
 
@@ -140,93 +131,119 @@ impl Metric {
             Metric::Counter(counter) => counter.get() as f64,
             Metric::Gauge(gauge) => gauge.get(),
             Metric::Computed(compute) => compute(),
-            Metric::Histogram(histogram) => {
-                histogram.0.counts.iter().map(|count| count.load(Relaxed) as f64).sum()
-            }
+            Metric::Histogram(histogram) => histogram.0.get_sample_count() as f64,
         }
     }
 }
 
 /// The registry, by family and then labels.
 #[derive(Default)]
-pub struct Metrics(Mutex<BTreeMap<Name, (&'static str, Metric)>>);
+pub struct Metrics(Mutex<BTreeMap<MetricName, (&'static str, Metric)>>);
 
-type Name = (String, String);
-
-fn split_labels(name: &str) -> Name {
-    let (family, labels) = name.split_at(name.find('{').unwrap_or(name.len()));
-    (family.into(), labels.into())
+/// A family of metrics, and the labels that pick one of them.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MetricName {
+    family: String,
+    labels: Vec<(&'static str, String)>,
 }
 
-fn bequeath(metrics: &BTreeMap<Name, (&'static str, Metric)>, (family, _): Name, gone: &Counter) {
-    if let Some((_, Metric::Counter(rest))) = metrics.get(&(family, String::new())) {
+impl MetricName {
+    /// The values may be any text.
+    pub fn labelled(family: &str, labels: &[(&'static str, &str)]) -> Self {
+        assert!(!family.contains('{'), "the labels of {family} are not part of its name");
+        let labels = labels.iter().map(|(name, value)| (*name, (*value).to_owned()));
+        Self { family: family.into(), labels: labels.collect() }
+    }
+}
+
+impl<T: AsRef<str> + ?Sized> From<&T> for MetricName {
+    fn from(family: &T) -> Self {
+        Self::labelled(family.as_ref(), &[])
+    }
+}
+
+fn label((name, value): (&str, String)) -> LabelPair {
+    let mut pair = LabelPair::default();
+    pair.set_name(name.into());
+    pair.set_value(value);
+    pair
+}
+
+fn bequeath(
+    metrics: &BTreeMap<MetricName, (&'static str, Metric)>,
+    name: &MetricName,
+    gone: &Counter,
+) {
+    if let Some((_, Metric::Counter(rest))) = metrics.get(&MetricName::from(&name.family)) {
         rest.add(gone.get());
     }
 }
 
 impl Metrics {
-    fn register(&self, name: &str, help: &'static str, new: Metric) -> Metric {
-        self.0.lock().entry(split_labels(name)).or_insert((help, new)).1.clone()
+    fn register(&self, name: MetricName, help: &'static str, new: Metric) -> Metric {
+        self.0.lock().entry(name).or_insert((help, new)).1.clone()
     }
 
-    pub fn counter(&self, name: &str, help: &'static str) -> Counter {
-        match self.register(name, help, Metric::Counter(Counter::default())) {
+    pub fn counter(&self, name: impl Into<MetricName>, help: &'static str) -> Counter {
+        match self.register(name.into(), help, Metric::Counter(Counter::default())) {
             Metric::Counter(counter) => counter,
-            _ => panic!("{name} is not a counter"),
+            _ => panic!("the metric for \"{help}\" is not a counter"),
         }
     }
 
-    pub fn gauge(&self, name: &str, help: &'static str) -> Gauge {
-        match self.register(name, help, Metric::Gauge(Gauge::default())) {
+    pub fn gauge(&self, name: impl Into<MetricName>, help: &'static str) -> Gauge {
+        let new = Gauge::new(UNNAMED, UNNAMED).expect("the name is valid");
+        match self.register(name.into(), help, Metric::Gauge(new)) {
             Metric::Gauge(gauge) => gauge,
-            _ => panic!("{name} is not a gauge"),
+            _ => panic!("the metric for \"{help}\" is not a gauge"),
         }
     }
 
     /// A gauge that is computed whenever it is read.
     pub fn gauge_fn(
         &self,
-        name: &str,
+        name: impl Into<MetricName>,
         help: &'static str,
         compute: impl Fn() -> f64 + Send + Sync + 'static,
     ) {
-        self.0.lock().insert(split_labels(name), (help, Metric::Computed(Arc::new(compute))));
+        self.0.lock().insert(name.into(), (help, Metric::Computed(Arc::new(compute))));
     }
 
-    pub fn histogram(&self, name: &str, help: &'static str) -> Histogram {
-        match self.register(name, help, Metric::Histogram(Histogram::default())) {
+    pub fn histogram(&self, name: impl Into<MetricName>, help: &'static str) -> Histogram {
+        match self.register(name.into(), help, Metric::Histogram(Histogram::default())) {
             Metric::Histogram(histogram) => histogram,
-            _ => panic!("{name} is not a histogram"),
+            _ => panic!("the metric for \"{help}\" is not a histogram"),
         }
     }
 
     /// Shows `counter` under a labelled name, for something that may be replaced by a namesake. What
     /// that name showed before goes to the family's unlabelled counter, so the total never falls.
-    pub fn enlist(&self, name: &str, help: &'static str, counter: &Counter) {
-        let (mut metrics, name) = (self.0.lock(), split_labels(name));
+    pub fn enlist(&self, name: impl Into<MetricName>, help: &'static str, counter: &Counter) {
+        let (mut metrics, name) = (self.0.lock(), name.into());
         let old = metrics.insert(name.clone(), (help, Metric::Counter(counter.clone())));
         if let Some((_, Metric::Counter(old))) = old.filter(|(_, old)| !old.is(counter)) {
-            bequeath(&metrics, name, &old);
+            bequeath(&metrics, &name, &old);
         }
     }
 
     /// Undoes [`Metrics::enlist`], unless the name has been given to another counter since.
-    pub fn retire(&self, name: &str, counter: &Counter) {
-        let (mut metrics, name) = (self.0.lock(), split_labels(name));
+    pub fn retire(&self, name: impl Into<MetricName>, counter: &Counter) {
+        let (mut metrics, name) = (self.0.lock(), name.into());
         if metrics.get(&name).is_some_and(|(_, known)| known.is(counter)) {
             metrics.remove(&name);
-            bequeath(&metrics, name, counter);
+            bequeath(&metrics, &name, counter);
         }
     }
 
-    pub fn remove(&self, name: &str) {
-        self.0.lock().remove(&split_labels(name));
+    pub fn remove(&self, name: impl Into<MetricName>) {
+        self.0.lock().remove(&name.into());
     }
 
     /// The sum of a family over its labels. For a histogram, the number of observations.
     pub fn total(&self, family: &str) -> f64 {
         let metrics = self.0.lock();
-        let members = metrics.range(split_labels(family)..).take_while(|(it, _)| it.0 == family);
+        let members =
+            metrics.range(MetricName::from(family)..).take_while(|(it, _)| it.family == family);
         let members: Vec<_> = members.map(|(_, (_, metric))| metric.clone()).collect();
         drop(metrics);
         members.iter().fold(0.0, |sum, metric| sum + metric.value())
@@ -234,25 +251,20 @@ impl Metrics {
 
     /// Everything, in the Prometheus text format.
     pub fn render(&self) -> String {
-        let mut text = String::new();
-        self.write(&mut text).expect("writing to a string cannot fail");
-        text
-    }
-
-    fn write(&self, text: &mut String) -> std::fmt::Result {
         // Computed gauges may take other locks, so they run outside ours.
         let metrics = self.0.lock().clone();
-        let mut previous = "";
-        for ((family, labels), (help, metric)) in &metrics {
-            if std::mem::replace(&mut previous, family) != family {
-                writeln!(text, "# HELP {family} {help}\n# TYPE {family} {}", metric.kind())?;
-            }
-            match metric {
-                Metric::Histogram(histogram) => histogram.render(family, labels, text)?,
-                _ => writeln!(text, "{family}{labels} {}", metric.value())?,
-            }
+        let mut families = Vec::<MetricFamily>::new();
+        for (name, (help, metric)) in metrics {
+            let (kind, mut sample) = metric.sample();
+            sample.set_label(name.labels.into_iter().map(label).collect());
+            let mut family = families.pop_if(|it| it.get_name() == name.family).unwrap_or_default();
+            family.set_name(name.family);
+            family.set_help(help.into());
+            family.set_field_type(kind);
+            family.mut_metric().push(sample);
+            families.push(family);
         }
-        Ok(())
+        TextEncoder::new().encode_to_string(&families).expect("each family has a name and a sample")
     }
 
     pub(crate) fn forget_computed(&self) {

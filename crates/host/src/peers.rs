@@ -20,7 +20,9 @@ use tokio::time::{Instant, Timeout};
 use crate::link::{Answer, Kind, Link, Packet, encode};
 use crate::message::tag_of;
 use crate::onward::{Casual, Envelope};
-use crate::{Address, CallError, Counter, Host, Lane, Message, Metrics, Request, shared_bytes};
+use crate::{
+    Address, CallError, Counter, Host, Lane, Message, MetricName, Metrics, Request, shared_bytes,
+};
 
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
 const LANES: usize = Lane::Bulk as usize + 1;
@@ -99,7 +101,10 @@ impl Peers {
             |body| shared_bytes::decode::<Response>(body).is_ok(),
         ];
         let counter = |name, help| {
-            metrics.counter(&format!("tributary_peer_{name}_total{{type=\"{}\"}}", M::NAME), help)
+            metrics.counter(
+                MetricName::labelled(&format!("tributary_peer_{name}_total"), &[("type", M::NAME)]),
+                help,
+            )
         };
         let handler = Arc::new(Handler {
             name: M::NAME,

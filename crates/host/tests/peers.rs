@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tributary_host::memory::{Conditions, Network};
-use tributary_host::{Address, CallError, Host, Lane, Message, Request, tcp};
+use tributary_host::{Address, CallError, Host, Lane, Message, MetricName, Request, tcp};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -188,11 +188,22 @@ async fn tcp_connections_leave_from_the_listening_ip() {
 async fn metrics_render_as_prometheus_text() {
     let host = Network::new(1).start("a");
     let metrics = host.metrics();
-    metrics.counter("reads_total{cache=\"a\"}", "Reads.").add(2);
-    metrics.counter("reads_total{cache=\"b\"}", "Reads.").increment();
+    metrics.counter(MetricName::labelled("reads_total", &[("cache", "a")]), "Reads.").add(2);
+    metrics.counter(MetricName::labelled("reads_total", &[("cache", "b")]), "Reads.").increment();
     metrics.histogram("wait_seconds", "Waits.").observe(Duration::from_micros(3));
     assert_eq!(metrics.total("reads_total"), 3.0);
     let text = metrics.render();
     assert!(text.contains("# TYPE reads_total counter\nreads_total{cache=\"a\"} 2\nreads_total{"));
     assert!(text.contains("{le=\"0.000002\"} 0\nwait_seconds_bucket{le=\"0.000004\"} 1\n"));
+}
+
+#[tokio::test]
+async fn a_label_may_be_any_text_and_a_histogram_counts_each_bucket_alone() {
+    let host = Network::new(1).start("a");
+    let name = MetricName::labelled("wait_seconds", &[("cache", "a\"b\n\u{301}")]);
+    let histogram = host.metrics().histogram(name, "Waits.");
+    [3, 4, 5, 1 << 30].map(Duration::from_micros).into_iter().for_each(|it| histogram.observe(it));
+    let counts = histogram.counts();
+    assert_eq!((&counts[..5], counts.last()), (&[0, 0, 2, 1, 0][..], Some(&1)));
+    assert!(host.metrics().render().contains("_count{cache=\"a\\\"b\\n\u{301}\"} 4\n"));
 }

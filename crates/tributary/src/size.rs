@@ -3,17 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-const UNITS: [(&str, usize); 9] = [
-    ("TiB", 1 << 40),
-    ("GiB", 1 << 30),
-    ("MiB", 1 << 20),
-    ("KiB", 1 << 10),
-    ("B", 1),
-    ("TB", 1_000_000_000_000),
-    ("GB", 1_000_000_000),
-    ("MB", 1_000_000),
-    ("kB", 1000),
-];
+use bytesize::{ByteSize, GIB, KIB, MIB, TIB};
 
 /// A number of bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,22 +13,22 @@ impl FromStr for Size {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Size, Self::Err> {
-        const EXPECTED: &str = "expected a size such as 256MiB or 1.5GiB";
-        let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-        let unit = if unit.is_empty() { "B" } else { unit };
-        let named =
-            |name: &str| [name, &name[..1]].iter().any(|way| way.eq_ignore_ascii_case(unit));
-        let (_, scale) = UNITS.iter().find(|(name, _)| named(name)).ok_or(EXPECTED)?;
-        let bytes = number.trim().parse::<f64>().or(Err(EXPECTED))? * *scale as f64;
-        if (1.0..1e18).contains(&bytes) { Ok(Size(bytes as usize)) } else { Err(EXPECTED) }
+        // A lone letter is a binary unit, as it is for `dd` and Java. The library's are decimal.
+        let is_letter = text.ends_with(['k', 'm', 'g', 't', 'K', 'M', 'G', 'T']);
+        let size = [text, if is_letter { "iB" } else { "" }].concat().parse::<ByteSize>();
+        let size = size.ok().filter(|size| (ByteSize(1)..ByteSize::eb(1)).contains(size));
+        size.map(|size| Size(size.0 as usize)).ok_or("expected a size such as 256MiB or 1.5GiB")
     }
 }
 
+/// Never rounded, since it is passed on to other processes.
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let whole = UNITS.iter().find(|(_, scale)| self.0.is_multiple_of(*scale));
-        let (unit, scale) = whole.expect("every size is a whole number of bytes");
-        write!(f, "{}{unit}", self.0 / scale)
+        let (bytes, units) =
+            (self.0 as u64, [("TiB", TIB), ("GiB", GIB), ("MiB", MIB), ("KiB", KIB)]);
+        let whole = units.into_iter().find(|(_, scale)| bytes.is_multiple_of(*scale));
+        let (unit, scale) = whole.unwrap_or(("B", 1));
+        write!(f, "{}{unit}", bytes / scale)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Cluster;
-use tributary_host::{Counter, Host};
+use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{CacheId, Catalog, SourceId};
 
 use crate::{CacheHandle, CacheStats, Published};
@@ -42,7 +42,7 @@ impl Caches {
         let published = schema.published(&definition.sources)?;
         let handle = caches.get_or_insert(id, Arc::new(Published::new(definition, published)));
         for (name, help, counter) in counters(handle) {
-            self.host.metrics().enlist(&name, help, counter);
+            self.host.metrics().enlist(name, help, counter);
         }
         Some(handle.clone())
     }
@@ -52,7 +52,7 @@ impl Caches {
         let caches = self.published.pin();
         for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(*id)) {
             for (name, _, counter) in counters(cache) {
-                self.host.metrics().retire(&name, counter);
+                self.host.metrics().retire(name, counter);
             }
             caches.remove(id);
         }
@@ -89,8 +89,8 @@ impl Caches {
 }
 
 /// Each with its name and help among the metrics.
-fn counters(cache: &Published) -> [(String, &'static str, &Counter); 2] {
+fn counters(cache: &Published) -> [(MetricName, &'static str, &Counter); 2] {
     [(HITS, &cache.hits), (MISSES, &cache.misses)].map(|((family, help), counter)| {
-        (format!("{family}{{cache={:?}}}", cache.definition.name), help, counter)
+        (MetricName::labelled(family, &[("cache", &cache.definition.name)]), help, counter)
     })
 }

@@ -19,7 +19,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
-use tributary_host::{AbortHandle, Responder};
+use tributary_host::{AbortHandle, MetricName, Responder};
 use tributary_schema::Catalog;
 use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
@@ -139,10 +139,10 @@ async fn keep_following(node: &Arc<Node>) {
 
 /// Keeps a series for each table's state, for as long as it runs.
 async fn gauge_tables(node: &Node) {
-    struct Series<'a>(&'a Node, String);
+    struct Series<'a>(&'a Node, MetricName);
     impl Drop for Series<'_> {
         fn drop(&mut self) {
-            self.0.host.metrics().remove(&self.1);
+            self.0.host.metrics().remove(self.1.clone());
         }
     }
     let mut schema = node.cluster.watch_schema();
@@ -151,9 +151,12 @@ async fn gauge_tables(node: &Node) {
         let mut shown = Vec::new();
         for table in catalog::wanted_tables(&upstream) {
             let state = catalog::state_of(&table, &upstream);
-            let name = format!("tributary_follow_table{{table={table:?},state={state:?}}}");
+            let name = MetricName::labelled(
+                "tributary_follow_table",
+                &[("table", &table), ("state", state)],
+            );
             let help = "1 for each table that a cache needs. Only the follower reports it.";
-            node.host.metrics().gauge(&name, help).set(1.0);
+            node.host.metrics().gauge(name.clone(), help).set(1.0);
             shown.push(Series(node, name));
         }
         if schema.changed().await.is_err() {

@@ -31,7 +31,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_follow::{Follow, Freshness, LocalTime};
-use tributary_host::{Counter, Host};
+use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Rows, Wire, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -71,8 +71,8 @@ pub struct Relaying {
 impl Relaying {
     pub fn new(host: &Host, follow: Follow) -> Relaying {
         let reads = |by: &str| {
-            let name = format!("tributary_follow_reads_total{{by=\"{by}\"}}");
-            host.metrics().counter(&name, "Queries in front of a PostgreSQL, by who answered them.")
+            let name = MetricName::labelled("tributary_follow_reads_total", &[("by", by)]);
+            host.metrics().counter(name, "Queries in front of a PostgreSQL, by who answered them.")
         };
         let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
         Relaying { follow, routes: Default::default(), cached_reads, relayed_reads }
