@@ -30,6 +30,7 @@ use crate::{
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 /// A node's blocks of a sequence start small, so that a restart leaves a small gap, and double.
 const FIRST_BLOCK: u64 = 32;
+/// A node that loads rows in bulk then asks the sequencer once for this many.
 const LARGEST_BLOCK: u64 = 1 << 13;
 
 /// The numbers of one sequence that this node may give out.

@@ -16,7 +16,9 @@ use crate::state::State;
 use crate::timeline::Page;
 use crate::{Epoch, FetchError};
 
+/// Old frames are sent in pages of about this size, so that no one reply holds a link for long.
 pub(crate) const PAGE_WEIGHT: usize = 1 << 20;
+/// Longer than a voter takes to read a page from its disk. A peer that is slower is passed over.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long the next peer is asked too, or one broken link would outlast every caller.
 const HEDGE: Duration = Duration::from_millis(100);

@@ -75,6 +75,7 @@ impl Frame {
 
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
+        /// A guess at what one advance, decision or event takes with its allocations.
         const ITEM: usize = 128;
         let notices = self.advances.iter().map(|advance| advance.notices.weight());
         let events = self.events.iter().map(|event| match event {

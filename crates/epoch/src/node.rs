@@ -39,6 +39,7 @@ use crate::{
 const MAX_EARLY: usize = 64;
 /// After catching up by more frames than this, children are left to fetch what they lack.
 const MAX_FORWARDED: usize = 16;
+/// They are an operator's commands, so a listener that keeps up at all never has this many unread.
 const MAX_ANNOUNCEMENTS: usize = 1024;
 
 /// An epoch that only rises, and can be waited for.

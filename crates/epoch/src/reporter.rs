@@ -20,12 +20,17 @@ use crate::relay::messages::Parcel;
 use crate::sequencer::command::ShardReport;
 use crate::{Ingestion, Load, Position, Report, ShardId, Unresolved};
 
+/// Many epochs' worth, so that only a sequencer that has stopped makes a shard wait.
 const MAX_IN_FLIGHT: usize = 64;
+/// The same in bytes. All that is in flight may have to be sent again.
 const MAX_WEIGHT_IN_FLIGHT: usize = 4 << 20;
+/// A healthy cluster covers a report well within this, so one that it has not was probably lost.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
+/// Repeats slow down to this, so that they do not bury a sequencer that is only busy.
 const LONGEST_REPEAT: Duration = Duration::from_millis(800);
 /// How soon a new label is passed on, and how soon an old one again, when nobody waits for it.
 const LABEL_INTERVAL: Duration = Duration::from_secs(1);
+/// Only a new leader of the sequencer needs to hear an unchanged label.
 const LABEL_REPEAT: Duration = Duration::from_secs(10);
 
 struct Outbox {

@@ -22,8 +22,12 @@ use crate::{Epoch, Frame};
 
 /// Buckets are allocated this many at a time, and kept, since readers take no lock.
 const SEGMENT: usize = 1 << 15;
+/// Slots for notices that name a whole source. Sources that share one only cost each other a
+/// search.
 const SOURCES: usize = 1 << 8;
+/// The table is sized by this long a stretch of writes. Few lookups reach further back.
 const WINDOW: Duration = Duration::from_secs(1);
+/// So about one untouched key in this many is searched for in vain.
 const BUCKETS_FOR_EACH_TOUCHED: usize = 8;
 /// It shrinks only once it is this many times too large.
 const SLACK: usize = 4;

@@ -27,11 +27,15 @@ use crate::resume::{Inquiry, Resume, complaints};
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
 /// costs heartbeats, reports and a part in every scattered lookup, so a large one gets fewer.
 const MOST_SHARDS_PER_NODE: usize = 4;
+/// Up to this many in all, a node gets more than one.
 const ENOUGH_SHARDS: usize = 48;
+/// Far more than the largest cluster needs. It stops a mistyped number.
 const MAX_SHARDS: usize = 1 << 16;
+/// Seven survive three failures, and each further one slows every write.
 const MAX_REPLICAS: usize = 7;
 /// A node that knows of no other waits this long for a cluster that has lost it to get in touch.
 const SOLITUDE: Duration = Duration::from_millis(1500);
+/// One step may wait for the sequencer through several elections, or greet every node.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a tool keeps trying a node that does not answer, since it may just be starting.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(30);

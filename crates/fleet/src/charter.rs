@@ -24,9 +24,13 @@ use crate::solo::Solos;
 
 /// No group has this id, so its keys are free for the node's own use.
 const LOCAL: GroupId = GroupId(u32::MAX - 1);
+/// Of the stored charter. A node refuses one of another format.
 const FORMAT: u32 = 1;
+/// A greeting is answered from memory, and `init` waits for the slowest of each round.
 pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Keeps a long wait from filling the log.
 const ROUNDS_PER_WARNING: u64 = 100;
+/// Bounds what is remembered of strangers. It is more than any cluster has nodes.
 const MAX_CALLERS: usize = 1 << 14;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

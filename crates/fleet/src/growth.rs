@@ -17,10 +17,13 @@ const SMALL: Load = Load { bytes: 64 << 20, operations: 1000 };
 const SUSTAINED: u32 = 3;
 /// A shard is weighed by about this many reports.
 const STEADY_REPORTS: u64 = 8;
+/// With only one each, a cluster that has grown could not be evened out by moving shards.
 const MIN_SHARDS_PER_NODE: usize = 2;
 /// One key cannot be split, so splitting stops at this many shards' worth of hashes for each node.
 const FINEST_HOT: u64 = 64;
+/// The same for a shard that is too large. That is worse than being hot, so it may go much finer.
 const FINEST_LARGE: u64 = 4096;
+/// A split reads the shard and then moves half of it, so only one is under way for this many nodes.
 const NODES_PER_SPLIT: usize = 8;
 
 /// By shard. One that is missing weighs [`UNIT`].

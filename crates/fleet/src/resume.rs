@@ -19,6 +19,7 @@ use tributary_replica::{GroupId, Obstacle};
 
 use crate::join::Boot;
 
+/// A running node answers from memory, so one that takes longer is reported as missing.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What is known of the nodes that are running.

@@ -17,7 +17,9 @@ use crate::{Follow, Node, catalog, follower, slot_name, upstream_of};
 
 /// Making a slot waits for the transactions that are running.
 const START_PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than the node that is called waits for PostgreSQL, so that its own error is heard.
 const CALL_PATIENCE: Duration = Duration::from_secs(90);
+/// Longer than the node itself waits for the follower's report.
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// Time for a follower to notice that it is no longer wanted.
 const STOP_PAUSE: Duration = Duration::from_millis(250);

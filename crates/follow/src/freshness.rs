@@ -21,7 +21,9 @@ use tributary_value::{SqlResult, SqlState};
 
 use crate::messages::Barrier;
 
+/// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 const LEASE: Duration = Duration::from_secs(1);
+/// Several renewals fit in a lease, so that one may be lost.
 const RENEWAL: Duration = Duration::from_millis(200);
 /// With this much lag here, a follower that has stopped has let every node's lease end.
 const ALL_LATE: Duration = Duration::from_millis(1500);
@@ -29,8 +31,11 @@ const ALL_LATE: Duration = Duration::from_millis(1500);
 const READ_PATIENCE: Duration = Duration::from_millis(100);
 /// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
 const SUSPICIOUS: Duration = Duration::from_millis(400);
+/// What is left of the lease after that, less a margin.
 const PING_PATIENCE: Duration = Duration::from_millis(450);
+/// Between pings, so that a PostgreSQL that is struggling gets few from each node.
 const PING_PAUSE: Duration = Duration::from_millis(100);
+/// While readers are waiting for a barrier that has failed.
 const RETRY: Duration = Duration::from_millis(20);
 
 /// A time on this node's clock.

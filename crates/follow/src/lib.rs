@@ -41,6 +41,7 @@ pub use messages::{Progress, Status, TableStatus};
 
 /// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;
+/// The report is only for people to look at, and the status is given without it.
 const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One node's part in following. It does nothing in a cluster with tables of its own. Cheap to clone.

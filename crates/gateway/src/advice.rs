@@ -19,6 +19,7 @@ use crate::uncached::Cost;
 const TELLING_CALLS: u64 = 50;
 /// The share of calls that must repeat an earlier one's arguments.
 const LEAST_REPEATS: f64 = 0.2;
+/// Results that are larger than this would soon crowd out all others.
 const MOST_BYTES_PER_KEY: u64 = 1 << 20;
 /// What a resident result weighs beside its rows.
 const KEY_OVERHEAD: u64 = 600;

@@ -16,8 +16,11 @@ use tributary_view::{CacheHandle, Views};
 use crate::codec::{RowDescription, is_instant};
 use crate::session::{is_private, report_fields};
 
+/// More than an application has. One that writes literals into its text would fill any number.
 const GENERATION_STATEMENTS: usize = 2048;
+/// The same for long statements, which take many times their text once they are bound.
 const GENERATION_TEXT_BYTES: usize = 1 << 20;
+/// A longer statement is nearly always a bulk write that is sent once.
 const MAX_SHARED_TEXT_BYTES: usize = 32 << 10;
 
 pub struct Prepared {
@@ -114,6 +117,7 @@ impl Prepared {
 
     /// About what a transaction holds of it until it ends. The limit on rows covers a short write.
     pub fn kept_bytes(&self) -> usize {
+        /// The text and constants of a short statement.
         const ORDINARY: usize = 4 << 10;
         let bytes = self.constant_bytes + self.parsed.as_ref().map_or(0, |it| it.text().len());
         match &self.write {

@@ -19,6 +19,7 @@ use crate::{Cost, Gateway};
 const ONE_IN: u8 = 61;
 /// Later keys are not counted, but a hot key is seldom late.
 const MAX_KEYS: usize = 2048;
+/// A key is only shown on the dashboard, in one line.
 const MAX_KEY_CHARS: usize = 80;
 
 /// Estimated reads, by cache and arguments.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+/// More than an application has. When it is reached, the cheaper half is forgotten.
 const MAX_SHAPES: usize = 512;
+/// A longer query is generated, and seldom comes again in the same shape.
 const MAX_SHAPE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

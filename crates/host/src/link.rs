@@ -17,7 +17,10 @@ use crate::{Address, CallError, Lane};
 
 /// Past this many queued bytes, messages are dropped and calls refused.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// Bounds the memory for a peer that reads and never answers. It is far more than a node has
+/// clients.
 const MAX_PENDING_CALLS: usize = 1 << 17;
+/// Above any message that is sent, so a greater length means that the stream is garbage.
 const MAX_FRAME_BYTES: usize = 1 << 30;
 /// Length (4), kind (1), tag (4) and call id (8).
 const HEADER_BYTES: usize = 17;

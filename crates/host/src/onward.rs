@@ -23,6 +23,7 @@ use crate::{Address, CallError, Host, Lane};
 const FREQUENT: u32 = 16;
 /// So do this many failures at most. When everything is late, new links would only add to the load.
 const MOST_FAILURES: u32 = 8;
+/// Calls to a peer are counted over this long, to tell one that is worth a link of its own.
 const WINDOW: Duration = Duration::from_secs(2);
 
 type Router = Box<dyn Fn(&Address) -> Option<Address> + Send + Sync>;

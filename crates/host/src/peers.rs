@@ -24,7 +24,9 @@ use crate::{
     Address, CallError, Counter, Host, Lane, Message, MetricName, Metrics, Request, shared_bytes,
 };
 
+/// A node's calls to itself are bounded like those on a link.
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
+/// `Bulk` is the last.
 const LANES: usize = Lane::Bulk as usize + 1;
 
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;

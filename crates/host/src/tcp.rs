@@ -33,6 +33,7 @@ use crate::{Address, Host, Lane, Transport};
 const MAGIC: [u8; 8] = *b"tribut\x00\x03";
 /// How an alert and a handshake begin.
 const TLS_RECORDS: [u8; 2] = [0x15, 0x16];
+/// Allows for one lost `SYN`, which the kernel repeats after a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel repeats a lost SYN only after a second, so we start fresh attempts instead.
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
@@ -41,15 +42,20 @@ const REFUSAL_MEMORY: Duration = Duration::from_millis(50);
 /// A cold node wants hundreds of connections at once, and with TLS each costs both ends a
 /// millisecond. Beyond a burst, they are opened this far apart, but for the `Control` lane's.
 const DIAL_SPACING: Duration = Duration::from_millis(2);
+/// Enough that a small cluster never waits to connect.
 const DIAL_BURST: u32 = 128;
+/// Ample for TLS on a busy machine, and a stranger who says nothing holds a socket no longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to say who they are. More wait in the kernel, and take no descriptor.
 const MAX_HANDSHAKES: usize = 1024;
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A link that is unused for this long is closed, so that a large cluster keeps only those that it
+/// needs.
 const IDLE_PERIOD: Duration = Duration::from_secs(30);
 /// A read buffer follows its traffic between these sizes, since a node may have a thousand quiet peers.
 const LEAST_READ_BYTES: usize = 2 << 10;
+/// At this size a read's system call costs little beside copying its bytes.
 const MOST_READ_BYTES: usize = 64 << 10;
 /// A write buffer is freed if it is larger than this, or than the traffic before needed.
 const KEPT_WRITE_BYTES: usize = 128 << 10;

@@ -413,7 +413,9 @@ pub fn substitute(expr: &Expr, vars: &[Var], values: &[Expr]) -> Expr {
 
 /// Substitution can double an expression's size and add to its depth at each level of nesting.
 pub fn is_manageable(expr: &Expr) -> bool {
+    /// Substituting columns can double an expression at each level of a query.
     const MOST_NODES: usize = 20_000;
+    /// The passes over it recurse.
     const MOST_DEPTH: usize = 256;
     let (mut nodes, mut level) = (0, vec![expr]);
     for _ in 0..MOST_DEPTH {

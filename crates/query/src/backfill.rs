@@ -23,7 +23,9 @@ use crate::{Context, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
 pub(crate) const BATCH_ROWS: usize = 512;
+/// How long one such write may take. Several elections fit in it.
 pub(crate) const BATCH_TIME: Duration = Duration::from_secs(30);
+/// DDL has no timeout, and a year stands for that.
 const NO_DEADLINE: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl Engine {

@@ -9,7 +9,9 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState};
 
 use crate::scalar::row_size;
 
+/// What one statement may hold for its result, sorts, groups and joins. Nothing spills to disk.
 pub(crate) const STATEMENT_BYTES: usize = 256 << 20;
+/// For all of a node's statements: four of the largest.
 pub(crate) const NODE_BYTES: usize = 1 << 30;
 /// For open transactions and writes on their way to the shards.
 const WRITE_BYTES: usize = 1 << 30;

@@ -24,6 +24,8 @@ use crate::exec::fetch;
 use crate::tables::{Tables, table_of};
 use crate::write::Draft;
 
+/// Few enough that the table of stamps stays small, and enough that open transactions seldom share
+/// one.
 const SLOTS: u32 = 1 << 14;
 
 /// Why a row counts as locked.

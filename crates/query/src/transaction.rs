@@ -53,6 +53,7 @@ impl Isolation {
 
 /// How many cached reads a transaction remembers, and the largest key. Others go to the tables.
 const MAX_CACHED_READS: usize = 256;
+/// With the above, this bounds what is remembered to 16 MiB.
 const MAX_CACHED_KEY_BYTES: usize = 64 << 10;
 /// About how much a transaction keeps of its `SELECT`s in order to run them again.
 const MAX_KEPT_QUERY_BYTES: usize = 1 << 20;

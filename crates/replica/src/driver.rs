@@ -27,6 +27,7 @@ use crate::{EntryId, GroupId, Log, LogWrite, Options};
 
 /// Leaders send a heartbeat on every tick.
 const TICK: Duration = Duration::from_millis(100);
+/// Stands for the boot of a replica that has been erased, which has none.
 const REMOVED_BOOT: u64 = u64::MAX;
 /// Past this, packets are dropped, and Raft sends again.
 const MAX_WAITING_PACKETS: usize = 4096;

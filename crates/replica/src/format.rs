@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tributary_store::{Error, Result};
 
+/// The first byte of what is stored, so that another format is refused and not misread.
 const VERSION: u8 = 1;
 
 pub fn encode(record: &impl Serialize) -> Vec<u8> {

@@ -21,6 +21,7 @@ use tributary_host::Address;
 
 use crate::{GroupId, Options};
 
+/// How far ahead of their pace rounds may run, so that a short burst does not wait.
 const EARLY_ROUNDS: u32 = 8;
 /// The longest that the log waits for peers after a beat.
 const GATHERING: Duration = Duration::from_millis(1);
@@ -40,8 +41,11 @@ pub struct Presence {
 }
 
 impl Company {
+    /// The scale of a fixed-point number.
     const ONE: usize = 1024;
+    /// The average is over about this many arrivals.
     const MEMORY: usize = 16;
+    /// So that one burst does not make a lone client look like many for long.
     const MOST_COUNTED: usize = 4;
 
     pub fn enter(&self) -> Presence {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 const NOISE: Duration = Duration::from_millis(20);
 /// One pause, however long, counts as this much. It says nothing about the next.
 const LONGEST: Duration = Duration::from_millis(150);
+/// More than one pause can count for, so it takes several.
 const TOLERATED: Duration = Duration::from_millis(200);
 /// The share of its time that a node may lose for ever, as one part in this many.
 const FORGIVEN: u32 = 8;

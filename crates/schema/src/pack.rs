@@ -22,16 +22,20 @@ use crate::{Change, KeyChanges, KeyHash, SourceId};
 
 /// A value opens with a byte of shape: its [`Form`] in the top two bits, and one of these.
 const NEW: u8 = 1;
+/// It repeats an earlier value, whose distance is among the data.
 const FAR: u8 = 2;
 /// Added to the distance of a value that is among the last [`NEARBY`].
 const NEAR: u8 = 3;
+/// The writer compares a value with this many before it, which costs less than looking it up.
 const NEARBY: usize = 4;
 /// In place of another value.
 const END: u8 = 0;
 
 /// A change opens with a byte of shape: which rows it has, or that it is a repeat.
 const HAS_OLD: u8 = 1;
+/// The change has a new row.
 const HAS_NEW: u8 = 2;
+/// It is the same as an earlier change.
 const REPEAT: u8 = 4;
 
 /// A value, whatever its encoding if it is an integer.

@@ -64,6 +64,7 @@ const AROUND_A_FILL: f32 = 16.0;
 /// The paces of machines, and of caches whose work is their lookups, differ by less than this.
 const USUAL_SPREAD: f32 = 4.0;
 
+/// The clock by which results age is this much finer than the halving of their counts.
 const TICKS_TO_A_HALVING: usize = 32;
 
 /// Recent reads of a resident result.

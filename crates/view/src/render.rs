@@ -16,6 +16,7 @@ pub type Overrides<'a> = SmallVec<[(usize, &'a [u8], Option<Bytes>); 4]>;
 /// A few stored values can be shown many times over. A reply that would pass one of these is left
 /// to be evaluated without the cache, where it can be paused and cancelled.
 const MOST_BYTES: usize = 256 << 20;
+/// About a tenth of a second.
 const MOST_STEPS: u64 = 1 << 27;
 
 /// What one reply may still take.

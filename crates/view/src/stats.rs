@@ -12,6 +12,7 @@ use tributary_schema::CacheId;
 
 use crate::caches::Caches;
 
+/// The figures are for people, who would rather miss a node's than wait for it.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// A read counts on the node that the client asked, and a key on each node that holds it.

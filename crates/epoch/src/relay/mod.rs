@@ -27,11 +27,15 @@ use self::tree::Tree;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
+/// The pulse of an idle cluster, and the unit in which silence is judged. Several fit in the second
+/// within which a dead node must be noticed.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// After this much silence a parent or a child is given up.
 const SILENCE: Duration = Duration::from_millis(350);
 /// How long a first choice that is alive but out of touch gets to mend its own path.
 const PATIENCE: Duration = Duration::from_millis(1200);
+/// How often a node that has fallen back on another parent tries its first choice. It is in no
+/// hurry.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without a pulse, a node is cut off, and stops guessing at the sequencer's clock.
 pub(crate) const CUT_OFF: Duration = Duration::from_secs(2);

@@ -29,11 +29,16 @@ const SLACK: u32 = 4;
 /// Up to this many nodes, the whole deadline is given. Stalls add up over nodes, so beyond it the
 /// least grace shrinks in proportion, down to this share of the longest.
 const FEW_NODES: usize = 8;
+/// The divisor of that share. A shorter grace would leave healthy nodes behind.
 const LEAST_SHARE: usize = 5;
 /// Less than this is what a healthy machine's scheduler and network do.
 const NOISE: Duration = Duration::from_millis(10);
+/// A slow delay is a strike, and a usual one takes a strike back. So no single stall comes to this
+/// many.
 const STRIKES_TO_COMPLAIN: u8 = 20;
+/// A complaint may be lost, so it is repeated this often while the slowness lasts.
 const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
+/// Bounds the epochs that are being timed while the views are stuck. It is seconds of them.
 const MOST_UNDONE: usize = 1024;
 
 /// The lateness of some nodes, in a form that adds up.

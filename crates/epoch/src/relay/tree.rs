@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 
 use crate::{Member, Membership, NodeId, NodeState};
 
+/// A relay sends each frame to about this many. More would load it, and fewer would add hops to
+/// every write: a thousand nodes need four levels.
 const FAN_OUT: usize = 8;
 /// No node has this id.
 const VACANT: NodeId = NodeId(0);

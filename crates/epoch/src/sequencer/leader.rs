@@ -28,12 +28,17 @@ const DOWN_AFTER: Duration = Duration::from_millis(800);
 pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
 /// An epoch with this many more reports than one is followed by the full spacing.
 const BUSY_REPORTS: u32 = 4;
+/// Twice as often as shards report their indexes' labels. An audit visits every index on every
+/// shard.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 /// Shards report in bursts, one for each beat of their replicas. While epochs have had several
 /// reports each, the first of a burst waits this share of the spacing for the rest.
 const GATHERING_SHARE: u32 = 4;
+/// Several times what one leader has in flight. One that is dropped is sent again.
 const MAX_REPORTS_PER_SHARD: usize = 256;
+/// Bounds the requests, and the aborts, that wait for an epoch. Those turned away are repeated.
 const MAX_WAITING: usize = 1 << 12;
+/// Every node has to receive the frame that is made of it, so further reports wait for the next.
 const MAX_COMMAND_WEIGHT: usize = 8 << 20;
 
 /// `Caller` is whatever is needed to answer a request.

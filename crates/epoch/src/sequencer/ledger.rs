@@ -23,6 +23,7 @@ use crate::{
     NodeState, Notices, Position, Replication, ShardId, ShardInfo, Span, Transaction,
 };
 
+/// Old frames are trimmed from one mark to another, so retention is kept to within this.
 const MARK_INTERVAL: Duration = Duration::from_secs(1);
 /// Healthy nodes and indexes may be this far behind, so no burst of frames pushes out younger ones.
 const LEAST_RETENTION: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ const LEAST_RETENTION: Duration = Duration::from_secs(1);
 const MARKS_PER_STEP: usize = 8;
 /// Bounds the frames that loading has to replay.
 const CHECKPOINT_INTERVAL: u64 = 1 << 14;
+/// A swap that is asked for again must get its first answer. Its caller gives up long before this
+/// many others.
 const REMEMBERED_SWAPS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -24,7 +24,9 @@ use crate::steering::Policy;
 use crate::timeline::Page;
 use crate::{ClusterTime, Config, Epoch, NodeId};
 
+/// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
 const COPIES_BY_EACH: u32 = 8;
+/// Long enough for an election to end. After it, the next voter is asked.
 const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A follower passes it to its leader, so a caller needs a link to any one voter.

@@ -12,6 +12,7 @@ use crate::{Amendment, Membership, NodeId};
 
 /// With fewer, a node's peers are no standard, and its share of the work is too much to hand over.
 const FEWEST_NODES: usize = 5;
+/// At most one node in this many is called slow, so that the rest can take over its work.
 const NODES_FOR_EACH: usize = 8;
 /// A node may be quick again only because it was relieved, and each change moves leaders.
 const PROBATION: Duration = Duration::from_secs(30);

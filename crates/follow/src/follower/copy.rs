@@ -28,11 +28,17 @@ use crate::messages::Progress;
 use crate::survey::Surveyor;
 use crate::{Node, slot_name, upstream_of};
 
+/// Changes wait in memory while their table is copied. Past this, the copy is given up.
 const BACKLOG_BYTES: usize = 512 << 20;
+/// Enough to spread a write's fixed cost, and few enough not to hold up a shard.
 const BATCH_ROWS: usize = 1024;
+/// The same for wide rows.
 const BATCH_BYTES: usize = 1 << 20;
+/// Enough to keep reading while earlier batches are being replicated.
 const BATCHES_IN_FLIGHT: usize = 8;
+/// Most transactions that a copy has to wait for end this soon. The pause doubles.
 const POLL: Duration = Duration::from_millis(10);
+/// For one that stays open, each look is a query that PostgreSQL has to answer.
 const LONGEST_POLL: Duration = Duration::from_millis(250);
 
 /// A copy that has not yet caught up with the stream.

@@ -28,8 +28,11 @@ pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Report};
 use crate::{Node, Standing, catalog, follower_of, until_following, upstream_mut};
 
+/// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);
+/// This check connects to PostgreSQL, so it is made far less often.
 const STRANDED_CHECK: Duration = Duration::from_secs(1);
+/// Between attempts to follow, each of which opens connections to PostgreSQL.
 const RETRY: Duration = Duration::from_millis(250);
 
 /// Where other nodes find the follower, if it is this node.

@@ -35,9 +35,11 @@ const TICK: Duration = Duration::from_millis(100);
 const CHORES: Duration = Duration::from_secs(1);
 /// How long PostgreSQL is given to show a commit that it has sent.
 const SHOWING: Duration = Duration::from_millis(1);
+/// About what a new catalog takes to reach the shards.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 /// A write takes no more transactions once it has this much.
 const BATCH_CHANGES: usize = 10_000;
+/// The same in bytes, well below what one write may hold.
 const BATCH_BYTES: usize = 8 << 20;
 
 pub struct Follower {

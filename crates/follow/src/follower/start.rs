@@ -19,8 +19,11 @@ use super::superseded;
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
 
+/// Several elections fit in it. Giving up means starting the stream again.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
+/// These queries are trivial, so a PostgreSQL that takes this long is not answering.
 const QUERY_PATIENCE: Duration = Duration::from_secs(10);
+/// An earlier follower's connection lets go of the slot a moment after it is ended.
 const SLOT_POLL: Duration = Duration::from_millis(20);
 
 /// The row that says who follows, and how far the stream has been applied.

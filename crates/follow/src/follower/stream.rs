@@ -17,9 +17,14 @@ use tributary_value::{SqlError, SqlResult};
 
 use super::Task;
 
+/// A transaction has to be applied as one write. The tables of a larger one are copied again
+/// instead.
 const MAX_CHANGES: usize = 100_000;
+/// The same in bytes.
 const MAX_BYTES: usize = 64 << 20;
+/// Room for the largest transaction to arrive while another waits. Then PostgreSQL has to wait.
 const QUEUE_BYTES: usize = 2 * MAX_BYTES;
+/// How often PostgreSQL is told what it may discard, which also shows it that we are alive.
 const CONFIRM_PERIOD: Duration = Duration::from_millis(500);
 /// Half as much again as `wal_sender_timeout`.
 const SILENCE: Duration = Duration::from_secs(30);

@@ -21,6 +21,7 @@ use crate::{Node, upstream_of};
 const HISTORY: usize = 16;
 /// A copy that fails is tried again after this long, which doubles until all have succeeded.
 const SETBACK: Duration = Duration::from_secs(1);
+/// Each attempt reads the whole table, so a hopeless one must be rare.
 const LONGEST_SETBACK: Duration = Duration::from_secs(300);
 
 pub struct Tables {

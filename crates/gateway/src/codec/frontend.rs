@@ -6,6 +6,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
 /// A message's tag and length.
 pub const HEADER_BYTES: usize = 5;
+/// A message is held whole, and no row may be larger than this either.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 #[cold]

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tributary_value::{SqlError, SqlResult};
 
+/// Room for four of the largest results that a statement may have.
 const MOST_MEBIBYTES: usize = 1024;
 
 /// The mebibytes that are taken.

@@ -17,7 +17,9 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::local::{Attempt, Stop};
 use super::{Client, Ended, Relay};
 
+/// How often a client that waits for its tables to be copied is told how that is going.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+/// Bounds what one transaction holds until it commits. No migration has this many caches.
 const MAX_PUT_OFF: usize = 1000;
 
 #[derive(Clone)]

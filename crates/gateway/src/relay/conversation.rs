@@ -502,6 +502,7 @@ impl Conversation {
     }
 }
 
+/// How many messages PostgreSQL sends in reply to [`put_own_statement`].
 const OWN_STATEMENT_REPLIES: usize = 6;
 
 /// Runs `sql` without disturbing the client's unnamed statement or portal.

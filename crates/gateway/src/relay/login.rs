@@ -16,6 +16,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::Client;
 use crate::codec::Body;
 
+/// The client has not yet logged in, and no step of that is nearly so long.
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 
 pub struct Login {

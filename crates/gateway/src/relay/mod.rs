@@ -44,7 +44,9 @@ use crate::session::Canceller;
 use crate::wire::{self, CANCEL_REQUEST};
 use crate::{Gateway, Shared};
 
+/// A client that has not logged in may hold a connection to PostgreSQL no longer than this.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
+/// Enough for a usual batch of messages, and little for an idle connection to hold.
 const READ_BYTES: usize = 8 << 10;
 /// Nothing is added to a buffer that has this much waiting to be sent.
 const BACKLOG_BYTES: usize = 128 << 10;
@@ -54,6 +56,8 @@ const HELD_BYTES: usize = 256 << 10;
 const SURELY_RECEIVED: usize = 16 << 10;
 /// PostgreSQL ends all its connections within this long of being told to stop.
 const STOPPING: Duration = Duration::from_millis(50);
+/// After a connection to PostgreSQL is lost, how long to look for signs that PostgreSQL itself is
+/// still there.
 const LOSS_CHECK: Duration = Duration::from_millis(250);
 
 trait Client: AsyncRead + AsyncWrite + Unpin {}

@@ -20,7 +20,10 @@ use crate::prepared::Prepared;
 
 /// Longer queries are relayed unread.
 pub const MAX_TEXT_BYTES: usize = 32 << 10;
+/// More than an application has statements. One that writes literals into its text would fill any
+/// number.
 const GENERATION_ROUTES: usize = 2048;
+/// The same for long texts.
 const GENERATION_BYTES: usize = 2 << 20;
 
 pub struct Route {

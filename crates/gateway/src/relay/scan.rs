@@ -11,6 +11,7 @@ use tributary_schema::SystemRelation;
 
 /// Functions that neither write nor change the session, and words that a parenthesis may follow.
 const HARMLESS: &str = include_str!("harmless.txt");
+/// No word that is looked for is longer, so one can be put in lower case on the stack.
 const LONGEST_WORD: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

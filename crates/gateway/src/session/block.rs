@@ -16,6 +16,7 @@ use super::migration::Migration;
 use super::settings::{self, Overrides, Settings};
 use crate::prepared::Prepared;
 
+/// Each holds the settings of its moment. A loader that sets one for each row has to release them.
 const MAX_SAVEPOINTS: usize = 10_000;
 /// A commit may run each write and each change of the catalog again, so all are kept.
 const MAX_KEPT_BYTES: usize = 256 << 20;

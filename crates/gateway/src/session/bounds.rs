@@ -13,6 +13,7 @@ const MOST_BYTES: usize = 1 << 20;
 const MOST_DEFAULT_BYTES: usize = 64 << 10;
 /// For what one entry of the sequencer's log holds of a transaction's definitions, and for them all.
 const MOST_DELTA_BYTES: usize = 8 << 20;
+/// Every node holds the catalog, and one that joins has to be sent all of it.
 const MOST_CATALOG_BYTES: usize = 64 << 20;
 /// Weighing a catalog visits all of it, which a change of ordinary size is spared.
 const ORDINARY_BYTES: usize = 16 << 10;

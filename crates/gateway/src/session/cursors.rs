@@ -12,7 +12,9 @@ use super::read::Reader;
 use super::settings::Settings;
 use crate::codec::{Output, Room, RowDescription, Tag, Unsent};
 
+/// Stops a client that never closes them.
 const MAX_CURSORS: usize = 256;
+/// As much as one statement's result may take.
 const MAX_BYTES: usize = 256 << 20;
 
 #[derive(Default)]

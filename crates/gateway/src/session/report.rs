@@ -17,6 +17,7 @@ use crate::codec::{Output, Tag};
 use crate::prepared;
 use crate::uncached::Cost;
 
+/// Each needs planning for its advice, and the cheaper ones are not worth a cache.
 const UNCACHED_SHOWN: usize = 50;
 
 /// The columns of such a statement.

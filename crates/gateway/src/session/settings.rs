@@ -25,7 +25,9 @@ pub const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// What a `statement_timeout` of zero amounts to.
 pub const NO_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+/// Applications may invent settings, and a savepoint may copy them all.
 const MAX_OVERRIDES: usize = 256;
+/// Room for the likes of a signed token, and with the above a bound of 4 MiB.
 const MAX_SETTING_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy)]

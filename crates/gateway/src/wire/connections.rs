@@ -12,6 +12,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::session::Canceller;
 
+/// Room for eight of the largest messages to arrive at once.
 const LARGE_MESSAGE_MEBIBYTES: usize = 512;
 
 pub struct Connections {

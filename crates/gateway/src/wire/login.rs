@@ -16,8 +16,11 @@ use crate::codec::{Body, Output, put_string, violation};
 use crate::session::{Login, verifier_of};
 use crate::{Session, Shared};
 
+/// The protocol's code for asking a client to authenticate by SASL.
 const SASL: u32 = 10;
+/// Its code for the challenge.
 const SASL_CONTINUE: u32 = 11;
+/// Its code for the server's proof.
 const SASL_FINAL: u32 = 12;
 
 /// `None` unless the client starts TLS. Without it, all that it may do is to `cancel` a statement.

@@ -27,14 +27,18 @@ pub use login::encrypt;
 use protocol::Protocol;
 pub use startup::{CANCEL_REQUEST, refuse, say_farewell, startup_packet};
 
+/// Enough for a usual batch of messages, and little for an idle connection to hold.
 const READ_BYTES: usize = 8 << 10;
 /// Replies are written once this much has collected.
 const SEND_BYTES: usize = 128 << 10;
 /// A larger message is read into a buffer of its own.
 const BUFFER_BYTES: usize = 64 << 10;
+/// For each piece of a large result. A client that takes none for this long is holding room that
+/// others need.
 const LARGE_RESULT_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a client has for a result that found no room, and how much longer for each mebibyte.
 const OVERDRAWN_PATIENCE: Duration = Duration::from_secs(1);
+/// That is 40 MiB a second, which any client that is reading at all keeps up on a local network.
 const OVERDRAWN_MEBIBYTE: Duration = Duration::from_millis(25);
 
 /// Why a connection ends.

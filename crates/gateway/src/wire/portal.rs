@@ -11,6 +11,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 use crate::codec::{Body, Output, Signal, Tag, messages, violation};
 use crate::session::{Call, Held, Name};
 
+/// They are searched one by one, and clients seldom have more than one.
 const MAX_PORTALS: usize = 256;
 /// No more are opened while the open ones hold this much.
 const MAX_HELD_BYTES: usize = 128 << 20;

@@ -9,6 +9,7 @@ use bytes::BytesMut;
 
 /// For each thread.
 const MOST_BUFFERS: usize = 16;
+/// A buffer that has grown past any ordinary reply is freed instead.
 const MOST_BYTES: usize = 2 * super::SEND_BYTES;
 
 thread_local! {

@@ -17,11 +17,17 @@ use crate::codec::{Body, Output, put_string, violation};
 use crate::session::set_at_startup;
 use crate::{Session, Shared};
 
+/// A client that has not logged in, or is being sent away, holds its socket no longer than this.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// PostgreSQL's own limit for a startup packet.
 pub const MAX_PACKET_BYTES: usize = 10_000;
+/// The protocol's major version is in the high half.
 const VERSION_3_0: i32 = 3 << 16;
+/// The protocol's code, in place of a version, for cancelling another connection's statement.
 pub const CANCEL_REQUEST: i32 = 80_877_102;
+/// Its code for asking for TLS.
 pub const SSL_REQUEST: i32 = 80_877_103;
+/// Its code for asking for GSSAPI encryption, which is declined.
 const GSS_REQUEST: i32 = 80_877_104;
 
 /// Answers a client with `error` instead of a session, as when the node is still starting.

@@ -259,6 +259,7 @@ impl Transport for Memory {
     }
 
     fn wall_clock(&self) -> SystemTime {
+        /// Any fixed date would do. Simulated clocks start here so that a seed replays.
         const START_MILLIS: u64 = 1_700_000_000_000;
         let state = self.network.0.lock();
         let offset = state.clock_offsets.get(&self.address).copied().unwrap_or(0);

@@ -22,6 +22,7 @@ use super::{Workers, worker};
 
 /// The overseer looks this often for a while after it has relieved a thread, and otherwise naps.
 const ALERT_PERIOD: Duration = Duration::from_millis(3);
+/// A statement that has stuck once is likely to be sent again soon.
 const ALERT_FOR: Duration = Duration::from_secs(10);
 /// No more are relieved, however many are stuck.
 const MOST_RELIEVED: usize = 64;

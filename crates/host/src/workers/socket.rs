@@ -21,6 +21,7 @@ use tokio::task::coop;
 
 use super::{DOING, Doing};
 
+/// How many ready sockets one poll returns. Any others come with the next.
 const EVENTS: usize = 1024;
 const INTERRUPT: Token = Token(usize::MAX);
 

@@ -21,14 +21,17 @@ use super::{DOING, Doing, GOES_LAST, Task, Workers};
 /// A round gives the line at least this long, and one part in so many of what the work in progress
 /// took. A write or a forwarded miss waits for a round at each of its steps, so rounds are short.
 const SHARE: u64 = 60_000;
+/// The divisor of that share.
 const LINE_ONE_IN: u64 = 4;
 /// A worker is helped once it is this far behind, and twice as far as the one that steps in.
 const PATIENCE: u64 = 200_000;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
 const SENTRIES: usize = 2;
+/// The longest that a stuck worker's sockets go unnoticed while there are clients.
 const NAP: Duration = Duration::from_millis(20);
 /// Naps are longer once no client has been served for a while, to keep an idle node cheap.
 const QUIET: u64 = 2_000_000_000;
+/// An idle node then wakes five times a second.
 const LONG_NAP: Duration = Duration::from_millis(200);
 /// The longest that giving way takes when no other thread wants the core.
 const EMPTY_YIELD: u64 = 2_000;

@@ -29,9 +29,12 @@ const BATCH_BYTES: usize = 256 << 10;
 const BUFFERED_BYTES: usize = 16 << 20;
 /// With many shards, batches are small.
 const IN_FLIGHT: usize = 64;
+/// Bounds the memory of one load, however many batches that is.
 const BYTES_IN_FLIGHT: usize = 8 * BATCH_BYTES;
 /// How long one batch may take, elections included.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A refused batch is sent again for this long, which outlasts an election. Failing would lose the
+/// rest of the load.
 const INSISTENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

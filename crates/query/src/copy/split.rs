@@ -10,6 +10,8 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 /// What a binary stream starts with, before its flags and the length of its header extension.
 pub(super) const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+/// As much as a row may take. Without a bound, one unclosed quote would gather all the rest of the
+/// input.
 const MAX_RECORD_BYTES: usize = 64 << 20;
 
 pub(super) fn malformed(message: impl Into<String>) -> SqlError {

@@ -16,6 +16,8 @@ use crate::plan::Join;
 use crate::scalar::row_size;
 use crate::tables::Batches;
 
+/// The other side is read once for each block, so blocks are large. Several joins must still fit in
+/// one statement.
 const BLOCK_BYTES: usize = STATEMENT_BYTES / 8;
 
 struct Joining<'a, 'e> {

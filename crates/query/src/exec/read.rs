@@ -18,6 +18,7 @@ use crate::tables::{Batches, KeyOrder, Selection, Tables};
 
 /// How many ranges one request names, and about how many rows it may bring back.
 const REQUEST_RANGES: usize = 512;
+/// Enough to spread a call's cost, and few enough not to hold a replica's thread for long.
 const REQUEST_ROWS: usize = 4096;
 
 /// The rows of `table` with these encoded keys.

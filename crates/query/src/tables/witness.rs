@@ -18,6 +18,7 @@ use tributary_value::{Comparison, Expr, Row, SqlResult, Value, key};
 use super::{Batches, Guards, KeyOrder, Page, Pages, Selection, Tables, guard};
 use crate::scalar::{conjoin, is_value, pick};
 
+/// A commit checks each of them while it holds its locks.
 const MAX_GUARDS: usize = 10_000;
 /// A scan's guard names each row that it saw, and a shard tests every selected row against that.
 const MAX_SCANNED_ROWS: usize = 1_000;

@@ -22,9 +22,11 @@ use crate::locks::{Cause, RowLocks};
 use crate::scalar::{conjoin, is_value, pick, row_size};
 use crate::tables::{Edit, Overlaid, encoded_key, guard};
 
+/// Keys are fetched this many at a time, so that a large statement pauses in between.
 const FETCH_ROWS: usize = 2048;
 /// A statement that changes more rows than this would seldom find them all unchanged at once.
 const FEW_ROWS: usize = 64;
+/// About a tenth of a millisecond, which every replica would spend again with its shard held up.
 const COSTLY_STEPS: u64 = 1 << 17;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -566,6 +568,7 @@ fn upserted(old: &Row, excluded: &Row, upsert: Upsert) -> RowChange {
 
 /// Whether assignments have far more terms than columns, as the `CASE` of an ORM's bulk update does.
 fn is_long(set: &[(usize, Expr)]) -> bool {
+    /// Far more than anyone writes by hand.
     const MANY_TERMS: usize = 256;
     let mut terms = 0;
     set.iter().for_each(|(_, expr)| expr.visit(&mut |_| terms += 1));
@@ -574,6 +577,7 @@ fn is_long(set: &[(usize, Expr)]) -> bool {
 
 /// The short and cheap terms of `filter`, and the columns that the others read.
 fn abridge(filter: Expr) -> (Expr, BTreeSet<usize>) {
+    /// In bytes. A longer term, such as a list, would be repeated in the op for each row.
     const LONG: usize = 256;
     let weight = |term: &Expr| {
         let mut bytes = 0;

@@ -25,6 +25,7 @@ use crate::tables::table_of;
 
 /// The most ops, and about the most bytes of rows, in one write.
 const MAX_OPS: usize = 250_000;
+/// Room for the largest row and more. Every replica holds a write whole, in one entry of its log.
 const MAX_BYTES: usize = 96 << 20;
 
 /// What an `INSERT`, `UPDATE` or `DELETE` did.

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{LEASE_TICKS, Replica};
 use crate::membership::{Seat, raft_id};
 
+/// How soon a failed election is tried again. No leader is there to disturb, so it is short.
 const RETRY_TICKS: usize = 3;
 
 #[derive(Default)]

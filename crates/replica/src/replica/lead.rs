@@ -37,6 +37,7 @@ const FIT_LAG_ENTRIES: u64 = 256;
 const EXTRA_FLUSHES: usize = 64;
 /// How many lost entries are replaced at a time.
 const PADDING_ENTRIES: u64 = 4096;
+/// A pause after a failed transfer, so that a peer that is down is not sent one after another.
 const SNAPSHOT_RETRY: Duration = Duration::from_millis(300);
 
 impl Replica {

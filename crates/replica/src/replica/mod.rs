@@ -37,7 +37,10 @@ const SILENCE_TICKS: u64 = 20;
 const ORPHAN_TICKS: u64 = 10;
 /// A replica takes no more entries while this many of its writes wait for the disk.
 const MAX_UNSYNCED_TURNS: usize = 128;
+/// A replica that stays stuck says so this seldom, or it would fill the log.
 const COMPLAINT_TICKS: u64 = 600;
+/// Entries are sent and applied in pieces of this size, so that one group cannot hold up the
+/// others.
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
 pub struct Replica {

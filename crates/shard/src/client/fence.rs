@@ -9,6 +9,7 @@ use tributary_schema::Catalog;
 use super::{Fetcher, ReadClass};
 use crate::messages::{Answer, Question};
 
+/// A shard that does not answer is usually electing a leader, which takes several of these.
 const RETRY: Duration = Duration::from_millis(100);
 
 /// See [`Shards::fence`](super::Shards::fence).

@@ -24,6 +24,7 @@ use crate::service::Service;
 
 /// The first pause after every replica has been asked in vain. It doubles.
 const PAUSE: Duration = Duration::from_millis(4);
+/// A search still makes several passes before it gives up.
 const MAX_PAUSE: Duration = Duration::from_millis(128);
 
 #[derive(Clone, Copy)]
@@ -39,6 +40,7 @@ impl Patience {
     }
 }
 
+/// A scan or a large pull takes time of its own, so it is hedged later and waited for longer.
 const BULKY: Patience = Patience {
     hedge: Duration::from_millis(200),
     call: Duration::from_secs(4),

@@ -24,11 +24,15 @@ use crate::KeyRange;
 
 /// Up to this many nodes, the extra hop costs more than it saves.
 const FEW_NODES: usize = 8;
+/// A longer window is no ranking's first page, so others are unlikely to want the same.
 const MOST_ENTRIES: usize = 1024;
+/// Long enough for every node that ran out at the same epoch to have asked.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// The most epochs that a caller is left to roll through.
 const MOST_ROLLED: u64 = 256;
+/// As long as any peer is waited for.
 const PATIENCE: Duration = Duration::from_millis(80);
+/// And more, since the gatherer has to ask every shard.
 const PATIENCE_PER_SHARD: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -31,9 +31,11 @@ const MOST_PATIENCE: Duration = Duration::from_millis(80);
 const LONGEST_USUAL: Duration = Duration::from_millis(250);
 /// So many answers pay for one hedge, and this many hedges can be saved up.
 const ANSWERS_TO_A_HEDGE: f32 = 16.0;
+/// Enough to get round a peer that stalls with many calls in flight.
 const MOST_SAVED: f32 = 256.0;
 /// A node that seldom calls gets this many for nothing, within a few seconds.
 const FREE_HEDGES: f32 = 32.0;
+/// How long those take to come back.
 const FREE_HEDGES_TAKE: Duration = Duration::from_secs(4);
 /// By then the sequencer knows if the peer is down.
 const LONGEST_SUSPICION: Duration = Duration::from_secs(1);

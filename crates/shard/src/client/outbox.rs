@@ -23,7 +23,9 @@ use super::{Commit, WriteError, Written};
 use crate::messages::{Results, Submit};
 use crate::{Failure, Op, Request, RequestId};
 
+/// One request can travel while another is being logged. More would only make each smaller.
 const MAX_LEADING_FLIGHTS: usize = 2;
+/// A request is one entry of the log, which holds up the shard while it is applied.
 const MAX_OPS_PER_FLIGHT: usize = 4096;
 /// Writes beyond this many for one shard, queued or in flight, are refused.
 const MAX_WRITES: usize = 16_384;

@@ -17,11 +17,13 @@ use crate::service::Service;
 
 /// Doubles whenever it passes, so that a leader that is only slow is not buried in repeats.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
+/// Past a statement's default timeout, so only bulk work gets this far.
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// What one op may add to the time that a shard takes.
 pub(super) const TIME_PER_OP: Duration = Duration::from_micros(50);
 /// Between calls that fail, and between looks at who leads.
 const PAUSE: Duration = Duration::from_millis(20);
+/// The probe is answered from memory, so missing this means that the link is at fault.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Why a call brought no result.

@@ -24,6 +24,7 @@ const RESERVE: u64 = 1 << 30;
 /// An op's own share: this much, and enough to copy the values that it carries a few times.
 /// Those of one write come to no more than the reserve.
 const SHARE_OF_OP: u64 = 16 << 10;
+/// The part of that share for each byte that it carries.
 const SHARE_OF_BYTE: u64 = 4 * STEPS_PER_BYTE;
 
 /// The most that deriving sources may cost in one entry: a few of them after the largest write.
@@ -35,7 +36,9 @@ pub(super) const FILLING_STEPS: u64 = 8 << 20;
 /// How many rows an entry may derive again because a row that is attached to them has changed,
 /// which takes some tens of milliseconds. Each such changed row adds a few.
 const FAN_OUT: usize = 32 << 10;
+/// What each source is sure of, whatever the others have used.
 const LEAST_FAN_OUT: usize = 1 << 10;
+/// The few that each changed row adds, so that a large write of ordinary rows lapses nothing.
 pub(super) const FAN_OUT_OF_ROW: usize = 16;
 
 /// Counts a stored row that a write reads.

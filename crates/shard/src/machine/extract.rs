@@ -19,7 +19,9 @@ use crate::{Extract, KeyRange, ReadFailure};
 const ROWS: usize = 1024;
 /// Of a hash with more rows than that, only the first entries of this many keys are read.
 const CROWDED_KEYS: usize = 16;
+/// How many entries of each of those keys.
 const FIRST_ENTRIES: usize = 256;
+/// A stored key has its shard hash before it.
 const HASH: usize = size_of::<u32>();
 /// No encoded value starts so, in either direction.
 const PAST: [u8; 2] = [0xff; 2];

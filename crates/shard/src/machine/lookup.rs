@@ -24,6 +24,7 @@ use crate::{KeyChanges, KeyRange, ReadFailure};
 
 /// A run ends after this many stored rows or bytes, however few of them passed the filter.
 const RUN_ROWS: usize = 4096;
+/// The same for wide rows.
 const RUN_BYTES: usize = 1 << 20;
 /// Room for this many is made as soon as a run has two.
 const USUAL_ENTRIES: usize = 16;

@@ -27,6 +27,7 @@ use super::status::{Stage, Status};
 use super::undo::Undo;
 use crate::{KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Target};
 
+/// Bounds a replica's undo under a bulk write. Ordinary writes are let go by age long before.
 const UNDO_BYTES: usize = 32 << 20;
 /// An index is read at its newest label, so its undo need only outlast one lookup.
 const INDEX_UNDO_BYTES: usize = 256 << 10;

@@ -27,6 +27,7 @@ const FEW_KEYS: usize = 8;
 /// A key that many writers change is one that many nodes hold, and all of them would pull it from one
 /// shard. So each of its changes earns it this share of the limit, up to so many limits in all.
 const CHANGES_TO_A_LIMIT: usize = 4;
+/// Every node gets what rides, so even the hottest key has a bound.
 const MOST_LIMITS: usize = 64;
 /// What a change adds to a pack that has an equal one.
 const REPEAT_BYTES: usize = 2;

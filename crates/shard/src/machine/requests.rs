@@ -16,6 +16,7 @@ use crate::{Failure, Op, Request, WriteResult};
 
 /// Several boots of each node of a large cluster.
 pub(super) const MAX_GATEWAYS: usize = 4096;
+/// Of one gateway, which normally has a few requests open. An older one expires.
 const MAX_ANSWERS: usize = 4096;
 
 #[derive(Default)]

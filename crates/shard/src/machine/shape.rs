@@ -28,7 +28,9 @@ pub struct Projection<'a> {
 /// A statement's filter is evaluated here only while that costs about as much as reading the rows.
 /// Otherwise it fails with `54000`, and its own node filters, where it can be paced and cancelled.
 const FILTER_STEPS: u64 = 1 << 21;
+/// About a microsecond, which is ample for comparisons.
 const FILTER_STEPS_PER_ROW: u64 = 1000;
+/// And enough to go through the row's text a few times.
 const FILTER_STEPS_PER_BYTE: u64 = 16;
 /// The most that one lookup may return.
 const MOST_BYTES: usize = 256 << 20;
@@ -102,6 +104,7 @@ pub struct Scratch {
 pub struct Arena(BytesMut);
 
 impl Arena {
+    /// Many entries share one allocation, and one that is kept pins no more than this.
     const CHUNK: usize = 2048;
 
     #[inline]

@@ -19,6 +19,7 @@ use tributary_store::PREFIX_LEN;
 use super::layout::{Bucket, space_of};
 use crate::ReadFailure;
 
+/// Each replica has 48 KiB of slots. Buckets that share one only lengthen each other's walks.
 const SLOT_BITS: u32 = 11;
 /// Items are copied into blocks. Keeping the writer's own small allocations alive for seconds
 /// would leave the allocator handing out cold memory to everything else.

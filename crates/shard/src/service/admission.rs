@@ -38,7 +38,9 @@ const SHORT_SLICE: Duration = Duration::from_micros(400);
 /// Pressure rises by one for a slice that leaves more than `SHORT_QUEUE` waiting for each thread,
 /// and falls by `RELIEF` for any other.
 const OVERLOADED: u32 = 100;
+/// This many for each thread are worked off in a moment, and are no sign of overload.
 const SHORT_QUEUE: u32 = 4;
+/// So pressure builds only while four slices in five end with a queue.
 const RELIEF: u32 = 4;
 /// How many may be past the turnstile for each thread under overload. With one, as at other times,
 /// a thread would often be left without any.
@@ -53,7 +55,9 @@ const MOST_CALLS: usize = 2048;
 /// A fill is *wide* if it makes this many calls. Its work falls on other nodes, whose load this one
 /// cannot see. So each thread has only so many such calls going, and further fills wait a while.
 const WIDE_CALLS: f32 = 10.0;
+/// Room for several wide fills at once.
 const WIDE_CALLS_PER_THREAD: usize = 192;
+/// A fill that has waited this long for room is refused, while its reader can still try again.
 const WIDE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What a piece of work is good for.

@@ -32,6 +32,7 @@ const QUIET_PAUSE: Duration = Duration::from_millis(250);
 const QUIET_EPOCHS: u32 = 32;
 /// Between batches while someone waits for an index to be published.
 const EAGER_PAUSE: Duration = Duration::from_millis(5);
+/// Old frames may have to come from the sequencer's disk. After this the batch is begun again.
 const FRAME_WAIT: Duration = Duration::from_secs(2);
 
 /// A batch ends at about this many notices and frames.

@@ -31,12 +31,15 @@ use crate::{Applied, Command, ReadFailure};
 
 /// Calls that are proposed or queued on locks. More are declined.
 const MAX_JOBS: usize = 8192;
+/// Between turns the leader takes replies and reports, which a flood of calls must not put off.
 const JOBS_PER_TURN: usize = 64;
 /// How soon to look again while something is waiting.
 const TICK: Duration = Duration::from_millis(10);
 /// Small enough that the writes behind a step wait for a millisecond or two.
 const BACKFILL_ROWS: usize = 1024;
+/// So that a backfill ends, however many replicas share the node.
 const LONGEST_BACKFILL_PAUSE: Duration = Duration::from_millis(500);
+/// A trim deletes ranges, and each of those slows the store's reads until it is compacted.
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// A larger change log stops waiting for the indexes that lag, which are then rebuilt.
 const MAX_LOG_BYTES: u64 = 2 << 30;

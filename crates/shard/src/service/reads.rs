@@ -22,6 +22,7 @@ use crate::{ReadClass, ReadFailure, Reader, Status};
 
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
+/// About a millisecond of a scan, for which the thread does nothing else.
 const PAGE_ROWS: usize = 1024;
 /// How many threads may be waiting for the disk, besides those of maintenance. Each holds some
 /// megabytes. More reads than this are under way, since a read that is refused still starts one.

@@ -20,6 +20,8 @@ use super::{Freeze, Purpose, Read, Release, Renew, Reply};
 use crate::service::Service;
 use crate::{Frozen, Page, ReadFailure};
 
+/// A frozen replica keeps the store from freeing what is overwritten, so a holder that has died
+/// must not keep it for long.
 pub(super) const LEASE: Duration = Duration::from_secs(30);
 /// How long a replica has to reach the epoch. Others can stand in for one that does not.
 pub(super) const CATCH_UP: Duration = Duration::from_secs(2);

@@ -28,8 +28,11 @@ use crate::Page;
 
 /// How many times each replica is asked for a page, before the read fails.
 const READ_ROUNDS: usize = 5;
+/// Between passes over the holders of a page, which gives a link time to mend.
 const RETRY: Duration = Duration::from_secs(1);
+/// A page may have to come from the disk, and several renewals fit in a lease.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough to keep several nodes reading, and a bound on what is held here.
 const PAGES_IN_FLIGHT: usize = 8;
 
 /// The error is for a person to read.

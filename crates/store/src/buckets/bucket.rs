@@ -49,11 +49,13 @@ impl Builder {
 }
 
 impl<'a> Bucket<'a> {
+    /// A flag: its keys are in descending order.
     const REVERSED: u8 = 1;
     /// The store may have more keys after the last one here.
     const CUT_SHORT: u8 = 2;
     /// It knows of one key only, which was read by itself: that needs no seek.
     const ONE_KEY: u8 = 4;
+    /// A flag: that one key has no value.
     const ABSENT: u8 = 8;
 
     pub fn of_one_key(suffix: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {

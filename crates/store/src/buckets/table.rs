@@ -13,15 +13,19 @@ use std::sync::atomic::{AtomicU8, AtomicUsize};
 use parking_lot::RwLock;
 use prefetch_index::prefetch_index;
 
+/// As many as fit, with their tags and credits, in a set's two cache lines.
 const WAYS: usize = 6;
 /// The share of the budget that the sets take.
 const SETS_ONE_IN: usize = 16;
+/// Each value is stored after its key.
 const KEY_BYTES: usize = size_of::<u64>();
+/// The size of a processor's cache line.
 const LINE: usize = 64;
 /// The processor reads ahead by itself from there.
 const PREFETCHED_BYTES: usize = 6 * LINE;
 /// Reloading costs about the same whatever the size, so a small value is worth more for its room.
 const SMALL: usize = 256;
+/// A value that is no longer read is gone after this many passes, however hot it was.
 const MOST_CREDIT: u8 = 7;
 
 pub struct Table {
@@ -187,6 +191,7 @@ impl Table {
 
     /// It stops early rather than hold up its caller while every credit runs down.
     fn make_room(&self) {
+        /// Some microseconds' worth.
         const MOST_SETS: usize = 256;
         for _ in 0..MOST_SETS {
             if self.used.load(Relaxed) <= self.capacity.saturating_sub(self.lent.load(Relaxed)) {

@@ -20,6 +20,7 @@ use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Result, Visitor};
 
 /// A key's share of the tree, whose nodes are not full, and its value's header.
 const SLOT_BYTES: usize = 120;
+/// The filter takes 64 KiB, so that it stays in the processor's cache. Every read consults it.
 const FILTER_BITS: u32 = 19;
 
 /// Inline, so that a search of the tree reads nothing else.

@@ -24,6 +24,7 @@ use super::pace::{self, Hurry, Pace};
 use crate::corruption::{self, Inspection, noting};
 use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result};
 
+/// Half of RocksDB's default, since small writes are netted out before they get there.
 const MEMTABLE_BYTES: usize = 32 << 20;
 /// Keys are hashed, so a compaction of level 0 rewrites all of the next level however little it
 /// adds, and every read has to ask each of its files.

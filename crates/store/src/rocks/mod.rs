@@ -38,7 +38,9 @@ use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visito
 
 /// A batch this large is a bulk write, if enough of them come.
 const BULK_BYTES: usize = 64 << 10;
+/// What is only in the buffer has to be applied again from the log after a crash.
 const MAX_BUFFER_BYTES: usize = 64 << 20;
+/// The chores follow trends that take seconds.
 const CHORES_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct RocksStore {

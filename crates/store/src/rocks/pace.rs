@@ -13,8 +13,11 @@ use rocksdb::CompactionDecision;
 use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 
+/// The longest that a request waits behind background work for its core.
 const STRETCH: Duration = Duration::from_micros(250);
+/// About the shortest sleep that the kernel gives. It only has to let another thread in.
 const REST: Duration = Duration::from_micros(50);
+/// Reading the clock costs about as much as a step.
 const STEPS_BETWEEN_LOOKS: u32 = 32;
 /// About a tenth of a core that a worker also wants.
 #[cfg(target_os = "linux")]

@@ -6,9 +6,12 @@ use crate::Result;
 /// The shares of the cache, held by filters and indexes, above which new files get smaller ones.
 /// A lean filter costs a needless read now and then, and a paged one costs one nearly every time.
 const LEAN_ABOVE: f64 = 0.35;
+/// Past this share, filters that stayed pinned would leave the cache no room for data.
 const PAGED_ABOVE: f64 = 0.9;
 /// They go back once the share has fallen to this much of that.
 const RELAXED: f64 = 0.75;
+/// During a bulk load, level 0 gathers this many files, so that the next level is rewritten less
+/// often.
 const LOADING_FILES: u64 = 8;
 /// RocksDB slows writes down at 20.
 const BEHIND_FILES: u64 = 18;

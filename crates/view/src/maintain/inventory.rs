@@ -29,7 +29,9 @@ use crate::resident::{HOT, Resident, Residents, Shown};
 const ROUTE_SIZE: usize = 32;
 /// An entry of a hash table that is half full.
 const WATCH_SIZE: usize = 32;
+/// The same for a larger entry.
 const PLACE_SIZE: usize = 96;
+/// A guess at what a cell's superseded version takes until it is forgotten.
 const OLD_CELL_SIZE: usize = 112;
 /// About this many changed rows cost a step as much as all else that it does.
 const ROWS_TO_A_STEP: f32 = 8.0;

@@ -21,6 +21,7 @@ use crate::resident::Resident;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// So is one whose changes take more of the meter's steps than these.
 const MOST_STEPS_IF_AWAITED: u64 = 1 << 25;
+/// For a job in the background: about a quarter of a second.
 const MOST_STEPS: u64 = 1 << 28;
 /// How many of one thread's jobs may be waiting for upqueries at once.
 const MOST_AT_ONCE: usize = 256;

@@ -22,7 +22,9 @@ use crate::parking::Signal;
 
 /// A member that is further behind than a log goes is filled again.
 const LONGEST_LOG: usize = 256;
+/// The same bound for wide changes.
 const MOST_LOG_BYTES: usize = 256 << 10;
+/// A guess at what an empty crowd takes.
 const CROWD_SIZE: usize = 160;
 
 pub struct Routes {

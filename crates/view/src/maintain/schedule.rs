@@ -41,6 +41,7 @@ const FEW_PUT_OFF: usize = 64;
 const MOST_PUT_OFF: usize = 4096;
 /// A reader waits for a job in the background as long as this many fills would take, within limits.
 const FILLS_WAITED: f32 = 16.0;
+/// A bound on that, since a fill's cost is only an estimate.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Background jobs at once, for each thread. A second can run while the first waits for a shard.
 const LANES: usize = 2;

@@ -13,6 +13,7 @@ use tributary_value::{Meter, SqlError, SqlResult, meter};
 
 /// For one fill: about a second, or 256 MiB. Past it, the fill fails with `54000`.
 const MOST_STEPS: u64 = 1 << 30;
+/// For all of a node's fills: four of the largest.
 const MOST_BYTES_IN_ALL: usize = 1 << 30;
 
 /// The bytes that a node's large fills hold.

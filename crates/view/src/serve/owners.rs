@@ -26,6 +26,8 @@ use crate::resident::Key;
 
 /// If this many in a row are slow, a key has no owner.
 const STAND_INS: u64 = 3;
+/// A node that has come up gets its keys evenly over this long, so only a tenth of them miss in any
+/// second.
 const RAMP: Duration = Duration::from_secs(10);
 
 /// What decides a key's owner.

@@ -19,13 +19,17 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::KeyRange;
 use crate::machine::Arena;
 
+/// The bytes of checksum that a block starts with.
 const CHECKSUM: usize = 4;
+/// All of the key's entries are there.
 const WHOLE: usize = 0;
 /// The key has entries, but not even the first is kept.
 const UNKNOWN: usize = 1;
+/// Added to the length of the boundary up to which they are.
 const BOUNDED: usize = 2;
 /// Every change to a key rewrites its block, and every lookup reads all of it.
 const MOST_KEY_BYTES: usize = 8 << 10;
+/// A block that is larger than this is not kept, and its keys are asked of the shards.
 const MOST_BYTES: usize = 32 << 10;
 
 /// The block is not what it should be.

@@ -17,6 +17,7 @@ use super::plan::Layout;
 use crate::machine::Arena;
 use crate::{KeyChanges, KeyRange};
 
+/// The size of a processor's cache line.
 const LINE: usize = 64;
 /// The processor reads ahead by itself from there.
 const PREFETCHED_BYTES: usize = 8 * LINE;

@@ -19,7 +19,9 @@ pub const BLOCK_BYTES: usize = 384;
 const MOST_SOURCES: usize = 32;
 /// Prices, in what it costs a mirror to apply one change, which is about half a microsecond.
 const STORE_LOOKUP: f64 = 4.0;
+/// A call to another node, counting both ends.
 const CALL: f64 = 128.0;
+/// Copying one byte into a new mirror.
 const SEEDED_BYTE: f64 = 1.0 / 64.0;
 /// A mirror must pay for its seeding within this many seconds.
 const PAYBACK: f64 = 600.0;

@@ -20,9 +20,11 @@ use crate::KeyRange;
 
 /// A key is busy if one of this many epochs has changed it.
 const BUSY_EPOCHS: u64 = 8;
+/// A window that nobody has asked for in this long is no longer hot.
 const UNUSED_FOR: Duration = Duration::from_secs(2);
 /// They take at most one part in this many of the mirrors' memory.
 const SHARE: usize = 16;
+/// A guess at what a window takes beyond its entries: its name and its place in the table.
 const OVERHEAD: usize = 256;
 
 #[derive(Default)]

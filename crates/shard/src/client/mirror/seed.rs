@@ -31,6 +31,7 @@ use crate::{Extract, ReadClass};
 
 /// About what a seed takes of a thread.
 const REST: Duration = Duration::from_millis(1);
+/// Seeds are bulk traffic and nobody waits for them, so a slow donor is borne with.
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
 /// For how many surveys a donor is waited for. It may hear of the plan that much later.
 const DONOR_PATIENCE: u32 = 8;
@@ -240,6 +241,7 @@ pub(super) fn answer_seeders(host: &Host, mirrors: Arc<Mirrors>) {
 impl Mirrors {
     /// Waits a while for blocks that it lacks, so that a seed goes down the tree without pauses.
     async fn share_soon(&self, share: &Share) -> Shared {
+        /// How many times a donor looks for the blocks while it keeps its caller waiting.
         const LOOKS: u32 = 16;
         let patience = self.config.survey_every.min(CALL_PATIENCE / 2);
         for _ in 0..LOOKS {

@@ -246,6 +246,7 @@ impl Surveyor {
 
 /// What a mirror of the whole source would take, judging by a few thousand of its rows.
 async fn sample(fetcher: &Fetcher, source: &Source) -> Option<usize> {
+    /// Spread over the hashes, so that one crowded key does not decide the estimate.
     const PLACES: u32 = 4;
     let (mut bytes, mut hashes) = (0, 0.0);
     for first in (0..PLACES).map(|place| place * (u32::MAX / PLACES + 1)) {
