@@ -18,6 +18,7 @@ use super::layout::{Private, decode, encode};
 use super::log::Record;
 use super::reader::Shared;
 use super::status::Progress;
+use super::transaction::Rehearsal;
 use super::undo::Undo;
 use super::{State, ops};
 use crate::{Applied, Command, Ingest, Op, Request};
@@ -63,6 +64,7 @@ impl<'a> Applier<'a> {
         let mut replies = Vec::with_capacity(commands.len());
         let mut commands = commands.into_iter().peekable();
         while let Some(command) = commands.next() {
+            self.state.rehearsal.take_if(|_| !Rehearsal::outlasts(&command));
             match command {
                 Command::Write(first) => {
                     let mut writes = vec![first];

@@ -16,6 +16,7 @@ use super::layout::space_of;
 /// The most that one generation of [`HotRows`] holds.
 const HOT_BYTES: usize = 1 << 20;
 
+#[derive(PartialEq)]
 pub(super) struct Edit {
     pub old: Option<Bytes>,
     pub new: Option<Bytes>,
@@ -40,6 +41,12 @@ pub(super) struct Wipe {
 pub(super) struct Edited {
     pub wiped: Vec<Wipe>,
     pub rows: BTreeMap<Bytes, Edit>,
+}
+
+impl Edited {
+    pub fn changes(&self) -> impl Iterator<Item = (&Bytes, &Edit)> {
+        self.rows.iter().filter(|(_, edit)| edit.is_change())
+    }
 }
 
 pub(super) struct Edits<'a> {

@@ -63,6 +63,7 @@ use self::requests::Requests;
 pub(crate) use self::shape::Arena;
 use self::split::Halves;
 pub use self::status::{Division, Extent, Locks, Pending, Progress, Stage, Status};
+use self::transaction::Rehearsal;
 use crate::{Applied, Command};
 
 pub struct ShardMachine {
@@ -81,6 +82,7 @@ struct State {
     patches: Patches,
     halves: Halves,
     hot: HotRows,
+    rehearsal: Option<Rehearsal>,
     voters: Vec<Address>,
     /// The group that the last entry gave birth to.
     offspring: Option<GroupId>,

@@ -5,25 +5,41 @@
 //! A prepare keeps its rows aside, with the changes that they cause, and readers add those at the
 //! moments that have committed it. The outcome stores the rows and derives the sources afresh, so a
 //! backfill or a new catalog need not wait for locks: whatever they did meanwhile is maintained.
+//! If nothing has been done meanwhile, it stores what the prepare derived, which is a [`Rehearsal`].
 
 use std::sync::Arc;
 
 use tributary_epoch::{Outcome, Position, Transaction, Unresolved};
-use tributary_schema::TableId;
+use tributary_schema::{SourceId, TableId};
 use tributary_store::Result;
 
 use super::allowance::Effort;
 use super::apply::Applier;
-use super::edits::{Edits, Wipe};
+use super::edits::{Edited, Edits, Wipe};
 use super::lapse::Following;
 use super::layout::{Private, corrupt, encode, space_of};
 use super::log::{PreparedRows, Record};
 use super::status::{Pending, Stage};
 use super::{State, ops};
-use crate::{Applied, Failure, Prepare, WriteResult};
+use crate::{Applied, Command, Failure, Prepare, WriteResult};
 
 /// Further prepares are refused.
 const MAX_PENDING: usize = 1024;
+
+/// All that the last prepare would store, for as long as its outcome would derive just the same. It
+/// is only in memory, and replicas need not agree on whether they have one.
+pub(super) struct Rehearsal {
+    prepare: Position,
+    edited: Edited,
+}
+
+impl Rehearsal {
+    /// Whether a command leaves alone all that a prepare reads. Outcomes see to this themselves.
+    pub fn outlasts(command: &Command) -> bool {
+        use Command::{Ingest, Prepare, Refuse, Resolve, Trim};
+        matches!(command, Prepare(_) | Refuse(_) | Resolve(_) | Ingest(_) | Trim { .. })
+    }
+}
 
 impl Applier<'_> {
     pub(super) fn prepare(&mut self, prepare: Prepare) -> Result<Applied> {
@@ -33,7 +49,7 @@ impl Applier<'_> {
         } else if let Some(vote) = self.earlier_vote(&transaction)? {
             return Ok(vote);
         }
-        let State { status, derivers, hot, .. } = &mut *self.state;
+        let State { status, derivers, hot, rehearsal, .. } = &mut *self.state;
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
         let (shards, allowance) = (&transaction.participants, &mut self.allowance);
@@ -50,6 +66,12 @@ impl Applier<'_> {
         let is_filled = |stage: &Stage| !stage.is_filling();
         following.follow_all(derivers, layout, is_filled, |_, _, found| changes.extend(found))?;
         let lapsed = following.lapsed;
+        // Otherwise the outcome has more to do than this did.
+        let is_whole = lapsed.is_empty()
+            && wiped.is_empty()
+            && status.division.is_none()
+            && !status.is_backfilling();
+        *rehearsal = is_whole.then(|| Rehearsal { prepare: self.position, edited: edits.finish() });
         let locks = ops::locks(&ops, status);
         let pending = Pending { transaction: transaction.clone(), locks: locks.clone() };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
@@ -101,13 +123,26 @@ impl Applier<'_> {
         Arc::make_mut(pending).remove(&prepare);
         self.record.resolved.push(transaction);
         self.state.status.visible = self.position;
-        match outcome {
-            Outcome::Committed(_) => self.commit(prepare),
-            Outcome::Aborted => Ok(()),
+        let rehearsal = self.state.rehearsal.take().filter(|it| it.prepare == prepare);
+        if outcome == Outcome::Aborted {
+            return Ok(());
         }
+        let (edited, lapsed) = match rehearsal {
+            Some(Rehearsal { edited, .. }) => {
+                debug_assert!(self.derive(prepare)?.0.changes().eq(edited.changes()));
+                (edited, Vec::new())
+            }
+            None => self.derive(prepare)?,
+        };
+        self.keep(edited, Some(&self.shared.undo));
+        if !lapsed.is_empty() {
+            self.lapse(&lapsed);
+        }
+        Ok(())
     }
 
-    fn commit(&mut self, prepare: Position) -> Result<()> {
+    /// What a prepare's rows do to the shard as it is now, and the sources that cannot follow them.
+    fn derive(&mut self, prepare: Position) -> Result<(Edited, Vec<SourceId>)> {
         let record = self.record_at(prepare)?;
         let prepared = record.as_ref().and_then(|record| record.prepared.as_ref());
         let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
@@ -141,12 +176,7 @@ impl Applier<'_> {
         )?;
         halves.follow(&mut following)?;
         let lapsed = following.lapsed;
-        let edits = edits.finish();
-        self.keep(edits, Some(&self.shared.undo));
-        if !lapsed.is_empty() {
-            self.lapse(&lapsed);
-        }
-        Ok(())
+        Ok((edits.finish(), lapsed))
     }
 
     fn record_at(&self, position: Position) -> Result<Option<Arc<Record>>> {
