@@ -24,6 +24,9 @@ use super::pace::{self, Hurry, Pace};
 use crate::corruption::{self, Inspection, noting};
 use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result};
 
+/// As RocksDB divides their sum, so that it starts no more of its own.
+const FLUSH_THREADS: i32 = 1;
+const COMPACTION_THREADS: i32 = 2;
 /// Half of RocksDB's default, since small writes are netted out before they get there.
 const MEMTABLE_BYTES: usize = 32 << 20;
 /// Keys are hashed, so a compaction of level 0 rewrites all of the next level however little it
@@ -236,7 +239,7 @@ fn options(cache: &Cache) -> Result<Options> {
     options.create_if_missing(true);
     options.set_keep_log_file_num(4);
     options.set_max_log_file_size(4 << 20);
-    options.set_max_background_jobs(3);
+    options.set_max_background_jobs(FLUSH_THREADS + COMPACTION_THREADS);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_env(&background_threads()?);
     // Steady writeback, so that a flush does not leave the Raft log's fsync a backlog to wait for.
@@ -273,11 +276,14 @@ fn options(cache: &Cache) -> Result<Options> {
     Ok(options)
 }
 
-/// Flushes keep a larger share of a core than compactions, since writes soon stop without them.
+/// They are started here so as to get our low priority. RocksDB's own is too low: the last thread of
+/// a killed process frees its memory before its sockets close, which on a busy core then takes seconds.
 fn background_threads() -> Result<Env> {
     let mut env = Env::new()?;
-    env.lower_thread_pool_cpu_priority();
-    pace::at_low_priority(|| env.set_high_priority_background_threads(1));
+    pace::at_low_priority(|| {
+        env.set_high_priority_background_threads(FLUSH_THREADS);
+        env.set_low_priority_background_threads(COMPACTION_THREADS);
+    });
     Ok(env)
 }
 
