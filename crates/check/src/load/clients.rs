@@ -11,7 +11,7 @@ use super::Client;
 use super::batch::Batcher;
 use super::session::{CONNECT_TIMEOUT, DEFAULT_TIMEOUT, Form, PATIENCE, Session, Settings};
 use crate::history::{Call, Event, Reply, Request, Route, SECOND};
-use crate::model::{ACCOUNTS, CACHED_HALVES, PAGES, Query, Shape};
+use crate::model::{ACCOUNTS, CACHED_HALVES, PAGES, Query, SPLIT_COUNTER, Shape};
 
 /// Reads all manner of keys, moves between nodes, and picks up other clients' tokens.
 pub async fn reader(mut client: Client) {
@@ -132,7 +132,9 @@ pub async fn rival(mut client: Client) {
         let Some(mut session) = client.connect(None, settings).await else { continue };
         while client.load.is_running() && client.rng.random_bool(0.9) && session.is_usable() {
             let (level, select) = ways.choose(&mut client.rng).expect("not empty");
-            session.increment_split(client.rng.random_range(0..2), level, select).await;
+            session
+                .increment_split(SPLIT_COUNTER, client.rng.random_range(0..2), level, select)
+                .await;
             client.rest(20).await;
         }
     }

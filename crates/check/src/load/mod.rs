@@ -175,6 +175,10 @@ impl Load {
         tasks.spawn(registry::alterer(client()));
         if self.upstream.is_some() {
             tasks.spawn(upstream::bulk_reader(client()));
+            for rival in 0..3 {
+                tasks.spawn(upstream::locking_rival(client(), rival == 0));
+            }
+            tasks.spawn(upstream::timekeeper(client()));
         }
         if self.target(0).login.is_some() {
             tasks.spawn(trespass::trespasser(client()));

@@ -167,20 +167,28 @@ impl Session {
         self.call(Request::Increment { counter }, Some(1), run).await
     }
 
-    /// Reads both halves of the split counter, and writes one back, in a way that must be safe.
-    pub async fn increment_split(&mut self, half: usize, level: &str, select: &str) -> Reply {
+    /// Reads both halves of a split counter, and writes one back, in a way that must be safe.
+    pub async fn increment_split(
+        &mut self,
+        counter: i64,
+        half: usize,
+        level: &str,
+        select: &str,
+    ) -> Reply {
+        let table = if counter == SPLIT_COUNTER { "halves" } else { "locked_halves" };
+        let update = format!("UPDATE {table} SET n = $2 WHERE id = $1");
         let body = async |this: &mut Self| {
             let Reply::Rows(rows) = this.rows(select, &[], 0).await? else {
                 return Ok(Reply::Error("the halves are not numbers".into()));
             };
             let halves = rows.concat();
             let raised = halves.get(half).map_or(NULL, |n| n + 1);
-            this.execute("UPDATE halves SET n = $2 WHERE id = $1", &[half as i64, raised]).await?;
+            this.execute(&update, &[half as i64, raised]).await?;
             Ok(Reply::Rows(vec![vec![halves.iter().sum::<i64>() + 1]]))
         };
         let begin = format!("BEGIN ISOLATION LEVEL {level}");
         let run = async |this: &mut Self| this.transaction(&begin, body).await;
-        self.call(Request::Increment { counter: SPLIT_COUNTER }, Some(3), run).await
+        self.call(Request::Increment { counter }, Some(3), run).await
     }
 
     /// Increments a counter, and in the same transaction runs statements that are made of its value.

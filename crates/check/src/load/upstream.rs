@@ -1,15 +1,20 @@
 //! What is added to the load when the cluster follows a PostgreSQL.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use tokio::time::{sleep, timeout};
 
 use super::session::{Session, Settings};
 use super::{Client, Connection, Load, Target, explain};
 use crate::history::{Event, Recorder, Reply, Route, SECOND};
-use crate::model::{Query, Shape};
+use crate::model::{LOCKED_COUNTER, LOCKED_HALVES, Query, Shape};
 
 const BULK: Query = Query { shape: Shape::Bulk, key: None };
+/// Well within the shortest fault.
+const CLOCK_READING: Duration = Duration::from_millis(250);
 
 pub struct Upstream {
     pub target: Target,
@@ -24,6 +29,11 @@ impl Upstream {
         connection
             .text(&format!("INSERT INTO bulk SELECT generate_series(1, {bulk_rows}), 0"))
             .await?;
+        connection
+            .text("CREATE TABLE locked_halves (id bigint PRIMARY KEY, n bigint NOT NULL)")
+            .await?;
+        connection.text("INSERT INTO locked_halves VALUES (0, 0), (1, 0)").await?;
+        connection.text(&format!("CREATE CACHE locked_halves_cache AS {LOCKED_HALVES}")).await?;
         connection.text(&Shape::Bulk.create_cache()).await.map(drop)
     }
 }
@@ -76,5 +86,34 @@ pub async fn bulk_reader(mut client: Client) {
             session.read(BULK, Route::Cached).await;
             client.rest(30).await;
         }
+    }
+}
+
+/// Increments a split counter under locks alone. Its read has a cache's shape, and comes after a
+/// `BEGIN` that a node may keep to itself, so an increment is lost unless both reach PostgreSQL.
+pub async fn locking_rival(mut client: Client, may_bypass: bool) {
+    let select = format!("{LOCKED_HALVES} FOR UPDATE");
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect_writer(may_bypass, settings).await else { continue };
+        while client.load.is_running() && client.rng.random_bool(0.9) && session.is_usable() {
+            let half = client.rng.random_range(0..2);
+            session.increment_split(LOCKED_COUNTER, half, "READ COMMITTED", &select).await;
+            client.rest(20).await;
+        }
+    }
+}
+
+/// Has every node read its wall clock. One that only relays never does, so nothing would show that
+/// a jump of that clock had taken effect.
+pub async fn timekeeper(client: Client) {
+    let ask = async |target: &Target| {
+        Connection::open(target).await.ok()?.text("SELECT now() FROM tributary.nodes").await.ok()
+    };
+    while client.load.is_running() {
+        let targets = client.load.targets();
+        let asked = targets.iter().map(|target| timeout(4 * CLOCK_READING, ask(target)));
+        futures::future::join_all(asked).await;
+        sleep(CLOCK_READING).await;
     }
 }

@@ -27,6 +27,9 @@ pub const TOPICS: i64 = 3;
 pub const SPLIT_COUNTER: i64 = -1;
 /// A counter that every row of a large table holds, when the cluster follows a PostgreSQL.
 pub const BULK_COUNTER: i64 = -2;
+/// A second split counter there, which is only read `FOR UPDATE`, at `READ COMMITTED`.
+pub const LOCKED_COUNTER: i64 = -7;
+pub const LOCKED_HALVES: &str = "SELECT n FROM locked_halves ORDER BY id";
 /// Its rows, in the form that a cache serves.
 pub const CACHED_HALVES: &str = "SELECT n FROM halves ORDER BY id";
 pub const ACCOUNTS: i64 = 64;

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use crate::history::{
     Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds,
 };
-use crate::model::{SPLIT_COUNTER, Shape};
+use crate::model::{LOCKED_COUNTER, SPLIT_COUNTER, Shape};
 use crate::report::{Promise, Report};
 
 /// How long a backup may take to get its snapshots.
@@ -206,6 +206,11 @@ fn check_effort(history: &History, report: &mut Report) {
             "isolated increments",
             10,
             count(|r| matches!(r, Request::Increment { counter: SPLIT_COUNTER })),
+        ),
+        (
+            "locked increments",
+            if history.bulk_rows.is_some() { 10 } else { 0 },
+            count(|r| matches!(r, Request::Increment { counter: LOCKED_COUNTER })),
         ),
         ("claims", 20, count(|r| matches!(r, Request::Claim { .. }))),
         ("copies", 3, count(|r| matches!(r, Request::Copy { .. }))),

@@ -6,8 +6,8 @@ use super::History;
 use super::reads::Misses;
 use super::writes::{Line, Writes};
 use crate::history::{Call, Effect, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds};
-use crate::model::SPLIT_COUNTER;
 use crate::model::archive::{MUTEX_COUNTER, PHANTOM_COUNTER};
+use crate::model::{LOCKED_COUNTER, SPLIT_COUNTER};
 use crate::report::{Promise, Report};
 
 const FRESHNESS: Micros = SECOND;
@@ -32,7 +32,7 @@ fn took(call: &Call) -> Micros {
 fn check_freshness(history: &History, writes: &Writes, misses: &Misses, report: &mut Report) {
     let mut lags = Vec::new();
     // These are read only by those who write them.
-    let unread = [SPLIT_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER].map(Line::Counter);
+    let unread = [SPLIT_COUNTER, LOCKED_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER].map(Line::Counter);
     for (line, timeline) in writes.lines().filter(|(line, _)| !unread.contains(line)) {
         for healthy in &history.healthy {
             let within = |time: Micros| (healthy.start..=healthy.end).contains(&time);
