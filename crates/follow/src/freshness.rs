@@ -27,8 +27,7 @@ const LEASE: Duration = Duration::from_secs(1);
 const RENEWAL: Duration = Duration::from_millis(200);
 /// With this much lag here, a follower that has stopped has let every node's lease end.
 const ALL_LATE: Duration = Duration::from_millis(1500);
-/// A read would rather go upstream than wait longer for a barrier.
-const READ_PATIENCE: Duration = Duration::from_millis(100);
+const SHORT_WAIT: Duration = Duration::from_millis(100);
 /// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
 const SUSPICIOUS: Duration = Duration::from_millis(400);
 /// What is left of the lease after that, less a margin.
@@ -117,7 +116,7 @@ impl Freshness {
     /// The same, with a short wait for a barrier if need be.
     pub async fn catch_up(&self, moment: LocalTime) -> Option<Epoch> {
         if self.epoch_after(moment).is_none() && self.standing() == Standing::Current {
-            _ = timeout(READ_PATIENCE, self.pass(true)).await;
+            _ = timeout(SHORT_WAIT, self.pass(true)).await;
         }
         self.epoch_after(moment)
     }
@@ -131,6 +130,11 @@ impl Freshness {
         if !patience.is_zero() {
             _ = timeout(patience, self.pass(true)).await;
         }
+    }
+
+    /// Returns once the caches show all that has been committed by now, which may be never.
+    pub async fn barrier(&self) {
+        self.pass(true).await;
     }
 
     /// Whether a barrier passes in time, which shows that PostgreSQL is running.

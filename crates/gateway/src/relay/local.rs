@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_follow::Standing;
 use tributary_follow::is_array_of_enum;
 use tributary_schema::Catalog;
@@ -32,8 +32,12 @@ use crate::session::Name;
 
 /// A miss that takes longer is left to PostgreSQL.
 const MISS_PATIENCE: Duration = Duration::from_secs(2);
-/// How often a batch starts again because the catalog has changed under it.
-const ATTEMPTS: usize = 3;
+/// A read would rather go upstream than wait longer for a barrier, if there is room there.
+const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
+/// After this long it goes whether there is room or not.
+const SPILL_PATIENCE: Duration = Duration::from_secs(1);
+/// How often a batch starts, if the catalog changes under it or the caches are not ready for it.
+const ATTEMPTS: usize = 5;
 
 /// What a session needs to be answered here.
 #[derive(Default)]
@@ -99,6 +103,8 @@ enum Action {
 pub enum Stop {
     Relay,
     Unvetted,
+    /// The caches are late, or have refused a fill.
+    Unready,
     /// In one of Tributary's own statements.
     Failed(SqlError),
     Ended,
@@ -264,7 +270,10 @@ impl<C: Client> Relay<'_, C> {
             self.reader.missed = Some(route.clone());
             return Err(Stop::Relay);
         };
-        require(self.talk.is_plain() && self.freshness().standing() != Standing::Late)?;
+        require(self.talk.is_plain())?;
+        if self.freshness().standing() == Standing::Late {
+            return Err(Stop::Unready);
+        }
         require(self.vetted(route)?.objection(cached).is_none())?;
         Ok(cached)
     }
@@ -272,6 +281,26 @@ impl<C: Client> Relay<'_, C> {
     pub(super) fn vetted(&self, route: &Route) -> Attempt<&Vetted> {
         let vetted = self.reader.vetted.as_ref().filter(|_| !self.reader.is_distrusted);
         vetted.filter(|it| route.suits(it.version, it.zone.as_ref())).ok_or(Stop::Unvetted)
+    }
+
+    /// Returns true if a barrier passes, or false once the read should go upstream instead. That is no
+    /// sooner than `patience`, and no later than `deadline`.
+    async fn await_caches(&mut self, patience: Duration, deadline: Instant) -> bool {
+        let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
+        let turn = async {
+            if !patience.is_zero() {
+                sleep(patience).await;
+            }
+            spillway.enter().await
+        };
+        tokio::select! {
+            biased;
+            () = std::future::ready(()), if freshness.standing() == Standing::Alone => {}
+            spill = turn => self.spill = Some(spill),
+            () = freshness.barrier() => return true,
+            () = sleep_until(deadline) => {}
+        }
+        false
     }
 
     /// Returns whether the session could be vetted.
@@ -305,6 +334,7 @@ impl<C: Client> Relay<'_, C> {
         if self.following.is_none() {
             return Ok(false);
         }
+        let mut deadline = None;
         for _ in 0..ATTEMPTS {
             let (start, begin) = (self.out.0.len(), self.talk.withheld_begin.clone());
             let mut draft =
@@ -321,7 +351,15 @@ impl<C: Client> Relay<'_, C> {
                 )),
                 Err(stop) => {
                     self.out.take_back(start);
-                    if matches!(stop, Stop::Unvetted) && Box::pin(self.vet()).await? {
+                    let may_retry = match stop {
+                        Stop::Unvetted => Box::pin(self.vet()).await?,
+                        Stop::Unready => {
+                            let deadline = *deadline.get_or_insert(Instant::now() + SPILL_PATIENCE);
+                            Box::pin(self.await_caches(Duration::ZERO, deadline)).await
+                        }
+                        _ => false,
+                    };
+                    if may_retry {
                         continue;
                     }
                     break;
@@ -334,6 +372,7 @@ impl<C: Client> Relay<'_, C> {
     }
 
     fn conclude(&mut self, batch: &[u8], draft: Draft, error: Option<SqlError>) {
+        self.spill = None;
         for (name, statement) in draft.parsed {
             self.talk.withhold(&name, statement);
         }
@@ -563,7 +602,11 @@ impl<C: Client> Relay<'_, C> {
         };
         let floor = match freshness.epoch_after(self.seen) {
             Some(epoch) => epoch,
-            None => Box::pin(freshness.catch_up(self.seen)).await.or_relay()?,
+            None => {
+                let deadline = Instant::now() + SPILL_PATIENCE;
+                Box::pin(self.await_caches(BARRIER_PATIENCE, deadline)).await;
+                freshness.epoch_after(self.seen).or_relay()?
+            }
         };
         let (at, start) = (self.epoch.max(floor), self.out.0.len());
         let request = Request {
@@ -581,7 +624,7 @@ impl<C: Client> Relay<'_, C> {
         let served = match hit {
             Some(served) => served,
             None => {
-                let started = tokio::time::Instant::now();
+                let started = Instant::now();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
                     shared.cluster.confirm_floor().await;
@@ -590,9 +633,9 @@ impl<C: Client> Relay<'_, C> {
                     shared.cluster.wait_epoch(served.epoch).await;
                     Some(served)
                 };
-                let served = Box::pin(timeout(MISS_PATIENCE, miss)).await.ok().flatten();
+                let served = Box::pin(timeout(MISS_PATIENCE, miss)).await.ok();
                 shared.metrics.slow_reads.observe(started.elapsed());
-                served.or_relay()?
+                served.or_relay()?.ok_or(Stop::Unready)?
             }
         };
         if shared.cluster.catalog_version() != route.version {

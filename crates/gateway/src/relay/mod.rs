@@ -15,6 +15,7 @@ mod login;
 mod own;
 mod routes;
 mod scan;
+mod spillway;
 mod vet;
 
 use std::collections::VecDeque;
@@ -38,6 +39,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::conversation::{Conversation, Finished, Reply, Timed};
 use self::scan::{Kind, Traits};
+use self::spillway::{Spill, Spillway};
 use crate::codec::{Body, Output, Unsent, messages};
 use crate::sampler::Countdown;
 use crate::session::Canceller;
@@ -68,6 +70,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
 pub struct Relaying {
     pub follow: Follow,
     routes: routes::Routes,
+    spillway: Spillway,
     cached_reads: Counter,
     pub relayed_reads: Counter,
 }
@@ -79,7 +82,13 @@ impl Relaying {
             host.metrics().counter(name, "Queries in front of a PostgreSQL, by who answered them.")
         };
         let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
-        Relaying { follow, routes: Default::default(), cached_reads, relayed_reads }
+        Relaying {
+            follow,
+            routes: Default::default(),
+            spillway: Spillway::new(),
+            cached_reads,
+            relayed_reads,
+        }
     }
 }
 
@@ -148,6 +157,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         epoch: Epoch::default(),
         script: VecDeque::new(),
         owed: None,
+        spill: None,
         put_off: Vec::new(),
         committing: None,
         last_words: None,
@@ -254,6 +264,8 @@ struct Relay<'a, C> {
     script: VecDeque<Bytes>,
     /// Whether the output acknowledges a commit, and whether that may have changed privileges.
     owed: Option<bool>,
+    /// Held while PostgreSQL answers a read that a cache should have.
+    spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
     /// The end of a reply waits for that to be done. This says whether its batch failed.
     committing: Option<bool>,
@@ -406,6 +418,7 @@ impl<'a, C: Client> Relay<'a, C> {
         let Finished { effects, committed, has_failed, has_said_commit, timed } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         freshness.note_reply();
+        self.spill = None;
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
             self.upstream.mind_silence(true);
         }

@@ -1,0 +1,71 @@
+//! Paces the reads that a cache would answer, but that go to PostgreSQL because it cannot just now.
+//!
+//! Such queries are often cached because they are costly. If every session sent its own at once,
+//! PostgreSQL would be too busy to let the caches catch up, and they never would. So only a few go at
+//! first, and each that is answered quickly makes room for two.
+//!
+//! Invariant: once every [`Spill`] has ended, there is room for exactly [`WIDTH`] again.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+const WIDTH: usize = 2;
+const QUICK: Duration = Duration::from_millis(100);
+
+pub struct Spillway {
+    room: Semaphore,
+    /// Held while room is counted and added.
+    widening: Mutex<()>,
+}
+
+/// Leave for one read, until this is dropped.
+pub struct Spill<'a> {
+    way: &'a Spillway,
+    began: Instant,
+}
+
+impl Spillway {
+    pub fn new() -> Spillway {
+        Spillway { room: Semaphore::new(WIDTH), widening: Mutex::new(()) }
+    }
+
+    pub async fn enter(&self) -> Spill<'_> {
+        self.room.acquire().await.expect("it is never closed").forget();
+        Spill { way: self, began: Instant::now() }
+    }
+}
+
+impl Drop for Spill<'_> {
+    fn drop(&mut self) {
+        let earned = if self.began.elapsed() < QUICK { 2 } else { 1 };
+        let (_widening, room) = (self.way.widening.lock(), &self.way.room);
+        room.add_permits(earned.min(WIDTH.saturating_sub(room.available_permits())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_quick_reads_widen_it_and_only_while_they_last() {
+        let way = Spillway::new();
+        let fill = || Vec::from_iter(std::iter::from_fn(|| way.enter().now_or_never()));
+        let mut spills = fill();
+        for _ in 0..5 {
+            spills.pop();
+            spills.extend(fill());
+        }
+        assert_eq!(spills.len(), WIDTH + 5);
+        tokio::time::advance(QUICK).await;
+        spills.pop();
+        assert_eq!(fill().len(), 1);
+        drop(spills);
+        assert_eq!(fill().len(), WIDTH);
+    }
+}
