@@ -56,6 +56,11 @@ impl Barriers {
         self.is_urgent
     }
 
+    /// Whether any has been probed for, and waits for the stream to be applied.
+    pub fn is_waiting(&self) -> bool {
+        !self.probed.is_empty()
+    }
+
     /// Waits for one. It may be dropped at any point.
     pub async fn arrival(&mut self) {
         match self.inbox.recv().await {

@@ -31,6 +31,9 @@ use crate::{Node, slot_name, upstream_mut, upstream_of};
 
 /// The longest time between probes.
 const TICK: Duration = Duration::from_millis(100);
+/// The shortest, while no barrier waits. A round costs PostgreSQL and every shard much the same
+/// however little it holds, and a barrier that finds none under way is answered sooner.
+const UNHURRIED: Duration = Duration::from_millis(10);
 /// For what is not urgent: storing a position that only keepalives have moved, and trying again.
 const CHORES: Duration = Duration::from_secs(1);
 /// How long PostgreSQL is given to show a commit that it has sent.
@@ -59,7 +62,7 @@ pub struct Follower {
     reconciled: Option<u64>,
     must_unpublish: bool,
     last_probe: Option<Probe>,
-    next_tick: Instant,
+    last_round: Instant,
     next_chores: Instant,
     transactions: Counter,
 }
@@ -84,7 +87,7 @@ impl Follower {
             reconciled: None,
             must_unpublish: false,
             last_probe: None,
-            next_tick: now,
+            last_round: now,
             next_chores: now,
             node,
             surveyor,
@@ -111,24 +114,29 @@ impl Follower {
         }
     }
 
+    /// When a round is due, unless something hurries it.
+    fn next_round(&self) -> Instant {
+        self.last_round + if self.pending.is_empty() { TICK } else { UNHURRIED }
+    }
+
     fn is_round_due(&self) -> bool {
-        !self.pending.is_empty()
+        (!self.pending.is_empty() && self.barriers.is_waiting())
             || self.barriers.is_urgent()
             || self.reconciled != Some(self.node.cluster.catalog_version())
             || self.tables.caught_up(self.applied).next().is_some()
-            || Instant::now() >= self.next_tick
+            || Instant::now() >= self.next_round()
     }
 
     /// Waits for anything to do, and then takes all that has come.
     async fn gather(&mut self) -> SqlResult<()> {
         let mut schema = self.node.cluster.watch_schema();
-        let nudge = self.barriers.next_nudge().unwrap_or(self.next_tick);
-        let wake = if self.is_round_due() { Instant::now() } else { nudge.min(self.next_tick) };
+        let round = if self.is_round_due() { Instant::now() } else { self.next_round() };
+        let wake = self.barriers.next_nudge().map_or(round, |nudge| nudge.min(round));
         tokio::select! {
             biased;
             () = self.barriers.arrival() => {}
             Some(outcome) = self.tables.outcomes.1.recv() => self.conclude_copy(outcome),
-            Some(transaction) = self.stream.transactions.recv() => self.pending.push_back(transaction?),
+            Some(transaction) = self.stream.transactions.recv(), if self.pending.is_empty() => self.pending.push_back(transaction?),
             () = std::future::ready(()), if wake <= Instant::now() => tokio::task::yield_now().await,
             _ = schema.changed() => {}
             () = sleep_until(wake) => {}
@@ -153,7 +161,7 @@ impl Follower {
     }
 
     async fn round(&mut self) -> SqlResult<()> {
-        self.next_tick = Instant::now() + TICK;
+        self.last_round = Instant::now();
         self.finish_copies().await?;
         let (probe, catalog) = self.look().await?;
         self.barriers.note_probe(&probe);
