@@ -41,7 +41,7 @@ pub struct Statement {
     pub traits: Traits,
     /// The last way in which it was understood here.
     pub route: Option<Arc<Route>>,
-    /// One whose columns are known to be those that the client expects.
+    /// One whose parameters and columns are known to be those that the client expects.
     pub agreed: Option<Arc<Route>>,
 }
 
@@ -101,10 +101,16 @@ pub struct Batch {
     is_skipping: bool,
     has_failed: bool,
     has_said_commit: bool,
-    /// If it succeeds, these statements have these columns.
-    pub agreements: Vec<(Name, Arc<Route>)>,
+    /// One for each `Describe` of a statement that has not been answered. Ours seek an agreement.
+    describes: VecDeque<Option<Agreement>>,
+    is_hiding_columns: bool,
+    /// These have the parameters that they should. If it succeeds, they have the columns too.
+    agreements: Vec<Agreement>,
     timed: Option<Timed>,
 }
+
+/// That PostgreSQL understands the statement of this name as this route does.
+type Agreement = (Name, Arc<Route>);
 
 impl Batch {
     /// Whether a reply is to a message that we added. If so, it is taken note of.
@@ -116,7 +122,15 @@ impl Batch {
             }
             return is_answer || tag == b'D';
         }
-        let is_hidden = self.is_translated && matches!(tag, b'1'..=b'3' | b'n');
+        if tag == b't'
+            && let Some(Some((name, route))) = self.describes.pop_front()
+        {
+            self.agreements.extend(route.takes(&message[5..]).then_some((name, route)));
+            self.is_hiding_columns = true;
+            return true;
+        }
+        let is_hidden = (is_answer && std::mem::take(&mut self.is_hiding_columns))
+            || (self.is_translated && matches!(tag, b'1'..=b'3' | b'n'));
         self.unanswered = self.unanswered.saturating_sub(is_hidden.into());
         is_hidden
     }
@@ -273,7 +287,7 @@ impl Conversation {
     }
 
     /// The batch that the next message belongs to.
-    pub fn open_batch(&mut self) -> &mut Batch {
+    fn open_batch(&mut self) -> &mut Batch {
         if !self.is_mid_batch() {
             self.batches.push_back(Batch::default());
             // No `Sync` follows, so if this fails, nothing runs outside the transaction.
@@ -283,6 +297,16 @@ impl Conversation {
             }
         }
         self.batches.back_mut().expect("one was just opened")
+    }
+
+    /// For a statement that is about to be bound. PostgreSQL keeps the types that its parameters first
+    /// had, whatever becomes of its tables, so it is asked for them.
+    pub fn seek_agreement(&mut self, name: &[u8], route: Arc<Route>) {
+        self.uses(name);
+        let batch = self.open_batch();
+        batch.describes.push_back(Some((name.into(), route)));
+        batch.unanswered += 1;
+        put_message(&mut self.to_send, b'D', &[b"S", name, b"\0"]);
     }
 
     pub fn time_last_batch(&mut self, timed: Timed) {
@@ -315,7 +339,10 @@ impl Conversation {
                 self.open_batch().ends_in_query = traits.kind == Kind::Select;
             }
             b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
-            b'D' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.uses(name)),
+            b'D' if body.byte() == Ok(b'S') => {
+                _ = body.name().map(|name| self.uses(name));
+                self.open_batch().describes.push_back(None);
+            }
             b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
                 self.remove(b"");
@@ -475,6 +502,7 @@ impl Conversation {
         let first = &mut self.batches[0];
         first.effects |= next.effects;
         first.parses.extend(next.parses);
+        first.describes.extend(next.describes);
         first.witness = next.witness;
         (first.end, first.unanswered) = (next.end, first.unanswered + next.unanswered);
     }

@@ -210,25 +210,25 @@ impl<C: Client> Relay<'_, C> {
         route
     }
 
-    /// Whether the client expects of a statement the columns that `route` gives. PostgreSQL refuses
-    /// to run one whose columns have changed since it was prepared.
+    /// Whether the client expects of a statement the parameters and columns that `route` has.
+    /// PostgreSQL refuses to run one whose columns have changed since it was prepared.
     fn is_agreed(&mut self, name: &[u8], route: &Arc<Route>) -> bool {
         let Some(agreed) = self.talk.statement(name).and_then(|it| it.agreed.as_mut()) else {
             return false;
         };
-        if !Arc::ptr_eq(agreed, route) && agreed.fields() == route.fields() {
+        if !Arc::ptr_eq(agreed, route) && agreed.signature() == route.signature() {
             *agreed = route.clone();
         }
         Arc::ptr_eq(agreed, route)
     }
 
-    /// For a statement that is about to be bound upstream. If that works, it has not changed.
+    /// For a statement that is about to be bound upstream. If that works, its columns have not changed.
     pub(super) fn seek_agreement(&mut self, name: &[u8]) {
         if let Some(route) = self.route_statement(name)
             && route.cached.is_some()
             && !self.is_agreed(name, &route)
         {
-            self.talk.open_batch().agreements.push((name.into(), route));
+            self.talk.seek_agreement(name, route);
         }
     }
 

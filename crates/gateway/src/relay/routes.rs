@@ -88,8 +88,16 @@ impl Route {
         self.version == version && self.zone.as_ref() == zone
     }
 
-    pub fn fields(&self) -> Option<&[Field]> {
-        self.cached.as_ref().map(|cached| cached.prepared.fields())
+    pub fn signature(&self) -> Option<(&[Type], &[Field])> {
+        self.cached.as_ref().map(|cached| (&cached.prepared.params[..], cached.prepared.fields()))
+    }
+
+    /// Whether its parameters are those of the body of a `ParameterDescription`.
+    pub fn takes(&self, description: &[u8]) -> bool {
+        let plain = |oid| if oid == Type::Varchar.oid() { Type::Text.oid() } else { oid };
+        let (theirs, _) = description.get(2..).unwrap_or_default().as_chunks();
+        let theirs = theirs.iter().map(|oid| plain(u32::from_be_bytes(*oid)));
+        self.signature().is_some_and(|(ours, _)| ours.iter().map(|ty| plain(ty.oid())).eq(theirs))
     }
 }
 

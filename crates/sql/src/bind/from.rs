@@ -74,6 +74,13 @@ impl Binder<'_> {
 
     fn stored(&mut self, relation: &pg::RangeVar) -> SqlResult<Named> {
         let (schema, name) = (relation.schemaname.as_str(), relation.relname.as_str());
+        // Own tables are in whatever database a client names, but a PostgreSQL's are in one.
+        let followed = self.catalog.upstream.as_ref().map(|it| &it.server.database);
+        if !relation.catalogname.is_empty()
+            && followed.is_some_and(|it| *it != relation.catalogname)
+        {
+            return unsupported("a table of another database");
+        }
         let cte = self.ctes.iter().rposition(|cte| cte.name == name);
         if let Some(index) = cte.filter(|_| schema.is_empty()) {
             return self.inline_cte(index);

@@ -98,6 +98,39 @@ async fn columns_come_and_go() {
 }
 
 #[tokio::test]
+async fn a_prepared_statement_keeps_the_types_of_its_parameters() {
+    const READ: &str = "SELECT n FROM t WHERE id = $1 AND name = $2";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, name varchar(9), n int); INSERT INTO t VALUES (0, 'a', 7)";
+    run(&client, table).await;
+    let (used, unused) = (client.prepare(READ).await.unwrap(), client.prepare(READ).await.unwrap());
+    run(&client, &format!("CREATE CACHE c AS {READ}")).await;
+    let before = pair.cached_reads(0);
+    until("a cache to answer", async || {
+        assert_eq!(client.query_one(&used, &[&0, &"a"]).await.unwrap().get::<_, i32>(0), 7);
+        pair.cached_reads(0) > before
+    })
+    .await;
+
+    // The same four bytes would make a date, or a real.
+    run(&client, "ALTER TABLE t ALTER id TYPE date USING '2000-01-01'").await;
+    pair.expect_cached(&client, "SELECT n FROM t WHERE id = '2000-01-01' AND name = 'a'", "7")
+        .await;
+    for statement in [&used, &unused, &used, &unused] {
+        let refusal = client.query(statement, &[&0, &"a"]).await.unwrap_err();
+        assert_eq!(refusal.code().map(|code| code.code()), Some("42883"));
+    }
+    run(&client, "ALTER TABLE t ALTER id TYPE real USING 1").await;
+    pair.expect_cached(&client, "SELECT n FROM t WHERE id = '1' AND name = 'a'", "7").await;
+    for statement in [&used, &unused, &used, &unused] {
+        assert_eq!(client.query(statement, &[&1, &"a"]).await.unwrap().len(), 1);
+    }
+    let elsewhere = "SELECT n FROM other.public.t WHERE id = '1' AND name = 'a'";
+    assert_eq!(answer(&client, elsewhere).await, "0A000");
+}
+
+#[tokio::test]
 async fn a_table_is_copied_while_it_is_written() {
     let pair = Pair::start(3).await;
     let (client, writer, slow) =
