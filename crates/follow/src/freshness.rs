@@ -5,6 +5,11 @@
 //! later, even if the follower is dead. A node that is late sends its reads upstream. The one
 //! exception is a PostgreSQL that cannot be reached, when old answers are better than none.
 //!
+//! A commit's reply waits for a barrier, or for every lease to end. A node that is far behind waits for
+//! neither, or an outage would add a second to each write. That is safe because all nodes ask equally
+//! often and are answered in turn, so the others' leases have ended too. And a node whose lease has
+//! ended serves again only after a *probation*, by when the others have gone back to waiting.
+//!
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
 use std::sync::Arc;
@@ -12,11 +17,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::Host;
 use tributary_schema::Server;
-use tributary_upstream::Connection;
+use tributary_upstream::{Connection, is_listening};
 use tributary_value::{SqlResult, SqlState};
 
 use crate::messages::Barrier;
@@ -25,8 +32,10 @@ use crate::messages::Barrier;
 const LEASE: Duration = Duration::from_secs(1);
 /// Several renewals fit in a lease, so that one may be lost.
 const RENEWAL: Duration = Duration::from_millis(200);
-/// With this much lag here, a follower that has stopped has let every node's lease end.
+/// With this much lag here, every node's lease has ended, unless this one is out of touch.
 const ALL_LATE: Duration = Duration::from_millis(1500);
+/// Time for every other node to ask for a barrier, and to be answered.
+const PROBATION: Duration = Duration::from_millis(400);
 const SHORT_WAIT: Duration = Duration::from_millis(100);
 /// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
 const SUSPICIOUS: Duration = Duration::from_millis(400);
@@ -60,6 +69,8 @@ struct Inner {
     started: Instant,
     covered: AtomicU64,
     epoch: AtomicU64,
+    /// The caches may be read once `covered` is beyond this.
+    probation_end: AtomicU64,
     /// When a ping last failed, unless one has succeeded since.
     silent: AtomicU64,
     /// When a session last heard from PostgreSQL, if that was while the node was behind.
@@ -68,9 +79,18 @@ struct Inner {
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
-        let (covered, epoch, silent, heard) = Default::default();
+        let (covered, epoch, probation_end, silent, heard) = Default::default();
         let started = Instant::now();
-        Freshness(Arc::new(Inner { host, cluster, started, covered, epoch, silent, heard }))
+        Freshness(Arc::new(Inner {
+            host,
+            cluster,
+            started,
+            covered,
+            epoch,
+            probation_end,
+            silent,
+            heard,
+        }))
     }
 
     pub fn now(&self) -> LocalTime {
@@ -91,8 +111,14 @@ impl Freshness {
         self.age(&self.0.covered).unwrap_or_else(|| self.0.started.elapsed())
     }
 
+    fn is_leased(&self) -> bool {
+        let covered = self.0.covered.load(Acquire);
+        covered > self.0.probation_end.load(Acquire)
+            && Duration::from_nanos(self.now().0.saturating_sub(covered)) < LEASE
+    }
+
     pub fn standing(&self) -> Standing {
-        if self.is_recent(&self.0.covered) {
+        if self.is_leased() {
             Standing::Current
         } else if self.is_recent(&self.0.silent) && !self.is_recent(&self.0.heard) {
             Standing::Alone
@@ -116,7 +142,7 @@ impl Freshness {
     /// The same, with a short wait for a barrier if need be.
     pub async fn catch_up(&self, moment: LocalTime) -> Option<Epoch> {
         if self.epoch_after(moment).is_none() && self.standing() == Standing::Current {
-            _ = timeout(SHORT_WAIT, self.pass(true)).await;
+            _ = timeout(SHORT_WAIT, self.barrier()).await;
         }
         self.epoch_after(moment)
     }
@@ -125,44 +151,53 @@ impl Freshness {
     /// because their leases have ended. A node that has long been late takes it that they all have,
     /// unless it must `be_certain`.
     pub async fn await_everywhere(&self, be_certain: bool) {
-        let patience =
-            if be_certain { LEASE } else { ALL_LATE.saturating_sub(self.lag()).min(LEASE) };
-        if !patience.is_zero() {
-            _ = timeout(patience, self.pass(true)).await;
+        // Earlier barriers may pass meanwhile, here and elsewhere, so the lag is looked at again.
+        let all_are_late = async {
+            while let Some(left) = ALL_LATE.checked_sub(self.lag()) {
+                sleep(left).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = all_are_late, if !be_certain => {}
+            _ = timeout(LEASE, self.barrier()) => {}
         }
     }
 
     /// Returns once the caches show all that has been committed by now, which may be never.
     pub async fn barrier(&self) {
-        self.pass(true).await;
+        while !self.pass(true).await {
+            sleep(RETRY).await;
+        }
     }
 
     /// Whether a barrier passes in time, which shows that PostgreSQL is running.
     pub async fn is_flowing(&self, patience: Duration) -> bool {
-        timeout(patience, self.pass(true)).await.is_ok()
+        timeout(patience, self.barrier()).await.is_ok()
     }
 
-    async fn pass(&self, is_urgent: bool) {
+    /// Asks for one barrier, and returns whether it passed.
+    async fn pass(&self, is_urgent: bool) -> bool {
         let Inner { host, cluster, .. } = &*self.0;
-        loop {
-            let (asked, follower) = (self.now(), crate::follower_of(cluster));
-            let address = follower.and_then(|id| cluster.membership().address(id).cloned());
-            let ask = async { host.call(&address?, Barrier { is_urgent }, LEASE).await.ok() };
-            // A follower that is paused neither answers nor hangs up.
-            let mut membership = cluster.watch_membership();
-            let answer = tokio::select! {
-                biased;
-                answer = ask => answer,
-                _ = membership.wait_for(|_| crate::follower_of(cluster) != follower) => None,
-            };
-            if let Some(epoch) = answer {
-                cluster.wait_settled(epoch).await;
-                self.0.epoch.fetch_max(epoch.0, Release);
-                self.0.covered.fetch_max(asked.0, Release);
-                return;
-            }
-            sleep(if is_urgent { RETRY } else { RENEWAL }).await;
+        let (asked, follower) = (self.now(), crate::follower_of(cluster));
+        let address = follower.and_then(|id| cluster.membership().address(id).cloned());
+        let ask = async { host.call(&address?, Barrier { is_urgent }, LEASE).await.ok() };
+        // A follower that is paused neither answers nor hangs up.
+        let mut membership = cluster.watch_membership();
+        let answer = tokio::select! {
+            biased;
+            answer = ask => answer,
+            _ = membership.wait_for(|_| crate::follower_of(cluster) != follower) => None,
+        };
+        let Some(epoch) = answer else { return false };
+        cluster.wait_settled(epoch).await;
+        let is_wanted = || cluster.catalog().upstream.iter().any(|it| !it.caches.is_empty());
+        if !self.is_recent(&self.0.covered) && is_wanted() {
+            self.0.probation_end.fetch_max(self.now().0 + PROBATION.as_nanos() as u64, Release);
         }
+        self.0.epoch.fetch_max(epoch.0, Release);
+        self.0.covered.fetch_max(asked.0, Release);
+        true
     }
 
     /// Renews the lease, and finds out why if that fails. It never ends.
@@ -171,11 +206,14 @@ impl Freshness {
         let help = "The caches show every upstream commit that is older than this.";
         let lag = metrics.gauge("tributary_follow_lag_seconds", help);
         let renew = async {
+            let (mut ticks, mut asked) = (interval(RENEWAL), FuturesUnordered::new());
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             loop {
-                crate::until_following(cluster).await;
-                let next = Instant::now() + RENEWAL;
-                _ = timeout(2 * LEASE, self.pass(false)).await;
-                sleep_until(next).await;
+                tokio::select! {
+                    biased;
+                    Some(_) = asked.next() => {}
+                    _ = ticks.tick() => asked.push(timeout(2 * LEASE, self.pass(false))),
+                }
             }
         };
         let watch = async {
@@ -198,7 +236,8 @@ impl Freshness {
     }
 }
 
-/// A server that turns us away for any reason but being down may well serve the sessions.
+/// A server that turns us away for any reason but being down may well serve the sessions. So may one
+/// that is too busy to answer, whose machine still takes connections.
 async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
     let ping = async {
         if let Some(mut connection) = kept.take()
@@ -208,7 +247,17 @@ async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
         }
         Connection::open(server).await
     };
-    let reply: Result<SqlResult<_>, _> = timeout(PING_PATIENCE, ping).await;
+    let knock = async {
+        sleep(PING_PATIENCE / 3).await;
+        if !is_listening(server).await {
+            std::future::pending().await
+        }
+    };
+    let reply: Result<SqlResult<_>, _> = tokio::select! {
+        biased;
+        reply = timeout(PING_PATIENCE, ping) => reply,
+        () = knock => return true,
+    };
     match reply {
         Ok(Ok(connection)) => kept.replace(connection).is_none(),
         Ok(Err(error)) => {

@@ -80,7 +80,7 @@ impl Wire {
     async fn dial(Server { host, port, tls, .. }: &Server) -> SqlResult<Wire> {
         let wire = |stream, is_encrypted| Wire { stream, input: BytesMut::new(), is_encrypted };
         if host.starts_with('/') {
-            let stream = UnixStream::connect(format!("{host}/.s.PGSQL.{port}")).await;
+            let stream = UnixStream::connect(socket_path(host, *port)).await;
             return Ok(wire(Box::new(stream.map_err(lost)?), false));
         }
         let mut stream = tcp(host, *port).await.map_err(lost)?;
@@ -121,6 +121,18 @@ impl Wire {
             }
         }
     }
+}
+
+/// Whether the server's machine takes a connection, which it does however busy the server is.
+pub async fn is_listening(Server { host, port, .. }: &Server) -> bool {
+    match host.starts_with('/') {
+        true => UnixStream::connect(socket_path(host, *port)).await.is_ok(),
+        false => TcpStream::connect((&**host, *port)).await.is_ok(),
+    }
+}
+
+fn socket_path(directory: &str, port: u16) -> String {
+    format!("{directory}/.s.PGSQL.{port}")
 }
 
 /// On a worker, the socket is watched by the same thread as the client's that it serves.

@@ -34,10 +34,14 @@ use crate::session::Name;
 const MISS_PATIENCE: Duration = Duration::from_secs(2);
 /// A read would rather go upstream than wait longer for a barrier, if there is room there.
 const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
-/// After this long it goes whether there is room or not.
-const SPILL_PATIENCE: Duration = Duration::from_secs(1);
-/// How often a batch starts, if the catalog changes under it or the caches are not ready for it.
-const ATTEMPTS: usize = 5;
+/// After this long it goes whether there is room or not. Caches that have been behind for so long
+/// are not waiting for PostgreSQL to be spared.
+const SPILL_PATIENCE: Duration = Duration::from_secs(10);
+/// The same in a transaction, which may hold locks, or under a `statement_timeout`, which does not
+/// count this wait.
+const TIMED_PATIENCE: Duration = Duration::from_millis(500);
+/// How often a batch starts again because the catalog has changed under it.
+const ATTEMPTS: usize = 3;
 
 /// What a session needs to be answered here.
 #[derive(Default)]
@@ -67,6 +71,10 @@ impl Reader {
 
     pub fn is_monotonic(&self) -> bool {
         self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.is_monotonic)
+    }
+
+    fn may_have_timeout(&self) -> bool {
+        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.has_timeout)
     }
 
     pub fn close_portal(&mut self) {
@@ -105,6 +113,8 @@ pub enum Stop {
     Unvetted,
     /// The caches are late, or have refused a fill.
     Unready,
+    /// While it waited for them, outside any transaction.
+    Cancelled(SqlError),
     /// In one of Tributary's own statements.
     Failed(SqlError),
     Ended,
@@ -152,6 +162,19 @@ struct Draft {
     has_own: bool,
     /// A statement of ours has run, so it is too late to relay the batch.
     is_final: bool,
+}
+
+impl Draft {
+    fn new(begin: Option<Bytes>) -> Draft {
+        Draft { parsed: SmallVec::new(), begin, reads: 0, has_own: false, is_final: false }
+    }
+}
+
+/// What has been tried so that one batch can be answered.
+#[derive(Default)]
+struct Efforts {
+    vettings: usize,
+    waiting_since: Option<Instant>,
 }
 
 /// The body of a `Parse` for `text`, from after the name.
@@ -271,7 +294,8 @@ impl<C: Client> Relay<'_, C> {
             return Err(Stop::Relay);
         };
         require(self.talk.is_plain())?;
-        if self.freshness().standing() == Standing::Late {
+        // A new session is vetted first, to learn how long it may wait.
+        if self.freshness().standing() == Standing::Late && self.reader.vetted.is_some() {
             return Err(Stop::Unready);
         }
         require(self.vetted(route)?.objection(cached).is_none())?;
@@ -283,10 +307,31 @@ impl<C: Client> Relay<'_, C> {
         vetted.filter(|it| route.suits(it.version, it.zone.as_ref())).ok_or(Stop::Unvetted)
     }
 
-    /// Returns true if a barrier passes, or false once the read should go upstream instead. That is no
-    /// sooner than `patience`, and no later than `deadline`.
-    async fn await_caches(&mut self, patience: Duration, deadline: Instant) -> bool {
+    /// Succeeds if a batch that has stopped is worth starting again.
+    async fn remedy(&mut self, stop: Stop, efforts: &mut Efforts) -> Attempt<()> {
+        match stop {
+            Stop::Unvetted if efforts.vettings < ATTEMPTS => {
+                efforts.vettings += 1;
+                require(self.vet().await?)
+            }
+            Stop::Unready => {
+                let since = *efforts.waiting_since.get_or_insert_with(Instant::now);
+                self.await_caches(Duration::ZERO, since).await
+            }
+            stop => Err(stop),
+        }
+    }
+
+    /// Succeeds if a barrier passes before a read that has waited `since` should go upstream instead.
+    /// It takes no turn there for the first `patience`.
+    async fn await_caches(&mut self, patience: Duration, since: Instant) -> Attempt<()> {
         let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
+        let mut limit = SPILL_PATIENCE.saturating_sub(freshness.lag());
+        let in_block = self.talk.status() != b'I';
+        if in_block || self.reader.may_have_timeout() {
+            limit = limit.min(TIMED_PATIENCE);
+        }
+        require(freshness.standing() != Standing::Alone && since.elapsed() < limit)?;
         let turn = async {
             if !patience.is_zero() {
                 sleep(patience).await;
@@ -295,12 +340,12 @@ impl<C: Client> Relay<'_, C> {
         };
         tokio::select! {
             biased;
-            () = std::future::ready(()), if freshness.standing() == Standing::Alone => {}
             spill = turn => self.spill = Some(spill),
-            () = freshness.barrier() => return true,
-            () = sleep_until(deadline) => {}
+            () = freshness.barrier() => return Ok(()),
+            cancelled = self.canceller.next(), if !in_block => return Err(Stop::Cancelled(cancelled)),
+            () = sleep_until(since + limit) => {}
         }
-        false
+        Err(Stop::Relay)
     }
 
     /// Returns whether the session could be vetted.
@@ -334,11 +379,10 @@ impl<C: Client> Relay<'_, C> {
         if self.following.is_none() {
             return Ok(false);
         }
-        let mut deadline = None;
-        for _ in 0..ATTEMPTS {
-            let (start, begin) = (self.out.0.len(), self.talk.withheld_begin.clone());
-            let mut draft =
-                Draft { parsed: SmallVec::new(), begin, reads: 0, has_own: false, is_final: false };
+        let mut efforts = Efforts::default();
+        loop {
+            let (start, mut draft) =
+                (self.out.0.len(), Draft::new(self.talk.withheld_begin.clone()));
             let error = match self.run_batch(batch, &mut draft).await {
                 Ok(()) => None,
                 Err(Stop::Ended) => {
@@ -349,26 +393,26 @@ impl<C: Client> Relay<'_, C> {
                 Err(_) if draft.is_final => Some(SqlError::unsupported(
                     "one of Tributary's statements in a batch with others",
                 )),
+                Err(Stop::Relay) => {
+                    self.out.take_back(start);
+                    return Ok(false);
+                }
                 Err(stop) => {
                     self.out.take_back(start);
-                    let may_retry = match stop {
-                        Stop::Unvetted => Box::pin(self.vet()).await?,
-                        Stop::Unready => {
-                            let deadline = *deadline.get_or_insert(Instant::now() + SPILL_PATIENCE);
-                            Box::pin(self.await_caches(Duration::ZERO, deadline)).await
+                    match Box::pin(self.remedy(stop, &mut efforts)).await {
+                        Ok(()) => continue,
+                        Err(Stop::Cancelled(error)) => {
+                            draft = Draft::new(None);
+                            Some(error)
                         }
-                        _ => false,
-                    };
-                    if may_retry {
-                        continue;
+                        Err(Stop::Ended) => return Err(Ended),
+                        Err(_) => return Ok(false),
                     }
-                    break;
                 }
             };
             self.conclude(batch, draft, error);
             return Ok(true);
         }
-        Ok(false)
     }
 
     fn conclude(&mut self, batch: &[u8], draft: Draft, error: Option<SqlError>) {
@@ -603,8 +647,7 @@ impl<C: Client> Relay<'_, C> {
         let floor = match freshness.epoch_after(self.seen) {
             Some(epoch) => epoch,
             None => {
-                let deadline = Instant::now() + SPILL_PATIENCE;
-                Box::pin(self.await_caches(BARRIER_PATIENCE, deadline)).await;
+                Box::pin(self.await_caches(BARRIER_PATIENCE, Instant::now())).await?;
                 freshness.epoch_after(self.seen).or_relay()?
             }
         };

@@ -48,14 +48,19 @@ impl Drop for Spill<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn only_quick_reads_widen_it_and_only_while_they_last() {
         let way = Spillway::new();
-        let fill = || Vec::from_iter(std::iter::from_fn(|| way.enter().now_or_never()));
+        let enter = || match pin!(way.enter()).poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(spill) => Some(spill),
+            Poll::Pending => None,
+        };
+        let fill = || Vec::from_iter(std::iter::from_fn(enter));
         let mut spills = fill();
         for _ in 0..5 {
             spills.pop();

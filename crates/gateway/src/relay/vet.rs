@@ -29,6 +29,7 @@ const REQUIRED: &[(&str, &[&str])] = &[
     ("array_nulls", &["on"]),
 ];
 const ZONE: &str = "TimeZone";
+const TIMEOUT: &str = "statement_timeout";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
@@ -39,6 +40,7 @@ pub struct Vetted {
     pub zone: Option<Zone>,
     /// Whether a cached read has to show all that an earlier read upstream did.
     pub is_monotonic: bool,
+    pub has_timeout: bool,
     /// A setting with which no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
@@ -48,7 +50,7 @@ pub struct Vetted {
 }
 
 pub fn question(upstream: &Upstream) -> String {
-    let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, MONOTONIC]);
+    let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, TIMEOUT, MONOTONIC]);
     let settings =
         names.map(|name| format!("('{name}', pg_catalog.current_setting('{name}', true))"));
     let tables = upstream.tables.iter().map(|(name, followed)| {
@@ -75,6 +77,7 @@ impl Vetted {
             version,
             zone: zone.unwrap_or_default(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
+            has_timeout: get(TIMEOUT) != "0",
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",

@@ -82,6 +82,23 @@ async fn following_says_what_is_missing_and_unfollowing_leaves_nothing() {
 }
 
 #[tokio::test]
+async fn a_postgresql_that_is_only_slow_is_not_taken_for_gone() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let writer = pair.direct("app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    // The follower's probe now waits, and so does every login, the node's pings among them.
+    run(&admin, "BEGIN; LOCK pg_db_role_setting, pg_enum").await;
+    run(&writer, "UPDATE t SET n = 1").await;
+    // Beyond the documented bound, which holds however slow the machine is.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(answer(&client, READ).await, "1");
+    run(&admin, "COMMIT").await;
+    pair.expect_cached(&client, READ, "1").await;
+}
+
+#[tokio::test]
 async fn caches_come_back_after_each_loss() {
     let pair = Pair::start(3).await;
     run(&pair.through(0, "app").await, TABLE).await;
