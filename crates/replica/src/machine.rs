@@ -65,6 +65,10 @@ pub trait Machine: Send + 'static {
         batch: &mut Batch,
     ) -> Result<Vec<Self::Reply>>;
 
+    /// Has the disk start on what these commands will read, without waiting for it. Only speed
+    /// depends on this. Entries before them may have yet to be applied.
+    fn read_ahead(&self, _commands: &[Self::Command]) {}
+
     /// The voters as of the entries applied so far, or none until the log has named them. In order
     /// with `apply`, so every replica has the same ones at the same entry.
     fn seated(&mut self, _voters: Vec<Address>) {}

@@ -3,9 +3,9 @@
 //! RocksDB can confine a read to its own cache, but most of what it lacks is in the kernel's, and
 //! handing such a read to another thread costs several times as much as doing it. Only the kernel
 //! knows which is which. RocksDB offers no hook in Rust for how it reads a file, so this module
-//! defines `pread`, and the linker gives RocksDB that one in place of the C library's. It differs only
-//! inside [`without_waiting`], where it asks the kernel for cached bytes alone. If there are none,
-//! the kernel still starts to fetch them, so that whoever reads them next waits for less.
+//! defines `pread`, and the linker gives RocksDB that one in place of the C library's. It first asks
+//! the kernel for cached bytes alone, and inside [`without_waiting`] it asks for nothing else. If there
+//! are none, the kernel still starts to fetch them, so that whoever reads them next waits for less.
 //!
 //! Invariant: once a read has been refused, every store operation of that scope fails, whatever
 //! RocksDB made of the refusal. So nothing that is short of a block is returned or cached.
@@ -23,6 +23,12 @@ enum Mode {
 
 thread_local! {
     static MODE: Cell<Mode> = const { Cell::new(Mode::MayWait) };
+    static DISK_READS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many of this thread's reads have needed the disk, whether they waited or were refused.
+pub fn disk_reads() -> u64 {
+    DISK_READS.get()
 }
 
 /// Runs `read`, whose reads of any store fail at once if they need the disk. If one did, the result
@@ -56,6 +62,7 @@ pub fn read_each<T, E>(
 
 /// For a store that is about to need its disk. Fails if that has to be left to another thread.
 pub(crate) fn need_disk() -> Result<()> {
+    DISK_READS.set(DISK_READS.get() + 1);
     if MODE.get() == Mode::MustNotWait {
         MODE.set(Mode::Refused);
     }
@@ -84,21 +91,19 @@ mod system {
     unsafe extern "C" fn pread(file: c_int, into: *mut c_void, most: usize, offset: i64) -> isize {
         // SAFETY: this is the library's other name for the function that the caller meant.
         let plainly = || unsafe { libc::pread64(file, into, most, offset) };
-        if MODE.get() == Mode::MayWait {
-            return plainly();
-        }
         let piece = libc::iovec { iov_base: into, iov_len: most };
         // SAFETY: it writes no more than `pread` would.
         let read = unsafe { libc::preadv2(file, &piece, 1, offset, libc::RWF_NOWAIT) };
+        let may_wait = MODE.get() == Mode::MayWait;
         // Some kernels say that a file has ended when they mean that they would have to wait.
-        if read > 0 {
+        // RocksDB asks again for the rest of a short read, but another caller might not.
+        if read == most as isize || read > 0 && !may_wait {
             return read;
         }
         let cannot_tell = io::Error::last_os_error().raw_os_error() == Some(libc::EOPNOTSUPP);
-        if read < 0 && cannot_tell && is_in_memory(file) {
+        if read < 0 && cannot_tell && (may_wait || is_in_memory(file)) || need_disk().is_ok() {
             return plainly();
         }
-        _ = need_disk();
         // SAFETY: it is this thread's `errno`.
         unsafe { *libc::__errno_location() = libc::EAGAIN };
         -1

@@ -8,7 +8,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{Advice, fadvise};
-use tributary_store::{Batch, BucketCache, Order, Reader, RocksStore, Store, without_waiting};
+use tributary_store::{Batch, BucketCache, MemoryStore, Order, Reader, RocksStore, Store};
+use tributary_store::{disk_reads, read_each, without_waiting};
 
 const BUCKETS: u32 = 200;
 /// A bucket spans several blocks, so a scan can be refused halfway.
@@ -57,4 +58,15 @@ fn a_read_that_needs_the_disk_is_refused_and_leaves_nothing_wrong_behind() {
     assert!(refusals > 0 || is_in_memory, "RocksDB does not read its files by our `pread`");
     drop(store);
     RocksStore::open(dir.path(), 64 << 20).expect("a refusal is not taken for corruption");
+}
+
+#[test]
+fn a_refusal_fails_a_batch_but_the_rest_of_it_is_still_asked_for() {
+    let store = MemoryStore::new();
+    store.set_cold(2);
+    let (before, mut found) = (disk_reads(), 0);
+    let mut read = |row| store.get(&key(0, row)).map(|_| found += 1);
+    assert_eq!(without_waiting(|| read_each(0..9, &mut read)), None);
+    assert_eq!(read_each(0..9, &mut read), Ok(()));
+    assert_eq!((found, disk_reads() - before), (5 + 9, 9));
 }

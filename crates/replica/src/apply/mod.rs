@@ -4,6 +4,9 @@
 //! turns, so that one with a long backlog or a snapshot to install does not starve the others.
 //! The queues have no limit of their own: the driver stops taking entries for a group whose
 //! backlog is large.
+//!
+//! Entries are applied one after another, and would wait for the disk one after another too. So while
+//! the rows that they need are not all in memory, a pass first has the disk start on all of them.
 
 pub mod own_keys;
 mod replay;
@@ -16,13 +19,16 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tributary_host::{Address, Responder};
-use tributary_store::{Batch, KeyRange, Result};
+use tributary_store::{Batch, KeyRange, Result, disk_reads};
 
 use crate::membership::Seating;
 use crate::shared::{Node, Reply, Shared, Waiter};
 use crate::snapshot::{Capture, Chunk};
 use crate::{EntryId, GroupId, Machine, Status, format};
 use slot::Slot;
+
+/// Reading ahead looks every row up twice, so it ends after this many passes that needed no disk.
+const READ_AHEAD_PASSES: u32 = 8;
 
 pub enum Job {
     Apply(Committed),
@@ -72,6 +78,7 @@ pub trait AnyMachine: Send {
         batch: &mut Batch,
         wanted: bool,
     ) -> Result<(usize, Vec<Reply>)>;
+    fn read_ahead(&self, data: &[u8]);
     fn seated(&mut self, voters: Vec<Address>);
     fn take_offspring(&mut self) -> Option<GroupId>;
     fn written(&mut self, applied: EntryId);
@@ -98,6 +105,11 @@ impl<M: Machine> AnyMachine for M {
         assert_eq!(replies.len(), count, "a machine gives one reply for each command");
         let replies = replies.into_iter().filter(|_| wanted).map(|reply| Box::new(reply) as Reply);
         Ok((count, replies.collect()))
+    }
+
+    /// An entry that does not decode is reported when it is applied.
+    fn read_ahead(&self, data: &[u8]) {
+        Machine::read_ahead(self, &format::decode_commands(data).unwrap_or_default());
     }
 
     fn seated(&mut self, voters: Vec<Address>) {
@@ -171,6 +183,7 @@ async fn run(
 ) -> Result<()> {
     let mut slots = BTreeMap::<GroupId, Slot>::new();
     let (mut received, mut busy) = (Vec::new(), Vec::new());
+    let mut passes_in_memory = READ_AHEAD_PASSES;
     loop {
         if busy.is_empty() || !rings.is_empty() {
             if rings.recv().await.is_none() {
@@ -194,6 +207,11 @@ async fn run(
                 }
             }
         }
+        let reads_before = disk_reads();
+        if passes_in_memory < READ_AHEAD_PASSES {
+            busy.iter().filter_map(|id| slots.get(id)).for_each(Slot::read_ahead);
+            passes_in_memory += 1;
+        }
         for id in std::mem::take(&mut busy) {
             let slot = slots.get_mut(&id).expect("a slot is only removed in its own turn");
             if slot.turn()?.is_break() {
@@ -201,6 +219,9 @@ async fn run(
             } else if slot.has_work() {
                 busy.push(id);
             }
+        }
+        if disk_reads() > reads_before {
+            passes_in_memory = 0;
         }
     }
 }

@@ -36,9 +36,13 @@ impl Replay {
         Ok(Self { node, group, through, is_noted: noted.is_some() })
     }
 
+    pub fn skips(&self, index: u64) -> bool {
+        self.node.options.skipped.contains(&(self.group, index))
+    }
+
     /// Called before an entry is applied. Returns the commands to apply in place of its own.
     pub fn begin<'a>(&mut self, index: u64, commands: &'a [u8]) -> Result<&'a [u8]> {
-        if self.node.options.skipped.contains(&(self.group, index)) {
+        if self.skips(index) {
             tracing::warn!(entry = %format_args!("{}:{index}", self.group.0), "skipping an entry");
             return Ok(&[]);
         }

@@ -128,6 +128,20 @@ impl Slot {
         matches!(self.incoming, Incoming::Copying { .. })
     }
 
+    /// For the entries of the next turn.
+    pub fn read_ahead(&self) {
+        let (mut jobs, mut bytes) = (self.jobs.iter(), 0);
+        while bytes < TURN_BYTES
+            && !self.is_copying()
+            && let Some(Job::Apply(job)) = jobs.next()
+        {
+            if !self.replay.skips(job.entry.index) {
+                self.machine.read_ahead(&job.commands);
+            }
+            bytes += job.cost;
+        }
+    }
+
     /// Does a bounded amount of work. Breaks once the replica is removed.
     pub fn turn(&mut self) -> Result<ControlFlow<()>> {
         if self.is_copying() {

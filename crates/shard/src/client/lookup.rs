@@ -18,6 +18,7 @@ use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
 use tributary_store::Store;
+use tributary_store::disk_reads;
 use tributary_value::key;
 
 use super::epochs::{moment, reach, touches};
@@ -226,6 +227,7 @@ impl Lookup<'_> {
         let Some(&(first, _)) = homes.first() else { return Ok(Vec::new()) };
         let (index, mut sheet) = (self.index(first)?, Sheet::new(ranges, MAX_ENTRIES));
         let (mut elsewhere, mut stale) = (Vec::new(), Vec::new());
+        let reads_before = disk_reads();
         for group in homes.chunk_by(same_shard) {
             match self.read_here(group, index, &mut sheet) {
                 Some(label) => self.note_stale(group, label, ranges, &mut stale),
@@ -234,6 +236,10 @@ impl Lookup<'_> {
         }
         let mut windows = sheet.windows;
         if !elsewhere.is_empty() {
+            if disk_reads() > reads_before {
+                // The disk has been told what to fetch, and asking again at once would be too soon.
+                tokio::task::yield_now().await;
+            }
             if let Some(recalled) = Box::pin(self.recall(ranges)).await {
                 return Ok(recalled);
             }

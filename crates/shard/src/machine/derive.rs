@@ -124,6 +124,20 @@ impl Deriver {
         std::iter::once(&self.base).chain(&self.attachments)
     }
 
+    /// The keys that a change to the row at `key` is likely to read: the rows of the inputs that
+    /// share the start of its key, and its entry, if the source is a tally by that start.
+    pub fn related<'a>(&'a self, key: &'a [u8]) -> impl Iterator<Item = Vec<u8>> + 'a {
+        let Definition { key: columns, order, tally, kind, .. } = &self.source.definition;
+        let own = (tally.is_some() && *kind == SourceKind::Summary)
+            .then_some((self.source.id.0, columns.len() + order.len()));
+        let spaces = self.inputs().map(|input| (input.space, input.key_length)).chain(own);
+        spaces.filter_map(move |(space, length)| {
+            let values = &key[PREFIX_LEN..];
+            let start = &values[..values.len() - key::skip(values, length)?.len()];
+            Some(Bucket::new(space, Bucket::of(key).hash()).key(start, &[]))
+        })
+    }
+
     /// Brings the source up to date with the edits, as far as `stage` covers them. If that takes
     /// more than is left of the meter or of `fan_out`, it changes nothing and returns `None`.
     pub fn follow(

@@ -242,6 +242,10 @@ pub(super) struct HotRows {
 }
 
 impl HotRows {
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.young.contains_key(key) || self.old.contains_key(key)
+    }
+
     fn get_or_read(&mut self, key: &[u8], from: &dyn Reader) -> Result<Option<Bytes>> {
         if let Some(row) = self.young.get(key) {
             return Ok(row.clone());

@@ -26,6 +26,7 @@ mod log;
 mod lookup;
 mod ops;
 mod progress;
+mod read_ahead;
 mod reader;
 mod report;
 mod requests;
@@ -170,6 +171,10 @@ impl Machine for ShardMachine {
         let replies = Applier::new(&self.shared, &mut self.state, batch, position).run(commands)?;
         self.state.save(&self.shared.layout, batch);
         Ok(replies)
+    }
+
+    fn read_ahead(&self, commands: &[Command]) {
+        read_ahead::for_commands(commands, &self.state, &*self.shared.store);
     }
 
     fn seated(&mut self, voters: Vec<Address>) {

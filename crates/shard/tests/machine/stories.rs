@@ -295,3 +295,22 @@ fn a_change_of_a_large_catalog_stores_only_itself_and_outlasts_a_restart() {
     replica.write(vec![insert(&votes, &[7, 1, 5])]).unwrap();
     assert!(tally(&replica, 7).is_some());
 }
+
+#[test]
+fn reading_ahead_asks_for_as_many_rows_as_applying_does_and_changes_nothing() {
+    use tributary_replica::Machine;
+
+    let (votes, catalog) = votes();
+    let mut replica = Replica::with(&catalog);
+    let writes = (0..5).map(|thread| vec![insert(&votes, &[thread, 1, 0])]).collect();
+    let (commands, before) =
+        (vec![Command::Write(vec![request(1, 0, writes)])], replica.snapshot());
+    replica.store.set_cold(1);
+    let started = tributary_store::disk_reads();
+    replica.machine.read_ahead(&commands);
+    let ahead = tributary_store::disk_reads();
+    replica.apply(commands);
+    // Each vote's own row, and its thread's count.
+    assert_eq!((ahead - started, tributary_store::disk_reads() - ahead), (10, 10));
+    assert_eq!(replica.snapshot(), before);
+}

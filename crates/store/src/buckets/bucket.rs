@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::{Order, PREFIX_LEN, Visitor};
 
 /// The most that is kept of one bucket.
-const BUCKET_BYTES: usize = 16 << 10;
+pub const BUCKET_BYTES: usize = 16 << 10;
 
 pub type Key = SmallVec<[u8; 64]>;
 
@@ -23,7 +23,10 @@ fn compare(order: Order, a: &[u8], b: &[u8]) -> Ordering {
     if order == Order::Forward { a.cmp(b) } else { b.cmp(a) }
 }
 
-pub struct Builder(pub Vec<u8>);
+pub struct Builder {
+    bytes: Vec<u8>,
+    most_bytes: usize,
+}
 
 impl Builder {
     pub fn new(order: Order, is_cut_short: bool) -> Self {
@@ -32,18 +35,26 @@ impl Builder {
             (u8::from(order == Order::Reverse) * Bucket::REVERSED)
                 | (u8::from(is_cut_short) * Bucket::CUT_SHORT),
         );
-        Self(bytes)
+        Self { bytes, most_bytes: BUCKET_BYTES }
+    }
+
+    pub fn within(self, most_bytes: usize) -> Self {
+        Self { most_bytes, ..self }
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.bytes
     }
 
     pub fn push(&mut self, suffix: &[u8], value: &[u8]) -> ControlFlow<()> {
-        if self.0.len() + 4 + suffix.len() + value.len() > BUCKET_BYTES {
-            self.0[0] |= Bucket::CUT_SHORT;
+        if self.bytes.len() + 4 + suffix.len() + value.len() > self.most_bytes {
+            self.bytes[0] |= Bucket::CUT_SHORT;
             return ControlFlow::Break(());
         }
-        self.0.extend_from_slice(&(suffix.len() as u16).to_le_bytes());
-        self.0.extend_from_slice(&(value.len() as u16).to_le_bytes());
-        self.0.extend_from_slice(suffix);
-        self.0.extend_from_slice(value);
+        self.bytes.extend_from_slice(&(suffix.len() as u16).to_le_bytes());
+        self.bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
+        self.bytes.extend_from_slice(suffix);
+        self.bytes.extend_from_slice(value);
         ControlFlow::Continue(())
     }
 }
@@ -60,8 +71,8 @@ impl<'a> Bucket<'a> {
 
     pub fn of_one_key(suffix: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {
         let mut builder = Builder::new(Order::Forward, false);
-        builder.0[0] = Self::ONE_KEY | (u8::from(value.is_none()) * Self::ABSENT);
-        builder.push(suffix, value.unwrap_or_default()).is_continue().then_some(builder.0)
+        builder.bytes[0] = Self::ONE_KEY | (u8::from(value.is_none()) * Self::ABSENT);
+        builder.push(suffix, value.unwrap_or_default()).is_continue().then_some(builder.bytes)
     }
 
     pub fn only_key(self) -> Option<(&'a [u8], Option<&'a [u8]>)> {
@@ -86,6 +97,15 @@ impl<'a> Bucket<'a> {
             (value, rest) = body.split_at(u16::from_le_bytes([c, d]).into());
             Some((suffix, value))
         })
+    }
+
+    /// A forward bucket as a reverse one, if it is whole.
+    pub fn reversed(self) -> Option<Vec<u8>> {
+        let entries: SmallVec<[_; 32]> = self.entries().collect();
+        let mut builder = Builder::new(Order::Reverse, false);
+        builder.bytes.reserve(self.0.len());
+        _ = entries.into_iter().rev().try_for_each(|(suffix, value)| builder.push(suffix, value));
+        (!self.is_cut_short()).then_some(builder.bytes)
     }
 
     /// `None` if the key lies beyond what is kept.
@@ -113,6 +133,8 @@ impl<'a> Bucket<'a> {
         }
         let mut writes = writes.into_iter().peekable();
         let mut builder = Builder::new(order, self.is_cut_short());
+        let added = writes.clone().map(|(key, value)| 4 + key.len() + value.map_or(0, <[u8]>::len));
+        builder.bytes.reserve(BUCKET_BYTES.min(self.0.len() + added.sum::<usize>()));
         let mut push = |(suffix, value): (&[u8], Option<&[u8]>)| {
             value.map_or(ControlFlow::Continue(()), |value| builder.push(suffix, value))
         };
@@ -132,8 +154,9 @@ impl<'a> Bucket<'a> {
             writes.by_ref().filter(|_| !self.is_cut_short()).try_for_each(&mut push)
         };
         _ = merge();
-        let is_useful = !Bucket(&builder.0).is_cut_short() || builder.0.len() >= BUCKET_BYTES / 2;
-        is_useful.then_some(builder.0)
+        let is_useful =
+            !Bucket(&builder.bytes).is_cut_short() || builder.bytes.len() >= BUCKET_BYTES / 2;
+        is_useful.then_some(builder.bytes)
     }
 
     /// Visits what it has of `scan`, which is within it. `key` is left as the last one that it passed.

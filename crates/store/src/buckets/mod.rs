@@ -15,11 +15,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::bucket::{Bucket, Builder, Key, Scan, Scanned};
+use self::bucket::{BUCKET_BYTES, Bucket, Builder, Key, Scan, Scanned};
 use self::table::Table;
 use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Reader, Result, Store, Visitor};
 
 type Prefix = u64;
+
+/// About one block of the store.
+const SMALL_BUCKET_BYTES: usize = 4 << 10;
 
 /// A store whose [`Store::for_lookups`] is cached.
 pub struct BucketCache(Lookups);
@@ -61,16 +64,28 @@ impl Lookups {
             Bucket(bytes).only_key().is_none().then(|| Bucket(bytes).scan(scan, key, visit))
         };
         self.buckets.get(prefix, read).or_else(|version| {
-            let mut builder = Builder::new(scan.order, false);
-            self.store.scan(
-                &prefix.to_be_bytes(),
-                &end_of(prefix),
-                scan.order,
-                &mut |key, value| builder.push(&key[PREFIX_LEN..], value),
-            )?;
-            self.buckets.insert(prefix, &builder.0, version);
-            Ok(Bucket(&builder.0).scan(scan, key, visit))
+            let bucket = self.load(prefix, scan.order)?;
+            self.buckets.insert(prefix, &bucket, version);
+            Ok(Bucket(&bucket).scan(scan, key, visit))
         })
+    }
+
+    /// A log-structured store reads backwards at twice the cost, and even opens files that it knows
+    /// to lack the prefix. So a bucket is read forwards and turned round, unless it proves large.
+    fn load(&self, prefix: Prefix, order: Order) -> Result<Vec<u8>> {
+        let read = |order, most_bytes| {
+            let (mut builder, end) =
+                (Builder::new(order, false).within(most_bytes), end_of(prefix));
+            let mut push = |key: &[u8], value: &[u8]| builder.push(&key[PREFIX_LEN..], value);
+            self.store.scan(&prefix.to_be_bytes(), &end, order, &mut push)?;
+            Ok(builder.finish())
+        };
+        if order == Order::Reverse
+            && let Some(turned) = Bucket(&read(Order::Forward, SMALL_BUCKET_BYTES)?).reversed()
+        {
+            return Ok(turned);
+        }
+        read(order, BUCKET_BYTES)
     }
 
     fn patch(&self, batch: &Batch) {

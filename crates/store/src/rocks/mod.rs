@@ -141,7 +141,7 @@ impl Shared {
         layers.bulk = layers.bulk.saturating_sub(self.buffer_bytes / 2);
         let is_bulk = self.is_bulk(&layers);
         drop(layers);
-        self.hurry.set(upkeep.round(&self.disk, is_bulk)?);
+        upkeep.round(&self.disk, is_bulk, &self.hurry)?;
         // Idle iterators would pin files that have been compacted away.
         self.renew_iterators();
         Ok(())

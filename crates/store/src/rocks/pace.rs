@@ -2,6 +2,9 @@
 //!
 //! A low priority does not do that. Once the kernel has picked a thread it may leave it the core
 //! until the next tick, 4 ms away. So long jobs sleep for a moment after each short stretch.
+//!
+//! Nor can a priority be raised again, and at the lowest a job on saturated cores never ends. So all
+//! of them have one that gets a tenth of a core, and a compaction that can wait takes less by itself.
 
 use std::ffi::CStr;
 use std::sync::Arc;
@@ -17,33 +20,60 @@ use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilt
 const STRETCH: Duration = Duration::from_micros(250);
 /// About the shortest sleep that the kernel gives. It only has to let another thread in.
 const REST: Duration = Duration::from_micros(50);
+/// A rest that lasts longer than this has ended in a queue for the core.
+const CONTENDED: Duration = Duration::from_millis(1);
+/// A job that can wait then rests so many times as long again, up to a limit.
+const MODESTY: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_millis(10);
 /// Reading the clock costs about as much as a step.
 const STEPS_BETWEEN_LOOKS: u32 = 32;
 /// About a tenth of a core that a worker also wants.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
-/// Set while writes would soon have to wait for background work, which then does not rest.
+/// How soon background work is needed.
 #[derive(Clone, Default)]
-pub struct Hurry(Arc<AtomicBool>);
+pub struct Hurry(Arc<Needs>);
+
+#[derive(Default)]
+struct Needs {
+    /// Writes would soon have to wait, so no job rests.
+    is_set: AtomicBool,
+    /// Either of these has compactions take their whole share of a core.
+    is_overdue: AtomicBool,
+    is_reclaiming: AtomicBool,
+}
 
 impl Hurry {
     pub fn set(&self, hurry: bool) {
-        self.0.store(hurry, Relaxed);
+        self.0.is_set.store(hurry, Relaxed);
     }
 
     pub fn is_set(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.is_set.load(Relaxed)
+    }
+
+    pub fn set_overdue(&self, is_overdue: bool) {
+        self.0.is_overdue.store(is_overdue, Relaxed);
+    }
+
+    pub fn set_reclaiming(&self, is_reclaiming: bool) {
+        self.0.is_reclaiming.store(is_reclaiming, Relaxed);
+    }
+
+    fn can_compactions_wait(&self) -> bool {
+        !self.0.is_overdue.load(Relaxed) && !self.0.is_reclaiming.load(Relaxed)
     }
 
     pub fn pace(&self) -> Pace {
-        Pace { hurry: self.clone(), rested: Instant::now(), steps: 0 }
+        Pace { hurry: self.clone(), is_compaction: false, rested: Instant::now(), steps: 0 }
     }
 }
 
 /// The stretches of one job.
 pub struct Pace {
     hurry: Hurry,
+    is_compaction: bool,
     rested: Instant,
     steps: u32,
 }
@@ -60,7 +90,12 @@ impl Pace {
     /// To be called after each larger piece.
     pub fn stride(&mut self) {
         if !self.hurry.is_set() && self.rested.elapsed() >= STRETCH {
+            let paused = Instant::now();
             std::thread::sleep(REST);
+            let rest = paused.elapsed();
+            if rest > CONTENDED && self.is_compaction && self.hurry.can_compactions_wait() {
+                std::thread::sleep(LONGEST_REST.min(MODESTY * rest));
+            }
             self.rested = Instant::now();
         }
     }
@@ -82,7 +117,7 @@ impl CompactionFilterFactory for Hurry {
     type Filter = Pace;
 
     fn create(&mut self, _: CompactionFilterContext) -> Pace {
-        self.pace()
+        Pace { is_compaction: true, ..self.pace() }
     }
 
     fn name(&self) -> &CStr {

@@ -74,9 +74,9 @@ impl Shared {
         let lines = ranges.iter().map(|it| format!("{} {}\n", hex(&it.start), hex(&it.end)));
         std::fs::write(self.list_path(), lines.collect::<String>()).map_err(io)?;
         self.save()?;
-        for range in &ranges {
-            self.disk.compact(range);
-        }
+        self.hurry.set_reclaiming(true);
+        ranges.iter().for_each(|range| self.disk.compact(range));
+        self.hurry.set_reclaiming(false);
         std::fs::remove_file(self.list_path()).map_err(io)
     }
 

@@ -1,6 +1,7 @@
 //! Adjusting RocksDB to what it holds and how it is being written. Only speed and memory depend on it.
 
 use super::disk::{Disk, Filters, LEVEL_0_FILES};
+use super::pace::Hurry;
 use crate::Result;
 
 /// The shares of the cache, held by filters and indexes, above which new files get smaller ones.
@@ -13,6 +14,8 @@ const RELAXED: f64 = 0.75;
 /// During a bulk load, level 0 gathers this many files, so that the next level is rewritten less
 /// often.
 const LOADING_FILES: u64 = 8;
+/// A compaction of level 0 is taking longer than the next took to become due.
+const OVERDUE_FILES: u64 = 2 * LEVEL_0_FILES;
 /// RocksDB slows writes down at 20.
 const BEHIND_FILES: u64 = 18;
 /// Adding up the pinned memory takes a pass over the cache.
@@ -40,8 +43,8 @@ enum Phase {
 }
 
 impl Housekeeper {
-    /// Called every second or so. Says whether background work has to hurry.
-    pub fn round(&mut self, disk: &Disk, is_bulk: bool) -> Result<bool> {
+    /// Called every second or so. Tells `hurry` how soon background work is needed.
+    pub fn round(&mut self, disk: &Disk, is_bulk: bool, hurry: &Hurry) -> Result<()> {
         disk.check()?;
         let files = disk.level_0_files()?;
         if self.rounds.is_multiple_of(ROUNDS_BETWEEN_SUMS) {
@@ -67,7 +70,9 @@ impl Housekeeper {
             }
             phase => phase,
         };
-        Ok(is_bulk || files >= BEHIND_FILES)
+        hurry.set(is_bulk || files >= BEHIND_FILES);
+        hurry.set_overdue(files >= OVERDUE_FILES || !matches!(self.phase, Phase::Steady));
+        Ok(())
     }
 
     fn choose_filters(&mut self, disk: &Disk) -> Result<()> {
@@ -92,7 +97,6 @@ impl Housekeeper {
 
 #[cfg(test)]
 mod tests {
-    use super::super::pace::Hurry;
     use super::*;
 
     fn add_file(disk: &Disk, number: u64) {
@@ -108,7 +112,7 @@ mod tests {
         let disk = Disk::open(dir.path(), 60 << 10, &Hurry::default()).unwrap();
         add_file(&disk, 0);
         let mut upkeep = Housekeeper::default();
-        upkeep.round(&disk, false).unwrap();
+        upkeep.round(&disk, false, &Hurry::default()).unwrap();
         assert_eq!(upkeep.filters, Filters::Lean);
         let exact = disk.pinned_share();
         add_file(&disk, 1);
@@ -122,7 +126,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::open(dir.path(), 26 << 10, &Hurry::default()).unwrap();
         add_file(&disk, 0);
-        Housekeeper::default().round(&disk, false).unwrap();
+        Housekeeper::default().round(&disk, false, &Hurry::default()).unwrap();
         let whole = disk.pinned_share();
         add_file(&disk, 1);
         let both = disk.pinned_share();

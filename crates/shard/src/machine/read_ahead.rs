@@ -1,0 +1,63 @@
+//! Guessing which rows some commands will read, so that the disk can fetch them all at once.
+//!
+//! An op that names one row reads that, and then the rows that sources attach to it or count it in.
+//! Those are found by the first values of its key, so none has to be read to know the next.
+//!
+//! Invariant: nothing here changes the machine, waits, or takes longer than applying would.
+
+use std::collections::BTreeSet;
+
+use tributary_schema::Table;
+use tributary_store::{PREFIX_LEN, Reader, without_waiting};
+use tributary_value::key;
+
+use super::State;
+use super::layout::Bucket;
+use crate::{Command, Op, Verb};
+
+/// A few times what a disk serves at once. It bounds the work for a table that many sources read.
+const MOST_KEYS: usize = 1024;
+
+pub(super) fn for_commands(commands: &[Command], state: &State, store: &dyn Reader) {
+    let mut keys = BTreeSet::new();
+    // A bulk load proves a whole run of keys absent with one seek.
+    for op in commands.iter().flat_map(ops).take(MOST_KEYS).filter(|op| !op.loading) {
+        let table = state.status.catalog.tables.get(&op.table);
+        let Some(key) = table.and_then(|table| row_key(op, table)) else { continue };
+        let derivers = state.derivers.reading(vec![op.table.0]);
+        let related = derivers.flat_map(|deriver| deriver.related(&key));
+        keys.extend(related.take(MOST_KEYS - keys.len()).filter(|key| !state.hot.has(key)));
+        keys.insert(key);
+        if keys.len() >= MOST_KEYS {
+            break;
+        }
+    }
+    keys.iter().for_each(|key| _ = without_waiting(|| store.get(key)));
+}
+
+fn ops(command: &Command) -> impl Iterator<Item = &Op> {
+    let (requests, prepared) = match command {
+        Command::Write(requests) => (&requests[..], &[][..]),
+        Command::Prepare(prepare) => (&[][..], &prepare.ops[..]),
+        _ => (&[][..], &[][..]),
+    };
+    requests.iter().flat_map(|request| &request.writes).flatten().chain(prepared)
+}
+
+/// Where the op's row is stored, if it names just one.
+fn row_key(op: &Op, table: &Table) -> Option<Vec<u8>> {
+    let value = |(at, column): (usize, &usize)| match &op.verb {
+        Verb::Insert { row, .. } => row.get(*column),
+        Verb::Update { key, .. }
+        | Verb::Delete { key, .. }
+        | Verb::Swap { key, .. }
+        | Verb::Put { key, .. }
+        | Verb::Read { key, .. } => key.get(at),
+    };
+    let values: Vec<_> = table.key.iter().enumerate().map(value).collect::<Option<_>>()?;
+    let mut key = vec![0; PREFIX_LEN];
+    key::write_all(&mut key, values);
+    let bucket = Bucket::new(table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
+    key[..PREFIX_LEN].copy_from_slice(&bucket.0.to_be_bytes());
+    Some(key)
+}
