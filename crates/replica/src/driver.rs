@@ -302,6 +302,7 @@ impl Driver {
     }
 
     fn finish_turn(&mut self) -> Result<()> {
+        self.turn.rounds.set_overloaded(self.node.company.is_overloaded.load(Relaxed));
         self.touched.append(&mut self.turn.rounds.begin_turn());
         let touched = std::mem::take(&mut self.touched);
         self.act(touched)?;

@@ -272,6 +272,12 @@ impl<M: Machine> Group<M> {
         self.submit(Some(term), command)
     }
 
+    /// Says whether the node has more reads than it can serve, so that writes should save it CPU
+    /// rather than be quick. It holds for all the node's groups, until one says otherwise.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.company.is_overloaded.store(is_overloaded, std::sync::atomic::Ordering::Relaxed);
+    }
+
     fn submit(&self, only_in_term: Option<u64>, command: &M::Command) -> Proposal<M::Reply> {
         let (waiter, outcome) = oneshot::channel();
         let haste = M::haste(command);

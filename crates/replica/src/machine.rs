@@ -36,7 +36,7 @@ pub trait Machine: Send + 'static {
     type Reply: Send + 'static;
 
     /// Whether the machine gets a thread to itself, and its commands never wait for a round. Its
-    /// followers learn of a commit only with the next entry or heartbeat.
+    /// followers learn of a commit only with the next entry or heartbeat, and may apply it a tick later.
     const URGENT: bool = false;
 
     /// Rebuilds what is in memory from the store, which holds exactly the entries through

@@ -206,6 +206,7 @@ impl Replica {
 
     pub fn tick(&mut self, turn: &mut Turn) {
         self.now += 1;
+        self.group.applier.wake();
         if self.has_departed {
             return;
         }

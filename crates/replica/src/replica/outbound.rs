@@ -19,6 +19,9 @@ use crate::shared::Waiter;
 use crate::wire::{Body, Envelope, RaftMessage};
 use crate::{EntryId, ProposeError, format, storage};
 
+/// More than this would hold a core for too long at once.
+const IDLE_BACKLOG_BYTES: usize = 16 << 10;
+
 impl Replica {
     /// Acts on all that happened in this turn. True if there is more to do.
     pub fn act(&mut self, turn: &mut Turn) -> Result<bool> {
@@ -135,12 +138,17 @@ impl Replica {
         self.applied.entry = id;
         self.raft.advance_apply_to(id.index);
         let (cost, waiters) = (storage::cost(&entry), self.take_waiters(id));
-        self.group.backlog.fetch_add(cost, Relaxed);
+        let backlog = self.group.backlog.fetch_add(cost, Relaxed) + cost;
+        // Nobody waits for an urgent machine's followers, which hear of commits late anyway. Their
+        // thread is woken by the next tick, and applies a dozen entries for little more than one.
+        let can_wait = self.group.urgent && !self.is_leader() && backlog < IDLE_BACKLOG_BYTES;
+        if !can_wait || membership.is_some() {
+            turn.fed.push(self.group.clone());
+        }
         turn.unflushed_bytes += cost;
         let commands = entry.data;
         let committed = Committed { entry: id, commands, membership, waiters, cost };
         self.group.applier.enqueue(self.group.id, Job::Apply(committed));
-        turn.fed.push(self.group.clone());
         Ok(())
     }
 

@@ -174,6 +174,8 @@ impl<'a> Leader<'a> {
         {
             job.decline(Declined::Busy);
         } else {
+            let Context { group, fetcher, .. } = self.context;
+            group.set_overloaded(fetcher.service.admission.is_overloaded());
             self.in_demand = true;
             self.ops += job.ops() as u64;
             self.propose_job(job);
