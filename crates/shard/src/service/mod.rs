@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tributary_epoch::{Cluster, ShardId, ShardInfo};
 use tributary_fleet::{Opening, ShardHost};
 use tributary_host::watch;
@@ -28,7 +28,7 @@ use tributary_store::Store;
 pub use self::admission::{Admission, Work, Worth};
 use self::leader::Leader;
 use self::queue::Job;
-use self::reads::{DISK_READERS, ReadCounters};
+use self::reads::{DiskReaders, ReadCounters};
 use crate::client::Fetcher;
 use crate::messages::{Canvass, Declined, ForLeader, Relayed, Submit};
 use crate::{Reader, ShardMachine};
@@ -43,7 +43,7 @@ pub(crate) struct Service {
     cluster: Cluster,
     replicas: ArcSwap<FxHashMap<ShardId, Arc<LocalReplica>>>,
     pub admission: Admission,
-    disk_readers: Arc<Semaphore>,
+    disk_readers: DiskReaders,
     counters: ReadCounters,
 }
 
@@ -68,7 +68,7 @@ impl Service {
         let service = Arc::new(Self {
             replicas: ArcSwap::default(),
             admission: Admission::new(host.clone()),
-            disk_readers: Arc::new(Semaphore::new(DISK_READERS)),
+            disk_readers: DiskReaders::new(),
             counters: ReadCounters::new(host.metrics()),
             host: host.clone(),
             cluster,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::ShardId;
 use tributary_host::{Counter, Metrics, Responder};
@@ -24,11 +25,33 @@ use crate::{ReadClass, ReadFailure, Reader, Status};
 const CATCH_UP: Duration = Duration::from_millis(25);
 /// About a millisecond of a scan, for which the thread does nothing else.
 const PAGE_ROWS: usize = 1024;
-/// How many threads may be waiting for the disk, besides those of maintenance. Each holds some
-/// megabytes. More reads than this are under way, since a read that is refused still starts one.
-pub(super) const DISK_READERS: usize = 32;
+/// How many threads may be waiting for the disk, for maintenance and for all else. Each holds some
+/// megabytes, and few are needed: a read that is refused still starts, so the disk is also working
+/// for the questions that have no thread yet.
+const DISK_READERS: usize = 8;
 /// After waiting this long for one of them, a question is refused, since its caller is giving up.
 const DISK_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Maintenance has threads of its own, since it must not queue behind a flood of misses.
+pub(super) struct DiskReaders {
+    maintenance: Arc<Semaphore>,
+    others: Arc<Semaphore>,
+}
+
+impl DiskReaders {
+    pub fn new() -> Self {
+        let threads = || Arc::new(Semaphore::new(DISK_READERS));
+        Self { maintenance: threads(), others: threads() }
+    }
+
+    async fn turn(&self, class: ReadClass) -> Result<OwnedSemaphorePermit, Unanswered> {
+        let turn = match class {
+            ReadClass::Maintenance => Ok(self.maintenance.clone().acquire_owned().await),
+            _ => timeout(DISK_PATIENCE, self.others.clone().acquire_owned()).await,
+        };
+        turn.ok().and_then(Result::ok).ok_or(Unanswered::Overloaded)
+    }
+}
 
 pub(super) struct ReadCounters {
     fills: Counter,
@@ -209,14 +232,7 @@ impl Service {
         question: &Arc<Question>,
         class: ReadClass,
     ) -> Result<Result<Answer, ReadFailure>, Unanswered> {
-        // Maintenance makes few calls at a time, and must not queue behind a flood of misses.
-        let turn = match class {
-            ReadClass::Maintenance => None,
-            ReadClass::Fill | ReadClass::Uncached => {
-                let turn = timeout(DISK_PATIENCE, self.disk_readers.clone().acquire_owned()).await;
-                Some(turn.map_err(|_| Unanswered::Overloaded)?)
-            }
-        };
+        let turn = self.disk_readers.turn(class).await?;
         self.counters.from_disk.increment();
         let (reader, question) = (reader.clone(), question.clone());
         // The turn lasts as long as the thread is taken, even if the caller gives up.
