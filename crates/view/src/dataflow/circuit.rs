@@ -8,14 +8,14 @@
 //! An unchecked body's rows include the query's, so if its first rows have them, those are the
 //! query's first rows. If one does not, the result is given up, and opened again as checked.
 
-use futures::future::{FutureExt, try_join_all};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use futures::future::FutureExt;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Blob, KeyHash, Plan, Scan, Source, Window};
-use tributary_shard::KeyRange;
+use tributary_schema::{Blob, KeyHash, Plan, Scan};
 use tributary_value::{SqlError, SqlResult, SqlState, Value, meter};
 
-use super::rows::{Decoder, prefix_length, write_nulls};
+use super::decorations::{Found, find_all};
+use super::rows::{Decoder, prefix_length};
 use super::top::{Top, shown_range};
 use super::{Reroutes, Stepping, Upstream, key_of};
 
@@ -162,8 +162,8 @@ impl Page {
 }
 
 /// Makes a page of `rows`, looking up the decorations of those that are not `known`.
-async fn decorate<'p>(
-    plan: &'p Plan,
+async fn decorate(
+    plan: &Plan,
     args: &[Value],
     rows: &[Blob],
     known: &FxHashMap<&[u8], Decorated<'_>>,
@@ -172,15 +172,10 @@ async fn decorate<'p>(
     let earlier: Vec<_> = rows.iter().map(|row| known.get(&row[..])).collect();
     let new: Vec<&Blob> =
         rows.iter().zip(&earlier).filter_map(|(row, it)| it.is_none().then_some(row)).collect();
-    let look_up = |scan: &'p Scan| {
-        let mut decoder = Decoder::new(&scan.key);
-        let key = move |row: &&Blob| key_of(scan, decoder.decode(row)?, args);
-        Found::look_up(scan, new.iter().map(key), upstream)
+    let key = |scan: &Scan, decoder: &mut Decoder, at: usize| {
+        key_of(scan, decoder.decode(new[at])?, args)
     };
-    let found = match &plan.decorations[..] {
-        [scan] => vec![look_up(scan).await?],
-        scans => try_join_all(scans.iter().map(look_up).collect::<Vec<_>>()).await?,
-    };
+    let found = find_all(&plan.decorations, new.len(), key, upstream).await?;
     require_matches(plan, &found)?;
     let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * found.len()).sum());
     let (mut slots, mut next) = (Vec::with_capacity(rows.len() * found.len()), 0);
@@ -192,7 +187,7 @@ async fn decorate<'p>(
         }
         fields.extend_from_slice(row);
         for (scan, found) in plan.decorations.iter().zip(&found) {
-            let key = found.chosen[next].map(|at| &found.ranges[at].key);
+            let key = found.key(next);
             slots.push(key.map_or(NO_KEY, |key| KeyHash::of(scan.source.id, key)));
             found.write(scan, next, &mut fields)?;
         }
@@ -203,64 +198,5 @@ async fn decorate<'p>(
 
 /// Fails unless every row has each decoration that the plan requires.
 pub fn require_matches(plan: &Plan, found: &[Found]) -> SqlResult<()> {
-    let is_complete = |found: &Found| {
-        !found.chosen.contains(&None) && found.windows.iter().all(|it| !it.entries.is_empty())
-    };
-    plan.required().iter().all(|at| is_complete(&found[*at])).then_some(()).ok_or_else(unmatched)
-}
-
-/// What a decoration or a cell has of a key.
-pub fn first_entry(source: &Source, key: Blob) -> KeyRange {
-    let limit = if source.definition.order.is_empty() { usize::MAX } else { 1 };
-    KeyRange { limit, ..KeyRange::all(key) }
-}
-
-/// One decoration of some rows.
-pub struct Found {
-    /// For each row, which of the ranges and windows is its key's, unless that is null.
-    chosen: Vec<Option<usize>>,
-    ranges: Vec<KeyRange>,
-    windows: Vec<Window>,
-}
-
-impl Found {
-    /// Asks once for each distinct key.
-    pub fn look_up<'a, K, U>(
-        scan: &'a Scan,
-        keys: K,
-        upstream: &'a U,
-    ) -> impl Future<Output = SqlResult<Found>> + Send + use<'a, K, U>
-    where
-        K: ExactSizeIterator<Item = SqlResult<Option<Blob>>>,
-        U: Upstream,
-    {
-        let mut ranges = Vec::with_capacity(keys.len());
-        let mut distinct = FxHashMap::with_capacity_and_hasher(keys.len(), FxBuildHasher);
-        let mut choose = |key| {
-            *distinct.entry(key).or_insert_with_key(|key: &Blob| {
-                ranges.push(first_entry(&scan.source, key.clone()));
-                ranges.len() - 1
-            })
-        };
-        let chosen: SqlResult<Vec<_>> = keys.map(|key| Ok(key?.map(&mut choose))).collect();
-        async move {
-            let (chosen, mut windows) = (chosen?, Vec::new());
-            if !ranges.is_empty() {
-                windows = upstream.lookup(&scan.source, &ranges).await?;
-            }
-            Ok(Found { chosen, ranges, windows })
-        }
-    }
-
-    /// Appends one row's decoration.
-    pub fn write(&self, scan: &Scan, row: usize, fields: &mut Vec<u8>) -> SqlResult<()> {
-        match self.chosen[row].and_then(|at| self.windows[at].entries.first()) {
-            Some(entry) => {
-                meter::make(entry.row.len())?;
-                fields.extend_from_slice(&entry.row);
-            }
-            None => write_nulls(fields, scan.width()),
-        }
-        Ok(())
-    }
+    plan.required().iter().all(|at| found[*at].is_complete()).then_some(()).ok_or_else(unmatched)
 }

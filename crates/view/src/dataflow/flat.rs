@@ -9,13 +9,14 @@
 
 use std::ops::Range;
 
-use futures::future::try_join_all;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use tributary_schema::{Blob, Join, Matching, Operator, Plan, Scan, SortKey};
+use tributary_shard::Lent;
 use tributary_value::{Expr, Scope, SqlResult, Value, key, meter, row};
 
-use super::circuit::{Found, calls_for_checking, require_matches, starts_checked};
+use super::circuit::{calls_for_checking, require_matches, starts_checked};
+use super::decorations::find_all;
 use super::join::{more_than_one_row, right_env};
 use super::map::elements;
 use super::rows::{Decoder, count_row, evaluate, write_nulls};
@@ -167,20 +168,35 @@ impl Buffer {
         cutoff: &mut Cutoff,
         upstream: &impl Upstream,
     ) -> SqlResult<Table> {
+        let take = |lent: &[Lent]| self.add_rows(scan, lent.iter().map(|it| (it.key, it.row)));
+        if let Some(table) = scan::borrow(scan, envs, cutoff, upstream, take)? {
+            return Ok(table);
+        }
         let cursors = scan::read(scan, envs, cutoff, upstream).await?;
-        let entries = || cursors.iter().flat_map(|cursor| &cursor.entries);
-        let mut table = Table::new(scan.width(), entries().count());
-        self.0.reserve(entries().map(|entry| entry.row.len()).sum());
-        for (env, cursor) in cursors.iter().enumerate() {
-            for entry in &cursor.entries {
-                let mut start = self.0.len() as u32;
-                self.0.extend_from_slice(&entry.row);
-                for field in row::fields(&entry.row) {
-                    let end = start + field?.encoded().len() as u32;
-                    table.fields.push(Encoded { start: std::mem::replace(&mut start, end), end });
-                }
-                table.finish_row(env)?;
+        let rows = cursors.iter().enumerate().flat_map(|(env, cursor)| {
+            cursor.entries.iter().map(move |entry| (env, &entry.row[..]))
+        });
+        self.add_rows(scan, rows)
+    }
+
+    /// A table of a scan's rows, each with the position of its environment.
+    fn add_rows<'r>(
+        &mut self,
+        scan: &Scan,
+        rows: impl Iterator<Item = (usize, &'r [u8])> + Clone,
+    ) -> SqlResult<Table> {
+        let (count, bytes) = rows.clone().fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + it.1.len()));
+        meter::make(bytes)?;
+        self.0.reserve(bytes);
+        let mut table = Table::new(scan.width(), count);
+        for (env, row) in rows {
+            let mut start = self.0.len() as u32;
+            self.0.extend_from_slice(row);
+            for field in row::fields(row) {
+                let end = start + field?.encoded().len() as u32;
+                table.fields.push(Encoded { start: std::mem::replace(&mut start, end), end });
             }
+            table.finish_row(env)?;
         }
         Ok(table)
     }
@@ -319,24 +335,18 @@ impl Buffer {
         Ok(ranked)
     }
 
-    async fn decorate<'p>(
+    async fn decorate(
         &self,
-        plan: &'p Plan,
+        plan: &Plan,
         table: &Table,
         rows: &[usize],
         args: &[Value],
         upstream: &impl Upstream,
     ) -> SqlResult<Page> {
-        let look_up = |scan: &'p Scan| {
-            let mut decoder = Decoder::new(&scan.key);
-            let key =
-                move |at: &usize| key_of(scan, self.decode(&mut decoder, table.row(*at))?, args);
-            Found::look_up(scan, rows.iter().map(key), upstream)
+        let key = |scan: &Scan, decoder: &mut Decoder, at: usize| {
+            key_of(scan, self.decode(decoder, table.row(rows[at]))?, args)
         };
-        let found = match &plan.decorations[..] {
-            [scan] => vec![look_up(scan).await?],
-            scans => try_join_all(scans.iter().map(look_up).collect::<Vec<_>>()).await?,
-        };
+        let found = find_all(&plan.decorations, rows.len(), key, upstream).await?;
         require_matches(plan, &found)?;
         let spans = || rows.iter().flat_map(|at| table.row(*at));
         let bytes: usize = spans().map(|span| (span.end - span.start) as usize).sum();

@@ -21,6 +21,7 @@
 
 mod aggregate;
 mod circuit;
+mod decorations;
 pub mod flat;
 mod join;
 mod map;
@@ -36,11 +37,12 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
-use tributary_shard::KeyRange;
+use tributary_schema::{Blob, Change, KeyHash, Operator, Source, SourceId, Window};
+use tributary_shard::{KeyRange, Loan};
 use tributary_value::{SqlResult, Value, meter};
 
-pub use self::circuit::{Circuit, Page, first_entry, unmatched};
+pub use self::circuit::{Circuit, Page, unmatched};
+pub use self::decorations::first_entry;
 use self::rows::Rows;
 pub use self::scan::key_of;
 pub use self::sorted::Sorted;
@@ -57,6 +59,17 @@ pub trait Upstream: Sync {
         source: &Arc<Source>,
         ranges: &[KeyRange],
     ) -> impl Future<Output = SqlResult<Vec<Window>>> + Send;
+
+    /// Spares a lookup, if the keys can be [lent](tributary_shard::Shards::lend) and that suits `borrow`.
+    fn lend<T>(
+        &self,
+        _source: &Source,
+        _keys: &[Option<Blob>],
+        _most: usize,
+        _borrow: impl FnOnce(Loan) -> Option<T>,
+    ) -> Option<T> {
+        None
+    }
 
     /// What has happened to a key since the epoch that the step starts from, in order.
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change>;

@@ -9,8 +9,8 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use tributary_schema::{Blob, Entries, Scan};
-use tributary_shard::KeyRange;
+use tributary_schema::{Blob, Entries, Entry, Scan};
+use tributary_shard::{KeyRange, Lent, Loan};
 use tributary_value::{Expr, Scope, SqlError, SqlResult, Value, key, meter};
 
 use super::rows::{Rows, consolidate, evaluate};
@@ -21,6 +21,8 @@ pub type Totals = BTreeMap<Blob, Blob>;
 
 /// The most entries of one key that one upquery asks for.
 const PAGE: usize = 4096;
+/// A loan does not let other tasks run, so it is for no more entries than these.
+const MOST_LENT: usize = 8192;
 
 /// The encoded key of a scan for `row`. None if a part is null, since null equals nothing.
 pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blob>> {
@@ -112,8 +114,62 @@ pub async fn open(
     cutoff: &mut Cutoff,
     upstream: &impl Upstream,
 ) -> SqlResult<Vec<Opened>> {
-    let cursors = read(scan, envs, cutoff, upstream).await?;
-    Ok(cursors.into_iter().map(|cursor| instance(scan, cursor.entries)).collect())
+    let copy = |lent: &[Lent]| {
+        let mut all = vec![Entries::new(); envs.len()];
+        for Lent { key, place, row } in lent {
+            meter::make(place.len() + row.len() + size_of::<Entry>())?;
+            all[*key].push(Entry { place: Blob::copy(place), row: Blob::copy(row) });
+        }
+        Ok(all)
+    };
+    let all = match borrow(scan, envs, cutoff, upstream, copy)? {
+        Some(all) => all,
+        None => {
+            let cursors = read(scan, envs, cutoff, upstream).await?;
+            cursors.into_iter().map(|cursor| cursor.entries).collect()
+        }
+    };
+    Ok(all.into_iter().map(|entries| instance(scan, entries)).collect())
+}
+
+/// Shows `take` what [`read`] would find, by instance and then by place, if that can be lent.
+pub fn borrow<T>(
+    scan: &Scan,
+    envs: &[Env],
+    cutoff: &mut Cutoff,
+    upstream: &impl Upstream,
+    take: impl FnOnce(&[Lent]) -> SqlResult<T>,
+) -> SqlResult<Option<T>> {
+    let is_bounded = scan.least.is_some() || scan.greatest.is_some();
+    if is_bounded || scan.windowed && (cutoff.is_chosen || cutoff.apart.is_some()) {
+        return Ok(None);
+    }
+    let mut keys = Vec::with_capacity(envs.len());
+    for env in envs {
+        keys.push(key_of(scan, &[], env)?);
+    }
+    let wanted = Some(cutoff.wanted).filter(|_| scan.windowed);
+    let most = wanted.unwrap_or(usize::MAX).min(MOST_LENT / keys.len().max(1)).max(1);
+    let lent = upstream.lend(&scan.source, &keys, most, |Loan { mut entries, through }| {
+        let last = wanted.and_then(|wanted| nth_place(&entries, wanted));
+        let is_short = through.is_some_and(|through| last.is_none_or(|last| last > through));
+        if is_short || !scan.windowed && cutoff.ration.is_some_and(|it| entries.len() > it) {
+            return None;
+        }
+        if scan.windowed {
+            entries.retain(|entry| last.is_none_or(|last| entry.place <= last));
+            cutoff.through = last.map(Blob::copy);
+        }
+        Some(take(&entries))
+    });
+    lent.transpose()
+}
+
+/// The place of the `count`th of the entries, in order, unless there are fewer.
+fn nth_place<'a>(entries: &[Lent<'a>], count: usize) -> Option<&'a [u8]> {
+    let nth = count.checked_sub(1).filter(|nth| *nth < entries.len())?;
+    let mut places: Vec<_> = entries.iter().map(|entry| entry.place).collect();
+    Some(*places.select_nth_unstable(nth).1)
 }
 
 /// The entries of each instance.

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
-use tributary_schema::{Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, ReadClass, Shards, Work, Worth};
+use tributary_schema::{Blob, Change, Source, SourceId, Window};
+use tributary_shard::{KeyRange, Lane, Loan, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
@@ -50,6 +50,12 @@ struct Upqueries<'a> {
 }
 
 impl Upqueries<'_> {
+    fn count_upqueries(&self, source: &Source, keys: usize) {
+        if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
+            self.cache.upqueries[at].add(keys as u64);
+        }
+    }
+
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
@@ -82,10 +88,21 @@ impl Upstream for Upqueries<'_> {
         *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
         self.cache.fill_cost.expect_calls(*self.calls.lock());
         let windows = self.in_turns(source, ranges).await?;
-        if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
-            self.cache.upqueries[at].add(ranges.len() as u64);
-        }
+        self.count_upqueries(source, ranges.len());
         Ok(windows)
+    }
+
+    fn lend<T>(
+        &self,
+        source: &Source,
+        keys: &[Option<Blob>],
+        most: usize,
+        borrow: impl FnOnce(Loan) -> Option<T>,
+    ) -> Option<T> {
+        let borrowed = self.shards.lend(source.id, self.epoch, keys, most, borrow)?;
+        self.count_upqueries(source, keys.iter().flatten().count());
+        self.lookups.fetch_add(keys.len(), Relaxed);
+        Some(borrowed)
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {

@@ -80,8 +80,9 @@ fn pairs(mut rest: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
 }
 
 /// What is kept of one key.
-struct Body<'a> {
-    boundary: Option<&'a [u8]>,
+pub struct Body<'a> {
+    /// Nothing is known of the entries after this place.
+    pub boundary: Option<&'a [u8]>,
     entries: &'a [u8],
 }
 
@@ -96,6 +97,11 @@ impl<'a> Body<'a> {
             extent => Some(entries.split_off(..extent - BOUNDED)?),
         };
         Some(Self { boundary, entries })
+    }
+
+    /// Places and rows, in order.
+    pub fn entries(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        pairs(self.entries)
     }
 }
 
@@ -184,6 +190,12 @@ fn find<'a>(records: &'a [u8], key: &[u8]) -> Option<Body<'a>> {
     Body::parse(pairs(records).find(is_it).map_or(Body::EMPTY, |(_, body)| body))
 }
 
+/// `None` if the block keeps nothing of the key.
+#[inline]
+pub fn body<'a>(block: &'a [u8], key: &[u8]) -> Result<Option<Body<'a>>, Corrupt> {
+    Ok(open(block)?.and_then(|records| find(records, key)))
+}
+
 /// Fills in the empty `window`, and says whether it could. The window may be short of its limit,
 /// with a boundary past which the block knows nothing.
 pub fn read(
@@ -192,13 +204,13 @@ pub fn read(
     window: &mut Window,
     arena: &mut Arena,
 ) -> Result<bool, Corrupt> {
-    let Some(body) = open(block)?.and_then(|it| find(it, &range.key)) else { return Ok(false) };
+    let Some(body) = body(block, &range.key)? else { return Ok(false) };
     let (after, through) = (range.after.as_deref(), range.through.as_deref());
     if range.limit == 0 || body.boundary.is_some_and(|boundary| Some(boundary) <= after) {
         return Ok(false);
     }
     let is_wanted = |place: &[u8]| through.is_none_or(|through| place <= through);
-    let entries = pairs(body.entries).skip_while(|(place, _)| Some(*place) <= after);
+    let entries = body.entries().skip_while(|(place, _)| Some(*place) <= after);
     let mut entries = entries.take_while(|(place, _)| is_wanted(place));
     for (place, row) in entries.by_ref().take(range.limit) {
         window.entries.push(Entry { place: arena.keep(place), row: arena.keep(row) });

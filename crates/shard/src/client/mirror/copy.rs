@@ -12,7 +12,7 @@ use tributary_epoch::Epoch;
 use tributary_schema::{Definition, Window};
 use tributary_value::key;
 
-use super::block::{self, Block, Corrupt};
+use super::block::{self, Block, Body, Corrupt};
 use super::plan::Layout;
 use crate::machine::Arena;
 use crate::{KeyChanges, KeyRange};
@@ -121,8 +121,18 @@ impl Copy {
         unanswered
     }
 
+    /// What is kept of a key, if its block is here and sound.
+    #[inline]
+    pub fn body(&self, key: &[u8], hash: u32) -> Option<Body<'_>> {
+        block::body(self.block(self.layout.block_of(hash))?, key).ok()?
+    }
+
+    pub fn covers(&self, hash: u32) -> bool {
+        self.numbers().contains(&self.layout.block_of(hash))
+    }
+
     /// A probe costs its two misses of the processor's cache, and a batch can have them all at once.
-    fn prefetch(&self, hashes: &[u32]) {
+    pub fn prefetch(&self, hashes: &[u32]) {
         let numbers = || hashes.iter().map(|hash| self.layout.block_of(*hash));
         let ours = numbers().filter(|number| self.numbers().contains(number));
         ours.for_each(|number| prefetch_index(&self.blocks, number - self.first));

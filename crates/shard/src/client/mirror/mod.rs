@@ -20,6 +20,7 @@
 mod block;
 mod copy;
 mod feed;
+mod loan;
 mod plan;
 mod pod;
 mod probe;
@@ -40,6 +41,7 @@ use tributary_schema::SourceId;
 use tributary_store::Store;
 
 use self::copy::Copy;
+pub use self::loan::{Lent, Loan};
 use self::plan::Layout;
 use self::pod::Pod;
 pub(super) use self::probe::{Probed, Prober};

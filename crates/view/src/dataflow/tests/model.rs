@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tributary_query::MemoryTables;
 use tributary_schema::*;
-use tributary_shard::KeyRange;
+use tributary_shard::{KeyRange, Loan};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, row};
 
 use crate::dataflow::Upstream;
@@ -19,6 +21,7 @@ pub struct Model {
     entries: BTreeMap<(SourceId, Bytes), Places>,
     changes: BTreeMap<(SourceId, Bytes), Vec<Change>>,
     changed: Vec<KeyHash>,
+    loans: AtomicUsize,
 }
 
 impl Model {
@@ -71,6 +74,25 @@ impl Upstream for Model {
             Window { boundary: last.map(|last| last.place.clone()), entries }
         };
         Ok(ranges.iter().map(window).collect())
+    }
+
+    /// It declines a third of the time, and otherwise keeps a few entries of a key or all.
+    fn lend<T>(
+        &self,
+        source: &Source,
+        keys: &[Option<Blob>],
+        most: usize,
+        borrow: impl FnOnce(Loan) -> Option<T>,
+    ) -> Option<T> {
+        let kept = [0, 3, usize::MAX][self.loans.fetch_add(1, Relaxed) % 7 % 3];
+        let mut loan = Loan::default();
+        for (at, key) in keys.iter().enumerate() {
+            let places = key.clone().and_then(|key| self.entries.get(&(source.id, key.into())));
+            let all = || places.into_iter().flatten().map(|(place, row)| (&place[..], &row[..]));
+            let last = all().nth(kept.checked_sub(1)?).filter(|_| all().count() > kept);
+            loan.add(at, all().take(kept), last.map(|(place, _)| place), most);
+        }
+        borrow(loan)
     }
 
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change> {

@@ -1,0 +1,124 @@
+//! Finding the decorations of a page's rows: at most one source row each, such as a name or a count.
+//!
+//! Invariant: all that cannot be lent is looked up in one round, and each distinct key once.
+
+use std::ops::Range;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tributary_schema::{Blob, Scan, Source};
+use tributary_shard::{KeyRange, Loan};
+use tributary_value::{SqlResult, meter};
+
+use super::Upstream;
+use super::rows::{Decoder, write_nulls};
+
+/// One decoration of some rows.
+pub struct Found {
+    /// Each row's, unless it is null.
+    keys: Vec<Option<Blob>>,
+    /// Where in `bytes` each row's decoration is, if it has one.
+    spans: Vec<Option<Range<u32>>>,
+    bytes: Vec<u8>,
+}
+
+/// What a decoration or a cell has of a key.
+pub fn first_entry(source: &Source, key: Blob) -> KeyRange {
+    let limit = if source.definition.order.is_empty() { usize::MAX } else { 1 };
+    KeyRange { limit, ..KeyRange::all(key) }
+}
+
+/// Each of the `scans` for so many `rows`, whose keys `key_of` gives by position.
+pub async fn find_all(
+    scans: &[Scan],
+    rows: usize,
+    key_of: impl Fn(&Scan, &mut Decoder, usize) -> SqlResult<Option<Blob>>,
+    upstream: &impl Upstream,
+) -> SqlResult<SmallVec<[Found; 2]>> {
+    let mut all = SmallVec::<[Found; 2]>::new();
+    for scan in scans {
+        let (mut decoder, mut keys) = (Decoder::new(&scan.key), Vec::with_capacity(rows));
+        for row in 0..rows {
+            keys.push(key_of(scan, &mut decoder, row)?);
+        }
+        all.push(Found { keys, spans: Vec::new(), bytes: Vec::new() });
+    }
+    let mut lookups = Vec::new();
+    for (scan, found) in scans.iter().zip(&mut all) {
+        if !found.borrow(scan, upstream)? {
+            lookups.push(found.look_up(scan, upstream).boxed());
+        }
+    }
+    if !lookups.is_empty() {
+        try_join_all(std::mem::take(&mut lookups)).await?;
+    }
+    drop(lookups);
+    Ok(all)
+}
+
+impl Found {
+    /// Returns whether that has found all that there is.
+    fn borrow(&mut self, scan: &Scan, upstream: &impl Upstream) -> SqlResult<bool> {
+        let Self { keys, spans, bytes } = self;
+        spans.resize(keys.len(), None);
+        let mut copy = |loan: Loan| {
+            let size = loan.entries.iter().map(|entry| entry.row.len()).sum();
+            meter::make(size)?;
+            bytes.reserve(size);
+            loan.entries.iter().for_each(|entry| spans[entry.key] = Some(keep(bytes, entry.row)));
+            Ok(true)
+        };
+        let asked = keys.iter().flatten().count();
+        if asked == 0 {
+            return Ok(true);
+        }
+        // A key that was lent no entry may have one beyond what the loan reaches.
+        let is_enough = |loan: &Loan| loan.through.is_none() || loan.entries.len() == asked;
+        let lent = upstream.lend(&scan.source, keys, 1, |it| is_enough(&it).then(|| copy(it)));
+        lent.unwrap_or(Ok(false))
+    }
+
+    async fn look_up(&mut self, scan: &Scan, upstream: &impl Upstream) -> SqlResult<()> {
+        let (mut ranges, mut distinct) = (Vec::new(), FxHashMap::default());
+        let mut choose = |key: &Blob| {
+            *distinct.entry(key.clone()).or_insert_with(|| {
+                ranges.push(first_entry(&scan.source, key.clone()));
+                ranges.len() - 1
+            })
+        };
+        let chosen: Vec<_> = self.keys.iter().map(|key| key.as_ref().map(&mut choose)).collect();
+        let windows = upstream.lookup(&scan.source, &ranges).await?;
+        let firsts = windows.iter().map(|window| window.entries.first());
+        let kept: Vec<_> = firsts.map(|first| Some(keep(&mut self.bytes, &first?.row))).collect();
+        self.spans = chosen.into_iter().map(|at| kept[at?].clone()).collect();
+        Ok(())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.spans.contains(&None)
+    }
+
+    pub fn key(&self, row: usize) -> Option<&Blob> {
+        self.keys[row].as_ref()
+    }
+
+    /// Appends one row's decoration.
+    pub fn write(&self, scan: &Scan, row: usize, fields: &mut Vec<u8>) -> SqlResult<()> {
+        match &self.spans[row] {
+            Some(span) => {
+                meter::make(span.len())?;
+                fields.extend_from_slice(&self.bytes[span.start as usize..span.end as usize]);
+            }
+            None => write_nulls(fields, scan.width()),
+        }
+        Ok(())
+    }
+}
+
+/// The meter has counted the row, and ends a fill long before its position overflows.
+fn keep(bytes: &mut Vec<u8>, row: &[u8]) -> Range<u32> {
+    bytes.extend_from_slice(row);
+    (bytes.len() - row.len()) as u32..bytes.len() as u32
+}
