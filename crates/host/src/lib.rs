@@ -34,6 +34,7 @@ pub mod metrics;
 mod onward;
 mod peers;
 mod planted;
+pub mod recycling;
 pub mod shared_bytes;
 pub mod tcp;
 pub mod watch;

@@ -16,9 +16,11 @@ mod usage;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use mimalloc::MiMalloc;
+use tributary_host::recycling::Recycling;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Recycling<MiMalloc> = Recycling(MiMalloc);
 
 /// Precomputed answers to SQL queries, kept correct as writes stream in.
 #[derive(Parser)]

@@ -100,6 +100,7 @@ impl Crew {
         let (sender, duties) = mpsc::channel::<Arc<Duty>>();
         let own = sender.clone();
         let serve = move || {
+            crate::recycling::recycle();
             for duty in duties {
                 DUTY.set(Some(duty.clone()));
                 self.runtime.block_on(worker::work(self.workers, duty.worker, &duty));

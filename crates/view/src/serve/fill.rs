@@ -5,18 +5,19 @@
 //! maintainer, which rolls it forward before anyone else can see it. A key that has no chance of
 //! that gets a [`flat`] fill, which builds no state.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use bytes::BytesMut;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
 use tributary_schema::{Blob, Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lane, Loan, Shards, Work, Worth};
+use tributary_shard::{KeyRange, Loan, ReadClass, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
@@ -292,7 +293,7 @@ impl Filler {
         let (admission, work) =
             (self.keeping.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
         self.keeping.policy.set_overloaded(admission.is_overloaded());
-        admission.run(work, self.evaluate_now(cache, args, epoch, is_flat)).await?
+        admission.run(work, pin!(self.evaluate_now(cache, args, epoch, is_flat))).await?
     }
 
     async fn evaluate_now(
@@ -306,13 +307,12 @@ impl Filler {
         let upqueries =
             Upqueries { shards: &self.keeping.shards, cache, epoch, lookups, bytes, calls };
         let plan = &cache.definition.plan;
-        let opening = async {
-            if is_flat {
-                return Ok((None, flat::fill(plan, args, &upqueries).boxed().await?));
-            }
-            Circuit::open(plan, args, &upqueries).await.map(|(circuit, page)| (Some(circuit), page))
+        // Each future that wraps another holds it twice and copies it, so the large one is boxed.
+        let opening = match is_flat {
+            true => flat::fill(plan, args, &upqueries).map_ok(|page| (None, page)).boxed(),
+            false => Circuit::open(plan, args, &upqueries).map_ok(|it| (Some(it.0), it.1)).boxed(),
         };
-        let (opened, took) = timed(self.budget.run(opening)).await;
+        let (opened, took) = timed(pin!(self.budget.run(opening))).await;
         let (circuit, page) = opened?;
         let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {

@@ -1,0 +1,152 @@
+//! An allocator that hands a worker back the memory that it freed last.
+//!
+//! A fill or a step makes dozens of buffers that last for microseconds. mimalloc gives out all of a
+//! page's free blocks before it reuses any, so each of those buffers is cold in the processor's cache.
+//! Here a thread keeps a short stack of freed blocks for each size, and the one on top is warm.
+//!
+//! Invariant: a block that may be kept is always asked for with the whole size of its class, whichever
+//! thread asks. So any block of a class can stand in for any other.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr::null_mut;
+
+const ALIGN: usize = 16;
+/// Larger blocks are few, and are mostly written in long runs, which the processor reads ahead of.
+const LARGEST: usize = 16 << 10;
+const CLASSES: usize = class_of(LARGEST).0 + 1;
+/// Of each class, a thread keeps so many bytes or so many blocks, whichever is less: 1 MiB at most.
+const KEPT_BYTES: usize = 48 << 10;
+const KEPT_BLOCKS: usize = 64;
+
+/// Wraps the process's allocator. It keeps nothing but on threads that ask it to [`recycle`].
+pub struct Recycling<A>(pub A);
+
+/// A kept block begins with the address of the one below it.
+struct Stack {
+    top: Cell<*mut u8>,
+    /// How many more it may take.
+    room: Cell<usize>,
+}
+
+thread_local! {
+    static STACKS: [Stack; CLASSES] =
+        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
+}
+
+/// To be called once, by a thread that lasts as long as the process. What it keeps is never freed.
+pub fn recycle() {
+    STACKS.with(|stacks| {
+        for (class, size) in (ALIGN..=LARGEST).step_by(ALIGN).map(class_of) {
+            stacks[class].room.set((KEPT_BYTES / size).min(KEPT_BLOCKS));
+        }
+    });
+}
+
+/// A size's class, and the size of that. Past 128 there are four to a doubling, as in mimalloc, so
+/// that rounding up here wastes nothing more.
+#[inline]
+const fn class_of(size: usize) -> (usize, usize) {
+    let last = size - 1;
+    let shift = (last | 64).ilog2() as usize - 2;
+    let steps = last >> shift;
+    (4 * (shift - 4) + steps, (steps + 1) << shift)
+}
+
+/// The class of a block that may be kept, and what to ask the inner allocator for.
+#[inline]
+fn classify(layout: Layout) -> Option<(usize, Layout)> {
+    if !(size_of::<usize>() + 1..=LARGEST).contains(&layout.size()) || layout.align() > ALIGN {
+        return None;
+    }
+    let (class, size) = class_of(layout.size());
+    Some((class, Layout::from_size_align(size, ALIGN).ok()?))
+}
+
+// SAFETY: each block comes from the inner allocator with a layout that holds the one asked for, and
+// goes back to it with the same. A kept block is on one stack, and is given out once.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for Recycling<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let Some((class, whole)) = classify(layout) else { return unsafe { self.0.alloc(layout) } };
+        STACKS.with(|stacks| {
+            let (stack, block) = (&stacks[class], stacks[class].top.get());
+            if block.is_null() {
+                return unsafe { self.0.alloc(whole) };
+            }
+            stack.top.set(unsafe { block.cast::<*mut u8>().read() });
+            stack.room.set(stack.room.get() + 1);
+            block
+        })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let Some((class, whole)) = classify(layout) else {
+            return unsafe { self.0.dealloc(block, layout) };
+        };
+        STACKS.with(|stacks| {
+            let stack = &stacks[class];
+            if stack.room.get() == 0 {
+                return unsafe { self.0.dealloc(block, whole) };
+            }
+            unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
+            stack.room.set(stack.room.get() - 1);
+        });
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { self.0.alloc_zeroed(classify(layout).map_or(layout, |(_, whole)| whole)) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        match (classify(layout), classify(wanted)) {
+            (None, None) => unsafe { self.0.realloc(block, layout, size) },
+            (old, new) if old == new => block,
+            _ => unsafe {
+                let moved = self.alloc(wanted);
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::alloc::System;
+
+    use super::*;
+
+    #[test]
+    fn each_class_has_one_size_which_holds_its_members_closely() {
+        for size in 1..=LARGEST {
+            let (class, whole) = class_of(size);
+            assert!(whole >= size && whole - size < ALIGN.max(size / 4 + 1), "{size}");
+            assert_eq!(class_of(whole), (class, whole));
+            assert_eq!(class_of(whole + 1).0, class + 1);
+        }
+    }
+
+    #[test]
+    fn the_last_block_freed_is_the_next_given_and_growing_keeps_its_bytes() {
+        let (allocator, bytes) = (Recycling(System), |size| Layout::array::<u8>(size).unwrap());
+        recycle();
+        unsafe {
+            let (first, second) = (allocator.alloc(bytes(100)), allocator.alloc(bytes(110)));
+            allocator.dealloc(first, bytes(100));
+            allocator.dealloc(second, bytes(110));
+            assert_eq!([105, 97].map(|size| allocator.alloc(bytes(size))), [second, first]);
+            first.write_bytes(7, 97);
+            let (mut block, mut size) = (first, 97);
+            for next in [112, 4000, 2 * LARGEST, 3 * LARGEST, 97] {
+                (block, size) = (allocator.realloc(block, bytes(size), next), next);
+                assert_eq!(std::slice::from_raw_parts(block, 97), [7; 97]);
+            }
+        }
+    }
+}
