@@ -411,8 +411,9 @@ impl Policy {
         is_due
     }
 
-    /// Once memory is full, a key that has been read only once never displaces another. Most such
-    /// keys are not read again, and letting one in and out costs about as much as its fill.
+    /// Once memory is full, a newcomer must be better without two of its reads. One is the read that
+    /// brought it here, which says nothing of how often it is read. Another pays for letting it in and
+    /// its victim out. Without that, keys near the bar would keep changing places by chance.
     ///
     /// In a flood of cold keys, many seem to have been read a few times. They would push out keys
     /// whose readers then join the flood, so under overload only a popular key displaces another
@@ -420,7 +421,7 @@ impl Policy {
     /// count, or a few huge results could keep out for good the small ones that would end the overload.
     pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
         let (bar, least) = (self.bar(), if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 });
-        let believed = if reads >= least { reads } else { 0 };
+        let believed = if reads >= least { reads - 2 } else { 0 };
         bar == 0.0 || reads >= 2 && saving.score(believed, bytes) >= bar
     }
 

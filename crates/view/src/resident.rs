@@ -259,7 +259,7 @@ impl Residents {
         }
         let start = out.len();
         render(request, &shown.page, &overrides, out)?;
-        let is_worth_keeping = is_hot && shown.page.rows > 1 && current.is_none();
+        let is_worth_keeping = is_hot && current.is_none();
         if is_worth_keeping
             && self.cells.are_unchanged_since(slots, at)
             && self.charge(&out[start..])
