@@ -50,3 +50,14 @@ worst of twelve samples is also a good key now and then, so eviction samples aga
 bar for admission. At scale 0.001 the fall was then under a point in 29 seconds of 30, and 1.8 in the other.
 
 A returning node used to get all its keys in one moment. It now gets them over ten seconds (reasoned).
+
+## Keys that only change places
+
+With memory full, three nodes at 35,000 requests a second evicted 600 to 760 results a second, and half of all fills of feeds built state.
+A newcomer's count always includes the read that has just brought it, so near the bar it beat residents that were read just as often.
+It is now judged without that read, and without one more that pays for the exchange. Evictions fell to 185 a second, and fills with state
+from 460 to 160 for feeds. **The hit rate fell by a point**, from 85.4% to 84.3%, in single runs 30 s after a cold start. Some of that
+is probably slower warming, since those that came first are harder to displace.
+
+We also priced each cache by its own measured fills, and a hop at 40 µs, which is nearer to what one takes. Memory moved from feeds to
+pages of comments, and the time in fills did not fall. That was not kept.

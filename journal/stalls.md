@@ -65,3 +65,14 @@ This was not followed up.
   limit, the read p99 went from 7.8 ms to 7.0, and the longest write from 46 to 76. A lower priority, and other
   lengths of time slice, did no better.
 - **io_uring for clients' sockets** was not tried again. [It saved half a microsecond](hit-cost.md) of about 35.
+
+## Looking again, at episodes
+
+We logged each 100 ms of a one-core node at 88% use, on a busy machine. The p99 was lost in two ways.
+
+- **Spells of half a second in which everything cost 30% more**: hits, fills, Raft and applying alike. That is the machine, whose cores are
+  shared. No scheduling hides it, so on such machines about three quarters of the mean capacity is the most that passes.
+- **Single stalls of 3 to 5 ms**, about one in four seconds on each node. Those that we traced were the kernel clearing a fresh huge page as the
+  heap grew. They reach the p99.9 and not the p99, and were left alone.
+
+In the same run writes took 30% of each core, clients' sockets and hits 28, fills 15, asking owners 9 and maintenance 6.
