@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tributary_schema::{
     Attachment, Catalog, Definition, Input, Scan, SortKey, Source, SourceId, SourceKind,
 };
-use tributary_value::{Comparison, Direction, Expr, Value};
+use tributary_value::{Comparison, Direction, Expr, Function, PatternOp, TextOp, Type, Value};
 
 use crate::logic::*;
 
@@ -33,6 +33,8 @@ pub struct Conditions {
     key: Vec<(Expr, Expr)>,
     filter: Vec<Expr>,
     pub residual: Vec<Expr>,
+    /// Ranges that follow from those, unless their bounds are null. They are never checked.
+    hints: Vec<Expr>,
 }
 
 impl<'a> Sources<'a> {
@@ -51,8 +53,7 @@ impl<'a> Sources<'a> {
         let is_tally_itself = is_bare_tally(stored)
             && mentions(sorted_by(order.unwrap_or_default())).is_subset(&groups);
         let conditions = Conditions::sort(stored, if is_tally_itself { &groups } else { &own });
-        let ranged =
-            range_order(&conditions.residual, if is_tally_itself { &groups } else { &own });
+        let ranged = conditions.range_order(if is_tally_itself { &groups } else { &own });
         let wanted = conditions
             .complete_order(stored, order.filter(|order| !order.is_empty()).unwrap_or(&ranged));
 
@@ -66,8 +67,16 @@ impl<'a> Sources<'a> {
         let mut key: Vec<Expr> = conditions.key.into_iter().map(|(_, value)| value).collect();
         key.resize(definition.key.len(), WHOLE_TALLY);
         let bound = |side| {
-            let ordered = &wanted.first()?.expr;
-            conditions.residual.iter().find_map(|c| implied_bound(c, ordered, side, &own))
+            let each = conditions
+                .residual
+                .iter()
+                .chain(&conditions.hints)
+                .map(|it| implied_bounds(it, &wanted, side, &own));
+            let mut values = each.rev().max_by_key(Vec::len)?;
+            match values[..] {
+                [Expr::Array(_)] | [_, _, ..] => Some(Expr::Array(values)),
+                _ => values.pop(),
+            }
         };
         let (least, greatest) = (bound(Comparison::Ge), bound(Comparison::Le));
         let source = self.intern(definition);
@@ -191,8 +200,11 @@ impl Conditions {
         if key.len() < prefix.len() {
             key.extend(std::iter::from_fn(|| take(&is_key)));
         }
-        let (filter, residual) = rest.into_iter().partition(|c| c.is_total() && is_over(c, usable));
-        Self { key, filter, residual }
+        let (filter, residual): (_, Vec<_>) =
+            rest.into_iter().partition(|c| c.is_total() && is_over(c, usable));
+        let hints =
+            residual.iter().filter_map(|it| range_of_pattern(it, stored)).flatten().collect();
+        Self { key, filter, residual, hints }
     }
 
     pub fn is_keyed(&self) -> bool {
@@ -207,6 +219,20 @@ impl Conditions {
             }
             Some(_) => SourceKind::Index,
         }
+    }
+
+    /// An order in which some range condition reads a contiguous run. A pattern may well start with
+    /// `%`, so it is worth an order only where there is no key.
+    fn range_order(&self, usable: &Vars) -> Vec<SortKey> {
+        let all = self.residual.iter().chain(self.hints.iter().filter(|_| !self.is_keyed()));
+        let mut ranges = all.filter_map(|condition| bound(condition, usable));
+        let range = ranges.find(|(comparison, inside, value)| {
+            !matches!(comparison, Comparison::Eq | Comparison::Ne)
+                && inside.is_total()
+                && reads_any(value)
+        });
+        let key = |expr: &Expr| SortKey { expr: expr.clone(), direction: Direction::ASCENDING };
+        range.map(|(_, inside, _)| key(inside)).into_iter().collect()
     }
 
     /// `wanted` with the rest of the primary key to break ties. It keeps what the key fixes, since
@@ -244,16 +270,45 @@ fn is_table_order(stored: &Stored, conditions: &Conditions, order: &[SortKey]) -
         && (all(Direction::ASCENDING) || all(Direction::DESCENDING))
 }
 
-/// An order in which some range condition reads a contiguous run.
-fn range_order(conditions: &[Expr], usable: &Vars) -> Vec<SortKey> {
-    let mut ranges = conditions.iter().filter_map(|condition| bound(condition, usable));
-    let range = ranges.find(|(comparison, inside, value)| {
-        !matches!(comparison, Comparison::Eq | Comparison::Ne)
-            && inside.is_total()
-            && !value.columns().is_empty()
-    });
-    let key = |expr: &Expr| SortKey { expr: expr.clone(), direction: Direction::ASCENDING };
-    range.map(|(_, inside, _)| key(inside)).into_iter().collect()
+/// The range that holds all the matches of a `LIKE` with a pattern from outside, as two conditions.
+fn range_of_pattern(condition: &Expr, stored: &Stored) -> Option<[Expr; 2]> {
+    let Expr::Call(Function::Pattern(PatternOp::Like), args) = condition else { return None };
+    let ([text, pattern], own) = (&args[..], stored.vars().into_iter().collect()) else {
+        return None;
+    };
+    // A `char(n)` matches with its padding, but sorts without.
+    let is_text = match text {
+        Expr::Column(var) => stored.base.texts.contains(var),
+        Expr::Cast { to, .. } => matches!(to, Type::Text | Type::Varchar),
+        Expr::Call(Function::Text(op), _) => matches!(op, TextOp::Lower | TextOp::Upper),
+        _ => false,
+    };
+    let bound = |(side, is_past)| {
+        let value = Expr::Call(Function::LikeBound { is_past }, vec![pattern.clone()]);
+        Expr::compare(side, text.clone(), value)
+    };
+    (is_text && is_over(text, &own) && pattern.columns().is_disjoint(&own))
+        .then(|| [(Comparison::Ge, false), (Comparison::Le, true)].map(bound))
+}
+
+/// The [`implied_bound`] on the first of `order`. In keyset pagination, any number of rows may tie
+/// there, so what `a < $1 OR (a = $1 AND b < $2)` says of the next column follows, and so on.
+fn implied_bounds(condition: &Expr, order: &[SortKey], side: Comparison, own: &Vars) -> Vec<Expr> {
+    let Some((first, rest)) = order.split_first() else { return Vec::new() };
+    let Some(value) = implied_bound(condition, &first.expr, side, own) else { return Vec::new() };
+    let is_past =
+        |term: &Expr| bound(term, own) == Some((side.flipped().negated(), &first.expr, &value));
+    let ties = if let Expr::Or(terms) = condition { &terms[..] } else { &[] };
+    let mut ties = ties.iter().filter(|term| !is_past(term));
+    let further = match (ties.next(), ties.next(), rest.first()) {
+        (Some(Expr::And(tests)), None, Some(next)) => {
+            let is_alike = next.direction.descending == first.direction.descending;
+            let side = if is_alike { side } else { side.flipped() };
+            tests.iter().map(|it| implied_bounds(it, rest, side, own)).max_by_key(Vec::len)
+        }
+        _ => None,
+    };
+    [value].into_iter().chain(further.into_iter().flatten()).collect()
 }
 
 /// A value such that `condition` implies `ordered side value`, where `side` is `>=` or `<=`.

@@ -102,6 +102,8 @@ pub struct Base {
     /// Its other unique keys. They may be dropped later, so they only guide choices.
     pub uniques: Vec<Vec<Var>>,
     pub spreads: BTreeMap<Var, Spread>,
+    /// Those of `vars` that are `text` or `varchar`.
+    pub texts: Vars,
     /// Those of `vars` that may hold two [spellings](crate::spelling) of one value.
     pub spelled: Vars,
     /// The scales of those that are numerics with few enough digits to be summed as integers.

@@ -6,6 +6,7 @@ use tributary_value::{Comparison, Expr};
 use crate::attempt::sum_of_counts;
 use crate::exists::could_drive;
 use crate::logic::*;
+use crate::regroup::determined;
 use crate::stages::int;
 
 /// Each branch repeats the terms before it.
@@ -79,9 +80,34 @@ fn union_of(block: &Block, terms: &[Expr], vars: Vec<Var>) -> Relation {
     Relation::Derived { vars, form }
 }
 
+/// The same for a `UNION` without `ALL`, if no branch has a row twice.
+fn limit_distinct_branches(input: &mut Select, ranking: &Ranking, names: &mut Names) {
+    let Some(Relation::Derived { vars, form: Form::Union(branches) }) =
+        input.block.single().map(|item| &item.relation)
+    else {
+        return;
+    };
+    let is_distinct = |branch: &Select| {
+        let columns: Vec<_> =
+            input.columns.iter().map(|it| substitute(it, vars, &branch.columns)).collect();
+        !determined(&branch.block, &columns).contains(&false)
+    };
+    if branches.iter().all(is_distinct) {
+        limit_branches(&mut input.block, ranking, names);
+    }
+}
+
 /// The first rows of a union are among the first rows of its branches.
 pub fn limit_branches(block: &mut Block, ranking: &Ranking, names: &mut Names) {
     let [Item { relation, matching: Matching::Inner, .. }] = &mut block.items[..] else { return };
+    if let Relation::Derived { vars, form: Form::Aggregate { input, aggregates } } = relation
+        && aggregates.is_empty()
+        && block.conditions.is_empty()
+        && sorted_by(&ranking.order).all(|it| matches!(it, Expr::Column(_)))
+    {
+        let order = map_order(&ranking.order, |it| substitute(it, vars, &input.columns));
+        return limit_distinct_branches(input, &Ranking { order, ..ranking.clone() }, names);
+    }
     let Relation::Derived { vars, form: Form::Union(branches) } = relation else { return };
     let can_enter = |branch: &Select| {
         let mut moved = block.conditions.iter().chain(sorted_by(&ranking.order));

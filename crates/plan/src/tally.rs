@@ -245,6 +245,7 @@ impl Sums<'_> {
             key,
             uniques: Vec::new(),
             spreads,
+            texts: Vars::new(),
             spelled: Vars::new(),
             scales: Default::default(),
             colocated: groups.first() == Some(&Expr::Column(self.table.key[0])),

@@ -8,9 +8,10 @@
 
 use tributary_schema::AggregateFunction::{self, Max, Min};
 use tributary_schema::{
-    Aggregate, Catalog, JoinKind, Matching, Query, Ranking, Rel, SortKey, SubqueryKind, TableId,
+    Aggregate, Catalog, Column, JoinKind, Matching, Query, Ranking, Rel, SortKey, SubqueryKind,
+    TableId,
 };
-use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Type, Value};
 
 use crate::equalities::name_rows_directly;
 use crate::exists::{add_test, drive_if_keyless};
@@ -175,28 +176,25 @@ impl Translator<'_> {
     fn table(&mut self, id: TableId, width: usize) -> Select {
         let table = &self.catalog.tables[&id];
         let vars = self.names.fresh(table.columns.len());
-        let columns = columns_of(&vars[..width]);
-        let vars_of = |columns: &[usize]| columns.iter().map(|column| vars[*column]).collect();
-        let (key, uniques) = (vars_of(&table.key), table.uniques.iter());
-        let uniques = uniques.map(|unique| vars_of(&unique.columns)).collect();
-        let spelled = vars.iter().zip(&table.columns);
-        let spelled = spelled.filter(|(_, column)| column.ty.has_spellings(column.modifier));
-        let spelled = spelled.map(|(var, _)| *var).collect();
-        let scales = vars.iter().zip(&table.columns);
-        let scales =
-            scales.filter_map(|(var, it)| Some((*var, it.ty.fixed_scale(it.modifier)?))).collect();
-        let spreads = vars.iter().copied().zip(spreads(table)).collect();
+        let at = |columns: &[usize]| columns.iter().map(|column| vars[*column]).collect();
+        let columns = || vars.iter().copied().zip(&table.columns);
+        let those =
+            |test: fn(&Column) -> bool| columns().filter(|it| test(it.1)).map(|it| it.0).collect();
         let base = Base {
             table: id,
             tally: None,
-            vars,
-            key,
-            uniques,
-            spreads,
-            spelled,
-            scales,
+            key: at(&table.key),
+            uniques: table.uniques.iter().map(|unique| at(&unique.columns)).collect(),
+            spreads: vars.iter().copied().zip(spreads(table)).collect(),
+            texts: those(|it| matches!(it.ty, Type::Text | Type::Varchar)),
+            spelled: those(|it| it.ty.has_spellings(it.modifier)),
+            scales: columns()
+                .filter_map(|(var, it)| Some((var, it.ty.fixed_scale(it.modifier)?)))
+                .collect(),
             colocated: true,
+            vars: vars.clone(),
         };
+        let columns = columns_of(&vars[..width]);
         Select { block: Block::of(Relation::Stored(Stored::of(base))), columns }
     }
 

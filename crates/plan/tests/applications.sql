@@ -61,3 +61,5 @@ CREATE CACHE lateral_author AS SELECT s.id, a.name FROM stories s LEFT JOIN LATE
 CREATE CACHE counted_from AS SELECT count(*) FROM (SELECT id FROM comments WHERE story_id = $1 OFFSET $2) sub;
 CREATE CACHE seen_stories AS SELECT s.id, s.title FROM stories s JOIN votes v ON v.story_id = s.id WHERE s.deleted = $2 AND v.user_id = $1;
 CREATE CACHE tagged_by_id AS SELECT s.title FROM stories s WHERE EXISTS (SELECT 1 FROM taggings WHERE story_id = s.id AND tag_id = $1 LIMIT 1) ORDER BY s.id LIMIT 20;
+CREATE CACHE completions AS SELECT id FROM users WHERE lower(name) LIKE $1 ORDER BY lower(name) LIMIT 10;
+CREATE CACHE mine_or_seen AS SELECT id, created FROM stories WHERE user_id = $1 UNION SELECT id, created FROM stories WHERE merged = $1 ORDER BY created DESC LIMIT 25;

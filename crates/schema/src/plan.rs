@@ -114,7 +114,8 @@ pub struct Scan {
     pub source: Arc<Source>,
     pub key: Vec<Expr>,
     /// Inclusive bounds on the first column of the source's order. They only save work: a filter
-    /// further down checks the exact condition.
+    /// further down checks the exact condition. An `Array` goes on to bound the next columns, at
+    /// that same end of the range, where those before them are at their bounds.
     pub least: Option<Expr>,
     pub greatest: Option<Expr>,
     /// Whether the source is in the order of the nearest ranking downstream, so that only a

@@ -15,7 +15,7 @@ impl Generator<'_> {
             key: parent.key.clone(),
             can_filter: true,
         };
-        match self.dice.below(9) {
+        match self.dice.below(10) {
             0..3 => self.having_a_match(&mut body, &parent, &child),
             3..5 => self.with_first_child(&mut body, &parent, &child),
             5 => {
@@ -27,6 +27,7 @@ impl Generator<'_> {
                 );
             }
             6 => self.with_needless_limits(&mut body, &parent, &child),
+            7 => self.by_prefix(&mut body, &parent),
             _ => self.totals_over_a_lookup(&mut body, &parent, &child),
         }
         body
@@ -146,6 +147,20 @@ impl Generator<'_> {
         body.columns.push(Term::new(format!("{alias}.x"), kind));
         body.sql +=
             &format!(" {join} LATERAL ({query}) {alias} ON true WHERE {}", self.keyed(parent));
+    }
+
+    fn by_prefix(&mut self, body: &mut Body, table: &Relation) {
+        let column = self.dice.pick(&table.columns).pickable().sql;
+        let ty = self.dice.pick(&["text", "text", "char(12)"]);
+        let text = Term::new(format!("({column})::{ty}"), Kind::Text);
+        let start = match self.dice.percent(50) {
+            true => self.param(Param::Typed(Kind::Text)),
+            false => format!("{}::text", self.param(Param::Typed(Kind::Int))),
+        };
+        let end = self.dice.pick(&["%", "%", "", "_", " %"]);
+        body.sql += &format!(" WHERE {} LIKE {start} || '{end}'", text.sql);
+        body.sortable.retain(|_| ty != "text");
+        body.sortable.extend((ty == "text").then_some(text));
     }
 
     fn optional_filter(&mut self, table: &Relation) -> String {

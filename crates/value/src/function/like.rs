@@ -9,6 +9,14 @@ pub(super) fn is_linear(pattern: &str) -> bool {
     pattern.split('%').skip(1).all(|part| part.len() <= 16 || !part.contains(SPECIAL))
 }
 
+/// The text that every match starts with, or if `is_past` the next that no match does.
+pub(super) fn bound(pattern: &str, is_past: bool) -> Option<String> {
+    let mut start = pattern.split(SPECIAL).next()?.to_owned();
+    let last = start.pop()?;
+    start.push(if is_past { (last..=char::MAX).nth(1)? } else { last });
+    Some(start)
+}
+
 /// Each part between two `%` is matched as early as it can be, which leaves most for the rest.
 pub(super) fn like(text: &str, pattern: &str) -> SqlResult<bool> {
     let Some((mut text, mut pattern)) = match_part(text, pattern)? else { return Ok(false) };

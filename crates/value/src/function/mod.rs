@@ -62,6 +62,10 @@ pub enum Function {
     RowCount {
         is_offset: bool,
     },
+    /// A text before, or past, all that match a `LIKE` pattern. Null if there is none. Likewise.
+    LikeBound {
+        is_past: bool,
+    },
 }
 
 impl Function {
@@ -69,7 +73,7 @@ impl Function {
     pub(crate) fn is_total(self, args: &[Expr]) -> bool {
         match self {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => true,
-            Function::Subscript | Function::Spelling => true,
+            Function::Subscript | Function::Spelling | Function::LikeBound { .. } => true,
             Function::Attempt(..) | Function::Units | Function::Inet(_) => true,
             Function::Print(ty) => ty.element().is_none(),
             Function::Math(op, ty) => op.is_total(ty, args),
@@ -113,7 +117,7 @@ impl Function {
             Function::Template(TemplateOp::Timestamp) => (100, 600),
             Function::Time(_) | Function::Inet(_) => (100, 8),
             Function::Zone(_) | Function::Ambient(_) => (500, 8),
-            Function::Spelling => (0, 1),
+            Function::Spelling | Function::LikeBound { .. } => (0, 1),
             Function::Enumerate => (50, 0),
         }
     }
@@ -158,6 +162,9 @@ impl Function {
             (Function::Units, [Value::Numeric(number)]) => Ok(number.units().into()),
             (Function::RowCount { is_offset }, [Value::Int(count)]) => {
                 row_count(*count, is_offset).map(|_| Value::Int(*count))
+            }
+            (Function::LikeBound { is_past }, [Value::Text(pattern)]) => {
+                Ok(like::bound(pattern, is_past).into())
             }
             (Function::Text(op), _) => op.call(args),
             (Function::Pattern(op), _) => op.call(args),

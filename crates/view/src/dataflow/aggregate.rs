@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
 use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, row};
 
+use super::float_sum::FloatSum;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
 use super::{Cutoff, Env, Opened, State, Stepping, Upstream};
 
@@ -33,9 +34,17 @@ enum Accumulator {
     Sorted(Bag),
     /// For `count(DISTINCT …)`: key encodings.
     Distinct(Bag),
+    /// For a `sum` or `avg` of `DISTINCT` integers: the values, and the total of one of each.
+    DistinctTotal(Bag, Sum),
+    /// For a `sum` or `avg` of floats: whole input rows, and the exact sum of so many values.
+    Floats(Bag, FloatSum, i64),
     /// Whole input rows.
     Inputs(Bag),
 }
+
+/// Fewer floats than these are added up one by one, and so round just as some order of them would in
+/// PostgreSQL. That is too slow for more, whose exact sum is rounded once.
+const FEW_FLOATS: i64 = 256;
 
 /// An input row, encoded and decoded, and its count.
 type Input = (Blob, Row, i64);
@@ -71,7 +80,9 @@ impl Groups {
         self.apply(operator, delta, env)
     }
 
-    fn apply(&mut self, operator: &Operator, delta: Rows, env: &[Value]) -> SqlResult<Rows> {
+    fn apply(&mut self, operator: &Operator, mut delta: Rows, env: &[Value]) -> SqlResult<Rows> {
+        // No accumulator then sees a row leave before it has come.
+        delta.sort_by_key(|(_, count)| *count < 0);
         let mut touched: BTreeMap<Vec<u8>, Vec<Input>> = BTreeMap::new();
         for (encoded, count) in delta {
             let row = row::decode(&encoded)?;
@@ -155,6 +166,12 @@ impl Accumulator {
             Count if aggregate.distinct => Self::Distinct(Bag::default()),
             Count => Self::Total(Sum::default()),
             AggregateFunction::Sum | Avg if is_invertible => Self::Total(Sum::default()),
+            AggregateFunction::Sum | Avg if aggregate.argument_type.is_integer() => {
+                Self::DistinctTotal(Bag::default(), Sum::default())
+            }
+            AggregateFunction::Sum | Avg if !aggregate.distinct && aggregate.order.is_empty() => {
+                Self::Floats(Bag::default(), FloatSum::default(), 0)
+            }
             Min | Max | BoolAnd | BoolOr => Self::Sorted(Bag::default()),
             _ => Self::Inputs(Bag::default()),
         }
@@ -171,7 +188,19 @@ impl Accumulator {
             }
             match self {
                 Self::Inputs(_) => delta.push((encoded.clone(), *count)),
+                Self::Floats(_, sum, values) => {
+                    delta.push((encoded.clone(), *count));
+                    if let Value::Float(float) = value {
+                        sum.add(float.0, *count);
+                        *values += count;
+                    }
+                }
                 _ if value.is_null() => {}
+                Self::DistinctTotal(values, sum) => {
+                    let before = values.len() as i64;
+                    values.apply(Rows::from_buf([(key::encode([&value]).into(), *count)]))?;
+                    sum.add(&value, values.len() as i64 - before);
+                }
                 Self::Total(sum) if aggregate.function == AggregateFunction::Count => {
                     sum.add(&Value::Bool(true), *count);
                 }
@@ -184,7 +213,9 @@ impl Accumulator {
                 }
             }
         }
-        if let Self::Inputs(bag) | Self::Distinct(bag) | Self::Sorted(bag) = self {
+        if let Self::Inputs(bag) | Self::Floats(bag, ..) | Self::Distinct(bag) | Self::Sorted(bag) =
+            self
+        {
             bag.apply(delta)?;
         }
         Ok(())
@@ -193,8 +224,8 @@ impl Accumulator {
     fn finish(&self, aggregate: &Aggregate) -> SqlResult<Value> {
         match (self, &aggregate.function) {
             (Self::Total(sum), AggregateFunction::Count) => Ok(Value::Int(sum.count())),
-            (Self::Total(sum), AggregateFunction::Avg) => sum.avg(),
-            (Self::Total(sum), _) => sum.sum(aggregate.argument_type),
+            (Self::Total(sum) | Self::DistinctTotal(_, sum), AggregateFunction::Avg) => sum.avg(),
+            (Self::Total(sum) | Self::DistinctTotal(_, sum), _) => sum.sum(aggregate.argument_type),
             (Self::Distinct(values), _) => Ok(Value::Int(values.len() as i64)),
             (Self::Sorted(values), function) => {
                 let end = match function {
@@ -205,7 +236,18 @@ impl Accumulator {
                 let (_, value) = key::split_first(both).ok_or_else(|| SqlError::corrupt("key"))?;
                 Ok(row::column(value, 0)?.unwrap_or(Value::Null))
             }
-            (Self::Inputs(inputs), _) => {
+            // Only the inputs know the sign of a zero.
+            (Self::Floats(_, sum, count @ FEW_FLOATS..), function)
+                if let Some(total) = sum.value().filter(|total| *total != 0.0) =>
+            {
+                if *function == AggregateFunction::Avg {
+                    return Ok(Value::float(total / *count as f64));
+                }
+                let mut rounded = Sum::default();
+                rounded.add(&Value::float(total), 1);
+                rounded.sum(aggregate.argument_type)
+            }
+            (Self::Inputs(inputs) | Self::Floats(inputs, ..), _) => {
                 let mut rows = Vec::new();
                 for (encoded, count) in inputs.iter() {
                     let row = row::decode(encoded)?;

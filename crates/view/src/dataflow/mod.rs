@@ -23,6 +23,7 @@ mod aggregate;
 mod circuit;
 mod decorations;
 pub mod flat;
+mod float_sum;
 mod join;
 mod map;
 mod rows;

@@ -50,11 +50,17 @@ fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
     let mut range = KeyRange::all(key);
     let Some(first) = scan.source.definition.order.first() else { return Ok(Some(range)) };
     let encode = |bound: &Option<Expr>| {
+        let parts = match bound.as_ref()? {
+            Expr::Array(parts) => &parts[..],
+            only => std::slice::from_ref(only),
+        };
         // A bound that cannot be evaluated is left to the filter, which may never get to it.
-        let value = bound.as_ref()?.eval(&[], &Scope::new(env)).ok().filter(|v| !v.is_null())?;
+        let value = |it: &Expr| it.eval(&[], &Scope::new(env)).ok().filter(|it| !it.is_null());
         let mut place = Vec::new();
-        meter::make(value.weight()).ok()?;
-        key::write(&mut place, &value, first.direction);
+        for (value, by) in parts.iter().map_while(value).zip(&scan.source.definition.order) {
+            meter::make(value.weight()).ok()?;
+            key::write(&mut place, &value, by.direction);
+        }
         Some(place)
     };
     let (start, end) = match first.direction.descending {

@@ -42,11 +42,21 @@ fn a_changed_row_costs_the_same_in_any_amount_of_state() {
         "SELECT l.id FROM l LEFT JOIN r ON r.id = l.r WHERE l.k = 1 ORDER BY r.v DESC, l.id LIMIT 5",
         "SELECT DISTINCT ON (l.k) r.id FROM l JOIN r ON r.id = l.r WHERE l.k = 1 ORDER BY l.k, r.v DESC",
         "SELECT count(*) FROM l LEFT JOIN r ON r.v % 7 <> l.v WHERE l.k = 1 AND l.id <= 2",
+        "SELECT sum(DISTINCT r.v), avg(DISTINCT r.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
         "SELECT bool_and(r.v > l.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
     ] {
         let [few, many] = [100, 10_000].map(|rows| cost_of_a_change(tables, query, rows));
         assert!(many <= 2 * few, "{few} steps, but {many} with more state: {query}");
     }
+}
+
+#[test]
+fn a_changed_float_costs_the_same_in_any_large_sum() {
+    let tables = "CREATE TABLE l (k int, id int, r int, v int, PRIMARY KEY (k, id));
+        CREATE TABLE r (id int PRIMARY KEY, v float8)";
+    let query = "SELECT sum(v), avg(v) FROM r";
+    let [few, many] = [300, 10_000].map(|rows| cost_of_a_change(tables, query, rows));
+    assert!(many <= 2 * few, "{few} steps, but {many} with more state");
 }
 
 fn cost_of_a_change(schema: &str, query: &str, rows: usize) -> u64 {

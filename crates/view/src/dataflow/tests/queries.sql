@@ -144,3 +144,8 @@ SELECT a.id, a.z FROM a JOIN c ON c.q = a.id WHERE c.x = $1 ORDER BY a.y, a.id, 
 SELECT a.z FROM a WHERE EXISTS (SELECT FROM c WHERE q = a.id AND p = $1 LIMIT 1) ORDER BY id DESC LIMIT 2;
 SELECT a.id, b.id FROM b JOIN a ON a.id = b.a ORDER BY a.y, a.id, b.y, b.id LIMIT 1;
 SELECT a.id, b.a, b.id FROM a JOIN b ON b.x = a.id WHERE b.y = $1 ORDER BY a.id, b.id DESC, b.a LIMIT 1;
+SELECT a, id FROM b WHERE x > $1 OR (x = $1 AND (a < $2 OR (a = $2 AND id >= $3))) ORDER BY x, a DESC, id LIMIT 2;
+SELECT a, id FROM b WHERE (x, y) <= ($1, $2) ORDER BY x, y DESC, a, id LIMIT 2;
+SELECT a, id FROM b WHERE x::text LIKE $1::int::text || '%' ORDER BY x::text DESC, a, id LIMIT 2;
+SELECT a, id, y FROM b WHERE x = $1 UNION SELECT a, id, y FROM b WHERE a = $1 ORDER BY 3, 1, 2 LIMIT 2 OFFSET $2;
+SELECT sum(DISTINCT x), avg(DISTINCT y) FILTER (WHERE id > 2), sum(x::float8 / 4) FROM b WHERE a = $1;
