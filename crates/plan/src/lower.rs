@@ -11,7 +11,7 @@ use crate::decorate::{Decoration, defer_columns, peel};
 use crate::equalities::{drop_idle_tests, in_keyed_columns, name_rows_directly};
 use crate::exists::drive_if_keyless;
 use crate::logic::*;
-use crate::rivals::rivals;
+use crate::rivals::{may_be_many, rivals};
 use crate::split::{expand_lists, limit_branches, split_alternatives};
 use crate::summarise::{as_first_row, from_sources};
 
@@ -28,7 +28,7 @@ pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Pla
     let mut lowering = Lowering { sources, names: Names(Var::MAX / 2), branches: BRANCHES };
     let known = env.iter().copied().collect();
     let mut decorations = peel(&mut lowering.names, &mut ranked, &known);
-    if let Some(table) = lowering.contested(&ranked, &known) {
+    for table in lowering.overread(&ranked, &known) {
         decorations.extend(defer_columns(&mut lowering.names, &mut ranked, &table, &decorations));
     }
     let whole = Ranking { order: ranked.whole_order(), ..ranked.ranking.clone() };
@@ -140,14 +140,23 @@ impl Lowering<'_, '_> {
         order
     }
 
-    /// The table that the query is in the order of, if it will have [`rivals`].
-    fn contested(&mut self, query: &Ranked, known: &Vars) -> Option<Stored> {
+    /// The tables of which a query with a limit may read many more rows than it shows.
+    fn overread(&mut self, query: &Ranked, known: &Vars) -> Vec<Stored> {
         let (mut block, needed) = (query.select.block.clone(), mentions(&query.select.columns));
         let needed = &needed | &mentions(sorted_by(&query.whole_order()));
         let order = self.simplify(&mut block, (&needed, known), window(&query.ranking));
         self.branches = BRANCHES;
-        let [steps, _] = rivals(&mut self.names, &block, (&needed, known), &order?)?;
-        steps.into_iter().find(|step| step.leads.is_some())?.item.stored().cloned()
+        let Some(order) = order.filter(|order| !order.is_empty()) else { return Vec::new() };
+        let steps = match rivals(&mut self.names, &block, (&needed, known), &order) {
+            Some([steps, _]) => steps.into_iter().filter(|step| step.leads.is_some()).collect(),
+            None => {
+                let mut steps = arrange(block, known, Some(&order), Lead::InTurn);
+                let has_window = steps.iter().any(|step| step.leads.is_some());
+                let first = steps.iter().position(|step| may_be_many(&step.item));
+                steps.split_off(first.filter(|_| !has_window).unwrap_or(steps.len()))
+            }
+        };
+        steps.iter().filter_map(|step| step.item.stored().cloned()).collect()
     }
 
     /// `unchecked`, which is `block`, beside the same with the required `decorations` joined to it.

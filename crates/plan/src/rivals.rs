@@ -43,7 +43,7 @@ pub fn rivals(
 }
 
 /// Whether what is stored decides how many rows it has.
-fn may_be_many(item: &Item) -> bool {
+pub fn may_be_many(item: &Item) -> bool {
     match &item.relation {
         _ if item.is_at_most_one_row() => false,
         Relation::Stored(it) => {

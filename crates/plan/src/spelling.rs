@@ -7,7 +7,7 @@
 //! Invariant: no tally has a group with two spellings. Where there could be, it is also grouped by
 //! [`spelling_of`] the value, and the parts are added up in memory.
 
-use tributary_value::{Expr, Function, TimeOp, Value};
+use tributary_value::{Expr, Function, JsonOp, TimeOp, Value};
 
 use crate::logic::*;
 
@@ -32,6 +32,7 @@ pub fn has_spellings(expr: &Expr, block: &Block) -> bool {
         Expr::Call(Function::IsDistinct | Function::Print(_) | Function::Spelling, _) => false,
         Expr::Call(Function::Text(_) | Function::Pattern(_), _) => false,
         Expr::Call(Function::Time(TimeOp::Truncate), _) => false,
+        Expr::Call(Function::Json(JsonOp::Part { as_text: true }), _) => false,
         Expr::Call(Function::NullIf | Function::Greatest | Function::Least, args)
         | Expr::Call(Function::Subscript | Function::Array(_), args)
         | Expr::Coalesce(args)

@@ -11,7 +11,9 @@ use tributary_schema::{
     Aggregate, Catalog, Column, JoinKind, Matching, Query, Ranking, Rel, SortKey, SubqueryKind,
     TableId,
 };
-use tributary_value::{Comparison, Expr, SqlError, SqlResult, SqlState, Type, Value};
+use tributary_value::{
+    Comparison, Expr, Function, JsonOp, SqlError, SqlResult, SqlState, Type, Value,
+};
 
 use crate::equalities::name_rows_directly;
 use crate::exists::{add_test, drive_if_keyless};
@@ -31,7 +33,8 @@ pub fn translate(catalog: &Catalog, query: &Query) -> SqlResult<Ranked> {
     if relations(&query.rel) > MOST_RELATIONS {
         return Err(too_complex("the query reads too many tables to cache"));
     }
-    Translator { catalog, names: Names(arguments), outer: Vec::new() }.rel(&query.rel)
+    let (outer, documents) = Default::default();
+    Translator { catalog, names: Names(arguments), outer, documents }.rel(&query.rel)
 }
 
 /// A `min` or `max` may become a relation of its own.
@@ -50,6 +53,8 @@ struct Translator<'a> {
     names: Names,
     /// The columns of the rows that enclosing subqueries run for, innermost last.
     outer: Vec<Vec<Expr>>,
+    /// The tables' columns that are `jsonb`.
+    documents: Vars,
 }
 
 impl Translator<'_> {
@@ -178,8 +183,10 @@ impl Translator<'_> {
         let vars = self.names.fresh(table.columns.len());
         let at = |columns: &[usize]| columns.iter().map(|column| vars[*column]).collect();
         let columns = || vars.iter().copied().zip(&table.columns);
-        let those =
-            |test: fn(&Column) -> bool| columns().filter(|it| test(it.1)).map(|it| it.0).collect();
+        let those = |test: fn(&Column) -> bool| -> Vars {
+            columns().filter(|it| test(it.1)).map(|it| it.0).collect()
+        };
+        self.documents.append(&mut those(|it| it.ty == Type::Jsonb));
         let base = Base {
             table: id,
             tally: None,
@@ -387,8 +394,23 @@ impl Translator<'_> {
                 self.outer[self.outer.len() - 1 - depth][column].clone()
             }
             Expr::Param(argument) => Expr::Column(argument),
+            Expr::Call(Function::Json(op @ (JsonOp::Get | JsonOp::GetText)), args)
+                if self.is_part(&args) =>
+            {
+                Expr::Call(Function::Json(JsonOp::Part { as_text: op == JsonOp::GetText }), args)
+            }
             other => other,
         })
+    }
+
+    /// Whether these are a stored `jsonb` or a part of one, and one constant step into it.
+    fn is_part(&self, args: &[Expr]) -> bool {
+        let [document, Expr::Const(Value::Text(_) | Value::Int(_))] = args else { return false };
+        match document {
+            Expr::Column(var) => self.documents.contains(var),
+            Expr::Call(function, _) => *function == Function::Json(JsonOp::Part { as_text: false }),
+            _ => false,
+        }
     }
 }
 

@@ -63,3 +63,6 @@ CREATE CACHE seen_stories AS SELECT s.id, s.title FROM stories s JOIN votes v ON
 CREATE CACHE tagged_by_id AS SELECT s.title FROM stories s WHERE EXISTS (SELECT 1 FROM taggings WHERE story_id = s.id AND tag_id = $1 LIMIT 1) ORDER BY s.id LIMIT 20;
 CREATE CACHE completions AS SELECT id FROM users WHERE lower(name) LIKE $1 ORDER BY lower(name) LIMIT 10;
 CREATE CACHE mine_or_seen AS SELECT id, created FROM stories WHERE user_id = $1 UNION SELECT id, created FROM stories WHERE merged = $1 ORDER BY created DESC LIMIT 25;
+CREATE TABLE events (id bigint PRIMARY KEY, data jsonb);
+CREATE CACHE by_member AS SELECT id FROM events WHERE data -> 'user' ->> 'email' = $1 ORDER BY id DESC LIMIT 10;
+CREATE CACHE most_voted AS SELECT s.id, s.title, count(v.id) FROM stories s LEFT JOIN votes v ON v.story_id = s.id WHERE s.user_id = $1 GROUP BY s.id ORDER BY 3 DESC LIMIT 10;

@@ -46,6 +46,16 @@ fn json_aggregates_are_written_as_postgres_writes_them() {
 }
 
 #[test]
+fn a_member_of_a_document_is_a_key() {
+    compare_on_blog(&[
+        "SELECT id FROM users WHERE prefs ->> 'b' = '1.0' OR prefs ->> 0 = '1' ORDER BY id",
+        "SELECT prefs ->> 0, prefs -> 'a' ->> 0, count(*) FROM users GROUP BY 1, 2 ORDER BY 1, 2",
+        "SELECT id, prefs -> 'a' FROM users ORDER BY prefs ->> 'b', prefs ->> -1, id LIMIT 2",
+        "SELECT p.id, u.id FROM posts p JOIN users u ON u.prefs ->> 0 = p.id::text WHERE p.id = 1",
+    ]);
+}
+
+#[test]
 fn whole_rows_become_json() {
     compare_on_blog(&[
         "SELECT row_to_json(u), to_jsonb(u.*), json_build_object('user', u) FROM users u ORDER BY id",

@@ -44,6 +44,11 @@ pub enum JsonOp {
     Member,
     /// `json_object_agg`, of an array of members.
     Object,
+    /// `->` or `->>` of a `jsonb`, by one step. Unlike a `json`, that holds nothing which could make
+    /// it fail. Only planners call it.
+    Part {
+        as_text: bool,
+    },
 }
 
 use JsonOp::*;
@@ -62,6 +67,7 @@ impl JsonOp {
             (GetText, [Value::Text(document), step]) => {
                 get(document, step)?.map_or(Ok(Value::Null), unquote)?
             }
+            (Part { as_text }, _) => if as_text { GetText } else { Get }.call(args)?,
             (Contains, [Value::Text(outer), Value::Text(inner)]) => {
                 json::contains(outer, inner)?.into()
             }

@@ -82,6 +82,7 @@ impl Function {
             Function::Template(_) | Function::Enumerate | Function::RowCount { .. } => false,
             Function::Array(op) => op.is_total(),
             Function::Time(op) => op.is_total(args),
+            Function::Json(JsonOp::Part { .. }) => true,
             Function::Ambient(_) | Function::Json(_) | Function::Zone(_) => false,
         }
     }

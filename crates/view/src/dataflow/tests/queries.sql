@@ -149,3 +149,5 @@ SELECT a, id FROM b WHERE (x, y) <= ($1, $2) ORDER BY x, y DESC, a, id LIMIT 2;
 SELECT a, id FROM b WHERE x::text LIKE $1::int::text || '%' ORDER BY x::text DESC, a, id LIMIT 2;
 SELECT a, id, y FROM b WHERE x = $1 UNION SELECT a, id, y FROM b WHERE a = $1 ORDER BY 3, 1, 2 LIMIT 2 OFFSET $2;
 SELECT sum(DISTINCT x), avg(DISTINCT y) FILTER (WHERE id > 2), sum(x::float8 / 4) FROM b WHERE a = $1;
+SELECT a.z, c.x, count(b.id) FROM a LEFT JOIN c ON c.p = a.y AND c.q = a.id LEFT JOIN b ON b.x = a.id WHERE a.x = $1
+    GROUP BY a.id, c.p, c.q ORDER BY 3 DESC, a.id LIMIT 2;
