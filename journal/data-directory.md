@@ -22,7 +22,8 @@ entry, which is when it could least be spared. Now the log leaves the same note,
 
 **A second wrong guess:** that 250 ms was an amount. On a machine at a load of 100 it did not cover a file of 9 MB, and two long
 history checks failed by damage that was found minutes later, once while another node was missing. Opening now reads 256 MiB of each, and
-goes by time (3 s) only on a slow disk.
+goes by time (3 s) only on a slow disk. That cured one of the two. The other failed again in the same way, and showed a second cause:
+RocksDB's iterator jumps over deleted ranges, so the damage lay unseen until a compaction read it. The check now reads those too.
 
 A test that damaged one spot of each file of a running node then waited in vain for it to notice. We
 guessed that no query read that block, and added a scrub, which goes round the store for 4 ms in every

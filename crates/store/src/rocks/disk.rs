@@ -83,6 +83,9 @@ impl Disk {
         let mut options = ReadOptions::default();
         options.set_total_order_seek(true);
         options.fill_cache(false);
+        // It would otherwise jump over deleted ranges, which a compaction still has to read.
+        #[expect(deprecated, reason = "it was meant for speed, but nothing else has this effect")]
+        options.set_ignore_range_deletions(true);
         let mut iterator = self.db.raw_iterator_opt(options);
         iterator.seek(start);
         while let Some(bytes) = iterator.item().map(|(key, value)| key.len() + value.len()) {

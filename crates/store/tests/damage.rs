@@ -1,0 +1,39 @@
+//! A small store that is damaged does not open, wherever in its files the damage is.
+
+use std::fs;
+use std::path::Path;
+
+use tributary_store::{Batch, Error, KeyRange, RocksStore, Store};
+
+const MEMORY: usize = 64 << 20;
+
+/// In space 0, whose deleted ranges are left for the next compaction.
+fn key(number: u32) -> Vec<u8> {
+    [[0; 4], number.to_be_bytes()].concat()
+}
+
+fn damage_largest_file(dir: &Path) {
+    let files = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
+    let path = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// No read would meet it there. A compaction would, at a time when the node may be needed.
+#[test]
+fn damage_under_a_deleted_range_is_found_at_opening() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path(), MEMORY).unwrap();
+    let (mut rows, mut deletion) = (Batch::new(), Batch::new());
+    (0..2000).for_each(|number| rows.put(key(number), number.to_le_bytes().repeat(25)));
+    deletion.delete_range(KeyRange { start: key(10).into(), end: key(1990).into() });
+    for batch in [rows, deletion] {
+        store.write(&batch).and_then(|()| store.flush()).unwrap();
+    }
+    drop(store);
+    damage_largest_file(dir.path());
+    assert!(matches!(RocksStore::open(dir.path(), MEMORY), Err(Error::Corrupt(_))));
+}
