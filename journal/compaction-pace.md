@@ -18,3 +18,14 @@ for building filters and deleting files, and cut files from 32 MiB to 8, but did
 turns are now 0.4 ms, and undo is released a shard at a time.
 
 These are single runs on a busy machine.
+
+## A priority that cannot starve
+
+Compaction ran at nice 19, which gets 1.4% of a core that a worker also wants. On saturated cores it all but stopped: level 0
+grew, every read had more files to ask, and a dropped table's room was not given back. A process may not raise a priority again, so
+it now runs at nice 10, which is a tenth. One that can wait rests longer when it has had to queue for its core, and so takes about 3%.
+It cannot wait once level 0 has ten files, after a load, or while room is being given back. On a machine with five runnable threads for each core, a
+dropped table of 617 MiB was then gone within 90 s.
+
+**Less compaction was not worth having.** Under a heavy mix of writes, level 0 was merged into 150 MB of the next level once a minute, for 1.2 s of CPU:
+2% of a core. A smaller first level would halve that, by our reckoning, and give every read another level to ask.

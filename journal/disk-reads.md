@@ -18,8 +18,7 @@ some microseconds, and must stay on the worker. Only the kernel knows which are 
 Inside `without_waiting`, RocksDB's reads become `preadv2` with `RWF_NOWAIT`. If the bytes are not cached, the
 read fails, *and the kernel starts to fetch them*. So a fill that tries twelve shards has twelve reads under way
 before any thread has waited. What failed is asked again a round later, when it has often arrived, and only
-then on a pool of threads. The caller needed no new path: a replica that cannot answer at once was already asked
-by an ordinary call, with hedging to the other replicas.
+then on a pool of threads. The other replicas are asked too if that takes long, as for any slow call.
 
 The risk is that RocksDB makes something else of a failed read, such as a shorter scan. So a refusal fails every
 store operation in its scope, whatever RocksDB returned. A test drops a real store from the page cache, and
@@ -48,10 +47,7 @@ An earlier pair gave 11.6 and 45.7 for that p99, while the generator itself was 
 - That the benchmark needed control groups to deny a server the page cache. Dropping its files from that cache
   every 50 ms needs no privileges, and treats every server alike.
 
-## What is left
+## What was left
 
-Tributary read 300 MiB a second from the disk where PostgreSQL read 19. Each of three nodes caches the same hot
-rows, in a third of the memory that PostgreSQL has for one copy. And filters and indexes, at 3% of the data, do
-not fit in RocksDB's share of a tenth. Asking one replica for each shard would triple the useful memory, at the
-price of a call. Applying a write still waits for the disk, on its own threads, and so does a leader's report in
-the rare case that its records have left memory.
+Tributary read 300 MiB a second from the disk where PostgreSQL read 19. [The next page](on-disk.md) says why, and what was done.
+A leader's report still waits for the disk, in the rare case that its records have left memory.

@@ -27,3 +27,11 @@ That guess was about right. Small writes now go to a [buffer](write-buffer.md) t
 memtables empty. On one node of three cores, with 256 MiB for views and 64 MiB for storage, a release build read ten
 times the budget and grew by **1.06** times it, where the build before grew by 1.43 (one run each). It also started
 32 MiB higher; counted from the older start, it is 1.19.
+
+## Threads cost megabytes
+
+A later build used 16% more memory than the one before, with the same budgets. One node with 82 MiB of budgets and 35 threads had 288 MiB
+of heap, and 189 MiB with huge pages turned off (one run each). `mimalloc` gives each thread a page for each size that it has ever used,
+up to 9 MiB in all, and huge pages make the unused parts resident. That build had added spare workers, and a pool for the
+disk that reached 60 threads on a node. The pool is now at most 16. Huge pages stay, for speed. We did not run the two builds side by side to
+see how much of the 16% this explains.
