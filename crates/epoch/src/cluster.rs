@@ -65,6 +65,8 @@ impl Cluster {
         &self.0.node
     }
 
+    /// Drawn at random when the cluster was founded. Nodes and tokens of another cluster are
+    /// refused.
     pub fn id(&self) -> u64 {
         self.0.id
     }
@@ -84,6 +86,7 @@ impl Cluster {
         self.node().config.added_spacing(self.membership().live_nodes().len())
     }
 
+    /// This node's number, which it keeps across restarts.
     pub fn node_id(&self) -> NodeId {
         self.node().id
     }
@@ -93,6 +96,7 @@ impl Cluster {
         self.node().membership.current.load()
     }
 
+    /// For a task that has to act on each change of the membership.
     pub fn watch_membership(&self) -> watch::Receiver<Arc<Membership>> {
         self.node().membership.watchers.subscribe()
     }
@@ -131,10 +135,12 @@ impl Cluster {
         self.node().catalog_version.load(Acquire)
     }
 
+    /// For a task that has to act when the catalog changes, or a source is published.
     pub fn watch_schema(&self) -> watch::Receiver<Arc<Schema>> {
         self.node().schema.watchers.subscribe()
     }
 
+    /// Of the newest epoch. Unlike [`schema`](Self::schema), it may be held for any time.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.schema().catalog.clone()
     }
@@ -199,6 +205,7 @@ impl Cluster {
         timeout(ASK_PATIENCE, self.wait_everywhere(epoch)).await.map_err(|_| Unreachable)
     }
 
+    /// What any node [announces](Self::announce) from now on.
     pub fn announcements(&self) -> broadcast::Receiver<Bytes> {
         self.node().announcements.subscribe()
     }
@@ -292,10 +299,12 @@ impl Cluster {
         self.node().timeline.read().oldest()
     }
 
+    /// Waits until this node has the frame of `epoch`.
     pub async fn wait_epoch(&self, epoch: Epoch) {
         self.node().newest.reach(epoch).await;
     }
 
+    /// Waits until every healthy node's reads show `epoch`.
     pub async fn wait_settled(&self, epoch: Epoch) {
         self.node().settled.reach(epoch).await;
     }
@@ -314,6 +323,7 @@ impl Cluster {
         self.node().report_done(epoch);
     }
 
+    /// From this node's memory. [`frames`](Self::frames) also fetches older ones.
     pub fn frame(&self, epoch: Epoch) -> Result<Arc<Frame>, Gone> {
         self.node().timeline.read().frame(epoch)
     }
@@ -415,6 +425,7 @@ impl Cluster {
         }
     }
 
+    /// How much of a shard's change log some reader may still need.
     pub fn horizon(&self, shard: ShardId) -> Horizon {
         let timeline = self.node().timeline.read();
         let state = timeline.state();
@@ -437,10 +448,12 @@ impl Cluster {
         self.node().is_cut_off()
     }
 
+    /// A session's epoch, as text that its client can carry to another connection.
     pub fn token(&self, epoch: Epoch) -> String {
         token::encode(self.id(), epoch)
     }
 
+    /// The epoch of a [`token`](Self::token) that any node of this cluster made.
     pub fn parse_token(&self, text: &str) -> Result<Epoch, TokenError> {
         token::decode(self.id(), text)
     }

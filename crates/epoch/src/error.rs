@@ -13,6 +13,7 @@ pub struct Gone;
 #[error("the sequencer cannot be reached")]
 pub struct Unreachable;
 
+/// Why old frames could not be had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FetchError {
     /// For good: whatever depended on those frames must be rebuilt.
@@ -23,6 +24,7 @@ pub enum FetchError {
     Unreachable,
 }
 
+/// Why a swap of the catalog did not certainly happen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CatalogError {
     /// Nothing happened. This node now has the newer catalog, so build on that and try again.
@@ -32,6 +34,7 @@ pub enum CatalogError {
     OutcomeUnknown,
 }
 
+/// Why a client's token is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
     #[error("the token is malformed")]

@@ -16,8 +16,10 @@ use crate::{Amendment, Decision, NodeId, Notices};
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
+/// Names one state of the whole database. Every answer is its query at one of these.
 pub struct Epoch(pub u64);
 
+/// Names a shard for good. A split gives the upper half a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u32);
 
@@ -35,11 +37,13 @@ impl ShardId {
 pub struct Position(pub u64);
 
 impl Epoch {
+    /// There are no gaps between epochs.
     pub fn next(self) -> Epoch {
         Epoch(self.0 + 1)
     }
 }
 
+/// All that one epoch changes. Every node applies every frame, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
     pub epoch: Epoch,

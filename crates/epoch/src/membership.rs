@@ -19,6 +19,7 @@ use crate::{Position, ShardId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 
+/// Whether a node can be counted on, as far as the sequencer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeState {
     /// The sequencer has not heard from it for about a second.
@@ -39,6 +40,7 @@ impl fmt::Display for NodeState {
     }
 }
 
+/// One node, as all the others know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
@@ -85,11 +87,13 @@ impl Replication {
         self.replicas.contains(&node) || self.wanted.contains(&node)
     }
 
+    /// Whether its replicas have yet to get where they are wanted.
     pub fn is_moving(&self) -> bool {
         self.replicas != self.wanted
     }
 }
 
+/// What a shard owns, and where it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardInfo {
     pub id: ShardId,
@@ -123,6 +127,7 @@ pub struct Split {
     pub at: u32,
 }
 
+/// One small change of the membership, as a frame carries it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
     /// Adds a node, or replaces what is known of it.
@@ -141,6 +146,7 @@ pub enum Amendment {
     Slow(NodeId, bool),
 }
 
+/// The nodes and shards of the cluster at one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
     nodes: BTreeMap<NodeId, Member>,
@@ -164,14 +170,17 @@ impl Membership {
         self.nodes.values()
     }
 
+    /// `None` if it never joined, or has been retired.
     pub fn node(&self, id: NodeId) -> Option<&Member> {
         self.nodes.get(&id)
     }
 
+    /// It goes through all the nodes, so keep it off hot paths.
     pub fn node_at(&self, address: &Address) -> Option<&Member> {
         self.nodes().find(|member| member.address == *address)
     }
 
+    /// Where to call a node.
     pub fn address(&self, id: NodeId) -> Option<&Address> {
         self.node(id).map(|member| &member.address)
     }
@@ -181,6 +190,7 @@ impl Membership {
         &self.live
     }
 
+    /// Whether it is worth calling. It may still be recovering.
     pub fn is_live(&self, id: NodeId) -> bool {
         self.node(id).is_some_and(|member| member.state != NodeState::Down)
     }
@@ -191,6 +201,7 @@ impl Membership {
         self.slow.contains(&id)
     }
 
+    /// Those that writes do not wait for.
     pub fn slow_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.slow.iter().copied()
     }
@@ -205,6 +216,7 @@ impl Membership {
         self.shards.values()
     }
 
+    /// `None` if this membership is from before its birth.
     pub fn shard(&self, id: ShardId) -> Option<&ShardInfo> {
         self.shards.get(&id)
     }
@@ -224,10 +236,12 @@ impl Membership {
         })
     }
 
+    /// Where the sequencer's own replicas are.
     pub fn sequencer(&self) -> &Replication {
         &self.sequencer
     }
 
+    /// Where a group's replicas are, be it a shard's or the sequencer's.
     pub fn replication(&self, group: Group) -> Option<&Replication> {
         match group {
             Group::Sequencer => Some(&self.sequencer),
@@ -241,10 +255,12 @@ impl Membership {
         std::iter::once((Group::Sequencer, &self.sequencer)).chain(shards)
     }
 
+    /// How many replicas each shard is meant to have.
     pub fn replication_factor(&self) -> usize {
         self.replication_factor
     }
 
+    /// How many nodes the cluster began with.
     pub fn founders(&self) -> usize {
         self.founders
     }
@@ -264,6 +280,7 @@ impl Membership {
         NodeId(self.last_node + 1)
     }
 
+    /// Every node applies the same amendments in the same order, and so has the same membership.
     pub fn amend(&mut self, amendment: &Amendment) {
         match amendment {
             Amendment::Member(member) => {

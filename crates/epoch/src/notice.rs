@@ -34,6 +34,7 @@ pub enum Notice {
 }
 
 impl Notice {
+    /// The source in which something changed.
     pub fn source(&self) -> SourceId {
         match self {
             Notice::All { source } | Notice::Key { source, .. } | Notice::Inline { source, .. } => {
@@ -50,6 +51,7 @@ impl Notice {
         }
     }
 
+    /// Whether the change rides along, so that nobody has to pull it.
     pub fn is_inline(&self) -> bool {
         matches!(self, Notice::Inline { .. })
     }
@@ -86,6 +88,7 @@ impl Notices {
         self.list.split_at(self.list.partition_point(Notice::is_inline))
     }
 
+    /// Adds the notices of the span that follows, so that one advance can cover both.
     pub fn append(&mut self, later: &Notices) {
         let (end, (inline, bare)) = (self.split().0.len(), later.split());
         self.list.splice(end..end, inline.iter().copied());

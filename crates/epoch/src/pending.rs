@@ -40,6 +40,7 @@ impl Pending {
         Pending { node, transaction, give_up: Instant::now() + timeout, verdict, outcome: None }
     }
 
+    /// What each of its prepares has to carry.
     pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }

@@ -75,6 +75,7 @@ pub struct Report {
     pub birth: Option<Birth>,
 }
 
+/// A shard's word that it has split, from which the sequencer adds the new shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Birth {
     pub split: Split,
@@ -91,6 +92,7 @@ impl Report {
     }
 }
 
+/// A shard's one answer to a write that spans shards.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
     pub transaction: Transaction,
@@ -98,6 +100,7 @@ pub struct Vote {
     pub prepare: Option<Prepare>,
 }
 
+/// A vote in favour: where it was logged, and what it will change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prepare {
     pub position: Position,
@@ -130,6 +133,7 @@ impl Decision {
     }
 }
 
+/// What the sequencer decided about a write that spans shards. It is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The transaction is visible from this epoch.

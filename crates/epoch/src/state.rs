@@ -20,6 +20,7 @@ pub struct Schema {
     pub epoch: Epoch,
 }
 
+/// How far a source has got toward being readable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceState {
     /// The epoch that put it in the catalog. No notice for it is this old.

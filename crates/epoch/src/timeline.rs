@@ -21,10 +21,12 @@ pub struct Touch {
 }
 
 impl Touch {
+    /// The epoch at which the key may have changed.
     pub fn epoch(&self) -> Epoch {
         self.frame.epoch
     }
 
+    /// Its notices say whether the key did change, and its span where to pull that from.
     pub fn advance(&self) -> &Advance {
         &self.frame.advances[self.advance]
     }

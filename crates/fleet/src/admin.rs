@@ -44,6 +44,7 @@ const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
 /// How long `resume` goes on while a group gives the same reason for staying stopped.
 const RESUME_PATIENCE: Duration = Duration::from_secs(15);
 
+/// What an operator asks of a new cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Init {
     pub nodes: usize,

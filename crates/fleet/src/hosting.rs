@@ -28,6 +28,7 @@ const PAUSE: Duration = Duration::from_millis(2);
 
 /// Runs the shard replicas that the placement gives to this node.
 pub trait ShardHost: Send + 'static {
+    /// What each of the replicas applies its log to.
     type Machine: Machine;
 
     /// Opens the group [`ShardId::group`], and starts serving it.

@@ -56,6 +56,7 @@ pub async fn follow(host: &Host, peer: &Address, server: Server) -> SqlResult<Ve
     ask(host, peer, Start(server)).await?
 }
 
+/// For `tributary unfollow`: has the node at `peer` end the following of PostgreSQL.
 pub async fn unfollow(host: &Host, peer: &Address) -> SqlResult<()> {
     ask(host, peer, Stop).await?
 }

@@ -110,6 +110,7 @@ impl Follow {
         Ok(candidate)
     }
 
+    /// `CREATE CACHE` in a cluster that follows a PostgreSQL.
     pub async fn create_cache(
         &self,
         name: &str,

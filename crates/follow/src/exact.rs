@@ -65,6 +65,7 @@ pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) ->
         .map_or(Ok(()), |(name, why)| Err(format!("table {name} is not followed: {why}")))
 }
 
+/// Whether a query means here what it means in PostgreSQL, so that a cache may answer it.
 pub fn admit(query: &Query, catalog: &Catalog) -> Checked<Admitted> {
     let upstream = crate::upstream_of(catalog).map_err(|error| error.message)?;
     let mut tracer = Tracer { upstream, params: &query.params, rows: Vec::new() };

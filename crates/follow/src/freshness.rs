@@ -50,6 +50,7 @@ const RETRY: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LocalTime(u64);
 
+/// Who may answer this node's reads for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Current,
@@ -59,6 +60,7 @@ pub enum Standing {
     Alone,
 }
 
+/// What a node knows of how far its caches are behind PostgreSQL. Clones are cheap.
 #[derive(Clone)]
 pub struct Freshness(Arc<Inner>);
 
@@ -93,6 +95,7 @@ impl Freshness {
         }))
     }
 
+    /// For noting when a session last heard from PostgreSQL.
     pub fn now(&self) -> LocalTime {
         LocalTime(1 + self.0.started.elapsed().as_nanos() as u64)
     }
@@ -117,6 +120,7 @@ impl Freshness {
             && Duration::from_nanos(self.now().0.saturating_sub(covered)) < LEASE
     }
 
+    /// Whether the caches may answer now.
     pub fn standing(&self) -> Standing {
         if self.is_leased() {
             Standing::Current

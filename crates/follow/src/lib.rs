@@ -57,6 +57,7 @@ struct Node {
 }
 
 impl Follow {
+    /// Every node does this. It stays idle until the catalog names a PostgreSQL.
     pub fn start(host: Host, cluster: Cluster, shards: Shards) -> Follow {
         let freshness = Freshness::new(host.clone(), cluster.clone());
         let node = Arc::new(Node { host, cluster, shards, freshness, desk: Default::default() });
@@ -70,6 +71,7 @@ impl Follow {
         Follow(node)
     }
 
+    /// For deciding whether a cache may answer a read.
     pub fn freshness(&self) -> &Freshness {
         &self.0.freshness
     }

@@ -45,6 +45,7 @@ pub struct Report {
     pub copies: BTreeMap<String, Progress>,
 }
 
+/// How far the copying of a table has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Progress {
     /// For a lock, or for the transactions that began before the table was published.
@@ -70,6 +71,7 @@ pub struct Status {
     pub tables: Vec<TableStatus>,
 }
 
+/// One of PostgreSQL's tables that a cache needs, as an operator is shown it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableStatus {
     pub name: String,

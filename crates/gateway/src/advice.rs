@@ -26,6 +26,7 @@ const KEY_OVERHEAD: u64 = 600;
 /// Leaves room for a number within an identifier's 63 bytes.
 const NAME_BYTES: usize = 56;
 
+/// Whether a query that no cache serves would be worth one.
 pub struct Advice {
     /// A `CREATE CACHE`, or a comment that says why not.
     pub suggestion: String,

@@ -35,6 +35,7 @@ pub use session::{Answer, Session, verifier_of};
 pub use uncached::Cost;
 pub use wire::refuse;
 
+/// Who may connect, and how many.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub max_connections: usize,
@@ -96,6 +97,7 @@ struct Metrics {
 }
 
 impl Gateway {
+    /// It listens on nothing. The caller passes each client to [`Gateway::serve`].
     pub fn new(host: Host, cluster: Cluster, shards: Shards, views: Views, config: Config) -> Self {
         let registry = host.metrics();
         let errors = |kind: &str| {
@@ -135,6 +137,7 @@ impl Gateway {
         }))
     }
 
+    /// This node's part in following a PostgreSQL, if the cluster does.
     pub fn follow(&self) -> &Follow {
         &self.0.relaying.follow
     }

@@ -89,6 +89,7 @@ impl Gateway {
         last.map(|(_, keys)| keys).unwrap_or_default()
     }
 
+    /// For the dashboard, which turns these into rates.
     pub fn tally(&self) -> Totals {
         let metrics = &self.0.metrics;
         let (hits, slow) = (self.0.sampler.hits.counts(), metrics.slow_reads.counts());

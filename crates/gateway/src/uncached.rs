@@ -14,6 +14,7 @@ const MAX_SHAPES: usize = 512;
 /// A longer query is generated, and seldom comes again in the same shape.
 const MAX_SHAPE_BYTES: usize = 16 << 10;
 
+/// What one shape of query has cost this node without a cache.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Cost {
     pub calls: u64,

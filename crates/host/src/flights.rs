@@ -19,19 +19,23 @@ const STRIPES: usize = 16;
 
 type Stripe<K, T> = Arc<Mutex<FxHashMap<K, watch::Receiver<Option<T>>>>>;
 
+/// Lets those who want the same thing at the same time share one request for it.
 pub struct Flights<K, T>([Stripe<K, T>; STRIPES]);
 
+/// Whether a caller has to make the request, or may wait for another's.
 pub enum Role<K: Hash + Eq, T> {
     Leader(Flight<K, T>),
     Passenger(Passenger<T>),
 }
 
+/// The duty to make a request. While it is held, others who want its key wait for it.
 pub struct Flight<K: Hash + Eq, T> {
     stripe: Stripe<K, T>,
     key: K,
     answer: watch::Sender<Option<T>>,
 }
 
+/// A wait for another's request.
 pub struct Passenger<T>(watch::Receiver<Option<T>>);
 
 impl<K, T> Default for Flights<K, T> {
@@ -41,6 +45,7 @@ impl<K, T> Default for Flights<K, T> {
 }
 
 impl<K: Hash + Eq + Clone, T> Flights<K, T> {
+    /// The first to ask for a key leads.
     pub fn join(&self, key: &K) -> Role<K, T> {
         // The table inside uses the low bits and the highest.
         let stripe = &self.0[(FxBuildHasher.hash_one(key) >> 32) as usize % STRIPES];
@@ -56,6 +61,7 @@ impl<K: Hash + Eq + Clone, T> Flights<K, T> {
 }
 
 impl<K: Hash + Eq, T> Flight<K, T> {
+    /// Wakes the passengers. Later ones get the same answer until the flight is dropped.
     pub fn answer(&self, answer: T) {
         self.answer.send_replace(Some(answer));
     }
@@ -68,6 +74,7 @@ impl<K: Hash + Eq, T> Drop for Flight<K, T> {
 }
 
 impl<T: Clone> Passenger<T> {
+    /// Whether waiting would end at once.
     pub fn is_answered(&self) -> bool {
         self.0.borrow().is_some()
     }

@@ -158,6 +158,7 @@ impl Host {
         self.0.transport.random()
     }
 
+    /// This node's own, even where many nodes share a process.
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }

@@ -11,10 +11,12 @@ use serde::{Deserialize, Serialize};
 pub struct Address(Arc<str>);
 
 impl Address {
+    /// It is not resolved or checked until it is dialled.
     pub fn new(address: impl AsRef<str>) -> Address {
         Address(address.as_ref().into())
     }
 
+    /// As an operator wrote it.
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -74,6 +76,7 @@ pub enum Lane {
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Unique among message types, such as `"replica.raft"`. Its hash is the tag on the wire.
     const NAME: &'static str;
+    /// Which of the connections to a peer it travels on.
     const LANE: Lane;
 
     /// The lane of this message, for a type that travels on several.
@@ -84,6 +87,7 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
 
 /// A message that is answered.
 pub trait Request: Message {
+    /// What the handler answers with.
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -98,6 +102,7 @@ pub(crate) const fn tag_of<M: Message>() -> u32 {
     hash
 }
 
+/// Why a call brought no answer, which says whether it may have had its effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     /// Certainly not handled: no connection, a full queue, or a peer without such a handler yet.

@@ -29,10 +29,12 @@ struct Stripe(AtomicU64);
 pub struct Counter(Arc<[Stripe; STRIPES]>);
 
 impl Counter {
+    /// Cheap enough for a cache hit.
     pub fn increment(&self) {
         self.add(1);
     }
 
+    /// One atomic addition, to this thread's stripe.
     pub fn add(&self, amount: u64) {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local! {
@@ -41,6 +43,7 @@ impl Counter {
         self.0[STRIPE.with(|stripe| *stripe)].0.fetch_add(amount, Relaxed);
     }
 
+    /// Sums the stripes, so keep it off hot paths.
     pub fn get(&self) -> u64 {
         self.0.iter().map(|stripe| stripe.0.load(Relaxed)).sum()
     }
@@ -184,6 +187,7 @@ impl Metrics {
         self.0.lock().entry(name).or_insert((help, new)).1.clone()
     }
 
+    /// The counter of this name, which is made if there is none.
     pub fn counter(&self, name: impl Into<MetricName>, help: &'static str) -> Counter {
         match self.register(name.into(), help, Metric::Counter(Counter::default())) {
             Metric::Counter(counter) => counter,
@@ -191,6 +195,7 @@ impl Metrics {
         }
     }
 
+    /// The same for a gauge.
     pub fn gauge(&self, name: impl Into<MetricName>, help: &'static str) -> Gauge {
         let new = Gauge::new(UNNAMED, UNNAMED).expect("the name is valid");
         match self.register(name.into(), help, Metric::Gauge(new)) {
@@ -209,6 +214,7 @@ impl Metrics {
         self.0.lock().insert(name.into(), (help, Metric::Computed(Arc::new(compute))));
     }
 
+    /// The same for a histogram.
     pub fn histogram(&self, name: impl Into<MetricName>, help: &'static str) -> Histogram {
         match self.register(name.into(), help, Metric::Histogram(Histogram::default())) {
             Metric::Histogram(histogram) => histogram,
@@ -235,6 +241,7 @@ impl Metrics {
         }
     }
 
+    /// For a metric of something that is gone.
     pub fn remove(&self, name: impl Into<MetricName>) {
         self.0.lock().remove(&name.into());
     }

@@ -218,6 +218,7 @@ impl Host {
         _ = self.0.peers.screen.set(Box::new(passes));
     }
 
+    /// `None` until the node knows which cluster it is in.
     pub fn cluster_id(&self) -> Option<u64> {
         Some(self.0.peers.cluster()).filter(|id| *id != 0)
     }
@@ -380,6 +381,7 @@ enum Caller<R: Request> {
 }
 
 impl<R: Request> Responder<R> {
+    /// Sends the answer, without waiting for it to arrive.
     pub fn reply(mut self, response: R::Response) {
         match self.0.take() {
             Some(Caller::Local(caller)) => _ = caller.send(response),

@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use crate::Host;
 
+/// A fault that can be switched on, to show that a check would catch it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     /// A fill becomes resident without the changes that it raced.
@@ -35,6 +36,7 @@ pub enum Bug {
 }
 
 impl Bug {
+    /// For a check that tries each in turn.
     pub const ALL: [Bug; 11] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
@@ -89,6 +91,7 @@ impl Host {
         self.0.bug.set(bug).expect("a host has one bug at most");
     }
 
+    /// Always `false` in a normal build, so the code that it guards is compiled out.
     #[inline]
     pub fn has_bug(&self, bug: Bug) -> bool {
         cfg!(feature = "planted-bugs") && self.0.bug.get() == Some(&bug)

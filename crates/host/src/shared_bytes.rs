@@ -23,10 +23,12 @@ pub(crate) fn decode<T: DeserializeOwned>(body: Bytes) -> postcard::Result<T> {
     })
 }
 
+/// For `#[serde(with)]`.
 pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
 
+/// Shares the message's buffer, where it can, and does not copy.
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let slice = <&[u8]>::deserialize(deserializer)?;
     Ok(BODY.with_borrow(|body| {

@@ -10,12 +10,14 @@ use tokio::sync::{Notify, watch};
 
 pub use watch::Ref;
 
+/// As `tokio::sync::watch::channel`.
 pub fn channel<T>(value: T) -> (Sender<T>, Receiver<T>) {
     let sender = Sender::new(value);
     let receiver = sender.subscribe();
     (sender, receiver)
 }
 
+/// Holds the newest value, and wakes those who watch it.
 #[derive(Clone, Debug, Default)]
 pub struct Sender<T> {
     // Dropped first, so that those whom `waiters` then wakes find the channel closed.
@@ -33,23 +35,28 @@ impl Drop for WakeOnDrop {
 }
 
 impl<T> Sender<T> {
+    /// With no receivers yet.
     pub fn new(value: T) -> Self {
         Self { value: watch::Sender::new(value), waiters: WakeOnDrop::default() }
     }
 
+    /// The receiver counts the present value as seen.
     pub fn subscribe(&self) -> Receiver<T> {
         Receiver { value: self.value.subscribe(), waiters: self.waiters.0.clone() }
     }
 
+    /// Holds a lock, so do not keep it across an `await`.
     pub fn borrow(&self) -> Ref<'_, T> {
         self.value.borrow()
     }
 
+    /// Returns the old value.
     pub fn send_replace(&self, mut value: T) -> T {
         self.send_modify(|current| std::mem::swap(current, &mut value));
         value
     }
 
+    /// Changes the value in place, and wakes the receivers.
     pub fn send_modify(&self, modify: impl FnOnce(&mut T)) {
         self.value.send_modify(modify);
         self.waiters.0.notify_waiters();
@@ -65,6 +72,7 @@ impl<T> Sender<T> {
     }
 }
 
+/// Sees the newest value, and may miss those in between.
 #[derive(Debug)]
 pub struct Receiver<T> {
     value: watch::Receiver<T>,
@@ -78,14 +86,17 @@ impl<T> Clone for Receiver<T> {
 }
 
 impl<T> Receiver<T> {
+    /// Holds a lock, and does not count the value as seen.
     pub fn borrow(&self) -> Ref<'_, T> {
         self.value.borrow()
     }
 
+    /// Holds a lock, and counts the value as seen.
     pub fn borrow_and_update(&mut self) -> Ref<'_, T> {
         self.value.borrow_and_update()
     }
 
+    /// Counts the value as seen without looking at it.
     pub fn mark_unchanged(&mut self) {
         self.value.mark_unchanged();
     }

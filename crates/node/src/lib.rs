@@ -16,6 +16,7 @@ use tributary_shard::{MirrorConfig, Shards};
 use tributary_store::{BucketCache, Store};
 use tributary_view::Views;
 
+/// All that can be set of a node, apart from its sockets and disks.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The hard budget for all view state, in bytes.

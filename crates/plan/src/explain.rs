@@ -25,6 +25,7 @@ pub fn explain(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<String> {
     [title].into_iter().chain(list).chain(steps).collect()
 }
 
+/// A cache's plan as an indented list, for the dashboard and `EXPLAIN`.
 pub fn outline(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<Explained> {
     let plan = &cache.plan;
     let mut drawing = Drawing { catalog, cache, shards, steps: Vec::new() };

@@ -12,6 +12,7 @@ pub enum Excess {
     Everything(String),
 }
 
+/// Whether a key of the cache would hold far more than it returns, and where.
 pub fn excess(catalog: &Catalog, cache: &Cache) -> Option<Excess> {
     let is_limited = cache.plan.ranking.limit.is_some();
     let mut scans = Vec::new();

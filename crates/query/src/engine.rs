@@ -90,6 +90,7 @@ pub(crate) fn serialization_failure() -> SqlError {
 }
 
 impl Engine {
+    /// A node needs one, which all of its sessions share.
     pub fn new(host: Host, cluster: Cluster, shards: Shards) -> Self {
         let help = "Writes that were evaluated again because what they read had changed.";
         let retries = host.metrics().counter("tributary_write_retries_total", help);

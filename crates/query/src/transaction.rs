@@ -31,6 +31,7 @@ use crate::tables::{
 use crate::write::{Assurance, Draft, Revisions, Size};
 use crate::{Affected, Context, Engine, Outcome, Outlet, PreparedWrite};
 
+/// A transaction's level. Each forbids at least what it does in PostgreSQL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
     #[default]
@@ -475,6 +476,7 @@ impl Transaction {
         Ok(&self.steps[self.steps.len() - 1].draft.affected)
     }
 
+    /// The point that it has reached.
     pub fn savepoint(&self) -> Savepoint {
         Savepoint { steps: self.steps.len(), writes_suspended: self.writes_suspended }
     }

@@ -36,6 +36,7 @@ impl GroupId {
     }
 }
 
+/// How one replica stands in its group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     pub term: u64,
@@ -64,6 +65,7 @@ pub struct Goal {
     pub evidence: Evidence,
 }
 
+/// Why a command has no reply, which says whether it may have been applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     /// Nothing happened: retry, at the hint if there is one.
@@ -77,6 +79,7 @@ pub enum ProposeError {
     OutcomeUnknown,
 }
 
+/// How all of a node's replicas are driven.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// How many threads the machines share.
@@ -127,6 +130,7 @@ pub struct Replicas {
 }
 
 impl Replicas {
+    /// It opens no group. All that are opened later share this log, and its syncs.
     pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Options) -> Self {
         let node = driver::start(host, store, log, options);
         let appliers =
@@ -293,10 +297,12 @@ impl<M: Machine> Group<M> {
         Proposal { outcome, _presence, reply: PhantomData }
     }
 
+    /// As it is now.
     pub fn status(&self) -> Status {
         self.shared.status.borrow().clone()
     }
 
+    /// For a task that has to act when this replica gains or loses the lead.
     pub fn watch(&self) -> watch::Receiver<Status> {
         self.shared.status.subscribe()
     }

@@ -33,6 +33,7 @@ pub enum Haste {
 pub trait Machine: Send + 'static {
     /// Stored in the log with `postcard`, so add variants only at the end.
     type Command: Serialize + DeserializeOwned + Send + 'static;
+    /// What applying a command gives its proposer.
     type Reply: Send + 'static;
 
     /// Whether the machine gets a thread to itself, and its commands never wait for a round. Its
@@ -49,6 +50,7 @@ pub trait Machine: Send + 'static {
         false
     }
 
+    /// How long a command may wait for others to share its entry and its sync.
     fn haste(_command: &Self::Command) -> Haste {
         Haste::Prompt
     }

@@ -41,6 +41,7 @@ impl Blob {
     /// The most bytes that are held inline.
     const INLINE: usize = 23;
 
+    /// Short ones are held inline, and allocate nothing.
     #[inline]
     pub fn copy(bytes: &[u8]) -> Self {
         Self::inline_or(bytes, || Bytes::copy_from_slice(bytes))

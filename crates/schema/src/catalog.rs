@@ -14,6 +14,7 @@ use crate::{Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts,
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
+        /// From [`Catalog::next_id`].
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $name(pub u32);
     )*};
@@ -83,6 +84,7 @@ impl Default for Catalog {
 }
 
 impl Catalog {
+    /// Tables, sources, caches and sequences share one series of ids, so none is ever reused.
     pub fn next_id(&mut self) -> u32 {
         self.last_id += 1;
         self.last_id
@@ -93,14 +95,17 @@ impl Catalog {
         self.tables.values().find(|table| !table.hidden && table.name == name)
     }
 
+    /// It goes through all the caches.
     pub fn cache_named(&self, name: &str) -> Option<&Arc<Cache>> {
         self.caches.values().find(|cache| cache.name == name)
     }
 
+    /// It goes through all the sequences.
     pub fn sequence_named(&self, name: &str) -> Option<&Arc<Sequence>> {
         self.sequences.values().find(|sequence| sequence.name == name)
     }
 
+    /// It goes through all the enums.
     pub fn enum_named(&self, name: &str) -> Option<&Arc<Enum>> {
         self.enums.values().find(|it| it.name == name)
     }
@@ -124,6 +129,7 @@ impl Catalog {
         self.sequences.values().find(|sequence| sequence.owner == Some((table, column)))
     }
 
+    /// What has been declared of a table and is not enforced.
     pub fn declarations_of(&self, table: TableId) -> impl Iterator<Item = &Declaration> {
         self.declarations.iter().filter(move |declaration| declaration.table == table)
     }
@@ -152,6 +158,7 @@ impl Catalog {
     }
 }
 
+/// A table's definition. Its rows are spread over the shards by the first column of its key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
@@ -200,6 +207,7 @@ impl Table {
         self.columns.iter().enumerate().filter(|(_, column)| !column.hidden)
     }
 
+    /// Its position in a row. Hidden columns have no name.
     pub fn column_named(&self, name: &str) -> Option<usize> {
         self.visible_columns().find(|(_, column)| column.name == name).map(|(index, _)| index)
     }
@@ -215,6 +223,7 @@ impl Table {
     }
 }
 
+/// One column of a table. It keeps its position for as long as the table exists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
@@ -230,11 +239,13 @@ pub struct Column {
 }
 
 impl Column {
+    /// How a result describes it.
     pub fn field(&self) -> Field {
         Field { name: self.name.clone(), ty: self.ty, modifier: self.modifier }
     }
 }
 
+/// A `CHECK` constraint, which a shard tests on every row that it stores.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Check {
     pub name: String,
@@ -258,6 +269,7 @@ pub struct Index {
     pub source: SourceId,
 }
 
+/// A query named by `CREATE CACHE`, with its plan and the sources which that reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cache {
     pub id: CacheId,
@@ -296,6 +308,7 @@ pub struct Sequence {
     pub identity: Option<Identity>,
 }
 
+/// Whether an `INSERT` may give an identity column a value of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Identity {
     Always,
@@ -314,6 +327,7 @@ pub struct Declaration {
 }
 
 impl Declaration {
+    /// Whether it is a foreign key to that table.
     pub fn refers_to(&self, table: TableId) -> bool {
         self.references.as_ref().is_some_and(|(referenced, _)| *referenced == table)
     }

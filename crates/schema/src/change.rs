@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{Blob, Change, Definition, Entry, KeyHash, SourceId, Window};
 
 impl KeyHash {
+    /// Its upper half is the key's shard hash, so a notice also says where the key lives.
     pub fn of(source: SourceId, key: &[u8]) -> Self {
         let low = xxh3_64_with_seed(key, source.0.into()) as u32;
         Self(u64::from(key::shard_hash_encoded(key)) << 32 | u64::from(low))

@@ -26,6 +26,7 @@ pub struct CopyOptions {
     pub escape: u8,
 }
 
+/// The three formats of PostgreSQL's `COPY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyFormat {
     Text,

@@ -15,6 +15,7 @@ use crate::{
     Sequence, SequenceId, Source, SourceId, Table, TableId, Texts, Upstream, View,
 };
 
+/// The difference between two catalogs, so that a small change of a large one is a small message.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
     pub version: u64,
@@ -54,6 +55,7 @@ struct Splice {
 }
 
 impl Delta {
+    /// What makes `new` of `old`.
     pub fn between(old: &Catalog, new: &Catalog) -> Delta {
         // No field is left out of these patterns, so that none can be added and not be sent.
         let Catalog {
@@ -129,6 +131,7 @@ impl Delta {
 }
 
 impl Definitions {
+    /// Whether it defines, changes and drops nothing.
     pub fn is_empty(&self) -> bool {
         *self == Definitions::default()
     }

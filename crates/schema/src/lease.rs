@@ -17,6 +17,7 @@ use crate::{Catalog, Table, TableId};
 /// The [`Table::revision`] that shards have for a table in a lease.
 pub const LEASED: u32 = u32::MAX;
 
+/// Names a migration, and the node with whose failure its lease ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaseId {
     /// The node that the transaction is open on.
@@ -24,6 +25,7 @@ pub struct LeaseId {
     pub nonce: u64,
 }
 
+/// The tables that one migration keeps others from writing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
     pub locked: BTreeSet<TableId>,
@@ -33,6 +35,7 @@ pub struct Lease {
 }
 
 impl Catalog {
+    /// The migration that has locked the table, if one has.
     pub fn lessee(&self, table: TableId) -> Option<LeaseId> {
         self.leases.iter().find(|(_, lease)| lease.locked.contains(&table)).map(|(id, _)| *id)
     }

@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 /// The keys of a map whose values differ, in order, with the new value if there is one.
 pub type Edits<K, V> = Vec<(K, Option<V>)>;
 
+/// An ordered map whose clones share their memory, so that a catalog is cheap to copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Map<K: Ord + Clone, V: Clone>(OrdMap<K, V>);
 
 impl<K: Ord + Clone, V: Clone> Map<K, V> {
+    /// In order of key.
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> + ExactSizeIterator + Clone {
         self.0.iter().map(|(_, value)| value)
     }
@@ -26,6 +28,7 @@ impl<K: Ord + Clone, V: Clone> Map<K, V> {
         self.0.iter_mut().map(|(_, value)| value)
     }
 
+    /// What it keeps stays shared with its clones.
     pub fn retain(&mut self, mut keep: impl FnMut(&K, &V) -> bool) {
         for (key, value) in &self.0.clone() {
             if !keep(key, value) {
@@ -48,6 +51,7 @@ impl<K: Ord + Clone, V: Clone> Map<K, V> {
         self.0.diff(&new.0).map(edit).collect()
     }
 
+    /// Applies the edits that lead from one map to another.
     pub fn edit(&mut self, edits: &Edits<K, V>) {
         for (key, value) in edits {
             match value {

@@ -5,6 +5,7 @@ use tributary_value::{Expr, Type};
 
 use crate::{Field, Rel, TableId};
 
+/// An `INSERT`, `UPDATE` or `DELETE`, bound to a catalog.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Mutation {
     pub table: TableId,
@@ -36,6 +37,7 @@ pub enum Action {
     },
 }
 
+/// An insert's `ON CONFLICT` clause.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OnConflict {
     pub arbiter: Arbiter,
@@ -43,6 +45,7 @@ pub struct OnConflict {
     pub update: Option<Upsert>,
 }
 
+/// Which constraint's conflicts such a clause deals with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Arbiter {
     Any,

@@ -26,6 +26,7 @@ pub struct Plan {
     pub list: Option<usize>,
 }
 
+/// The `ORDER BY`, `LIMIT` and `OFFSET` of a plan's result.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ranking {
     pub order: Vec<SortKey>,
@@ -33,6 +34,7 @@ pub struct Ranking {
     pub offset: Option<Expr>,
 }
 
+/// One step of a cache's plan. Each can be kept current by changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operator {
     Scan(Scan),
@@ -134,6 +136,7 @@ pub struct Join {
     pub matching: Matching,
 }
 
+/// What a join makes of a left row, with and without a match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Matching {
     Inner,
@@ -144,6 +147,7 @@ pub enum Matching {
 }
 
 impl Operator {
+    /// How many columns its rows have.
     pub fn width(&self) -> usize {
         match self {
             Operator::Scan(scan) => scan.width(),
@@ -177,6 +181,7 @@ impl Operator {
 }
 
 impl Scan {
+    /// How many columns its rows have.
     pub fn width(&self) -> usize {
         let definition = &self.source.definition;
         definition.columns.len() + definition.tally.as_ref().map_or(0, |sums| 1 + sums.len())

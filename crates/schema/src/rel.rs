@@ -8,6 +8,7 @@ use tributary_value::{Direction, Expr, Type};
 
 use crate::TableId;
 
+/// A `SELECT`, bound to a catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Query {
     pub rel: Rel,
@@ -97,12 +98,14 @@ pub enum Rel {
     },
 }
 
+/// Whether a left row without a match is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JoinKind {
     Inner,
     Left,
 }
 
+/// What value a subquery's rows are turned into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SubqueryKind {
     /// The only column of the only row, null if there is none, an error if there are more.
@@ -110,12 +113,14 @@ pub enum SubqueryKind {
     Exists,
 }
 
+/// One term of an `ORDER BY`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SortKey {
     pub expr: Expr,
     pub direction: Direction,
 }
 
+/// One call of an aggregate function.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
     pub function: AggregateFunction,
@@ -127,6 +132,7 @@ pub struct Aggregate {
     pub order: Vec<SortKey>,
 }
 
+/// The aggregates that are computed. The binder writes others in terms of these.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AggregateFunction {
     Count,
@@ -141,6 +147,7 @@ pub enum AggregateFunction {
 }
 
 impl Rel {
+    /// How many columns its rows have.
     pub fn width(&self) -> usize {
         match self {
             Rel::Table { width, .. } | Rel::System { width, .. } | Rel::Values { width, .. } => {

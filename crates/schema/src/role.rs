@@ -16,6 +16,7 @@ pub enum Access {
 }
 
 impl Access {
+    /// From the least to the most.
     pub const ALL: [Access; 3] = [Access::ReadOnly, Access::ReadWrite, Access::Admin];
 
     /// As `GRANT` spells it.
@@ -27,11 +28,13 @@ impl Access {
         }
     }
 
+    /// The opposite of [`Access::name`].
     pub fn named(name: &str) -> Option<Access> {
         Access::ALL.into_iter().find(|it| it.name() == name)
     }
 }
 
+/// Someone who may log in, and what they may do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Role {
     /// Tells it from an earlier role of the same name.

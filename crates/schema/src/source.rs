@@ -14,6 +14,8 @@ use tributary_value::Expr;
 
 use crate::{Blob, SortKey, SourceId, TableId};
 
+/// An input of cached queries: a table, or something that is derived from tables. It maps a key to
+/// entries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
     pub id: SourceId,
@@ -40,6 +42,7 @@ pub struct Definition {
     pub kind: SourceKind,
 }
 
+/// What a source is derived from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Input {
     /// The first `width` columns of a table.
@@ -59,6 +62,7 @@ pub struct Attachment {
     pub required: bool,
 }
 
+/// Where a source's entries are kept, and so how they are read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SourceKind {
     /// Not stored, but read from the base table. The key is a prefix of the table's and the order
@@ -73,6 +77,7 @@ pub enum SourceKind {
     Scattered,
 }
 
+/// One row of a source's key, and the bytes that rank it among the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub place: Blob,

@@ -6,6 +6,7 @@
 use tributary_value::Element;
 use tributary_value::Type::{self, *};
 
+/// A relation of `pg_catalog` or the like, whose rows are made from the catalog when it is read.
 #[derive(Debug)]
 pub struct SystemRelation {
     /// With its schema, as in [`Rel::System`](crate::Rel::System).
@@ -22,6 +23,7 @@ const TEXTS: Type = Array(Element::Text);
 
 macro_rules! relations {
     ($($name:literal = $oid:literal { $($column:ident: $ty:expr,)* })*) => {
+        /// All that a query may name.
         pub const SYSTEM_RELATIONS: &[SystemRelation] = &[$(SystemRelation {
             name: $name,
             oid: $oid,
@@ -303,6 +305,7 @@ relations! {
 pub const SEQUENCE_PREFIX: &str = "public.";
 
 impl SystemRelation {
+    /// The one that a query means by this name.
     pub fn named(schema: &str, name: &str) -> Option<&'static SystemRelation> {
         SYSTEM_RELATIONS.iter().find(|known| known.name.split_once('.') == Some((schema, name)))
     }

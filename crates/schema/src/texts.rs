@@ -9,6 +9,7 @@ use tributary_value::Direction;
 
 use crate::{Map, TableId};
 
+/// The SQL of definitions as it was written, for dumps and for tools that inspect a schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Texts {
     /// By column. A `serial` or identity column has none.
@@ -19,6 +20,7 @@ pub struct Texts {
     pub indexes: Map<String, IndexText>,
 }
 
+/// A column's default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DefaultText {
     pub sql: String,
@@ -26,6 +28,7 @@ pub struct DefaultText {
     pub reads_zone: bool,
 }
 
+/// An index as it was declared, whatever was built for it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexText {
     pub table: TableId,
@@ -37,6 +40,7 @@ pub struct IndexText {
     pub reads: BTreeSet<usize>,
 }
 
+/// One of its terms.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexPart {
     pub key: IndexKey,
@@ -44,6 +48,7 @@ pub struct IndexPart {
     pub direction: Direction,
 }
 
+/// What such a term sorts by.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum IndexKey {
     Column(usize),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Secret, TableId};
 
+/// The PostgreSQL that a cluster follows, and which of its tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Upstream {
     pub server: Server,
@@ -64,6 +65,7 @@ pub struct Wanted {
     pub problem: Option<String>,
 }
 
+/// One of its tables, and the copy of that here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Followed {
     /// Each copy is a new table.
@@ -99,6 +101,7 @@ pub struct Relation {
     pub obstacle: Option<String>,
 }
 
+/// One column of such a table, as PostgreSQL's catalog has it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Attribute {
     pub number: i16,

@@ -77,6 +77,7 @@ pub enum OnDuplicate {
     Update(Box<Upsert>),
 }
 
+/// What an op has to find, or its whole write fails.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Expect {
     Count(u64),

@@ -29,14 +29,17 @@ pub struct Write {
 }
 
 impl Batch {
+    /// It writes nothing.
     pub fn new() -> Self {
         Self::default()
     }
 
+    /// It replaces any earlier write of the key in this batch.
     pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
         self.set(key.into(), Write { value: Some(value.into()), is_new: false });
     }
 
+    /// The key need not exist.
     pub fn delete(&mut self, key: impl Into<Bytes>) {
         self.set(key.into(), Write { value: None, is_new: false });
     }
@@ -76,10 +79,12 @@ impl Batch {
         self.set_all(later.keys.into_iter());
     }
 
+    /// Whether writing it would do nothing.
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty() && self.keys.is_empty()
     }
 
+    /// Forgets its writes, so that it can be used again.
     pub fn clear(&mut self) {
         self.ranges.clear();
         self.keys.clear();

@@ -25,10 +25,12 @@ pub struct Inspection {
 }
 
 impl Inspection {
+    /// A brief look, which does not hold up a node's start for long.
     pub fn at_opening() -> Self {
         Self { bytes: OPENING.0, until: Instant::now() + OPENING.1 }
     }
 
+    /// As much as can be read in this time.
     pub fn lasting(time: Duration) -> Self {
         Self { bytes: usize::MAX, until: Instant::now() + time }
     }

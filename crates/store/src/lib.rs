@@ -31,6 +31,7 @@ pub use waiting::{disk_reads, read_each, without_waiting};
 /// The length of the key prefix that filters are built on.
 pub const PREFIX_LEN: usize = 8;
 
+/// Of anything that touches the store.
 pub type Result<T> = std::result::Result<T, Error>;
 
 /// A local failure. Other replicas need not hit it, so one that does must stop, not carry on.
@@ -43,6 +44,7 @@ pub enum Error {
     Corrupt(String),
 }
 
+/// The direction of a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
     Forward,
@@ -54,6 +56,7 @@ pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// Something to read: the live store, a snapshot, or either under an unwritten batch.
 pub trait Reader: Send + Sync {
+    /// The value of a key, if it has one.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
 
     /// [`Reader::get`] without a copy. `visit` must not use the store.
@@ -61,6 +64,7 @@ pub trait Reader: Send + Sync {
         self.get(key).map(|value| value.iter().for_each(|value| visit(value)))
     }
 
+    /// The same for several, which a store may read together.
     fn multi_get(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>> {
         keys.iter().map(|key| self.get(key)).collect()
     }
@@ -78,12 +82,14 @@ pub trait Reader: Send + Sync {
     }
 }
 
+/// For many scans in a row, which then share the cost of setting one up.
 pub trait Cursor {
     /// Visits the keys in `start..end`. A scan sees each batch whole or not at all. It sees those
     /// written before the cursor was made, and may or may not see later ones.
     fn scan(&mut self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()>;
 }
 
+/// A node's ordered key-value storage, which all of its replicas share.
 pub trait Store: Reader {
     /// Applies the batch atomically, without syncing. It may block while compaction catches up.
     fn write(&self, batch: &Batch) -> Result<()>;

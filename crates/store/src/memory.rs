@@ -35,6 +35,7 @@ impl Disk {
 }
 
 impl MemoryStore {
+    /// It is empty.
     pub fn new() -> Self {
         Self::default()
     }

@@ -11,6 +11,7 @@ pub struct KeyRange {
 }
 
 impl KeyRange {
+    /// From `start`, up to but not including `end`.
     pub fn new(start: impl Into<Bytes>, end: impl Into<Bytes>) -> Self {
         Self { start: start.into(), end: end.into() }
     }
@@ -20,6 +21,7 @@ impl KeyRange {
         Self::new(prefix.to_vec(), successor(prefix))
     }
 
+    /// Its start does, and its end does not.
     pub fn contains(&self, key: &[u8]) -> bool {
         *self.start <= *key && *key < *self.end
     }

@@ -44,6 +44,7 @@ use crate::resident::{Key, Residents};
 use crate::serve::Misses;
 pub use crate::stats::CacheStats;
 
+/// How much a node keeps in memory, and how much of that it keeps current at once.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// In bytes. It covers all view state on this node.
@@ -80,6 +81,7 @@ struct Keeping {
 /// A published cache. Keep it with the prepared statement.
 pub type CacheHandle = Arc<Published>;
 
+/// A cache that can be read, and what this node has learned of its costs.
 pub struct Published {
     definition: Arc<Cache>,
     /// The first epoch at which it can be read.

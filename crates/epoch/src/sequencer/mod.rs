@@ -13,4 +13,5 @@ mod transactions;
 
 use tributary_replica::GroupId;
 
+/// The sequencer's Raft group. Shards' are numbered from 1.
 pub const GROUP: GroupId = GroupId(0);

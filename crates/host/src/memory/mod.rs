@@ -64,6 +64,7 @@ struct State {
 }
 
 impl Network {
+    /// The seed decides every delay and loss, and each node's random numbers.
     pub fn new(seed: u64) -> Network {
         Network(Arc::new(Mutex::new(State {
             rng: StdRng::seed_from_u64(seed),
@@ -108,6 +109,7 @@ impl Network {
         addresses.iter().for_each(|address| self.kill(address));
     }
 
+    /// Whether it has been started, and not killed since.
     pub fn is_running(&self, address: &Address) -> bool {
         self.0.lock().nodes.contains_key(address)
     }
@@ -117,6 +119,7 @@ impl Network {
         self.set_paused(address, true);
     }
 
+    /// Ends a pause.
     pub fn resume(&self, address: &Address) {
         self.set_paused(address, false);
     }
@@ -161,6 +164,7 @@ impl Network {
         state.link_conditions.clear();
     }
 
+    /// For one direction of one link, in place of the network's.
     pub fn set_link_conditions(&self, from: &Address, to: &Address, conditions: Conditions) {
         self.0.lock().link_conditions.insert((from.clone(), to.clone()), conditions);
     }

@@ -68,6 +68,7 @@ pub struct Workers {
 }
 
 impl Workers {
+    /// The threads run until the process ends.
     pub fn start(count: NonZeroUsize, stack_bytes: usize) -> io::Result<&'static Workers> {
         let workers: &Workers = Box::leak(Box::new(Workers {
             all: (0..count.get()).map(|_| Worker::new()).collect::<io::Result<_>>()?,
@@ -79,6 +80,7 @@ impl Workers {
         Ok(workers)
     }
 
+    /// How many workers there are, without their spares.
     pub fn count(&self) -> usize {
         self.all.len()
     }

@@ -115,6 +115,7 @@ impl Watch<'_> {
     }
 }
 
+/// A TCP connection that a worker polls by itself, with no hand-over between threads.
 pub struct Socket {
     stream: mio::net::TcpStream,
     readiness: Arc<Readiness>,
@@ -126,12 +127,14 @@ pub struct Socket {
 pub struct HangUp(Arc<Readiness>);
 
 impl HangUp {
+    /// Whether the other end has closed the connection.
     pub fn has_happened(&self) -> bool {
         self.0.read.lock().is_closed
     }
 }
 
 impl Socket {
+    /// For noticing that the other end has gone, while nothing is reading.
     pub fn hang_up(&self) -> HangUp {
         HangUp(self.readiness.clone())
     }

@@ -31,6 +31,7 @@ pub struct CopyOut<'a> {
 }
 
 impl<'a> CopyOut<'a> {
+    /// Sends the header, if the format has one.
     pub fn start(fields: &'a [Field], options: &'a CopyOptions, send: impl FnOnce(&[u8])) -> Self {
         let mut out = Vec::new();
         if options.format == CopyFormat::Binary {
@@ -44,6 +45,7 @@ impl<'a> CopyOut<'a> {
         Self { fields, options, out }
     }
 
+    /// Sends one row, in one piece.
     pub fn row(&mut self, row: &[Value], send: impl FnOnce(&[u8])) {
         if self.options.format == CopyFormat::Binary {
             write_tuple(&mut self.out, row, self.fields);
@@ -55,6 +57,7 @@ impl<'a> CopyOut<'a> {
         self.out.clear();
     }
 
+    /// Sends the trailer, if the format has one.
     pub fn finish(mut self, send: impl FnOnce(&[u8])) {
         if self.options.format == CopyFormat::Binary {
             self.out.extend_from_slice(&[0xff, 0xff]);

@@ -41,6 +41,7 @@ impl MemoryTables {
         Ok(draft.affected)
     }
 
+    /// Evaluates a query over these rows alone, with no cluster.
     pub fn select(&self, catalog: &Catalog, rel: &Rel, params: &[Value]) -> SqlResult<Vec<Row>> {
         let mut drawn = self.drawn.clone();
         let world = Sequences { catalog, drawn: Mutex::new(&mut drawn) };

@@ -45,6 +45,7 @@ impl Transaction {
         self.snapshot.is_some()
     }
 
+    /// Whether nobody else can write the table, since its DDL has a lease on that.
     pub fn holds(&self, table: TableId) -> bool {
         self.overlay.held(table).is_some()
     }

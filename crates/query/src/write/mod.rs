@@ -124,6 +124,7 @@ impl Size {
 }
 
 impl Target {
+    /// Works out once what every execution of the statement needs to know of its table.
     pub fn new(table: TableId, catalog: &Catalog) -> SqlResult<Self> {
         let table = table_of(catalog, table)?.clone();
         let claims = table.uniques.iter().map(|unique| table_of(catalog, unique.claims).cloned());

@@ -19,6 +19,7 @@ const STATE_KEY: &[u8] = b"state";
 /// For each group in turn, the index that it is applying or 0, in eight bytes.
 const APPLYING_FILE: &str = "applying";
 
+/// The Raft logs of all of a node's groups, in files that they share.
 pub struct DiskLog {
     engine: Engine,
     dir: PathBuf,

@@ -33,6 +33,7 @@ struct GroupLog {
 }
 
 impl MemoryLog {
+    /// It has no groups.
     pub fn new() -> Self {
         Self::default()
     }

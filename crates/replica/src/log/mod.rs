@@ -18,12 +18,15 @@ use crate::GroupId;
 
 pub type Writing<'a> = Pin<Box<dyn Future<Output = Result<()>> + Send + 'a>>;
 
+/// Where a node keeps its groups' Raft logs. It is the only thing that is synced for a write.
 pub trait Log: Send + Sync + 'static {
     /// The groups that have a state record, in order.
     fn groups(&self) -> Vec<GroupId>;
 
+    /// The record that was last written beside the group's entries.
     fn state(&self, group: GroupId) -> Option<Vec<u8>>;
 
+    /// `None` if the group has no entries.
     fn last_index(&self, group: GroupId) -> Option<u64>;
 
     /// The first of these entries, and as many more as fit in about `max_bytes`.
@@ -38,6 +41,7 @@ pub trait Log: Send + Sync + 'static {
     /// Notes which entry is being applied. The note outlives the process, but not a power loss.
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()>;
 
+    /// The entry that was being applied when the node last stopped, if that is known.
     fn applying(&self, group: GroupId) -> Result<Option<u64>>;
 }
 

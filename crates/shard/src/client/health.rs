@@ -42,6 +42,7 @@ const LONGEST_SUSPICION: Duration = Duration::from_secs(1);
 /// A broken link is not news that anyone else brings, so it is remembered for longer.
 const DETOUR: Duration = Duration::from_secs(10);
 
+/// Which peers have lately been slow or out of reach from this node.
 pub struct Health {
     /// Only those that have something held against them.
     peers: RwLock<FxHashMap<Address, Record>>,

@@ -19,6 +19,7 @@ use super::reader::{Answer, Reader, check_whole};
 use super::undo::Images;
 use crate::{Page, ReadFailure};
 
+/// One replica's tables at one moment, readable for as long as this is held.
 pub struct Frozen {
     hashes: RangeInclusive<u32>,
     snapshot: Arc<dyn store::Reader>,
@@ -53,6 +54,7 @@ impl Reader {
 }
 
 impl Frozen {
+    /// The shard hashes that the replica owned then.
     pub fn hashes(&self) -> &RangeInclusive<u32> {
         &self.hashes
     }

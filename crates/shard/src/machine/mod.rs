@@ -67,6 +67,7 @@ pub use self::status::{Division, Extent, Locks, Pending, Progress, Stage, Status
 use self::transaction::Rehearsal;
 use crate::{Applied, Command};
 
+/// One replica of a shard: what its Raft log is applied to.
 pub struct ShardMachine {
     shared: Arc<Shared>,
     state: State,
@@ -113,6 +114,7 @@ impl ShardMachine {
         Self { shared, state: State::default() }
     }
 
+    /// For other threads to read it while it applies.
     pub fn reader(&self) -> Reader {
         Reader(self.shared.clone())
     }

@@ -97,6 +97,7 @@ impl Shared {
 pub struct Reader(pub(super) Arc<Shared>);
 
 impl Reader {
+    /// As of the last entry whose writes have reached the store.
     pub fn status(&self) -> Arc<Status> {
         self.0.status.load_full()
     }

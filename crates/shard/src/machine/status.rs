@@ -12,6 +12,7 @@ use tributary_schema::{Catalog, Map, SourceId};
 
 use crate::Debt;
 
+/// What readers and the leader need to know of a replica, apart from its rows.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Status {
     pub applied: Position,
@@ -49,6 +50,7 @@ pub struct Extent {
     pub children: Vec<ShardId>,
 }
 
+/// A split that has been ordered, and not yet made.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Division {
     pub split: Split,
@@ -56,6 +58,7 @@ pub struct Division {
     pub halves: BTreeMap<SourceId, [Stage; 2]>,
 }
 
+/// A prepare that holds its locks until an epoch decides it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pending {
     pub transaction: Transaction,
@@ -70,6 +73,7 @@ pub enum Locks {
     All,
 }
 
+/// How far one shard has built one source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub stage: Stage,
@@ -117,6 +121,7 @@ impl Locks {
         Locks::Hashes(hashes)
     }
 
+    /// Whether one of two writes would have to wait for the other.
     pub fn overlap(&self, other: &Locks) -> bool {
         match other {
             Locks::Hashes(hashes) => hashes.iter().any(|hash| self.include(Some(*hash))),

@@ -80,6 +80,7 @@ pub enum Work {
     Fill(Worth, f32),
 }
 
+/// Rations a node's time among fills and uncached reads, so that they cannot crowd out hits.
 pub struct Admission {
     host: Host,
     threads: u32,

@@ -163,6 +163,7 @@ impl Snapshot {
         })
     }
 
+    /// Run this beside the reads. Without it, the replicas let the snapshot go.
     pub async fn keep_leases(&self) -> Infallible {
         loop {
             sleep(LEASE / 10).await;
@@ -171,6 +172,7 @@ impl Snapshot {
         }
     }
 
+    /// Lets the replicas free the snapshot now, and not when its leases end.
     pub async fn release(&self) {
         let release = |node| self.host.call(node, Release(self.id), RETRY);
         join_all(self.asked.iter().map(release).collect::<Vec<_>>()).await;

@@ -46,6 +46,7 @@ fn end_of(prefix: Prefix) -> [u8; PREFIX_LEN + 1] {
 }
 
 impl BucketCache {
+    /// Puts a cache of this many bytes in front of `store`. All writes must then go through it.
     pub fn new(store: Arc<dyn Store>, bytes: usize) -> Self {
         Self(Lookups { store, buckets: Table::new(bytes) })
     }

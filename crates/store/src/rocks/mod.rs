@@ -43,6 +43,7 @@ const MAX_BUFFER_BYTES: usize = 64 << 20;
 /// The chores follow trends that take seconds.
 const CHORES_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The store on a disk.
 pub struct RocksStore {
     shared: Arc<Shared>,
     saver: Option<JoinHandle<()>>,

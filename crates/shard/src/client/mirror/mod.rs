@@ -50,6 +50,7 @@ use super::Fetcher;
 /// A mirror that is further from the epoch than this would cost more to roll than it saves.
 const MOST_ROLLED: u64 = 256;
 
+/// How much a node may mirror, and how soon it adapts.
 #[derive(Clone, Copy, Debug)]
 pub struct MirrorConfig {
     /// The most that mirrors may borrow of the store's memory for lookups, in bytes.
