@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{Epoch, Membership};
-use tributary_host::{Address, Host, Lane, Message, Request};
+use tributary_host::{Address, Host, Request, requests};
 use tributary_schema::{Catalog, SequenceId};
 
 use crate::file::Rows;
@@ -15,23 +15,10 @@ use crate::file::Rows;
 /// The error is for the operator to read.
 pub type Reply<T> = Result<T, String>;
 
-macro_rules! requests {
-    ($($request:ident($name:literal, $lane:ident) -> $response:ty;)*) => {$(
-        impl Message for $request {
-            const NAME: &'static str = $name;
-            const LANE: Lane = Lane::$lane;
-        }
-
-        impl Request for $request {
-            type Response = Reply<$response>;
-        }
-    )*};
-}
-
 requests! {
-    Survey("backup.survey", Data) -> Surveyed;
-    Install("backup.install", Data) -> ();
-    Load("backup.load", Bulk) -> ();
+    Survey("backup.survey", Data) -> Reply<Surveyed>;
+    Install("backup.install", Data) -> Reply<()>;
+    Load("backup.load", Bulk) -> Reply<()>;
 }
 
 /// Asks for an epoch that shows every write acknowledged so far.

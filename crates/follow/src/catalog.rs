@@ -36,15 +36,7 @@ pub struct Findings {
 pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
     let mut catalog = catalog.clone();
     let id = TableId(catalog.next_id());
-    let columns = ["id", "term", "lsn"].map(|name| Column {
-        name: name.into(),
-        ty: Type::Int8,
-        modifier: -1,
-        not_null: true,
-        default: None,
-        missing: Value::Null,
-        hidden: false,
-    });
+    let columns = ["id", "term", "lsn"].map(|name| Column::required(name, Type::Int8));
     let table = Table { hidden: true, ..table(id, "position", columns.into(), vec![0]) };
     catalog.tables.insert(id, Arc::new(table));
     catalog.upstream = Some(Arc::new(Upstream {

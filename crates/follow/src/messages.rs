@@ -4,21 +4,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tributary_epoch::Epoch;
-use tributary_host::{Lane, Message, Request};
+use tributary_host::requests;
 use tributary_schema::Server;
 use tributary_value::SqlResult;
 
-macro_rules! request {
-    ($request:ty, $name:literal, $response:ty) => {
-        impl Message for $request {
-            const NAME: &str = $name;
-            const LANE: Lane = Lane::Data;
-        }
-
-        impl Request for $request {
-            type Response = $response;
-        }
-    };
+requests! {
+    Barrier("follow.barrier", Data) -> Epoch;
+    AskReport("follow.report", Data) -> Report;
+    Start("follow.start", Data) -> SqlResult<Vec<String>>;
+    Stop("follow.stop", Data) -> SqlResult<()>;
+    AskStatus("follow.status", Data) -> Option<Status>;
 }
 
 /// Asks for an epoch that shows all that PostgreSQL had committed when this was sent. A node that
@@ -28,11 +23,9 @@ pub struct Barrier {
     /// Otherwise it waits for the follower's next round, so that any number cost PostgreSQL the same.
     pub is_urgent: bool,
 }
-request!(Barrier, "follow.barrier", Epoch);
 
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
-request!(AskReport, "follow.report", Report);
 
 /// What only the follower knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,12 +76,9 @@ pub struct TableStatus {
 /// Returns advice, once the stream is flowing or has long failed to.
 #[derive(Serialize, Deserialize)]
 pub struct Start(pub Server);
-request!(Start, "follow.start", SqlResult<Vec<String>>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Stop;
-request!(Stop, "follow.stop", SqlResult<()>);
 
 #[derive(Serialize, Deserialize)]
 pub struct AskStatus;
-request!(AskStatus, "follow.status", Option<Status>);

@@ -115,3 +115,19 @@ pub enum CallError {
     #[error("the peer did not answer in time")]
     TimedOut,
 }
+
+/// Makes each type a [`Request`], given its name, its lane and its response:
+/// `Double("math.double", Data) -> u64;`.
+#[macro_export]
+macro_rules! requests {
+    ($($request:ident($name:literal, $lane:ident) -> $response:ty;)*) => {$(
+        impl $crate::Message for $request {
+            const NAME: &'static str = $name;
+            const LANE: $crate::Lane = $crate::Lane::$lane;
+        }
+
+        impl $crate::Request for $request {
+            type Response = $response;
+        }
+    )*};
+}

@@ -1,16 +1,15 @@
 //! DDL in transactions and beside them, on whole nodes in memory and in simulated time.
 
+mod common;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tributary_fleet::Init;
 use tributary_gateway::Session;
-use tributary_host::memory::{Conditions, Network};
-use tributary_node::{Config, Node};
-use tributary_replica::MemoryLog;
-use tributary_store::MemoryStore;
+use tributary_host::memory::Network;
+use tributary_node::Node;
 use tributary_value::{SqlState, Value};
 
 const USERS: &str = "CREATE TABLE u (id int PRIMARY KEY, name text); \
@@ -24,22 +23,7 @@ const ALL: &str = "SELECT * FROM u ORDER BY id";
 
 /// Three nodes with the table `u`.
 async fn start(seed: u64) -> (Network, Vec<Node>) {
-    let network = Network::new(seed);
-    let jitter = Duration::from_millis(3);
-    network.set_conditions(Conditions { jitter, ..Conditions::default() });
-    let starting = ["a:1", "b:1", "c:1"].map(|address| {
-        let host = network.start(address);
-        let mut config = Config::default();
-        config.cluster.join = vec!["a:1".into()];
-        let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
-        host.run(Node::start(host.clone(), store, log, config))
-    });
-    let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
-    tributary_fleet::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
-    let mut nodes = Vec::new();
-    for node in starting {
-        nodes.push(node.await.unwrap().unwrap());
-    }
+    let (network, nodes) = common::start(seed).await;
     run(&mut nodes[0].gateway.session(), USERS).await;
     sleep(Duration::from_millis(100)).await;
     (network, nodes)

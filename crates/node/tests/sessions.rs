@@ -1,15 +1,13 @@
 //! What a session is promised, on whole nodes in memory and in simulated time.
 
-use std::sync::Arc;
+mod common;
+
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tributary_fleet::Init;
 use tributary_gateway::Session;
-use tributary_host::memory::{Conditions, Network};
+use tributary_host::memory::Network;
 use tributary_node::{Config, Node};
-use tributary_replica::MemoryLog;
-use tributary_store::MemoryStore;
 use tributary_value::{SqlState, Value};
 
 const COUNT: &str = "SELECT count(*) FROM votes WHERE thread = 1";
@@ -17,26 +15,7 @@ const COUNT: &str = "SELECT count(*) FROM votes WHERE thread = 1";
 const UNCACHED_COUNT: &str = "SELECT count(*) FROM votes";
 
 async fn start(seed: u64) -> (Network, Vec<Node>) {
-    let network = Network::new(seed);
-    let jitter = Duration::from_millis(3);
-    network.set_conditions(Conditions { jitter, ..Conditions::default() });
-    let starting = ["a:1", "b:1", "c:1"].map(|address| {
-        let host = network.start(address);
-        let mut config = Config::default();
-        config.cluster.join = vec!["a:1".into()];
-        host.run(Node::start(
-            host.clone(),
-            Arc::new(MemoryStore::new()),
-            Arc::new(MemoryLog::new()),
-            config,
-        ))
-    });
-    let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
-    tributary_fleet::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
-    let mut nodes = Vec::new();
-    for node in starting {
-        nodes.push(node.await.unwrap().unwrap());
-    }
+    let (network, nodes) = common::start(seed).await;
     let mut session = nodes[0].gateway.session();
     run(&mut session, "CREATE TABLE votes (thread int, voter int, PRIMARY KEY (thread, voter))")
         .await;

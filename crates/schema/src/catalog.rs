@@ -179,15 +179,7 @@ pub struct Table {
 
 impl Table {
     fn of_locks() -> Self {
-        let column = |name: &str| Column {
-            name: name.into(),
-            ty: Type::Int8,
-            modifier: -1,
-            not_null: true,
-            default: None,
-            missing: Value::Null,
-            hidden: false,
-        };
+        let column = |name| Column::required(name, Type::Int8);
         Self {
             id: TableId::LOCKS,
             name: "locks".into(),
@@ -239,6 +231,19 @@ pub struct Column {
 }
 
 impl Column {
+    /// A visible `NOT NULL` column with no default.
+    pub fn required(name: &str, ty: Type) -> Column {
+        Column {
+            name: name.into(),
+            ty,
+            modifier: -1,
+            not_null: true,
+            default: None,
+            missing: Value::Null,
+            hidden: false,
+        }
+    }
+
     /// How a result describes it.
     pub fn field(&self) -> Field {
         Field { name: self.name.clone(), ty: self.ty, modifier: self.modifier }

@@ -7,6 +7,8 @@
 //! ```
 
 mod anomalies;
+#[path = "../common/mod.rs"]
+mod common;
 mod history;
 mod stories;
 mod wire;

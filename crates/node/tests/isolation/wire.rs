@@ -1,34 +1,9 @@
-//! A cluster in memory, and connections to it that speak the protocol, pipelines included.
-
-use std::sync::Arc;
-use std::time::Duration;
+//! Connections to a cluster in memory that speak the protocol, pipelines included.
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tributary_fleet::Init;
-use tributary_host::memory::{Conditions, Network};
-use tributary_node::{Config, Node};
-use tributary_replica::MemoryLog;
-use tributary_store::MemoryStore;
+use tributary_node::Node;
 
-pub async fn start(seed: u64) -> (Network, Vec<Node>) {
-    let network = Network::new(seed);
-    let jitter = Duration::from_millis(3);
-    network.set_conditions(Conditions { jitter, ..Conditions::default() });
-    let starting = ["a:1", "b:1", "c:1"].map(|address| {
-        let host = network.start(address);
-        let mut config = Config::default();
-        config.cluster.join = vec!["a:1".into()];
-        let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
-        host.run(Node::start(host.clone(), store, log, config))
-    });
-    let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
-    tributary_fleet::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
-    let mut nodes = Vec::new();
-    for node in starting {
-        nodes.push(node.await.unwrap().unwrap());
-    }
-    (network, nodes)
-}
+pub use crate::common::start;
 
 /// Rows, each with its fields between bars, or else an SQLSTATE and a message.
 pub type Answer = Result<Vec<String>, String>;

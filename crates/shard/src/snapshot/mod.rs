@@ -19,7 +19,7 @@ use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tributary_epoch::{Epoch, Membership, NodeId, NodeState, ShardId};
-use tributary_host::{Address, Host, Lane, Message, Request};
+use tributary_host::{Address, Host, Request, requests};
 use tributary_schema::TableId;
 
 pub(crate) use self::freezer::serve;
@@ -79,24 +79,11 @@ struct Read {
     from: Option<Bytes>,
 }
 
-macro_rules! requests {
-    ($($request:ident($name:literal, $lane:ident) -> $response:ty;)*) => {$(
-        impl Message for $request {
-            const NAME: &'static str = $name;
-            const LANE: Lane = Lane::$lane;
-        }
-
-        impl Request for $request {
-            type Response = Reply<$response>;
-        }
-    )*};
-}
-
 requests! {
-    Freeze("snapshot.freeze", Data) -> Vec<(ShardId, RangeInclusive<u32>)>;
-    Renew("snapshot.renew", Data) -> ();
-    Release("snapshot.release", Data) -> ();
-    Read("snapshot.read", Bulk) -> Page;
+    Freeze("snapshot.freeze", Data) -> Reply<Vec<(ShardId, RangeInclusive<u32>)>>;
+    Renew("snapshot.renew", Data) -> Reply<()>;
+    Release("snapshot.release", Data) -> Reply<()>;
+    Read("snapshot.read", Bulk) -> Reply<Page>;
 }
 
 async fn ask<R, T>(host: &Host, node: &Address, request: R, patience: Duration) -> Reply<T>

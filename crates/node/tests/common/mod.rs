@@ -1,0 +1,31 @@
+//! What several of these tests start from.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tributary_fleet::Init;
+use tributary_host::memory::{Conditions, Network};
+use tributary_node::{Config, Node};
+use tributary_replica::MemoryLog;
+use tributary_store::MemoryStore;
+
+/// Three nodes with four shards, in memory and with no tables.
+pub async fn start(seed: u64) -> (Network, Vec<Node>) {
+    let network = Network::new(seed);
+    let jitter = Duration::from_millis(3);
+    network.set_conditions(Conditions { jitter, ..Conditions::default() });
+    let starting = ["a:1", "b:1", "c:1"].map(|address| {
+        let host = network.start(address);
+        let mut config = Config::default();
+        config.cluster.join = vec!["a:1".into()];
+        let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
+        host.run(Node::start(host.clone(), store, log, config))
+    });
+    let init = Init { nodes: 3, shards: Some(4), replicas: 3 };
+    tributary_fleet::init(&network.start("operator"), &"a:1".into(), init, |_| {}).await.unwrap();
+    let mut nodes = Vec::new();
+    for node in starting {
+        nodes.push(node.await.unwrap().unwrap());
+    }
+    (network, nodes)
+}
