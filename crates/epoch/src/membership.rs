@@ -310,7 +310,8 @@ impl Membership {
                     None => self.founders = self.nodes.len(),
                 }
                 self.starts.insert(at, start);
-                self.shards.insert(info.id, info.clone());
+                let earlier = self.shards.insert(info.id, info.clone());
+                assert!(earlier.is_none(), "a shard is born once");
             }
             Amendment::Split(shard, split) => {
                 if let Some(info) = self.shards.get_mut(shard) {

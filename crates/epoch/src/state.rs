@@ -102,6 +102,7 @@ impl State {
         for advance in &frame.advances {
             let shard = self.shard(advance.span.shard);
             assert_eq!(shard.position, advance.span.after, "spans are contiguous");
+            assert!(advance.span.after <= advance.span.through, "a cut never goes back");
             shard.position = advance.span.through;
         }
         for (shard, prepare) in &frame.resolved {
@@ -142,6 +143,7 @@ impl State {
             }
             Event::Term(shard, term) => self.shard(*shard).term = *term,
             Event::Horizon(horizon, positions) => {
+                assert!(*horizon <= epoch, "the newest epoch is always readable");
                 self.horizon = *horizon;
                 for (shard, position) in positions {
                     self.shard(*shard).horizon = *position;

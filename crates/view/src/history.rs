@@ -39,7 +39,9 @@ impl<T> History<T> {
     }
 
     pub fn push(&self, step: Step, value: T) -> Arc<Version<T>> {
-        let earlier = ArcSwapOption::new(Some(self.latest()));
+        let latest = self.latest();
+        assert!(latest.step.end <= step.end, "versions are in order of epoch");
+        let earlier = ArcSwapOption::new(Some(latest));
         let version = Arc::new(Version { step, value, earlier });
         self.0.store(version.clone());
         version

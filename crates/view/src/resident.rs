@@ -142,6 +142,7 @@ impl Residents {
     }
 
     pub fn set_done(&self, epoch: Epoch) {
+        assert!(self.done() <= epoch, "results never go back");
         self.done.store(epoch.0, Release);
     }
 

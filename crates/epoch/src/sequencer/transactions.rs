@@ -109,6 +109,8 @@ impl Transactions {
                     prepares: prepares.iter().map(|(shard, it)| (*shard, it.position)).collect(),
                 });
                 if !open.doomed {
+                    assert!(!open.aborted, "an aborted transaction never commits");
+                    assert_eq!(prepares.len(), open.voted.len(), "a commit has every vote for it");
                     verdicts.committed.extend(prepares);
                     verdicts.stake = verdicts.stake.take().or(open.stake.take());
                 }

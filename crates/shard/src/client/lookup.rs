@@ -119,6 +119,7 @@ impl Lookup<'_> {
                 .filter_map(|(slot, (window, range))| Some((slot, fit(window, range)?)))
                 .unzip();
             if slots.is_empty() {
+                assert_eq!(windows.len(), ranges.len(), "callers pair windows with ranges");
                 return Ok(windows);
             }
             if slots.iter().any(|slot| windows[*slot].entries.len() >= MAX_ENTRIES) {

@@ -199,7 +199,8 @@ impl Delivery {
             _ = caller.send(Ok(error.clone().into()));
         }
         let mut outbox = self.outbox.lock();
-        outbox.open_sequences.remove(&self.request.id.sequence);
+        let was_open = outbox.open_sequences.remove(&self.request.id.sequence);
+        assert!(was_open, "a shard may forget a request only once it has ended");
         outbox.flying -= self.waiting.len();
         drop(outbox);
         self.make_way();

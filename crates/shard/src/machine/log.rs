@@ -85,6 +85,8 @@ impl Tail {
 
     pub fn push(&self, record: Record, bytes: usize) {
         let mut tail = self.0.write();
+        let last = tail.records.back().map_or(tail.after, |(position, ..)| *position);
+        assert!(last < record.position, "an entry leaves one record, after all earlier ones");
         while tail.bytes > TAIL_BYTES {
             tail.pop();
         }

@@ -73,6 +73,10 @@ impl Applier<'_> {
             && !status.is_backfilling();
         *rehearsal = is_whole.then(|| Rehearsal { prepare: self.position, edited: edits.finish() });
         let locks = ops::locks(&ops, status);
+        debug_assert!(
+            status.pending.values().all(|other| !other.locks.overlap(&locks)),
+            "two prepares never lock one key"
+        );
         let pending = Pending { transaction: transaction.clone(), locks: locks.clone() };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
         self.record.prepared = Some(PreparedRows {

@@ -116,6 +116,8 @@ impl Undo {
         overwritten: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>,
     ) {
         let mut chains = self.chains.write();
+        let last = chains.items.back().map(|item| item.position);
+        assert!(last <= Some(position), "readers walk the items from the newest to the oldest");
         while chains.bytes > self.max_bytes && chains.items[0].position < position {
             chains.pop();
         }

@@ -270,7 +270,11 @@ impl Inventory {
         let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
         let size = size_of_result(&state, keys.len(), &page);
         let slot = self.results.vacant_key();
-        self.by_hash.insert(key.hash, slot);
+        let rival = self.by_hash.insert(key.hash, slot);
+        assert!(
+            rival.is_none(),
+            "a result that no hash leads to could never be evicted by its key"
+        );
         let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot)).collect();
         self.watch(&page);
         self.bytes += size;
@@ -386,6 +390,7 @@ impl Inventory {
 
     /// Drops the versions that no read at `epoch` or later needs. It must not be past `done`.
     pub fn forget_before(&mut self, epoch: Epoch) {
+        assert!(epoch <= self.residents.done(), "readers still need the versions at `done`");
         let is_due = |superseding: &mut Superseding| match superseding {
             Superseding::Page(version) => version.step.end <= epoch,
             Superseding::Cell(version) => version.step.end <= epoch,

@@ -137,6 +137,7 @@ impl Feeder {
     fn commit(&self, mut edits: Edits, label: Epoch) {
         let mut copy = self.copy.write();
         copy.swap(&mut edits);
+        assert!(copy.label <= label, "a mirror never goes back");
         copy.label = label;
     }
 
