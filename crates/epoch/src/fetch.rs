@@ -13,7 +13,7 @@ use tributary_host::{Address, Host, Lane, Message, Request};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::state::State;
-use crate::timeline::Page;
+use crate::timeline::Frames;
 use crate::{Epoch, FetchError};
 
 /// Old frames are sent in pages of about this size, so that no one reply holds a link for long.
@@ -43,7 +43,7 @@ impl Message for FetchFrames {
 }
 
 impl Request for FetchFrames {
-    type Response = Option<Page>;
+    type Response = Option<Frames>;
 }
 
 /// A thousand nodes may join at once. On this lane each uses the connection that it joined by, and
@@ -84,7 +84,7 @@ pub(crate) async fn frames(
     host: &Host,
     peers: &[Address],
     after: Epoch,
-) -> Result<Page, FetchError> {
+) -> Result<Frames, FetchError> {
     let mut error = FetchError::Unreachable;
     let (mut peers, mut calls) = (peers.iter(), FuturesUnordered::new());
     loop {

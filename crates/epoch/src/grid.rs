@@ -30,13 +30,13 @@ struct Rows {
     /// Stays the same for as long as the members do.
     census: (NodeId, usize),
     rows: Vec<Vec<NodeId>>,
-    places: FxHashMap<Address, Place>,
+    places: FxHashMap<Address, Square>,
     /// This node's, unless it connects to everyone.
-    own: Option<Place>,
+    own: Option<Square>,
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct Square {
     row: usize,
     /// Among all the nodes.
     rank: usize,
@@ -63,7 +63,7 @@ impl Grid {
             rows
         });
         let (from, to) = (rows.own?, *rows.places.get(to)?);
-        let corner = |near: Place, far: Place| {
+        let corner = |near: Square, far: Square| {
             let row = &rows.rows[near.row];
             row[far.rank % row.len()]
         };
@@ -86,7 +86,7 @@ impl Grid {
                     rows.push(Vec::new());
                 }
                 for member in part {
-                    let place = Place { row: rows.len() - 1, rank: places.len() };
+                    let place = Square { row: rows.len() - 1, rank: places.len() };
                     rows[place.row].push(member.id);
                     places.insert(member.address.clone(), place);
                     own = own.or((member.id == self.me && members.len() > room).then_some(place));

@@ -27,7 +27,7 @@ use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
-use crate::timeline::{Indexed, Page, Timeline};
+use crate::timeline::{Frames, Indexed, Timeline};
 use crate::touched::TouchTable;
 use crate::trailing::{self, Questions};
 use crate::{
@@ -368,7 +368,7 @@ impl Node {
     }
 
     /// Takes frames that were fetched to fill a gap.
-    pub fn fill(&self, frames: Page) {
+    pub fn fill(&self, frames: Frames) {
         self.act(|core, now| self.receive(core, frames.into(), false, now));
     }
 
@@ -394,7 +394,7 @@ impl Node {
         }
     }
 
-    fn apply_early(&self, core: &mut Core, applied: &mut Page, now: Instant) {
+    fn apply_early(&self, core: &mut Core, applied: &mut Frames, now: Instant) {
         while let Some(next) = core.early.first_entry() {
             let wanted = self.newest.get().next();
             if *next.key() > wanted {
@@ -408,7 +408,7 @@ impl Node {
         }
     }
 
-    fn pass_on(&self, core: &mut Core, mut frames: Page, received: Bundle, now: Instant) {
+    fn pass_on(&self, core: &mut Core, mut frames: Frames, received: Bundle, now: Instant) {
         core.gap.take_if(|gap| gap.through <= self.newest.get());
         frames.drain(..frames.len().saturating_sub(MAX_FORWARDED));
         core.relay.advance(self.timeline.read().state(), received.of(frames), now);

@@ -174,7 +174,7 @@ impl Timeline {
     }
 
     /// The first frames of `(after, through]`, stopping once they weigh `limit`.
-    pub fn page(&self, after: Epoch, through: Epoch, limit: usize) -> Result<Page, Gone> {
+    pub fn page(&self, after: Epoch, through: Epoch, limit: usize) -> Result<Frames, Gone> {
         let mut weight = 0;
         let fitting = self.range(after, through)?.take_while(|indexed| {
             let fits = weight < limit;
@@ -225,4 +225,4 @@ impl Timeline {
 }
 
 /// Consecutive frames.
-pub(crate) type Page = Vec<Arc<Frame>>;
+pub(crate) type Frames = Vec<Arc<Frame>>;

@@ -206,12 +206,12 @@ pub struct Statements(RwLock<Generations>);
 struct Generations {
     /// Of the catalog that they all are bound to.
     version: u64,
-    young: FxHashMap<u64, Entry>,
+    young: FxHashMap<u64, Filed>,
     young_bytes: usize,
-    old: FxHashMap<u64, Entry>,
+    old: FxHashMap<u64, Filed>,
 }
 
-struct Entry {
+struct Filed {
     text: Box<str>,
     declared: Box<[Option<Type>]>,
     prepared: Arc<Prepared>,
@@ -225,7 +225,7 @@ impl Statements {
         version: u64,
     ) -> Option<Arc<Prepared>> {
         let hash = FxBuildHasher.hash_one((text, declared));
-        let find = |generation: &FxHashMap<u64, Entry>| {
+        let find = |generation: &FxHashMap<u64, Filed>| {
             let entry = generation.get(&hash)?;
             let same = *entry.text == *text && *entry.declared == *declared;
             (same && entry.prepared.catalog.version == version).then(|| entry.prepared.clone())
@@ -247,7 +247,7 @@ impl Statements {
         }
         let hash = FxBuildHasher.hash_one((text, declared));
         let entry =
-            Entry { text: text.into(), declared: declared.into(), prepared: prepared.clone() };
+            Filed { text: text.into(), declared: declared.into(), prepared: prepared.clone() };
         let mut generations = self.0.write();
         let version = prepared.catalog.version;
         if version < generations.version {

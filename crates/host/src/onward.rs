@@ -30,7 +30,7 @@ type Router = Box<dyn Fn(&Address) -> Option<Address> + Send + Sync>;
 
 /// Precedes the request in a packet of the kind `Onward`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Envelope {
+pub(crate) struct Addressing {
     pub from: Address,
     /// Where it is to go next, and for how long the caller waits. `None` once it has arrived.
     pub next: Option<(Address, Duration)>,
@@ -39,11 +39,11 @@ pub(crate) struct Envelope {
 #[derive(Default)]
 pub(crate) struct Casual {
     router: OnceLock<Router>,
-    window: Mutex<Window>,
+    window: Mutex<CallCounts>,
 }
 
 #[derive(Default)]
-struct Window {
+struct CallCounts {
     since: Option<Instant>,
     counts: FxHashMap<(Address, Lane), u32>,
     failures: u32,
@@ -53,7 +53,7 @@ impl Casual {
     /// The go-between for a call that has no link, unless it should get one.
     pub fn route(&self, to: &Address, lane: Lane) -> Option<Address> {
         let via = self.router.get().filter(|_| lane != Lane::Control)?(to)?;
-        let Window { since, counts, failures } = &mut *self.window.lock();
+        let CallCounts { since, counts, failures } = &mut *self.window.lock();
         if since.is_none_or(|since| since.elapsed() > WINDOW) {
             (*since, *failures) = (Some(Instant::now()), 0);
             counts.retain(|_, count| *count >= FREQUENT);
@@ -69,15 +69,15 @@ impl Casual {
 
     /// The go-between may be at fault, so the next call gets a link.
     pub fn failed(&self, to: Address, lane: Lane) {
-        let Window { counts, failures, .. } = &mut *self.window.lock();
+        let CallCounts { counts, failures, .. } = &mut *self.window.lock();
         if *failures < MOST_FAILURES && counts.insert((to, lane), FREQUENT) < Some(FREQUENT) {
             *failures += 1;
         }
     }
 }
 
-impl Envelope {
-    pub fn split(body: &Bytes) -> Option<(Envelope, Bytes)> {
+impl Addressing {
+    pub fn split(body: &Bytes) -> Option<(Addressing, Bytes)> {
         let (label, request) = postcard::take_from_bytes(body).ok()?;
         Some((label, body.slice_ref(request)))
     }
@@ -94,7 +94,7 @@ impl Host {
 
     /// Acts on a packet of the kind `Onward`.
     pub(crate) fn take_onward(&self, link: &Arc<Link>, packet: Packet) {
-        let Some((Envelope { from, next }, body)) = Envelope::split(&packet.body) else {
+        let Some((Addressing { from, next }, body)) = Addressing::split(&packet.body) else {
             link.send(Kind::Refused, 0, packet.id, &());
             return;
         };
@@ -106,7 +106,7 @@ impl Host {
             );
         };
         let labelled = |queue: &mut Vec<u8>| {
-            encode(&Envelope { from, next: None }, queue);
+            encode(&Addressing { from, next: None }, queue);
             queue.extend_from_slice(&body);
         };
         let (onward, deadline) = (self.link(&to, link.lane), crate::peers::deadline(timeout));

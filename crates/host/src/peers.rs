@@ -19,7 +19,7 @@ use tokio::time::{Instant, Timeout};
 
 use crate::link::{Answer, Kind, Link, Packet, encode};
 use crate::message::tag_of;
-use crate::onward::{Casual, Envelope};
+use crate::onward::{Addressing, Casual};
 use crate::{
     Address, CallError, Counter, Host, Lane, Message, MetricName, Metrics, Request, shared_bytes,
 };
@@ -329,7 +329,7 @@ impl Host {
         timeout: Duration,
     ) -> Call<R> {
         let (tag, lane) = (const { tag_of::<R>() }, request.lane());
-        let label = Envelope { from: self.address().clone(), next: Some((to.clone(), timeout)) };
+        let label = Addressing { from: self.address().clone(), next: Some((to.clone(), timeout)) };
         let body = |queue: &mut Vec<u8>| encode(&(label, request), queue);
         let link = self.link(via, lane);
         let answer = link.and_then(|link| link.call(Kind::Onward, tag, body, deadline(timeout)));

@@ -22,7 +22,7 @@ use crate::shared::{Metrics, Node, Shared};
 use crate::snapshot::{Applied, CONCURRENT_TRANSFERS, Chunk};
 use crate::stalls::Stalls;
 use crate::storage::LogState;
-use crate::wire::{Body, Envelope, Packet, Standing};
+use crate::wire::{Body, Bundle, Envelope, Standing};
 use crate::{EntryId, GroupId, Log, LogWrite, Options};
 
 /// Leaders send a heartbeat on every tick.
@@ -30,7 +30,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// Stands for the boot of a replica that has been erased, which has none.
 const REMOVED_BOOT: u64 = u64::MAX;
 /// Past this, packets are dropped, and Raft sends again.
-const MAX_WAITING_PACKETS: usize = 4096;
+const MAX_WAITING_BUNDLES: usize = 4096;
 
 /// News from within the node. Each is the result of work that is itself bounded.
 pub enum Event {
@@ -67,12 +67,12 @@ pub struct Turn {
     /// The groups whose appliers have new entries. One that was woken for each would take the
     /// driver's core as many times.
     pub fed: Vec<Arc<Shared>>,
-    packets: BTreeMap<Address, Vec<Envelope>>,
+    bundles: BTreeMap<Address, Vec<Envelope>>,
 }
 
 impl Turn {
     pub fn send(&mut self, to: Address, envelope: Envelope) {
-        self.packets.entry(to).or_default().push(envelope);
+        self.bundles.entry(to).or_default().push(envelope);
     }
 }
 
@@ -93,9 +93,9 @@ struct Driver {
 
 pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Options) -> Arc<Node> {
     let (events, event_receiver) = mpsc::unbounded_channel();
-    let (packets, packet_receiver) = mpsc::channel(MAX_WAITING_PACKETS);
+    let (bundles, packet_receiver) = mpsc::channel(MAX_WAITING_BUNDLES);
     let (writer, writes) = mpsc::unbounded_channel();
-    host.on_message(move |from, packet: Packet| _ = packets.try_send((from.clone(), packet)));
+    host.on_message(move |from, bundle: Bundle| _ = bundles.try_send((from.clone(), bundle)));
     let node = Arc::new(Node {
         metrics: Metrics::new(&host),
         groups: Mutex::default(),
@@ -120,7 +120,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
             rounds: Rounds::new(&node.options),
             unflushed_bytes: 0,
             fed: Vec::new(),
-            packets: BTreeMap::new(),
+            bundles: BTreeMap::new(),
         },
         touched: BTreeSet::new(),
         syncing: VecDeque::new(),
@@ -166,7 +166,7 @@ impl Driver {
     async fn run(
         mut self,
         mut events: mpsc::UnboundedReceiver<Event>,
-        mut packets: mpsc::Receiver<(Address, Packet)>,
+        mut bundles: mpsc::Receiver<(Address, Bundle)>,
     ) -> Result<()> {
         let phase = Duration::from_millis(self.node.host.random() % TICK.as_millis() as u64);
         let mut ticks = interval_at(Instant::now() + phase, TICK);
@@ -179,7 +179,7 @@ impl Driver {
                 biased;
                 _ = ticks.tick() => ticked = true,
                 Some(event) = events.recv() => self.handle(event),
-                Some((from, packet)) = packets.recv() => self.receive(&from, packet),
+                Some((from, bundle)) = bundles.recv() => self.receive(&from, bundle),
                 () = self.turn.rounds.due() => {}
                 Some(()) = async { sleep_until(gathering?).await; Some(()) } => {}
                 () = tokio::task::yield_now(), if !self.touched.is_empty() => {}
@@ -187,11 +187,11 @@ impl Driver {
             for _ in 0..events.len() {
                 events.try_recv().into_iter().for_each(|event| self.handle(event));
             }
-            for _ in 0..packets.len() {
-                packets
+            for _ in 0..bundles.len() {
+                bundles
                     .try_recv()
                     .into_iter()
-                    .for_each(|(from, packet)| self.receive(&from, packet));
+                    .for_each(|(from, bundle)| self.receive(&from, bundle));
             }
             if ticked {
                 self.set_stalling(stalls.tick(Instant::now()));
@@ -208,8 +208,8 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, from: &Address, packet: Packet) {
-        for envelope in packet.0 {
+    fn receive(&mut self, from: &Address, bundle: Bundle) {
+        for envelope in bundle.0 {
             if self.replicas.contains_key(&envelope.group) {
                 self.with(envelope.group, |replica, turn| replica.receive(from, envelope, turn));
             } else if let Body::Survey(_) = envelope.body {
@@ -308,7 +308,7 @@ impl Driver {
         self.act(touched)?;
         let latecomers = self.turn.rounds.latecomers();
         self.act(latecomers)?;
-        let Turn { number, writes, packets, rounds, .. } = &mut self.turn;
+        let Turn { number, writes, bundles, rounds, .. } = &mut self.turn;
         let may_gather = !writes.is_empty() && self.node.company.is_thick();
         self.gathering = rounds.end_turn().filter(|_| may_gather);
         if !writes.is_empty() && self.gathering.is_none() {
@@ -316,8 +316,8 @@ impl Driver {
             _ = self.writer.send((*number, std::mem::take(writes)));
             *number += 1;
         }
-        for (to, envelopes) in std::mem::take(packets) {
-            self.node.host.send(&to, Packet(envelopes));
+        for (to, envelopes) in std::mem::take(bundles) {
+            self.node.host.send(&to, Bundle(envelopes));
         }
         self.turn.fed.drain(..).for_each(|group| group.applier.wake());
         if !self.flushing && self.turn.unflushed_bytes >= self.node.options.flush_bytes {

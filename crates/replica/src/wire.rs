@@ -1,6 +1,6 @@
 //! What replicas say to each other.
 //!
-//! All that a node has for one peer in one turn, over all groups, is one [`Packet`]. Peer input
+//! All that a node has for one peer in one turn, over all groups, is one [`Bundle`]. Peer input
 //! never reaches the protobuf parser, and an append's indexes are gapless by construction.
 
 use std::collections::BTreeSet;
@@ -15,9 +15,9 @@ use crate::recovery::Report;
 use crate::{EntryId, GroupId};
 
 #[derive(Serialize, Deserialize)]
-pub struct Packet(pub Vec<Envelope>);
+pub struct Bundle(pub Vec<Envelope>);
 
-impl tributary_host::Message for Packet {
+impl tributary_host::Message for Bundle {
     const NAME: &str = "replica.packet.v1";
     const LANE: Lane = Lane::Control;
 }

@@ -8,6 +8,10 @@
 //!                        dataflow::step
 //! ```
 //!
+//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: a `Forwarder`
+//! asks another node, whose `Owner` answers, or the `Filler` answers here. `Caches` knows which caches
+//! can be read, and the `Maintainer` is a task of its own.
+//!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
 //! might not be is evicted, never repaired.
 

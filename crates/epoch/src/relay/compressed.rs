@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::timeline::Page;
+use crate::timeline::Frames;
 
 /// Fewer bytes than this are not worth setting up for.
 const COMPRESSED_FROM: usize = 1024;
@@ -29,24 +29,24 @@ thread_local! {
 /// Frames on their way down, with the bytes in which they arrived. A relay passes those on.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bundle {
-    frames: Page,
+    frames: Frames,
     encoded: Option<Encoded>,
 }
 
 impl Bundle {
-    pub fn frames(&self) -> &Page {
+    pub fn frames(&self) -> &Frames {
         &self.frames
     }
 
     /// A bundle of `frames`, which is this one if it has just those.
-    pub fn of(self, frames: Page) -> Bundle {
+    pub fn of(self, frames: Frames) -> Bundle {
         let is_same = self.frames.iter().map(Arc::as_ptr).eq(frames.iter().map(Arc::as_ptr));
         if is_same { self } else { frames.into() }
     }
 }
 
-impl From<Page> for Bundle {
-    fn from(frames: Page) -> Bundle {
+impl From<Frames> for Bundle {
+    fn from(frames: Frames) -> Bundle {
         Bundle { frames, encoded: None }
     }
 }
@@ -73,7 +73,7 @@ enum Encoded {
     Compressed { length: usize, bytes: Bytes },
 }
 
-fn encode(frames: &Page) -> io::Result<Encoded> {
+fn encode(frames: &Frames) -> io::Result<Encoded> {
     let plain = postcard::to_stdvec(frames).map_err(io::Error::other)?;
     if !(COMPRESSED_FROM..=COMPRESSED_UP_TO).contains(&plain.len()) {
         return Ok(Encoded::Plain(plain.into()));
@@ -85,7 +85,7 @@ fn encode(frames: &Page) -> io::Result<Encoded> {
     Ok(Encoded::Compressed { length: plain.len(), bytes: compressed.into() })
 }
 
-fn decode(encoded: &Encoded) -> io::Result<Page> {
+fn decode(encoded: &Encoded) -> io::Result<Frames> {
     let plain = match encoded {
         Encoded::Plain(plain) => plain.clone(),
         Encoded::Compressed { length, bytes } => DECOMPRESSOR

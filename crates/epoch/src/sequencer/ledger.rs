@@ -17,7 +17,7 @@ use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardRep
 use super::records::Kind;
 use super::transactions::Transactions;
 use crate::state::State;
-use crate::timeline::Page;
+use crate::timeline::Frames;
 use crate::{
     Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
     NodeState, Notices, Position, Replication, ShardId, ShardInfo, Span, Transaction,
@@ -444,11 +444,11 @@ pub(crate) fn stored_frames(
     store: &dyn Reader,
     after: Epoch,
     limit: usize,
-) -> Result<Option<Page>> {
-    let frames: Page = Kind::Frame.from(store, u128::from(after.0) + 1, limit)?;
+) -> Result<Option<Frames>> {
+    let frames: Frames = Kind::Frame.from(store, u128::from(after.0) + 1, limit)?;
     let following =
         frames.into_iter().zip(after.0..).take_while(|(it, before)| it.epoch.0 - 1 == *before);
-    let page: Page = following.map(|(frame, _)| frame).collect();
+    let page: Frames = following.map(|(frame, _)| frame).collect();
     Ok((!page.is_empty()).then_some(page))
 }
 

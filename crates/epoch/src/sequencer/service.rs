@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
 use crate::steering::Policy;
-use crate::timeline::Page;
+use crate::timeline::Frames;
 use crate::{ClusterTime, Config, Epoch, NodeId};
 
 /// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
@@ -187,7 +187,7 @@ impl Sequencer {
         Some(self.ledger.lock().state()).filter(|state| state.epoch >= at_least).cloned()
     }
 
-    pub(crate) async fn frames(&self, after: Epoch, limit: usize) -> Option<Page> {
+    pub(crate) async fn frames(&self, after: Epoch, limit: usize) -> Option<Frames> {
         let store = self.store.clone();
         let read = self.host.blocking(move || stored_frames(&*store, after, limit)).await;
         read.inspect_err(|error| self.host.fail(error)).ok()?

@@ -59,7 +59,7 @@ pub struct Loaded {
     pub membership: u32,
 }
 
-pub type Outcome = (TableId, Result<Loaded, Misfit>);
+pub type CopyResult = (TableId, Result<Loaded, Misfit>);
 
 impl From<SqlError> for Misfit {
     fn from(error: SqlError) -> Misfit {
@@ -73,7 +73,7 @@ impl Copy {
         catalog: Arc<Catalog>,
         followed: Followed,
         earlier: Snapshot,
-        done: mpsc::UnboundedSender<Outcome>,
+        done: mpsc::UnboundedSender<CopyResult>,
     ) -> Copy {
         let table = catalog.tables[&followed.id].clone();
         let loader = Loader { node: node.clone(), catalog, table, followed };

@@ -19,7 +19,7 @@ use tributary_upstream::Lsn;
 use tributary_value::{SqlError, SqlResult};
 
 use super::barriers::Barriers;
-use super::copy::{Outcome, write_visibly};
+use super::copy::{CopyResult, write_visibly};
 use super::rows::{Misfit, Translator};
 use super::start::{Bookmark, WRITE_PATIENCE, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
@@ -286,7 +286,7 @@ impl Follower {
         self.give_up(followed, misfit);
     }
 
-    fn conclude_copy(&mut self, (id, outcome): Outcome) {
+    fn conclude_copy(&mut self, (id, outcome): CopyResult) {
         match (self.tables.copies.get_mut(&id), outcome) {
             (Some(copy), Ok(loaded)) => copy.loaded = Some(loaded),
             (Some(_), Err(misfit)) => self.fail_copy(id, misfit),

@@ -39,10 +39,10 @@ impl Misfit {
 struct Mapping {
     table: Arc<Table>,
     /// For each of our columns, the cell that it is read from.
-    sources: Vec<Option<Source>>,
+    sources: Vec<Option<Origin>>,
 }
 
-struct Source {
+struct Origin {
     cell: usize,
     number: i16,
     decoder: Decoder,
@@ -67,7 +67,7 @@ impl Mapping {
         let source = |column| {
             let attribute = followed.attribute(column)?;
             let cell = numbers.iter().position(|number| *number == attribute.number)?;
-            Some(Source { cell, number: attribute.number, decoder: Decoder::new(attribute) })
+            Some(Origin { cell, number: attribute.number, decoder: Decoder::new(attribute) })
         };
         Ok(Mapping { sources: (0..table.columns.len()).map(source).collect(), table })
     }
@@ -98,7 +98,7 @@ impl Mapping {
 
     /// `None` if the tuple says nothing of the column.
     fn value(&self, column: usize, tuple: &Tuple) -> Result<Option<Value>, Misfit> {
-        let Some(Source { cell, number, decoder }) = &self.sources[column] else { return Ok(None) };
+        let Some(Origin { cell, number, decoder }) = &self.sources[column] else { return Ok(None) };
         match &tuple[*cell] {
             Cell::Null => Ok(Some(Value::Null)),
             Cell::Unchanged => Ok(None),
@@ -118,7 +118,7 @@ impl Mapping {
 
     fn moves(&self, old: &Tuple, new: &Tuple) -> bool {
         let mut cells = self.table.key.iter().filter_map(|column| self.sources[*column].as_ref());
-        cells.any(|Source { cell, .. }| new[*cell] != Cell::Unchanged && new[*cell] != old[*cell])
+        cells.any(|Origin { cell, .. }| new[*cell] != Cell::Unchanged && new[*cell] != old[*cell])
     }
 
     fn insert(&self, new: &Tuple, old: Option<&Tuple>) -> Result<Op, Misfit> {

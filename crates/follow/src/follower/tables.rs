@@ -12,7 +12,7 @@ use tributary_schema::{Catalog, Relation, TableId, Upstream};
 use tributary_upstream::Lsn;
 use tributary_value::SqlResult;
 
-use super::copy::{Copy, Outcome};
+use super::copy::{Copy, CopyResult};
 use crate::catalog::Findings;
 use crate::survey::Probe;
 use crate::{Node, upstream_of};
@@ -27,7 +27,7 @@ const LONGEST_SETBACK: Duration = Duration::from_secs(300);
 pub struct Tables {
     pub findings: Findings,
     pub copies: BTreeMap<TableId, Copy>,
-    pub outcomes: (mpsc::UnboundedSender<Outcome>, mpsc::UnboundedReceiver<Outcome>),
+    pub outcomes: (mpsc::UnboundedSender<CopyResult>, mpsc::UnboundedReceiver<CopyResult>),
     pub earlier: BTreeMap<TableId, Vec<Relation>>,
     setbacks_end: Instant,
     next_setback: Duration,

@@ -15,7 +15,7 @@ use tributary_upstream::literal;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::local::{Attempt, Stop};
-use super::{Client, Ended, Relay};
+use super::{Client, Ended, RelayedSession};
 
 /// How often a client that waits for its tables to be copied is told how that is going.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
@@ -69,7 +69,7 @@ impl Ownership {
     }
 }
 
-impl<C: Client> Relay<'_, C> {
+impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn ownership(&mut self, upstream: &Upstream) -> Attempt<Ownership> {
         // A null stands for every table. As in vetting, nothing here can be redefined by a user.
         let (user, database) = (literal(&upstream.server.user), literal(&upstream.server.database));

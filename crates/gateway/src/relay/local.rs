@@ -26,7 +26,7 @@ use super::own::Own;
 use super::routes::{Cached, MAX_TEXT_BYTES, Route};
 use super::scan::{Kind, Traits};
 use super::vet::{self, Vetted};
-use super::{Client, Ended, Relay};
+use super::{Client, Ended, RelayedSession};
 use crate::codec::{Body, Signal, Tag, is_instant, messages};
 use crate::session::Name;
 
@@ -109,7 +109,7 @@ enum Action {
 
 /// Why a batch is not answered.
 pub enum Stop {
-    Relay,
+    RelayedSession,
     Unvetted,
     /// The caches are late, or have refused a fill.
     Unready,
@@ -140,13 +140,13 @@ trait OrRelay<T> {
 
 impl<T> OrRelay<T> for Option<T> {
     fn or_relay(self) -> Attempt<T> {
-        self.ok_or(Stop::Relay)
+        self.ok_or(Stop::RelayedSession)
     }
 }
 
 impl<T> OrRelay<T> for Result<T, SqlError> {
     fn or_relay(self) -> Attempt<T> {
-        self.map_err(|_| Stop::Relay)
+        self.map_err(|_| Stop::RelayedSession)
     }
 }
 
@@ -188,7 +188,7 @@ fn definition(text: &str, declared: &[Option<Type>]) -> Vec<u8> {
 }
 
 /// Routing.
-impl<C: Client> Relay<'_, C> {
+impl<C: Client> RelayedSession<'_, C> {
     /// For the session's time zone as it was last known.
     pub(super) fn route(&self, definition: &[u8]) -> Option<Arc<Route>> {
         let shared = self.shared();
@@ -291,7 +291,7 @@ impl<C: Client> Relay<'_, C> {
     fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Attempt<&'r Cached> {
         let Some(cached) = &route.cached else {
             self.reader.missed = Some(route.clone());
-            return Err(Stop::Relay);
+            return Err(Stop::RelayedSession);
         };
         require(self.talk.is_plain())?;
         // A new session is vetted first, to learn how long it may wait.
@@ -345,7 +345,7 @@ impl<C: Client> Relay<'_, C> {
             cancelled = self.canceller.next(), if !in_block => return Err(Stop::Cancelled(cancelled)),
             () = sleep_until(since + limit) => {}
         }
-        Err(Stop::Relay)
+        Err(Stop::RelayedSession)
     }
 
     /// Returns whether the session could be vetted.
@@ -372,7 +372,7 @@ impl<C: Client> Relay<'_, C> {
 }
 
 /// The messages.
-impl<C: Client> Relay<'_, C> {
+impl<C: Client> RelayedSession<'_, C> {
     /// Returns false, having sent nothing, if the batch is for PostgreSQL. That must be idle.
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<bool, Ended> {
         self.reader.missed = None;
@@ -393,7 +393,7 @@ impl<C: Client> Relay<'_, C> {
                 Err(_) if draft.is_final => Some(SqlError::unsupported(
                     "one of Tributary's statements in a batch with others",
                 )),
-                Err(Stop::Relay) => {
+                Err(Stop::RelayedSession) => {
                     self.out.take_back(start);
                     return Ok(false);
                 }
@@ -461,7 +461,7 @@ impl<C: Client> Relay<'_, C> {
                 b'H' => {
                     require(draft.has_own || batch.len() == 5 || batch.ends_with(b"S\0\0\0\x04"))?
                 }
-                _ => return Err(Stop::Relay),
+                _ => return Err(Stop::RelayedSession),
             }
         }
         Ok(())
@@ -496,7 +496,7 @@ impl<C: Client> Relay<'_, C> {
                 draft.has_own = true;
                 Ok(Action::Own(Box::new(own)))
             }
-            _ => Err(Stop::Relay),
+            _ => Err(Stop::RelayedSession),
         }
     }
 
@@ -512,7 +512,7 @@ impl<C: Client> Relay<'_, C> {
                 self.permit(&route)?;
                 (statement.route, statement.agreed) = (Some(route.clone()), Some(route));
             }
-            Kind::Explain { has_params: true } => return Err(Stop::Relay),
+            Kind::Explain { has_params: true } => return Err(Stop::RelayedSession),
             kind => _ = self.other_action(kind, statement.text().or_relay()?, draft)?,
         }
         draft.parsed.retain(|(earlier, _)| **earlier != *name);
@@ -566,7 +566,7 @@ impl<C: Client> Relay<'_, C> {
                 }
                 return Ok(());
             }
-            _ => return Err(Stop::Relay),
+            _ => return Err(Stop::RelayedSession),
         };
         if !self.describe_rows(&portal.action, &portal.formats) {
             self.out.signal(Signal::NoData);

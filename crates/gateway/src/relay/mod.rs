@@ -142,7 +142,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
             return wire::say_farewell(&mut client, &[], &error).await;
         }
     };
-    let mut relay = Relay {
+    let mut relay = RelayedSession {
         gateway,
         following: login.is_followed.then_some(upstream.position),
         requests: Inbound::default(),
@@ -241,7 +241,7 @@ fn poll_drain(
     Poll::Ready(Ok(()))
 }
 
-struct Relay<'a, C> {
+struct RelayedSession<'a, C> {
     gateway: &'a Gateway,
     /// Which `follow` it logged in under, unless it is in another database.
     following: Option<TableId>,
@@ -277,7 +277,7 @@ struct Relay<'a, C> {
     canceller: Arc<Canceller>,
 }
 
-impl<'a, C: Client> Relay<'a, C> {
+impl<'a, C: Client> RelayedSession<'a, C> {
     fn shared(&self) -> &'a Shared {
         &self.gateway.0
     }

@@ -16,7 +16,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value};
 use super::caches::Edit;
 use super::local::{Attempt, Stop};
 use super::scan::{Kind, after_first_word};
-use super::{Client, Relay};
+use super::{Client, RelayedSession};
 use crate::codec::RowDescription;
 use crate::prepared::Prepared;
 use crate::session::{reads_tables, uncached_rows};
@@ -63,7 +63,7 @@ fn texts(names: &[&str]) -> Option<RowDescription> {
     Some(RowDescription::new(names.iter().map(field).collect()))
 }
 
-impl<'a, C: Client> Relay<'a, C> {
+impl<'a, C: Client> RelayedSession<'a, C> {
     pub(super) fn follow(&self) -> &'a Follow {
         &self.shared().relaying.follow
     }
@@ -72,7 +72,7 @@ impl<'a, C: Client> Relay<'a, C> {
     pub(super) fn catalog(&self) -> Attempt<(Arc<Catalog>, Arc<Upstream>)> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.clone().filter(|it| Some(it.position) == self.following);
-        Ok((catalog, upstream.ok_or(Stop::Relay)?))
+        Ok((catalog, upstream.ok_or(Stop::RelayedSession)?))
     }
 
     pub(super) fn understand(&self, kind: Kind, text: &str) -> Attempt<Own> {
@@ -120,7 +120,7 @@ impl<'a, C: Client> Relay<'a, C> {
             Statement::Select { query, locks: false } if !reads_tables(&query.rel) => {
                 Command::Select
             }
-            _ => return Err(Stop::Relay),
+            _ => return Err(Stop::RelayedSession),
         };
         Ok(Own { params, ..own(command, description) })
     }

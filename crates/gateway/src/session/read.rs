@@ -27,7 +27,7 @@ use crate::codec::{Output, Tag, Unsent};
 use crate::sampler::Countdown;
 
 /// A statement as a question to its cache.
-struct Lookup<'a> {
+struct CachedRead<'a> {
     cache: &'a CacheHandle,
     definition: &'a Cache,
     args: Cow<'a, [Value]>,
@@ -35,7 +35,7 @@ struct Lookup<'a> {
     at: At,
 }
 
-impl Lookup<'_> {
+impl CachedRead<'_> {
     fn request(&self) -> Request<'_> {
         Request { cache: self.cache, args: &self.args, formats: self.formats, at: self.at }
     }
@@ -57,7 +57,7 @@ impl Reader<'_> {
     }
 
     /// `None` if no cache may serve this call, or if only the engine can evaluate its arguments.
-    fn lookup<'a>(&mut self, call: Call<'a>) -> Option<Lookup<'a>> {
+    fn cached<'a>(&mut self, call: Call<'a>) -> Option<CachedRead<'a>> {
         let (matched, cache) = call.prepared.cache(&self.shared.views)?;
 
         let args = match &matched.arguments {
@@ -70,7 +70,7 @@ impl Reader<'_> {
         };
         let formats = Formats::of(call.formats.iter().map(|format| *format == Format::Binary))?;
         let at = self.time_of_read(&matched.cache, &args, &call.prepared.catalog)?;
-        Some(Lookup { cache, definition: &matched.cache, args, formats, at })
+        Some(CachedRead { cache, definition: &matched.cache, args, formats, at })
     }
 
     /// `None` if the open transaction has to read for itself.
@@ -109,12 +109,12 @@ impl Reader<'_> {
     }
 
     /// Every cached read starts here, once.
-    fn resident(&mut self, lookup: &Lookup, call: Call) -> Option<Served> {
+    fn resident(&mut self, cached: &CachedRead, call: Call) -> Option<Served> {
         let start = self.out.0.len();
         let sample = self.shared.sampler.start(self.next_sample);
-        let served = self.shared.views.hit(&lookup.request(), &mut self.out.0);
+        let served = self.shared.views.hit(&cached.request(), &mut self.out.0);
         if let Some(started) = sample {
-            self.shared.sampler.record(started, served.is_some(), lookup.definition, &lookup.args);
+            self.shared.sampler.record(started, served.is_some(), cached.definition, &cached.args);
         }
         let served = served?;
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok().map(|()| served)
@@ -122,11 +122,11 @@ impl Reader<'_> {
 
     /// Answers from this node's memory, if it can. The session must be at rest.
     pub fn hit(&mut self, call: Call) -> Option<Tag> {
-        let lookup = self.lookup(call)?;
+        let cached = self.cached(call)?;
         if !self.blocks.is_current(call.prepared, self.caller.settings()) {
             return None;
         }
-        let served = self.resident(&lookup, call)?;
+        let served = self.resident(&cached, call)?;
         Some(Tag::counted("SELECT", self.served(served)))
     }
 
@@ -140,13 +140,13 @@ impl Reader<'_> {
     ) -> SqlResult<u64> {
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
         self.caller.catch_up().await?;
-        let Some(lookup) = self.lookup(call) else {
+        let Some(cached) = self.cached(call) else {
             return Box::pin(self.select_uncached(call, query, locks)).await;
         };
-        if try_hit && let Some(served) = self.resident(&lookup, call) {
+        if try_hit && let Some(served) = self.resident(&cached, call) {
             return Ok(self.served(served));
         }
-        let (request, views) = (lookup.request(), &self.shared.views);
+        let (request, views) = (cached.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
         let served = {
             let read = pin!(views.read(&request, &mut self.out.0));

@@ -42,7 +42,7 @@ const CATALOG_LAG: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Deferred {
     writes: Vec<(Arc<PreparedWrite>, Vec<Value>)>,
-    places: Vec<Place>,
+    gaps: Vec<Gap>,
     bytes: usize,
 }
 
@@ -53,7 +53,7 @@ impl Deferred {
 }
 
 /// Where in the output a deferred write's result belongs, and how to encode it.
-struct Place {
+struct Gap {
     offset: usize,
     prepared: Arc<Prepared>,
     formats: Vec<Format>,
@@ -82,17 +82,17 @@ fn analysed(prepared: &Prepared) -> &Arc<PreparedWrite> {
 }
 
 /// Puts results in their places. If there are too few, the output ends where the next belongs.
-fn splice(out: &mut Output, places: &[Place], results: &[Affected], zone: Option<&Zone>) {
-    let start = places[0].offset;
+fn splice(out: &mut Output, gaps: &[Gap], results: &[Affected], zone: Option<&Zone>) {
+    let start = gaps[0].offset;
     let later = out.0[start..].to_vec();
     out.0.truncate(start);
-    for (i, (place, affected)) in places.iter().zip(results).enumerate() {
-        let (first_row, fields) = (out.0.len(), place.prepared.fields());
-        out.rows(&affected.rows, fields, &place.formats);
-        out.localize(first_row, fields, &place.formats, zone);
-        out.complete(tag(&place.prepared, affected.count));
-        let end = places.get(i + 1).map_or(later.len(), |next| next.offset - start);
-        out.0.extend_from_slice(&later[place.offset - start..end]);
+    for (i, (gap, affected)) in gaps.iter().zip(results).enumerate() {
+        let (first_row, fields) = (out.0.len(), gap.prepared.fields());
+        out.rows(&affected.rows, fields, &gap.formats);
+        out.localize(first_row, fields, &gap.formats, zone);
+        out.complete(tag(&gap.prepared, affected.count));
+        let end = gaps.get(i + 1).map_or(later.len(), |next| next.offset - start);
+        out.0.extend_from_slice(&later[gap.offset - start..end]);
     }
 }
 
@@ -130,14 +130,14 @@ impl Writer<'_> {
         self.caller.settings().check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
         let repeated = self
             .deferred
-            .places
+            .gaps
             .last()
             .is_some_and(|last| Arc::ptr_eq(&last.prepared, call.prepared));
         let statement = if repeated { 0 } else { call.prepared.weight() };
         let params = call.params.iter().map(|value| size_of::<Value>() + value.heap_size());
-        self.deferred.bytes += size_of::<Place>() + statement + params.sum::<usize>();
+        self.deferred.bytes += size_of::<Gap>() + statement + params.sum::<usize>();
         self.deferred.writes.push((analysed(call.prepared).clone(), call.params.to_vec()));
-        self.deferred.places.push(Place {
+        self.deferred.gaps.push(Gap {
             offset: self.out.0.len(),
             prepared: call.prepared.clone(),
             formats: call.formats.to_vec(),
@@ -165,8 +165,8 @@ impl Writer<'_> {
     async fn rehearse(&mut self, deferred: &Deferred, count: usize) -> SqlResult<()> {
         let mut results = Vec::new();
         let mut outcome = Ok(());
-        for ((_, params), place) in deferred.writes.iter().zip(&deferred.places).take(count) {
-            match self.buffer(&place.prepared, params).await {
+        for ((_, params), gap) in deferred.writes.iter().zip(&deferred.gaps).take(count) {
+            match self.buffer(&gap.prepared, params).await {
                 Ok(affected) => results.push(affected),
                 Err(error) => {
                     outcome = Err(error);
@@ -175,7 +175,7 @@ impl Writer<'_> {
             }
             self.caller.start_clock();
         }
-        splice(self.out, &deferred.places, &results, self.caller.settings().zone());
+        splice(self.out, &deferred.gaps, &results, self.caller.settings().zone());
         outcome
     }
 
@@ -227,7 +227,7 @@ impl Writer<'_> {
         self.shared.metrics.writes.observe(started.elapsed());
         match result {
             Ok(results) => {
-                splice(self.out, &deferred.places, &results, self.caller.settings().zone());
+                splice(self.out, &deferred.gaps, &results, self.caller.settings().zone());
                 Ok(())
             }
             Err(error) => {
@@ -284,10 +284,10 @@ impl Writer<'_> {
         }
         loop {
             let catalog = self.shared.cluster.catalog();
-            for (place, (write, _)) in deferred.places.iter_mut().zip(&mut deferred.writes) {
-                if let Some(rebound) = self.rebound(&place.prepared)? {
+            for (gap, (write, _)) in deferred.gaps.iter_mut().zip(&mut deferred.writes) {
+                if let Some(rebound) = self.rebound(&gap.prepared)? {
                     *write = analysed(&rebound).clone();
-                    place.prepared = rebound;
+                    gap.prepared = rebound;
                 }
             }
             let is_locked = |catalog: &Catalog| {

@@ -27,7 +27,7 @@ use tributary_value::{
 use crate::ambient::World;
 use crate::budget::Budget;
 use crate::copy::Outlet;
-use crate::plan::{Node, Plan, Planned};
+use crate::plan::{Plan, PlanNode, Planned};
 use crate::scalar::row_size;
 use crate::tables::{Batches, Tables};
 
@@ -212,37 +212,39 @@ impl<'a, 'e> Operator<'a, 'e> {
     /// `probe` has the tuples of a join, if the plan is probed.
     fn run(self, plan: &'a Plan, probe: &[Row]) -> Batches<'a> {
         match &plan.node {
-            Node::Read(access) => self.read(access, probe).unwrap_or_else(failure),
-            Node::System { name } => deferred(async move { self.statement().world.relation(name) }),
-            Node::Values { rows } => {
+            PlanNode::Read(access) => self.read(access, probe).unwrap_or_else(failure),
+            PlanNode::System { name } => {
+                deferred(async move { self.statement().world.relation(name) })
+            }
+            PlanNode::Values { rows } => {
                 deferred(async move { self.gather(rows.iter().map(|row| self.eval_all(row, &[]))) })
             }
-            Node::Unnest { array } => self.unnest(array).unwrap_or_else(failure),
-            Node::Filter { input, condition } => {
+            PlanNode::Unnest { array } => self.unnest(array).unwrap_or_else(failure),
+            PlanNode::Filter { input, condition } => {
                 let passing = move |row: Row| Ok(self.holds(condition, &row)?.then_some(row));
                 self.each(self.run(input, probe), passing)
             }
-            Node::Project { input, columns } => {
+            PlanNode::Project { input, columns } => {
                 self.each(self.run(input, probe), move |row| self.eval_all(columns, &row).map(Some))
             }
-            Node::Join(join) => self.join(join, probe),
-            Node::Apply(apply) => self.apply(apply, probe),
-            Node::Seeded { values, input } => self.seeded(values, input),
-            Node::Aggregate { input, groups, aggregates } => {
+            PlanNode::Join(join) => self.join(join, probe),
+            PlanNode::Apply(apply) => self.apply(apply, probe),
+            PlanNode::Seeded { values, input } => self.seeded(values, input),
+            PlanNode::Aggregate { input, groups, aggregates } => {
                 deferred(self.group(self.run(input, probe), groups, aggregates))
             }
-            Node::DistinctOn { input, on } => self.distinct(self.run(input, probe), on),
-            Node::Union { inputs } => {
+            PlanNode::DistinctOn { input, on } => self.distinct(self.run(input, probe), on),
+            PlanNode::Union { inputs } => {
                 let inputs: Vec<_> = inputs.iter().map(|input| self.run(input, probe)).collect();
                 stream::iter(inputs).flatten().boxed()
             }
-            Node::Sort { input, by, keep } => {
+            PlanNode::Sort { input, by, keep } => {
                 deferred(self.sort(self.run(input, probe), by, *keep))
             }
-            Node::Limit { input, limit, offset } => {
+            PlanNode::Limit { input, limit, offset } => {
                 self.limit(self.run(input, probe), limit, offset).unwrap_or_else(failure)
             }
-            Node::Shared(shared) => self.shared(shared),
+            PlanNode::Shared(shared) => self.shared(shared),
         }
     }
 

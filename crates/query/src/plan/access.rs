@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tributary_schema::{Index, Table, TableId};
 use tributary_value::{Comparison, Expr, SqlResult, Value};
 
-use super::{Demand, Node, Plan, Planner, Traits, equality, is_fixed};
+use super::{Demand, Plan, PlanNode, Planner, Traits, equality, is_fixed};
 use crate::scalar::{conjoin, conjuncts, is_correlated};
 use crate::tables::table_of;
 
@@ -109,7 +109,7 @@ impl Planner<'_> {
         let rows = demand.rows.filter(|_| ordered || demand.order.is_empty());
         let access = Access { table, width, path, filter: conjoin(filters), columns, rows };
         let traits = Traits { ordered, probed, narrow, correlated };
-        let mut plan = Plan { node: Node::Read(access), traits };
+        let mut plan = Plan { node: PlanNode::Read(access), traits };
         if shared {
             plan = self.shared(plan, &held);
         }

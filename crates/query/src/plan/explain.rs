@@ -5,7 +5,7 @@ use std::ops::Bound;
 use tributary_schema::{Catalog, Rel, SourceId, SubqueryKind};
 use tributary_value::SqlResult;
 
-use super::{Access, Combine, Node, Part, Path, Plan, Planned};
+use super::{Access, Combine, Part, Path, Plan, PlanNode, Planned};
 
 pub(crate) fn explain(
     rel: &Rel,
@@ -27,15 +27,15 @@ fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {
     }
 }
 
-fn describe(node: &Node) -> (Option<String>, Vec<&Plan>) {
+fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
     let (label, inputs): (&str, Vec<&Plan>) = match node {
-        Node::Read(access) => return (Some(describe_access(access)), Vec::new()),
-        Node::System { name } => return (Some(format!("Read {name}")), Vec::new()),
-        Node::Project { input, .. } => return (None, vec![input]),
-        Node::Values { .. } => ("Values", Vec::new()),
-        Node::Unnest { .. } => ("Unnest", Vec::new()),
-        Node::Filter { input, .. } => ("Filter", vec![input]),
-        Node::Join(join) => {
+        PlanNode::Read(access) => return (Some(describe_access(access)), Vec::new()),
+        PlanNode::System { name } => return (Some(format!("Read {name}")), Vec::new()),
+        PlanNode::Project { input, .. } => return (None, vec![input]),
+        PlanNode::Values { .. } => ("Values", Vec::new()),
+        PlanNode::Unnest { .. } => ("Unnest", Vec::new()),
+        PlanNode::Filter { input, .. } => ("Filter", vec![input]),
+        PlanNode::Join(join) => {
             let label = match (join.other.is_probed(), join.padding.is_some()) {
                 (true, false) => "Lookup join",
                 (true, true) => "Lookup left join",
@@ -44,7 +44,7 @@ fn describe(node: &Node) -> (Option<String>, Vec<&Plan>) {
             };
             (label, vec![&join.driver, &join.other])
         }
-        Node::Apply(apply) => {
+        PlanNode::Apply(apply) => {
             let label = match apply.combine {
                 Combine::Column(SubqueryKind::Scalar) => "Scalar subquery",
                 Combine::Column(SubqueryKind::Exists) => "Exists",
@@ -52,15 +52,15 @@ fn describe(node: &Node) -> (Option<String>, Vec<&Plan>) {
             };
             (label, vec![&apply.input, &apply.query])
         }
-        Node::Seeded { values, input } => ("Lookup by subquery", vec![values, input]),
-        Node::Aggregate { input, .. } => ("Aggregate", vec![input]),
-        Node::DistinctOn { input, .. } => ("Distinct", vec![input]),
-        Node::Union { inputs } => ("Union", inputs.iter().collect()),
-        Node::Sort { input, keep: None, .. } => ("Sort", vec![input]),
-        Node::Sort { input, keep: Some(_), .. } => ("Top-k", vec![input]),
-        Node::Limit { input, .. } => ("Limit", vec![input]),
-        Node::Shared(shared) if shared.keys.is_empty() => ("Keep", vec![&shared.input]),
-        Node::Shared(shared) => ("Keep, hashed", vec![&shared.input]),
+        PlanNode::Seeded { values, input } => ("Lookup by subquery", vec![values, input]),
+        PlanNode::Aggregate { input, .. } => ("Aggregate", vec![input]),
+        PlanNode::DistinctOn { input, .. } => ("Distinct", vec![input]),
+        PlanNode::Union { inputs } => ("Union", inputs.iter().collect()),
+        PlanNode::Sort { input, keep: None, .. } => ("Sort", vec![input]),
+        PlanNode::Sort { input, keep: Some(_), .. } => ("Top-k", vec![input]),
+        PlanNode::Limit { input, .. } => ("Limit", vec![input]),
+        PlanNode::Shared(shared) if shared.keys.is_empty() => ("Keep", vec![&shared.input]),
+        PlanNode::Shared(shared) => ("Keep, hashed", vec![&shared.input]),
     };
     (Some(label.to_owned()), inputs)
 }

@@ -3,7 +3,7 @@
 use tributary_schema::{JoinKind, Rel};
 use tributary_value::{Expr, SqlResult};
 
-use super::{Demand, Join, Node, Plan, Planner, Traits, bare_column, equality, sorts};
+use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts};
 use crate::scalar::{conjoin, conjuncts, is_correlated};
 
 /// One input of a join, with the part of the join's demand that it can meet alone.
@@ -89,7 +89,7 @@ impl Planner<'_> {
             condition,
             keeps_order,
         };
-        Ok(self.filtered(Plan { node: Node::Join(Box::new(join)), traits }, above))
+        Ok(self.filtered(Plan { node: PlanNode::Join(Box::new(join)), traits }, above))
     }
 
     /// The left side drives, unless that takes a scan and the right side does not.

@@ -22,7 +22,7 @@ use tributary_value::{Comparison, Direction, Expr, SqlResult, Value};
 use crate::scalar::{conjoin, conjuncts, is_correlated, outer_references};
 
 pub(crate) struct Plan {
-    pub node: Node,
+    pub node: PlanNode,
     traits: Traits,
 }
 
@@ -38,7 +38,7 @@ struct Traits {
     correlated: bool,
 }
 
-pub(crate) enum Node {
+pub(crate) enum PlanNode {
     Read(Access),
     System {
         name: String,
@@ -175,13 +175,13 @@ impl Plan {
         self.traits.probed
     }
 
-    fn leaf(node: Node, rel: &Rel) -> Self {
+    fn leaf(node: PlanNode, rel: &Rel) -> Self {
         let correlated = rel.expressions().into_iter().any(is_correlated);
         Self { node, traits: Traits { ordered: false, probed: false, narrow: true, correlated } }
     }
 
     /// Puts the operator of `rel`, which keeps the order of its input, on top of this.
-    fn under(self, rel: &Rel, node: impl FnOnce(Box<Plan>) -> Node) -> Self {
+    fn under(self, rel: &Rel, node: impl FnOnce(Box<Plan>) -> PlanNode) -> Self {
         let mut traits = self.traits;
         traits.correlated |= rel.expressions().into_iter().any(is_correlated);
         Self { node: node(Box::new(self)), traits }
@@ -225,9 +225,9 @@ struct Planner<'a> {
 impl Planner<'_> {
     fn plan(&mut self, rel: &Rel, mut demand: Demand) -> SqlResult<Plan> {
         let leaf = match rel {
-            Rel::System { name, .. } => Node::System { name: name.clone() },
-            Rel::Values { rows, .. } => Node::Values { rows: rows.clone() },
-            Rel::Unnest { array } => Node::Unnest { array: array.clone() },
+            Rel::System { name, .. } => PlanNode::System { name: name.clone() },
+            Rel::Values { rows, .. } => PlanNode::Values { rows: rows.clone() },
+            Rel::Unnest { array } => PlanNode::Unnest { array: array.clone() },
             Rel::Table { table, width } => return self.table(*table, *width, demand),
             Rel::Filter { input, condition } => {
                 demand.filters.splice(..0, conjuncts(condition));
@@ -265,7 +265,7 @@ impl Planner<'_> {
         }
         let Some(condition) = conjoin(filters) else { return plan };
         let traits = Traits { correlated: plan.traits.correlated || correlated, ..plan.traits };
-        Plan { node: Node::Filter { input: Box::new(plan), condition }, traits }
+        Plan { node: PlanNode::Filter { input: Box::new(plan), condition }, traits }
     }
 
     /// Keeps an uncorrelated `input`, hashed by what `filters` compare with the outer row.
@@ -276,7 +276,7 @@ impl Planner<'_> {
         let traits = Traits { correlated: true, ..input.traits };
         let shared = Shared { slot: self.slots, input, keys, values };
         self.slots += 1;
-        Plan { node: Node::Shared(Box::new(shared)), traits }
+        Plan { node: PlanNode::Shared(Box::new(shared)), traits }
     }
 
     fn project(
@@ -301,7 +301,7 @@ impl Planner<'_> {
         demand.columns.clear();
         demand.rows = demand.rows.filter(|_| held.is_empty());
         let input = self.plan(input, demand.reading(&columns))?;
-        Ok(self.filtered(input.under(rel, |input| Node::Project { input, columns }), held))
+        Ok(self.filtered(input.under(rel, |input| PlanNode::Project { input, columns }), held))
     }
 
     fn apply(
@@ -344,8 +344,13 @@ impl Planner<'_> {
         let mut traits = input.traits;
         traits.correlated |= references.iter().any(|(depth, _)| *depth > 0);
         traits.correlated |= on.is_some_and(is_correlated);
-        let node =
-            Node::Apply(Box::new(Apply { input, query, arguments, combine, depth: self.depth }));
+        let node = PlanNode::Apply(Box::new(Apply {
+            input,
+            query,
+            arguments,
+            combine,
+            depth: self.depth,
+        }));
         Ok(self.filtered(Plan { node, traits }, held))
     }
 
@@ -370,7 +375,7 @@ impl Planner<'_> {
         let input = self.plan(input, below.reading(rel.expressions()))?;
         let (single, groups, aggregates) =
             (groups.is_empty(), groups.to_vec(), aggregates.to_vec());
-        let mut plan = input.under(rel, |input| Node::Aggregate { input, groups, aggregates });
+        let mut plan = input.under(rel, |input| PlanNode::Aggregate { input, groups, aggregates });
         plan.traits.narrow |= single;
         Ok(self.filtered(plan.unordered(), held))
     }
@@ -388,7 +393,7 @@ impl Planner<'_> {
         demand.rename(|column| is_key(column).then_some(column));
         demand.rows = None;
         let input = self.plan(input, demand.reading(on))?;
-        let plan = input.under(rel, |input| Node::DistinctOn { input, on: on.to_vec() });
+        let plan = input.under(rel, |input| PlanNode::DistinctOn { input, on: on.to_vec() });
         Ok(self.filtered(plan.unordered(), held))
     }
 
@@ -402,7 +407,7 @@ impl Planner<'_> {
             narrow: inputs.iter().all(|input| input.traits.narrow),
             correlated: inputs.iter().any(|input| input.traits.correlated),
         };
-        Ok(Plan { node: Node::Union { inputs }, traits })
+        Ok(Plan { node: PlanNode::Union { inputs }, traits })
     }
 
     /// A demand's `rows` is exact here: every operator that may drop rows clears it on the way.
@@ -422,7 +427,7 @@ impl Planner<'_> {
         if input.traits.ordered {
             return Ok(input.unordered());
         }
-        Ok(input.under(rel, |input| Node::Sort { input, by: by.to_vec(), keep }))
+        Ok(input.under(rel, |input| PlanNode::Sort { input, by: by.to_vec(), keep }))
     }
 
     fn limit(
@@ -443,7 +448,7 @@ impl Planner<'_> {
         let below = Demand { columns: demand.columns, rows, ..Demand::default() };
         let input = self.plan(input, below.reading(&held))?;
         let (limit, offset) = (limit.clone(), offset.clone());
-        let mut plan = input.under(rel, |input| Node::Limit { input, limit, offset });
+        let mut plan = input.under(rel, |input| PlanNode::Limit { input, limit, offset });
         plan.traits.narrow |= rows.is_some();
         Ok(self.filtered(plan.unordered(), held))
     }

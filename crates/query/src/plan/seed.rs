@@ -7,7 +7,7 @@
 use tributary_schema::{Rel, SubqueryKind};
 use tributary_value::{Expr, SqlResult};
 
-use super::{Demand, Node, Plan, Planner, Traits, bare_column, equality};
+use super::{Demand, Plan, PlanNode, Planner, Traits, bare_column, equality};
 use crate::scalar::{conjuncts, outer_references};
 
 /// The values, one for each row of `rows`, among which an input row must have its `column`.
@@ -77,6 +77,9 @@ impl Planner<'_> {
         }
         let correlated = input.traits.correlated || values.traits.correlated;
         let traits = Traits { probed: false, correlated, ..input.traits };
-        Ok(Plan { node: Node::Seeded { values: Box::new(values), input: Box::new(input) }, traits })
+        Ok(Plan {
+            node: PlanNode::Seeded { values: Box::new(values), input: Box::new(input) },
+            traits,
+        })
     }
 }

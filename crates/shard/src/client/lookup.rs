@@ -25,7 +25,7 @@ use super::epochs::{moment, reach, touches};
 use super::gather::ask_gatherer;
 use super::mirror::{Mirror, Mirrors, Probed, Prober};
 use super::{Fetcher, ReadClass, ReadError, Trail};
-use crate::machine::{Bucket, Sheet};
+use crate::machine::{BucketId, Sheet};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, KeyRange, Selection, Target};
 
@@ -337,13 +337,13 @@ impl Lookup<'_> {
             (.., Target::Source(source)) => source.0,
             (.., Target::Table(_)) => 0,
         };
-        let bucket = |range: &KeyRange| Bucket::new(space, key::shard_hash_encoded(&range.key)).0;
+        let bucket = |range: &KeyRange| BucketId::new(space, key::shard_hash_encoded(&range.key)).0;
         let buckets: SmallVec<[u64; 4]> = ranges.iter().map(bucket).collect();
         if buckets.len() > 1 {
             self.lookups.store.for_lookups().prefetch(&buckets);
         }
         let membership = self.cluster().membership();
-        let home = |bucket: &u64| membership.shard_of(Bucket(*bucket).hash());
+        let home = |bucket: &u64| membership.shard_of(BucketId(*bucket).hash());
         let mut homes: SmallVec<_> = buckets.iter().map(home).zip(0..).collect();
         homes.sort_unstable_by_key(|(shard, _)| *shard);
         homes

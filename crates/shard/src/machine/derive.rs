@@ -18,7 +18,7 @@ use tributary_value::{Direction, Expr, Meter, Row, Scope, SqlResult, Value, key,
 
 use super::allowance::{DERIVING, FAN_OUT_OF_ROW, FILLING_STEPS, ROW};
 use super::edits::{Edit, Edits};
-use super::layout::{Bucket, Layout, corrupt};
+use super::layout::{BucketId, Layout, corrupt};
 use super::ops::passes;
 use super::status::Stage;
 use crate::KeyChanges;
@@ -92,7 +92,8 @@ impl Relation {
     fn matching(&self, other: &[u8], length: usize) -> Vec<u8> {
         let values = &other[PREFIX_LEN..];
         let rest = key::skip(values, length).map_or(0, <[u8]>::len);
-        Bucket::new(self.space, Bucket::of(other).hash()).key(&values[..values.len() - rest], &[])
+        BucketId::new(self.space, BucketId::of(other).hash())
+            .key(&values[..values.len() - rest], &[])
     }
 }
 
@@ -134,7 +135,7 @@ impl Deriver {
         spaces.filter_map(move |(space, length)| {
             let values = &key[PREFIX_LEN..];
             let start = &values[..values.len() - key::skip(values, length)?.len()];
-            Some(Bucket::new(space, Bucket::of(key).hash()).key(start, &[]))
+            Some(BucketId::new(space, BucketId::of(key).hash()).key(start, &[]))
         })
     }
 

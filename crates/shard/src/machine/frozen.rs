@@ -14,7 +14,7 @@ use tributary_epoch::Moment;
 use tributary_schema::TableId;
 use tributary_store::{self as store, Order};
 
-use super::layout::{Bucket, just_after};
+use super::layout::{BucketId, just_after};
 use super::reader::{Answer, Reader, check_whole};
 use super::undo::Images;
 use crate::{Page, ReadFailure};
@@ -61,9 +61,9 @@ impl Frozen {
 
     /// About `bytes` of a table's rows as they are stored, from where the last page said.
     pub fn page(&self, table: TableId, from: Option<&[u8]>, bytes: usize) -> store::Result<Page> {
-        let first = Bucket::new(table.0, *self.hashes.start()).key(&[], &[]);
+        let first = BucketId::new(table.0, *self.hashes.start()).key(&[], &[]);
         let start = from.unwrap_or_default().max(&first);
-        let end = Bucket(Bucket::new(table.0, *self.hashes.end()).0 + 1).key(&[], &[]);
+        let end = BucketId(BucketId::new(table.0, *self.hashes.end()).0 + 1).key(&[], &[]);
         if *start >= end[..] {
             return Ok(Page { rows: Vec::new(), next: None });
         }

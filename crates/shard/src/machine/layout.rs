@@ -23,9 +23,9 @@ use tributary_value::key;
 
 /// A space and a shard hash: the first bytes of a key.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Bucket(pub u64);
+pub(crate) struct BucketId(pub u64);
 
-impl Bucket {
+impl BucketId {
     pub fn new(space: u32, hash: u32) -> Self {
         Self(u64::from(space) << 32 | u64::from(hash))
     }
@@ -142,21 +142,21 @@ impl Layout {
 
     /// The shard's part of a table or source.
     pub fn space(&self, space: u32) -> KeyRange {
-        let start = Bucket::new(space, self.first);
-        let end = Bucket(Bucket::new(space, *self.hashes().end()).0 + 1);
+        let start = BucketId::new(space, self.first);
+        let end = BucketId(BucketId::new(space, *self.hashes().end()).0 + 1);
         KeyRange::new(start.key(&[], &[]), end.key(&[], &[]))
     }
 
     /// Where the entries of `key` are stored, or would be by the shard that owns it.
-    pub fn bucket(&self, source: &Source, key: &[u8]) -> Bucket {
+    pub fn bucket(&self, source: &Source, key: &[u8]) -> BucketId {
         let hash = match source.definition.kind {
             SourceKind::Scattered => self.home(),
             _ => key::shard_hash_encoded(key),
         };
-        Bucket::new(source.id.0, hash)
+        BucketId::new(source.id.0, hash)
     }
 
-    pub fn owns(&self, bucket: Bucket) -> bool {
+    pub fn owns(&self, bucket: BucketId) -> bool {
         self.hashes().contains(&bucket.hash())
     }
 }

@@ -14,7 +14,7 @@ use tributary_schema::{Blob, Change, Definition, Entry, SourceId, Window};
 use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
-use super::layout::Bucket;
+use super::layout::BucketId;
 use super::log::{PreparedRows, Record};
 use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
@@ -110,7 +110,7 @@ impl<'a> AsOf<'a> {
                 return Ok(());
             }
             Shape::Table(it) => {
-                let bucket = Bucket::new(it.table.id.0, key::shard_hash_encoded(&range.key));
+                let bucket = BucketId::new(it.table.id.0, key::shard_hash_encoded(&range.key));
                 (bucket, it.definition, it.is_descending())
             }
         };

@@ -52,7 +52,7 @@ use self::apply::Applier;
 use self::derivers::Derivers;
 use self::edits::HotRows;
 pub use self::frozen::Frozen;
-pub(crate) use self::layout::Bucket;
+pub(crate) use self::layout::BucketId;
 use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
 pub(crate) use self::lookup::Sheet;

@@ -11,7 +11,7 @@ use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, r
 
 use super::allowance::{Allowance, ROW, read_row};
 use super::edits::{Edits, Wipe};
-use super::layout::{Bucket, Layout, corrupt};
+use super::layout::{BucketId, Layout, corrupt};
 use super::status::{Extent, Locks, Status};
 use crate::{Expect, Failure, OnDuplicate, Op, Reply, Verb, WriteResult};
 
@@ -321,7 +321,7 @@ impl Run<'_, '_> {
         let mut key = Vec::with_capacity(32);
         key.resize(PREFIX_LEN, 0);
         key::write_all(&mut key, values);
-        let bucket = Bucket::new(self.table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
+        let bucket = BucketId::new(self.table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
         if !self.layout.owns(bucket) {
             return Err(SqlError::internal("a write reached a shard that lacks its key").into());
         }

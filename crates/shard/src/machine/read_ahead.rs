@@ -12,7 +12,7 @@ use tributary_store::{PREFIX_LEN, Reader, without_waiting};
 use tributary_value::key;
 
 use super::State;
-use super::layout::Bucket;
+use super::layout::BucketId;
 use crate::{Command, Op, Verb};
 
 /// A few times what a disk serves at once. It bounds the work for a table that many sources read.
@@ -57,7 +57,7 @@ fn row_key(op: &Op, table: &Table) -> Option<Vec<u8>> {
     let values: Vec<_> = table.key.iter().enumerate().map(value).collect::<Option<_>>()?;
     let mut key = vec![0; PREFIX_LEN];
     key::write_all(&mut key, values);
-    let bucket = Bucket::new(table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
+    let bucket = BucketId::new(table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
     key[..PREFIX_LEN].copy_from_slice(&bucket.0.to_be_bytes());
     Some(key)
 }

@@ -21,14 +21,14 @@ const MAX_ANSWERS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Requests {
-    gateways: BTreeMap<u64, Sender>,
+    gateways: BTreeMap<u64, KnownGateway>,
     /// The newest `issued` of any request whose gateway has been forgotten.
     pub forgotten: Option<Epoch>,
     unsaved: BTreeSet<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Sender {
+struct KnownGateway {
     id: u64,
     low_water: u64,
     /// Requests issued by this epoch may date from before the gateway was last forgotten.
@@ -43,7 +43,7 @@ impl Requests {
     pub fn load(store: &dyn Reader, layout: &Layout, forgotten: Option<Epoch>) -> Result<Self> {
         let (range, mut stored) = (layout.gateways(), Vec::new());
         store.scan(&range.start, &range.end, Order::Forward, &mut |_, gateway| {
-            stored.push(decode::<Sender>(gateway).map(|gateway| (gateway.id, gateway)));
+            stored.push(decode::<KnownGateway>(gateway).map(|gateway| (gateway.id, gateway)));
             ControlFlow::Continue(())
         })?;
         let gateways = stored.into_iter().collect::<Result<_>>()?;
@@ -95,14 +95,14 @@ impl Requests {
         }
     }
 
-    fn admit(&mut self, request: &Request, position: Position) -> &mut Sender {
+    fn admit(&mut self, request: &Request, position: Position) -> &mut KnownGateway {
         let id = request.id.gateway;
         let floor = self.forgotten;
         if self.gateways.len() >= MAX_GATEWAYS && !self.gateways.contains_key(&id) {
             self.forget_idlest();
         }
         self.unsaved.insert(id);
-        let gateway = self.gateways.entry(id).or_insert_with(|| Sender {
+        let gateway = self.gateways.entry(id).or_insert_with(|| KnownGateway {
             id,
             low_water: 0,
             floor,
@@ -124,7 +124,7 @@ impl Requests {
     }
 }
 
-impl Sender {
+impl KnownGateway {
     fn forget_below(&mut self, low_water: u64) {
         self.low_water = self.low_water.max(low_water);
         while let Some((&oldest, _)) = self.answers.first_key_value()

@@ -21,7 +21,7 @@ use super::derive::Deriver;
 use super::derivers::Derivers;
 use super::edits::{Edits, HotRows};
 use super::lapse::Following;
-use super::layout::{Bucket, Layout, Private, encode};
+use super::layout::{BucketId, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
 use super::{Header, State, install};
 
@@ -147,7 +147,7 @@ impl Applier<'_> {
         self.shared.close();
         let division = status.division.take().expect("a birth ends a division");
         for SourceId(space) in division.halves.keys() {
-            let home = Bucket::new(*space, whole.home());
+            let home = BucketId::new(*space, whole.home());
             self.batch.delete_range(KeyRange::prefix(&home.key(&[], &[])));
         }
         status.extent =

@@ -5,7 +5,7 @@
 //! so a reader needs no snapshot, only this order: the writer records items *before* it writes the
 //! store, and the reader consults them *after* it has read the store.
 //!
-//! Items are chained by the slot of their key's [`Bucket`], newest first, as in a hash table.
+//! Items are chained by the slot of their key's [`BucketId`], newest first, as in a hash table.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tributary_epoch::Position;
 use tributary_store::PREFIX_LEN;
 
-use super::layout::{Bucket, space_of};
+use super::layout::{BucketId, space_of};
 use crate::ReadFailure;
 
 /// Each replica has 48 KiB of slots. Buckets that share one only lengthen each other's walks.
@@ -69,7 +69,7 @@ struct Link {
     position: Position,
 }
 
-fn slot(bucket: Bucket) -> usize {
+fn slot(bucket: BucketId) -> usize {
     (bucket.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOT_BITS)) as usize
 }
 
@@ -123,7 +123,7 @@ impl Undo {
         }
         self.newest.store(position.0, Ordering::Release);
         for (key, before) in overwritten {
-            let slot = slot(Bucket::of(key));
+            let slot = slot(BucketId::of(key));
             chains.push(slot, position, key, before);
             self.touched[slot].store(position.0, Ordering::Release);
         }
@@ -160,7 +160,7 @@ impl Undo {
         position: Position,
         wanted: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Images>, ReadFailure> {
-        let slot = (prefix.len() >= PREFIX_LEN).then(|| slot(Bucket::of(prefix)));
+        let slot = (prefix.len() >= PREFIX_LEN).then(|| slot(BucketId::of(prefix)));
         let is_older = |last: &AtomicU64| last.load(Ordering::Acquire) <= position.0;
         if slot.is_some_and(|slot| is_older(&self.newest) || is_older(&self.touched[slot])) {
             return Ok(None);

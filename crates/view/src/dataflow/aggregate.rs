@@ -17,11 +17,11 @@ use super::{Cutoff, Env, Opened, State, Stepping, Upstream};
 pub struct Groups {
     pub input: State,
     /// By the key encoding of the group, under which values that SQL calls equal are.
-    groups: BTreeMap<Vec<u8>, Group>,
+    groups: BTreeMap<Vec<u8>, Aggregated>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Group {
+struct Aggregated {
     /// For an aggregate, the spellings of the group, such as 1.0 and 1.00. For a first, its rows in order.
     members: Bag,
     accumulators: Vec<Accumulator>,
@@ -60,7 +60,7 @@ pub async fn open(
     let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
         let mut rows = groups.apply(operator, input.rows, env)?;
-        rows.extend(Group::default().output(operator)?.map(|empty| (empty, 1)));
+        rows.extend(Aggregated::default().output(operator)?.map(|empty| (empty, 1)));
         consolidate(&mut rows);
         Ok(Opened { state: State::Groups(Box::new(groups)), rows })
     };
@@ -114,7 +114,7 @@ fn shape(operator: &Operator) -> (usize, &[Aggregate]) {
     }
 }
 
-impl Group {
+impl Aggregated {
     fn apply(&mut self, operator: &Operator, inputs: &[Input], env: &[Value]) -> SqlResult<()> {
         let (groups, aggregates) = shape(operator);
         if let Operator::First { order, .. } = operator {
