@@ -63,3 +63,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [The simulator](simulator.md), [the history check](history-check.md), [the query tester](query-tester.md)
 - [Every bug that they found](bugs-found.md)
+
+**Reading it**
+
+- [Small files that hid large objects, and words with two meanings](rooms.md)

@@ -36,6 +36,7 @@ const RENEWAL: Duration = Duration::from_millis(200);
 const ALL_LATE: Duration = Duration::from_millis(1500);
 /// Time for every other node to ask for a barrier, and to be answered.
 const PROBATION: Duration = Duration::from_millis(400);
+/// A read would rather go upstream than wait longer for a barrier.
 const SHORT_WAIT: Duration = Duration::from_millis(100);
 /// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
 const SUSPICIOUS: Duration = Duration::from_millis(400);

@@ -11,12 +11,15 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
+/// What the allocator gives any block, and so the step between sizes.
 const ALIGN: usize = 16;
 /// Larger blocks are few, and are mostly written in long runs, which the processor reads ahead of.
 const LARGEST: usize = 16 << 10;
+/// One for each size up to the largest.
 const CLASSES: usize = class_of(LARGEST).0 + 1;
 /// Of each class, a thread keeps so many bytes or so many blocks, whichever is less: 1 MiB at most.
 const KEPT_BYTES: usize = 48 << 10;
+/// That number of blocks.
 const KEPT_BLOCKS: usize = 64;
 
 /// Wraps the process's allocator. It keeps nothing but on threads that ask it to [`recycle`].

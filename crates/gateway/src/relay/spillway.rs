@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+/// The few that go at first, so that one slow query does not hold up all the rest.
 const WIDTH: usize = 2;
+/// An answer that comes this soon shows that PostgreSQL has room for more.
 const QUICK: Duration = Duration::from_millis(100);
 
 pub struct Spillway {

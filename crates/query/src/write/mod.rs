@@ -124,7 +124,7 @@ impl Size {
 }
 
 impl Target {
-    /// Works out once what every execution of the statement needs to know of its table.
+    /// The table, with what a write needs to know of its constraints.
     pub fn new(table: TableId, catalog: &Catalog) -> SqlResult<Self> {
         let table = table_of(catalog, table)?.clone();
         let claims = table.uniques.iter().map(|unique| table_of(catalog, unique.claims).cloned());
@@ -170,6 +170,7 @@ impl Target {
 }
 
 impl PreparedWrite {
+    /// Works out once what every execution of the statement needs to know of its table.
     pub fn new(mutation: Mutation, catalog: &Catalog) -> SqlResult<Arc<Self>> {
         let target = Target::new(mutation.table, catalog)?;
         let filter = match &mutation.action {

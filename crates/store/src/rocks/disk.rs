@@ -26,6 +26,7 @@ use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result};
 
 /// As RocksDB divides their sum, so that it starts no more of its own.
 const FLUSH_THREADS: i32 = 1;
+/// The rest of that sum.
 const COMPACTION_THREADS: i32 = 2;
 /// Half of RocksDB's default, since small writes are netted out before they get there.
 const MEMTABLE_BYTES: usize = 32 << 20;

@@ -24,6 +24,7 @@ const REST: Duration = Duration::from_micros(50);
 const CONTENDED: Duration = Duration::from_millis(1);
 /// A job that can wait then rests so many times as long again, up to a limit.
 const MODESTY: u32 = 3;
+/// That limit, so that a busy machine cannot stop the job.
 const LONGEST_REST: Duration = Duration::from_millis(10);
 /// Reading the clock costs about as much as a step.
 const STEPS_BETWEEN_LOOKS: u32 = 32;

@@ -27,6 +27,7 @@ pub struct Loan<'a> {
     pub through: Option<&'a [u8]>,
 }
 
+/// One entry, read in place in a mirror.
 #[derive(Clone, Copy)]
 pub struct Lent<'a> {
     /// Its key's position among those that were asked for.
