@@ -25,3 +25,6 @@ It was switched on and off every 300 ms in one running cluster, of three one-cor
 | µs for a feed's fill, flat | 193, 228 | 202, 237 |
 
 That is 2 to 4% of the workers' time, for about a hundred lines, most of them unsafe. We had guessed 10%.
+
+Once it could be inlined into every crate, the release build crashed LLVM 22 in instruction selection. Builds without link-time
+optimisation, which is what we had measured, did not. Its four functions are now never inlined.

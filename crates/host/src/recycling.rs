@@ -66,10 +66,12 @@ fn classify(layout: Layout) -> Option<(usize, Layout)> {
     Some((class, Layout::from_size_align(size, ALIGN).ok()?))
 }
 
+// These are kept out of line: inlined across crates, they crash the code generator of Rust 1.95.
+//
 // SAFETY: each block comes from the inner allocator with a layout that holds the one asked for, and
 // goes back to it with the same. A kept block is on one stack, and is given out once.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for Recycling<A> {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some((class, whole)) = classify(layout) else { return unsafe { self.0.alloc(layout) } };
         STACKS.with(|stacks| {
@@ -83,7 +85,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Recycling<A> {
         })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let Some((class, whole)) = classify(layout) else {
             return unsafe { self.0.dealloc(block, layout) };
@@ -98,10 +100,12 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Recycling<A> {
         });
     }
 
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         unsafe { self.0.alloc_zeroed(classify(layout).map_or(layout, |(_, whole)| whole)) }
     }
 
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
         match (classify(layout), classify(wanted)) {
