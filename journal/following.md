@@ -42,6 +42,27 @@ A relayed read may show more than the caches have. For an uncached read and then
 It can break the other way too: a commit is in the stream before PostgreSQL's snapshots show it, for as long as a synchronous standby takes. The
 follower applies only what its last snapshot shows. A test holds a commit in that state.
 
+## When the caches fall behind
+
+Quillhouse, with 384 connections to a PostgreSQL of two cores and no indexes, showed three faults at once. In two of four runs it fell from 50,000 reads a second to 460 or fewer.
+
+**It never came back.** A barrier was slow, so after 100 ms every session sent its query upstream. Those took seconds each, which starved the stream, so every later barrier was slow too.
+
+| option | |
+| --- | --- |
+| Always wait for the caches | A dead follower would stop all reads for a second or two, though PostgreSQL is idle. |
+| A fixed limit on such reads | Too few for cheap queries in a long outage, or too many for costly ones. |
+| **Start with two, and let each quick one make room for two** | Cheap queries get their full rate within a few round trips, and costly ones stay at two (`relay/spillway.rs`). |
+
+Our first version let a read go after a second, room or not. That collapsed in the same way, a second later.
+
+**It gave 23 answers that lacked another connection's write.** We found two ways for that to happen, and did not learn which it was.
+
+- A PostgreSQL that was too busy to answer a ping, or any session, for a second counted as gone, and old answers were served. Its machine still takes a connection, so that is now tried too.
+- A write does not wait once its node is 1.5 s behind, because then all leases should have ended. But the lag was read once, before the wait, and a node asked for one renewal at a time,
+  so with a follower that was slow and not dead, nodes could be 0.9 s apart. Renewals now overlap, the lag is read again, and a node whose lease has ended stays out for 0.4 s after its next one.
+  With the stream stopped again and again for up to 2.2 s, 1,755 reads through a pool then all showed the write before them, 158 of them from a cache.
+
 ## Definitions
 
 The stream has no DDL, and event triggers need a superuser. It does describe a table again before its next row, so we first thought of reading the
@@ -107,6 +128,9 @@ A batch is answered here whole, or relayed whole. So a cached read that fails fo
 classified by a scanner and not by the parser, and an unknown function may do anything. Named statements are always prepared upstream, since SQL can use or free
 them; only the unnamed one and `BEGIN` are withheld, so that drivers which send them with every query still get hits.
 
+PostgreSQL fixes the types of a statement's parameters when it is prepared, and keeps them when a column's type changes. We compared only the result's columns, so after
+`ALTER … TYPE` the same four bytes could be an integer there and a date here. A statement is now served only once a `Describe` of ours has shown the same types.
+
 `postgres-protocol` does the logins. The one published client for the replication protocol that we found brings its own sockets, and leaves the rows undecoded.
 
 ## What the history check found
@@ -119,21 +143,25 @@ It found no wrong answer from a cache. It did find:
 - With that fixed the worst was 1.97 s, since a write that began just before the takeover could still wait its whole second. No write now waits beyond a lag of 1.5 s, when
   a stopped follower has let every lease end.
 - `CREATE CACHE IF NOT EXISTS` failed on a node that had not yet heard of the cache.
-- In one run, 23 statements outlived their timeout on a node whose process took seven seconds to end after `kill -9`. We do not know why it did; the machine was overloaded.
+- In one run, 23 statements hung on a node whose process took seven seconds to end after `kill -9`. The last thread of a process frees its memory, and only then closes its
+  sockets, and the last is the one of lowest priority: RocksDB's compaction, at nice 19. A test program of 500 MB on a busy core held its sockets for 11 s with one such thread, 1.4 s
+  at nice 10, and 0.2 s with none. Compaction now runs at nice 10, like our other background work. That fits all that we saw, though the run itself could not be repeated.
 - A mistake of its own. It mixed `SERIALIZABLE` with `FOR UPDATE` at `READ COMMITTED`, and lost increments. Two `psql` sessions lose the same one on PostgreSQL alone.
 
 The third mixed run (`--seconds 420 --seed 2 --huge-rows 300000`) kept every promise, with writes resuming within 1.66 s, but broke `Enough`: a node whose
-clock was moved for three seconds did not read it meanwhile. Probably a node that only relays writes reads it just to log. That fault needs a workload that
-makes it bite in this mode.
+clock was moved for three seconds did not read it meanwhile. A node that relays never reads its wall clock except to log, so the check now has
+a client that asks each node for the time.
 
 Its logs also showed the turn going back to a node as soon as it returned, which restarted any copy. A follower now stays.
 
 A fourth run, made once at `931fbde` (`--follow --fault mixed --seconds 300 --seed 7301 --huge-rows 300000`), kept every promise through 39 faults, `Enough` among them.
-It had 269,556 acknowledged writes and 554,784 cached reads. Writes showed in 47 ms at p99, and resumed within 1.46 s. Its one jump of a clock was seen and nothing hung, but
-neither of those had been fixed, so either may come back.
+It had 269,556 acknowledged writes and 554,784 cached reads. Writes showed in 47 ms at p99, and resumed within 1.46 s.
 
 An independent review found that making every rival `SERIALIZABLE` was right, but left none that locks at `READ COMMITTED`, where the relay withholds `BEGIN`.
-A test now covers that, though not under faults. That would take a second counter.
+A second counter is now incremented only in that way.
+
+With all that fixed, a fifth run (`--seconds 420 --seed 1601 --huge-rows 300000`) kept every promise through 30 faults, on a machine with four runnable threads for each core.
+It had 269,105 acknowledged writes, 400,167 cached reads and 19,436 locked increments. Writes resumed within 1.47 s.
 
 ## What is slow
 
