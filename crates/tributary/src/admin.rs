@@ -67,7 +67,7 @@ impl Certs {
 }
 
 /// What is decided once, when a cluster is made.
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct Layout {
     /// How many shards to split the tables into [default: chosen from the number of nodes]
     #[arg(long, value_name = "K")]
@@ -78,6 +78,13 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// In front of a PostgreSQL there is one writer, whose every write goes to all the shards. So
+    /// each costs it more, and there are only as many as it takes to use every node.
+    pub fn for_following(&self, nodes: usize) -> Layout {
+        let fewest = NonZeroUsize::new(nodes.div_ceil(self.replicas.get()));
+        Layout { shards: self.shards.or(fewest), ..*self }
+    }
+
     pub async fn init(
         &self,
         at: &Peer,

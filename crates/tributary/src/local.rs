@@ -284,7 +284,10 @@ impl Up {
             node.await_ok("/healthz").await;
         }
         let peer = Peer { peer: manifest.nodes[0].peer.to_string().into(), certs_dir };
-        let status = self.layout.init(&peer, manifest.nodes.len(), |_| {}).await?;
+        let nodes = manifest.nodes.len();
+        let layout =
+            if self.follow.is_some() { self.layout.for_following(nodes) } else { self.layout };
+        let status = layout.init(&peer, nodes, |_| {}).await?;
         for node in &mut manifest.nodes {
             node.await_ok("/readyz").await;
             let member = status.membership.node_at(&node.peer.to_string().into());

@@ -30,7 +30,9 @@ pub struct Pair {
 impl Pair {
     pub async fn start(nodes: usize) -> Pair {
         let pair = Pair::prepare(nodes, "").await;
-        succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+        // Several shards, so that a batch has to be made whole across them.
+        let (url, shards) = (pair.upstream_url("follower"), (4 * nodes).to_string());
+        succeed(pair.cluster.up_command().args(["--follow", &url, "--shards", &shards]));
         pair
     }
 
