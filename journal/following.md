@@ -44,7 +44,7 @@ follower applies only what its last snapshot shows. A test holds a commit in tha
 
 ## When the caches fall behind
 
-Quillhouse, with 384 connections to a PostgreSQL of two cores and no indexes, showed three faults at once. In two of four runs it fell from 50,000 reads a second to 460 or fewer.
+Quillhouse, with 384 connections to a PostgreSQL of two cores and no indexes, showed three faults at once. In most runs it fell from 50,000 reads a second to 460 or fewer.
 
 **It never came back.** A barrier was slow, so after 100 ms every session sent its query upstream. Those took seconds each, which starved the stream, so every later barrier was slow too.
 
@@ -160,10 +160,33 @@ It had 269,556 acknowledged writes and 554,784 cached reads. Writes showed in 47
 An independent review found that making every rival `SERIALIZABLE` was right, but left none that locks at `READ COMMITTED`, where the relay withholds `BEGIN`.
 A second counter is now incremented only in that way.
 
-With all that fixed, a fifth run (`--seconds 420 --seed 1601 --huge-rows 300000`) kept every promise through 30 faults, on a machine with four runnable threads for each core.
-It had 269,105 acknowledged writes, 400,167 cached reads and 19,436 locked increments. Writes resumed within 1.47 s.
+With all that fixed, a fifth run (`--seconds 420 --seed 1601 --huge-rows 300000`) kept every promise through 30 faults, on an overloaded machine.
+It had 269,105 acknowledged writes, 400,167 cached reads and 19,436 locked increments. Writes resumed within 1.47 s. A sixth, on five nodes
+(`--seconds 360 --seed 1618`), kept every promise through 14.
 
-## What is slow
+## Keeping up
 
-There is one write at a time, and it spans shards, so each is prepared and then committed. A round took 5 ms with a few rows and 12 ms with 170, on nodes of one core. That,
-and three replicas applying every row, is why 38,000 inserts a second were too many for three cores. Writing the next batch before the last has committed has not been tried.
+Three nodes of one core fell behind at 38,000 single-row inserts a second, and at half of that a write took 89 and 236 ms to show at p99. We expected the cure to be
+pipelining: writing the next batch before the last has committed. A profile said otherwise. At the full rate the follower's core was 95% busy, so there was no idle time to win
+back. Nor could two batches overlap much, since each locks the position and the hot keys until its outcome is logged. So that was not built.
+
+A round takes a fixed time, plus some for each row, and a write waits for about two rounds. With 19,000 to 20,000 inserts a second:
+
+| change | a write shows in, at the median and at p99 | |
+| --- | --- | --- |
+| None | 25 and 59 ms | Each replica spent 19 µs applying a row. |
+| The measuring client on a quiet core | 18 and 26 | So much of the tail had been the client's own. |
+| No spacing between epochs | 15 and 45 | More rounds, which filled the cores. Not taken. |
+| **The outcome stores what the prepare derived** | 20 and 32 | No gain that shows here. Reading and deriving twice had been a fifth of applying, and the nodes now kept up with 39,000 a second. |
+| All later changes, twelve shards | 19 and 36; then 28 and 73 | The second is after a burst at the full rate, with 600,000 rows stored. |
+| **The same with one shard** | 13 and 43; then 18 and 35 | A batch is then one log entry, with no votes. |
+
+These are single runs of a few seconds, whose p99s differ by a factor of two. Several shards for each node exist to spread many writers' work, and here there is one writer.
+So `cluster up --follow` makes only enough for every node to hold a replica. They still split as they grow. The price is one thread for each node to apply rows, which we have
+not measured on nodes of many cores.
+
+While no barrier waits, rounds are now 10 ms apart, since each costs PostgreSQL about a millisecond to read its catalogs. Half of that is looking for altered built-ins, which could be
+done less often if they were allowed a longer bound.
+
+What is left at 40,000 a second is mostly PostgreSQL's: its sender ran for 59% of the time and waited for a core for 40%. A loop inside the server commits 67,000 a second, which is
+too many for one-core nodes too.
