@@ -8,7 +8,8 @@ votes for one thread in one entry move its count and its rankings once.
 added later is missing from them. Making chunks and catalog changes wait for locks would let one hot
 key starve a `CREATE CACHE` (reasoned). Instead the outcome entry derives the sources afresh from the
 prepare's rows, and a filled source becomes *ready* only when the prepares from before have ended,
-which their deadlines bound. The price is that a transaction derives twice.
+which their deadlines bound. The price is that a transaction derives twice, unless nothing
+has changed in between: each replica keeps what its last prepare derived, and then stores that.
 
 **A prepare has an entry to itself,** since spans and moments name it by position.
 
