@@ -57,6 +57,12 @@ a dummy `UPDATE` of a parent row to make two such transactions conflict. Here bo
   and the verdict goes into the log, so the replicas agree without that memory. An insert pays nothing, and an update
   a hash and three map operations. A new leader knows nothing, so transactions that were open then get `40001`.
 
+**The first version was still wrong under load.** On three real processes, one killed and one paused, 12 clients raced in
+this way for five seats at each of about 150 events. Before the fix 146 were oversold, and with it still 19. Commits that queue for
+a hot row go to the shards as one write (`query/src/convoy.rs`), whose parts the leader did not hold against each other.
+Such commits now go alone. Then none was oversold, and two clients that each updated a row of their own never got `40001`
+(one run of 30 s each, on a busy machine).
+
 ## The check
 
 `node/tests/isolation` follows Elle (Kingsbury and Alvaro, 2020). Every write adds a number that no

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tributary_schema::Catalog;
-use tributary_shard::{Op, Verb, WriteError, Written};
+use tributary_shard::{Expect, Op, Verb, WriteError, Written};
 
 use crate::Engine;
 use crate::write::Size;
@@ -99,7 +99,9 @@ impl Engine {
     /// For a small write that spans shards: the hashes of which it has pinned nothing, so that it
     /// is likely to succeed after another write to them.
     fn shareable_hashes(&self, catalog: &Catalog, ops: &[Op]) -> Option<BTreeSet<u32>> {
-        if ops.len() < 2 || !Size::of(ops).is_small() {
+        // A convoy is one write, so its members would not count as having rewritten each other's rows.
+        let must_be_first = |op: &Op| matches!(op.expect, Some(Expect::Unwritten { .. }));
+        if ops.len() < 2 || !Size::of(ops).is_small() || ops.iter().any(must_be_first) {
             return None;
         }
         let (mut all, mut pinned) = (BTreeSet::new(), BTreeSet::new());

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+
 use crate::history::Level;
 use crate::wire::{self, Connection};
 
@@ -152,6 +154,32 @@ async fn repeatable_read_notices_a_row_that_was_written_and_is_as_it_was() {
              a {seat}"
         ))
         .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_many_that_rewrite_one_row_and_commit_together_only_one_gets_through() {
+    let (_network, nodes) = wire::start(0).await;
+    let mut first = Connection::to(&nodes[0]).await;
+    for sql in SETUP {
+        first.ok(sql).await;
+    }
+    // Their other rows are on several shards, and the first to commit is sometimes bound to fail.
+    for (account, spoiled) in (3..19).zip([false, true].into_iter().cycle()) {
+        first.ok(&format!("INSERT INTO accounts VALUES ({account}, 0)")).await;
+        let mut clients = Vec::new();
+        for seat in 0..6 {
+            let mut client = Connection::to(&nodes[0]).await;
+            let update = format!("UPDATE accounts SET balance = balance WHERE id = {account}");
+            client.ok(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {update}")).await;
+            client.ok(&format!("INSERT INTO entries VALUES ({seat}, {account})")).await;
+            clients.push(client);
+        }
+        if spoiled {
+            first.ok(&format!("INSERT INTO entries VALUES (0, {account})")).await;
+        }
+        let commits = join_all(clients.iter_mut().map(|client| client.query("COMMIT"))).await;
+        assert_eq!(commits.iter().flatten().count(), 1, "{commits:?}");
     }
 }
 
