@@ -79,6 +79,11 @@ impl Blocks {
         self.open.as_ref().is_some_and(|block| block.explicit)
     }
 
+    /// How many savepoints it has.
+    pub fn depth(&self) -> usize {
+        self.open.as_ref().map_or(0, |block| block.savepoints.len())
+    }
+
     /// Makes the block explicit. `false` if it was already.
     pub fn begin(&mut self, settings: &Settings) -> bool {
         !std::mem::replace(&mut self.begin_implicitly(settings).explicit, true)

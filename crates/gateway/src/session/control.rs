@@ -99,9 +99,15 @@ impl Controller<'_> {
                 "ROLLBACK"
             }
             Control::Savepoint(name) => self.blocks.save(name, settings).map(|()| "SAVEPOINT")?,
-            Control::Release(name) => self.blocks.release(name, settings).map(|()| "RELEASE")?,
+            Control::Release(name) => {
+                self.blocks.release(name, settings)?;
+                self.cursors.release_to(self.blocks.depth());
+                "RELEASE"
+            }
             Control::RollbackTo(name) => {
-                self.blocks.roll_back_to(name, settings).map(|()| "ROLLBACK")?
+                self.blocks.roll_back_to(name, settings)?;
+                self.cursors.roll_back_to(self.blocks.depth());
+                "ROLLBACK"
             }
         }))
     }

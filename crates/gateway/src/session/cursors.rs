@@ -28,6 +28,8 @@ struct Cursor {
     hold: bool,
     /// Whether the transaction that declared it has committed.
     committed: bool,
+    /// How many savepoints it was declared under, of those that remain.
+    depth: usize,
 }
 
 fn no_such_cursor(name: &str) -> SqlError {
@@ -44,6 +46,16 @@ impl Cursors {
             cursor.committed |= committed;
             cursor.hold && cursor.committed
         });
+    }
+
+    /// After `RELEASE`, which has left this many savepoints.
+    pub fn release_to(&mut self, depth: usize) {
+        self.0.values_mut().for_each(|cursor| cursor.depth = cursor.depth.min(depth));
+    }
+
+    /// After `ROLLBACK TO` the savepoint at `depth`. A cursor from since may hold rows that are gone.
+    pub fn roll_back_to(&mut self, depth: usize) {
+        self.0.retain(|_, cursor| cursor.committed || cursor.depth < depth);
     }
 
     pub fn close(&mut self, name: Option<&str>) -> SqlResult<Tag> {
@@ -97,9 +109,18 @@ impl Cursors {
         room.grow(bytes >> 20)?;
         let (description, committed) =
             (RowDescription::new(query.columns.clone()), !reader.blocks.is_open());
+        let depth = reader.blocks.depth();
         self.0.insert(
             name.to_owned(),
-            Cursor { description, rows: rows.into_iter(), bytes, _room: room, hold, committed },
+            Cursor {
+                description,
+                rows: rows.into_iter(),
+                bytes,
+                _room: room,
+                hold,
+                committed,
+                depth,
+            },
         );
         Ok(Tag::plain("DECLARE CURSOR"))
     }

@@ -230,6 +230,18 @@ async fn read_only_ends_with_the_savepoint_under_which_it_was_set() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cursor_ends_with_the_savepoint_that_is_rolled_back_and_no_other() {
+    tell(
+        "a BEGIN; SAVEPOINT p; DECLARE early CURSOR FOR SELECT 1; RELEASE p
+          a SAVEPOINT q; UPDATE accounts SET balance = 0
+          a DECLARE late CURSOR WITH HOLD FOR SELECT balance FROM accounts
+          a ROLLBACK TO q; FETCH late => 34000
+          a ROLLBACK TO q; FETCH early => 1",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_was_read_while_read_only_is_checked_if_a_write_follows() {
     tell(
         "a BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT p; SET TRANSACTION READ ONLY
