@@ -77,3 +77,6 @@ We logged each 100 ms of a one-core node at 88% use, on a busy machine. The p99 
 
 In the same run clients' sockets and hits took 28% of each core, writes about 24, fills 15, asking owners 9 and maintenance 6. We first
 put writes at 30, by timing tasks: the replicas' driver wakes the log and the appliers, which take its core, and so were counted twice.
+
+A line whose turn grows with its wait, so that rounds are short only while nobody is behind, was switched on and off every 300 ms at
+saturation. It served 1.5% more, which is within the noise, and moved the wait from hits to forwarded reads. It was not kept.
