@@ -7,7 +7,7 @@ use tributary_value::row::{self, Field};
 use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, wire};
 
 use crate::Request;
-use crate::dataflow::{Page, key_of, unmatched};
+use crate::dataflow::{Page, is_computed, key_of, unmatched};
 
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
 /// row. The key has to be checked, since a slot names only a hash.
@@ -27,6 +27,8 @@ struct ReplyRoom {
 
 /// `None` is null.
 type Fields<'a> = SmallVec<[Option<Field<'a>>; 16]>;
+/// A row's computed outputs, or none if they must be worked out.
+type Computed<'a> = SmallVec<[Field<'a>; 4]>;
 
 pub fn render(
     request: &Request,
@@ -36,6 +38,9 @@ pub fn render(
 ) -> SqlResult<()> {
     let plan = &request.cache.definition.plan;
     let mut stored = row::fields(&page.fields);
+    let (mut all_computed, mut computed) = (row::fields(&page.computed), Computed::new());
+    let outputs =
+        plan.outputs.iter().filter(|it| !page.computed.is_empty() && is_computed(it)).count();
     let mut overrides = overrides.iter().peekable();
     let mut fields = Fields::new();
     let mut allowance =
@@ -46,13 +51,18 @@ pub fn render(
         for field in stored.by_ref().take(request.cache.width) {
             fields.push(Some(field?).filter(|field| !field.is_null()));
         }
+        computed.clear();
+        for field in all_computed.by_ref().take(outputs) {
+            computed.push(field?);
+        }
         let slots = plan.decorations.len();
         while let Some((slot, key, cell)) =
             overrides.next_if(|(slot, ..)| *slot < (row + 1) * slots)
         {
             replace(plan, request.args, slot % slots, key, cell.as_deref(), &mut fields)?;
+            computed.clear();
         }
-        write_row(request, &fields, &mut allowance, out)?;
+        write_row(request, (&fields, &computed), &mut allowance, out)?;
     }
     Ok(())
 }
@@ -86,7 +96,7 @@ fn decode(fields: &[Option<Field>]) -> SqlResult<Row> {
 
 fn write_row(
     request: &Request,
-    fields: &[Option<Field>],
+    (fields, mut computed): (&[Option<Field>], &[Field]),
     allowance: &mut ReplyRoom,
     out: &mut BytesMut,
 ) -> SqlResult<()> {
@@ -99,7 +109,18 @@ fn write_row(
         cache.plan.outputs.iter().zip(&cache.query.columns).enumerate()
     {
         let (ty, format) = (described.ty, request.formats.of_column(column));
-        match pick(output, fields) {
+        let picked = match computed {
+            [first, rest @ ..] if is_computed(output) => {
+                computed = rest;
+                Some(if first.is_null() {
+                    Picked::Value(&Value::Null)
+                } else {
+                    Picked::Stored(*first)
+                })
+            }
+            _ => pick(output, fields),
+        };
+        match picked {
             Some(Picked::Stored(field)) => wire::write_stored(out, field, ty, format)?,
             Some(Picked::Value(value)) => wire::write_field(out, value, ty, format),
             None => {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Plan, Scan};
 use tributary_value::{SqlError, SqlResult, SqlState, Value, meter};
 
+use super::computed::{Computer, is_computed};
 use super::decorations::{Found, find_all};
 use super::rows::{Decoder, prefix_length};
 use super::top::{Top, shown_range};
@@ -41,13 +42,15 @@ pub struct Page {
     pub fields: Blob,
     /// For each row, the source key of each decoration.
     pub slots: Box<[KeyHash]>,
+    /// For each row, the [computed](super::computed) outputs of its fields. It may be empty.
+    pub computed: Box<[u8]>,
 }
 
 /// The slot of a decoration whose key is null, and which therefore never has a row.
 const NO_KEY: KeyHash = KeyHash(0);
 
-/// A row of an earlier page: all of its fields, and its slots.
-type Decorated<'a> = (&'a [u8], &'a [KeyHash]);
+/// A row of an earlier page: all of its fields, its slots, and its computed outputs.
+type Decorated<'a> = (&'a [u8], &'a [KeyHash], &'a [u8]);
 
 /// A row lacks a decoration that stands for an inner join.
 pub fn unmatched() -> SqlError {
@@ -116,7 +119,8 @@ impl Circuit {
         if new == old {
             return Ok(Stepped { page: None, reroutes });
         }
-        let known = old.iter().map(|row| &row[..]).zip(known).filter(|_| !page.slots.is_empty());
+        let is_reusable = !page.slots.is_empty() || !page.computed.is_empty();
+        let known = old.iter().map(|row| &row[..]).zip(known).filter(|_| is_reusable);
         let page = decorate(plan, args, &new, &known.collect(), upstream).await?;
         Ok(Stepped { page: Some(page), reroutes })
     }
@@ -146,11 +150,14 @@ impl Page {
     fn split(&self, plan: &Plan) -> SqlResult<Vec<(Blob, Decorated<'_>)>> {
         let (width, slots) = (plan.body.width(), plan.decorations.len());
         let decorations = plan.decorations.iter().map(Scan::width).sum();
-        let mut start = 0;
+        let outputs = plan.outputs.iter().filter(|it| is_computed(it)).count();
+        let (mut start, mut computed) = (0, &*self.computed);
         let mut next = |row: usize| -> SqlResult<_> {
             let middle = start + prefix_length(&self.fields[start..], width)?;
             let end = middle + prefix_length(&self.fields[middle..], decorations)?;
-            let whole = (&self.fields[start..end], &self.slots[row * slots..][..slots]);
+            let own;
+            (own, computed) = computed.split_at(prefix_length(computed, outputs)?);
+            let whole = (&self.fields[start..end], &self.slots[row * slots..][..slots], own);
             Ok((self.fields.part(&self.fields[std::mem::replace(&mut start, end)..middle]), whole))
         };
         let mut rows = Vec::with_capacity(self.rows);
@@ -179,21 +186,26 @@ async fn decorate(
     require_matches(plan, &found)?;
     let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * found.len()).sum());
     let (mut slots, mut next) = (Vec::with_capacity(rows.len() * found.len()), 0);
+    let mut computer = Computer::new(plan, args);
     for (row, earlier) in rows.iter().zip(earlier) {
-        if let Some((whole, hashes)) = earlier {
+        if let Some((whole, hashes, computed)) = earlier {
+            computer.add(whole, computed);
             fields.extend_from_slice(whole);
             slots.extend_from_slice(hashes);
             continue;
         }
+        let start = fields.len();
         fields.extend_from_slice(row);
         for (scan, found) in plan.decorations.iter().zip(&found) {
             let key = found.key(next);
             slots.push(key.map_or(NO_KEY, |key| KeyHash::of(scan.source.id, key)));
             found.write(scan, next, &mut fields)?;
         }
+        computer.add(&fields[start..], &[]);
         next += 1;
     }
-    Ok(Page { rows: rows.len(), fields: Blob::copy(&fields), slots: slots.into() })
+    let (fields, computed) = (Blob::copy(&fields), computer.finish());
+    Ok(Page { rows: rows.len(), fields, slots: slots.into(), computed })
 }
 
 /// Fails unless every row has each decoration that the plan requires.

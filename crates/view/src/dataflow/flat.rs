@@ -358,6 +358,11 @@ impl Buffer {
                 found.write(scan, number, &mut fields)?;
             }
         }
-        Ok(Page { rows: rows.len(), fields: fields.into(), slots: Box::default() })
+        Ok(Page {
+            rows: rows.len(),
+            fields: fields.into(),
+            slots: Box::default(),
+            computed: Box::default(),
+        })
     }
 }

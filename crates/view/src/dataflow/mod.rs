@@ -21,6 +21,7 @@
 
 mod aggregate;
 mod circuit;
+mod computed;
 mod decorations;
 pub mod flat;
 mod float_sum;
@@ -43,6 +44,7 @@ use tributary_shard::{KeyRange, Loan};
 use tributary_value::{SqlResult, Value, meter};
 
 pub use self::circuit::{Circuit, Page, unmatched};
+pub use self::computed::is_computed;
 pub use self::decorations::first_entry;
 use self::rows::Rows;
 pub use self::scan::key_of;

@@ -61,7 +61,7 @@ const MOST_EPOCHS_BEHIND: u64 = 2000;
 
 /// What a result with this page weighs before its state and routes are counted.
 pub fn least_size(page: &Page) -> usize {
-    RESULT_OVERHEAD + allocated(page.fields.len() + size_of_val(&*page.slots))
+    RESULT_OVERHEAD + allocated(page.fields.len() + page.computed.len() + size_of_val(&*page.slots))
 }
 
 /// The allocator rounds sizes up to its classes, and keeps some of each class free.

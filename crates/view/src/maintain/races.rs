@@ -62,6 +62,7 @@ impl Writer {
 
     fn page(&self, n: u64) -> Arc<Page> {
         Arc::new(Page {
+            computed: Box::default(),
             rows: 1,
             fields: row::encode(&self.fields(n)).into(),
             slots: [CELL].into(),
