@@ -307,6 +307,15 @@ impl Relation {
 
     /// Its variables, and those of every relation within it.
     pub fn defines(&self) -> Vars {
+        self.within().flat_map(Relation::defines).chain(self.vars()).collect()
+    }
+
+    /// How many tables and lists it reads.
+    pub fn leaves(&self) -> usize {
+        self.within().map(Relation::leaves).sum::<usize>().max(1)
+    }
+
+    fn within(&self) -> impl Iterator<Item = &Relation> {
         let selects = match self {
             Relation::Derived { form: Form::Union(branches), .. } => &branches[..],
             Relation::Derived { form: Form::Aggregate { input, .. }, .. }
@@ -316,8 +325,7 @@ impl Relation {
             }
             _ => &[],
         };
-        let items = selects.iter().flat_map(|select| &select.block.items);
-        items.flat_map(|item| item.relation.defines()).chain(self.vars()).collect()
+        selects.iter().flat_map(|select| &select.block.items).map(|item| &item.relation)
     }
 
     /// Every variable that any expression in it reads, its own included.

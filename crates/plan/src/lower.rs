@@ -15,7 +15,8 @@ use crate::rivals::{may_be_many, rivals};
 use crate::split::{expand_lists, limit_branches, split_alternatives};
 use crate::summarise::{as_first_row, from_sources};
 
-/// How many copies of blocks one body may make by splitting their alternatives.
+/// How many copies of blocks one body may make, for their alternatives or as rivals. Copies nest, so
+/// without a limit a plan could double with each subquery.
 const BRANCHES: usize = 24;
 
 pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Plan {
@@ -105,9 +106,11 @@ impl Lowering<'_, '_> {
         let known = env.iter().copied().collect();
         let order = self.simplify(&mut block, (needed, &known), window);
         let order = order.as_deref();
-        match order.and_then(|order| rivals(&mut self.names, &block, (needed, &known), order)) {
+        let contested = order.filter(|_| self.branches > 0);
+        match contested.and_then(|order| rivals(&mut self.names, &block, (needed, &known), order)) {
             None => self.steps(arrange(block, &known, order, Lead::InTurn), needed, env),
             Some(both) => {
+                self.branches -= 1;
                 let [first, second] = both.map(|steps| self.steps(steps, needed, env));
                 let ways = [first.operator, second.laid_out_as(&first.layout)];
                 Lowered { operator: Operator::Either(Box::new(ways)), layout: first.layout }

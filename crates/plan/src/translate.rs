@@ -121,6 +121,12 @@ impl Translator<'_> {
         };
         let aggregates = all.iter().map(bind).collect();
         let mut summary = summarise(&mut self.names, Select { block, columns: groups }, aggregates);
+        // Some rules copy a subquery, which may itself hold copies.
+        if summary.block.items.iter().map(|it| it.relation.leaves()).sum::<usize>()
+            > 4 * MOST_RELATIONS
+        {
+            return Err(too_complex("the query's aggregates are nested too deeply to cache"));
+        }
         if let Some(offset) = offset {
             summary.columns.iter_mut().for_each(|it| *it = count_after(it.clone(), offset.clone()));
         }

@@ -17,6 +17,33 @@ fn other_applications_plans_are_as_recorded() {
     compare("applications");
 }
 
+/// Each of these makes two copies of the subquery within it.
+#[test]
+fn a_plan_does_not_double_with_each_subquery() {
+    let mut catalog = Catalog::default();
+    let table = "CREATE TABLE t (id int PRIMARY KEY, k int, x int)";
+    let Ok(Statement::Ddl(ddl)) = bind(&parse(table).unwrap()[0], &catalog, &[]) else { panic!() };
+    catalog = apply_ddl(&catalog, &ddl).unwrap().catalog;
+    for around in [
+        "SELECT b.id FROM t a JOIN t b ON b.id = a.x JOIN (#) s ON s.id = b.x WHERE a.k = $1 ORDER BY b.x LIMIT 5",
+        "SELECT DISTINCT a.id FROM t a LEFT JOIN (#) s ON s.id = a.x WHERE s.id = $1 OR s.id > a.k",
+        "SELECT count(DISTINCT a.x) + count(DISTINCT b.x) AS id FROM (#) s LEFT JOIN t a ON a.k = s.id LEFT JOIN t b ON b.k = s.id",
+    ] {
+        let nest = |inner: &String| Some(around.replace('#', inner));
+        let nested = std::iter::successors(Some("SELECT id FROM t".to_owned()), nest).take(24);
+        let bound = nested.map_while(|sql| bind(&parse(&sql).ok()?[0], &catalog, &[]).ok());
+        let Some((8.., Statement::Select { query, .. })) = bound.enumerate().last() else {
+            panic!("{around} does not nest");
+        };
+        match tributary_plan::create_cache(&catalog, "c", "", query) {
+            Ok(it) => {
+                assert!(tributary_plan::explain(&it, it.cache_named("c").unwrap(), 8).len() < 9999)
+            }
+            Err(error) => assert_eq!(error.state.as_str(), "54001"),
+        }
+    }
+}
+
 fn compare(file: &str) {
     let path = |ending| format!("{}/tests/{file}.{ending}", env!("CARGO_MANIFEST_DIR"));
     let mut catalog = Catalog::default();
