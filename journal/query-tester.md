@@ -32,8 +32,22 @@ PostgreSQL cannot run is skipped, and not counted.
 
 **Cost.** Each run reports a key's memory as a multiple of its answer, and the work for each changed row in the meter's
 steps, with the worst queries. Over 4,000 queries the memory was 1.4 answers at the median, 4 at p90 and 21 at p99, and the
-work 130, 1,300 and 6,100 steps. The worst by both were `DISTINCT ON` or `LIMIT` over joins with many rows on both sides. It
-only reports: with tables of at most 110 rows, no bar would tell a cliff from a constant.
+work 130, 1,300 and 6,100 steps. The worst by both were `DISTINCT ON` or `LIMIT` over joins with many rows on both sides. With
+tables of at most 110 rows, no bar would tell a cliff from a constant.
+
+So seeds from 2,000,000,000 have tables of up to 430 rows, and mostly [ORMs' spellings](pushdown.md#a-second-pass-from-what-orms-write)
+(`orms.rs`). The report is by kind of plan, and adds the cost of a miss. A plan of none of the expensive kinds must keep both its miss
+and its memory within 8 answers. Over 3,000 queries, at p99:
+
+| kind of plan | queries | a miss, in answers | memory, in answers | steps for a changed row |
+| --- | --- | --- | --- | --- |
+| reads a whole table | 668 | 20 | 107 | 5,700 |
+| a limit with no window | 897 | 6.8 | 20 | 1,500 |
+| groups in memory | 325 | 4.6 | 6.7 | 1,900 |
+| a join or a filter | 636 | 8.0 | 14 | 1,300 |
+| any other | 252 | 4.0 | 2.5 | 890 |
+
+The kinds are coarse, since they are read off `EXPLAIN`: a `LIMIT` on a lookup of one row counts as having no window.
 
 After the rules for [joins and aggregates](pushdown.md), seeds 20000 to 20299 (11,996 queries, 248,883 reads) had no difference.
 

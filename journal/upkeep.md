@@ -40,6 +40,29 @@ have missed the buffers that a row keeps alive. Instead a circuit is charged eve
 and is packed and weighed again when that reaches half its weight. That is a constant for each step, whatever the size. The
 pause is known beforehand, so it is taken in the background.
 
+**Where it still cost the state.** We measured seven shapes on one node, with 100 rows of state and with 100,000. This is the
+node's own count of the time that one changed row took, on a busy machine.
+
+| | 100 rows | 100,000 rows | before, with 100,000 |
+| --- | --- | --- | --- |
+| `max` and `count(DISTINCT)` over a join | 116 µs | 66 µs | |
+| `LIMIT 5` by a sum of two tables' columns | 95 µs | 51 µs | |
+| `LIMIT 5` of groups, by their `max` | 145 µs | 51 µs | |
+| `count(DISTINCT)` | 40 µs | 26 µs | |
+| `sum(DISTINCT)` | 51 µs | 38 µs | 130 ms |
+| `sum` of floats | 101 µs | 57 µs | 32 ms |
+| every row, with no limit | 39 µs | **8 to 20 ms** | |
+
+The small results are slower because they are unpacked and packed for each step. Those are means of 400 changes. Over 20,000, which
+includes weighing the large circuit again, the first line was 126 and 54 µs. The last line is a miss: there the state is the
+answer, and a change copies it.
+
+A sum of floats cannot be undone by subtracting, since each addition rounds. It now keeps the rounding errors too
+(`dataflow/float_sum.rs`), which makes it exact. Small sums are still added one by one, so that they round as PostgreSQL's might.
+
+**Outputs are computed once.** A query that builds JSON for each row spent a tenth of a chat's CPU doing so on each read,
+since its pages changed too often to keep a reply. A page now holds those values, and a step computes only the new rows'.
+
 ## Who waits
 
 | option | why not, or why |
@@ -79,4 +102,4 @@ luck: whether it lost its core, or found its data in memory.
 - A [cell](fan-out.md) takes every change for as long as any resident page shows it, read or not. That is one update for
   each node, and so includes the plain `count(*)` of one key.
 - The price of a call to another node is still a constant.
-- Operator state that results share was not built, so [that choice](operator-state.md) is still only reasoned.
+- A change to an answer of thousands of rows copies it. So does every read of it.
