@@ -20,7 +20,6 @@ mod caches;
 mod cells;
 mod dataflow;
 mod history;
-mod inputs;
 mod maintain;
 mod parking;
 mod policy;
@@ -43,7 +42,6 @@ use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::caches::Caches;
-use crate::inputs::Inputs;
 use crate::maintain::{Eviction, Inbox, Maintainer};
 use crate::policy::{FillCost, Policy, Upkeep};
 use crate::resident::{Key, Residents};
@@ -80,7 +78,6 @@ struct Keeping {
     cluster: Cluster,
     shards: Shards,
     residents: Arc<Residents>,
-    inputs: Arc<Inputs>,
     policy: Policy,
     inbox: Arc<Inbox>,
 }
@@ -218,7 +215,6 @@ impl Views {
             cluster: cluster.clone(),
             shards,
             residents: residents.clone(),
-            inputs: Arc::new(Inputs::new(budget / 8, done)),
             policy,
             inbox: inbox.clone(),
         });

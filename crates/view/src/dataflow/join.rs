@@ -22,6 +22,9 @@ use super::rows::{Bag, Builder, Decoder, Rows, consolidate, require_present};
 use super::rows::{size_of_rows, write_nulls};
 use super::{Cutoff, Env, Opened, Sorted, State, Stepping, Upstream};
 
+/// More right rows than this are not kept for one key, if they can simply be read again.
+const MOST_RIGHT_ROWS: usize = if cfg!(test) { 2 } else { 32 };
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct JoinState {
     left: State,
@@ -53,15 +56,15 @@ struct LeftRow {
 }
 
 /// Right rows are needed only when a left row comes or goes. A windowed side's are held by the
-/// ranking downstream already. And a scan's are in the shared inputs, if they are often needed.
-fn keeps_right_rows(join: &Join) -> bool {
+/// ranking downstream already. And to read many of them again costs about as much as to pair them.
+fn keeps_right_rows(join: &Join, count: usize) -> bool {
     let is_plain_scan = |it: &Operator| matches!(it, Operator::Scan(_));
     let is_constant = |it: &Operator| {
         matches!(it, Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. })
     };
     !(join.right.is_windowed()
         || is_constant(beneath_maps(&join.left))
-        || is_plain_scan(beneath_maps(&join.right)))
+        || count > MOST_RIGHT_ROWS && is_plain_scan(beneath_maps(&join.right)))
 }
 
 pub fn beneath_maps(operator: &Operator) -> &Operator {
@@ -192,7 +195,7 @@ impl Group {
         require_present(left.iter().all(|(_, count)| *count > 0))?;
         let left_rows = left.into_iter().map(|row| pairing.join(row, right.rows.iter(), env, out));
         let left_rows = left_rows.collect::<SqlResult<_>>()?;
-        let is_kept = keeps_right_rows(pairing.join);
+        let is_kept = keeps_right_rows(pairing.join, right.rows.len());
         let right_rows = is_kept.then(|| Bag::of(right.rows)).transpose()?;
         Ok(Self { key, left_rows, right: right.state, right_rows })
     }
@@ -216,6 +219,7 @@ impl Group {
         if let Some(rows) = &mut self.right_rows {
             rows.apply(delta)?;
         }
+        self.right_rows.take_if(|rows| !keeps_right_rows(pairing.join, rows.len()));
         Ok(())
     }
 

@@ -16,7 +16,6 @@ use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection, Sha
 use tributary_value::{SqlResult, meter};
 
 use crate::dataflow::{Upstream, count_read};
-use crate::inputs::Inputs;
 
 /// What a row that was looked up may keep alive beside itself.
 const LOOKUP_BUFFER: usize = 2048;
@@ -208,14 +207,13 @@ type Lookup = Shared<BoxFuture<'static, Result<Vec<Window>, ReadError>>>;
 /// as who wrote a new post, so equal upqueries that may leave the node are made once.
 pub struct Upqueries {
     shards: Shards,
-    inputs: Arc<Inputs>,
     epoch: Epoch,
     made: Mutex<FxHashMap<(SourceId, Vec<KeyRange>), Lookup>>,
 }
 
 impl Upqueries {
-    pub fn new(shards: Shards, inputs: Arc<Inputs>, epoch: Epoch) -> Self {
-        Self { shards, inputs, epoch, made: Mutex::default() }
+    pub fn new(shards: Shards, epoch: Epoch) -> Self {
+        Self { shards, epoch, made: Mutex::default() }
     }
 
     /// Whether some answer has yet to come from another node.
@@ -230,15 +228,14 @@ impl Upqueries {
     ) -> SqlResult<Vec<Window>> {
         if self.shards.calls_for(source.id, ranges.len()) == 0.0 {
             return Ok(self
-                .inputs
-                .lookup(&self.shards, source, self.epoch, ranges, ReadClass::Maintenance)
+                .shards
+                .lookup(source, self.epoch, ranges, ReadClass::Maintenance)
                 .await?);
         }
         let make = |(_, ranges): &(SourceId, Vec<KeyRange>)| {
             let (shards, source, epoch, ranges) =
                 (self.shards.clone(), source.clone(), self.epoch, ranges.clone());
-            let inputs = self.inputs.clone();
-            async move { inputs.lookup(&shards, &source, epoch, &ranges, ReadClass::Maintenance).await }
+            async move { shards.lookup(&source, epoch, &ranges, ReadClass::Maintenance).await }
                 .boxed()
                 .shared()
         };

@@ -187,6 +187,10 @@ impl Inventory {
         self.superseded_bytes
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.results.is_empty() && self.watched.is_empty()
+    }
+
     pub fn results(&self) -> &Slab<Held> {
         &self.results
     }

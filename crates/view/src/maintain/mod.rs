@@ -270,7 +270,6 @@ impl Maintainer {
                 self.step(step, &frames, &mut arrivals, &schema.catalog).await
             }
             Err(Gone) => {
-                keeping.inputs.clear();
                 tracing::warn!("fell behind the retained epochs, so every view starts again");
                 self.evict_where(|_| true);
                 true
@@ -334,7 +333,6 @@ impl Maintainer {
             let caches = &schema.catalog.caches;
             self.evict_where(|held| !caches.contains_key(&held.resident.cache.definition.id));
             self.inventory.forget_before(self.keeping.residents.done());
-            self.keeping.inputs.clear();
             self.caches.forget_dropped(&schema.catalog);
         }
         self.schema = schema;
@@ -389,7 +387,7 @@ impl Maintainer {
             cooled.for_each(|(_, held)| held.resident.history.latest().value.drop_reply());
             self.inventory.results().iter().for_each(|(_, held)| _ = held.steps.halve());
         }
-        let fixed = policy.fixed_size() + residents.cells.fixed_size() + keeping.inputs.bytes();
+        let fixed = policy.fixed_size() + residents.cells.fixed_size();
         let used = |inventory: &Inventory| fixed + inventory.bytes() + residents.reply_bytes();
         // What is left over is for the replies that readers keep before the next step.
         let limit = budget - budget / 64;

@@ -23,7 +23,6 @@ use super::changes::{Backlog, Changes, Dated, Interest, Upqueries};
 use super::inventory::{Inventory, Slot, distinct};
 use super::routes::raise;
 use crate::history::Step;
-use crate::inputs::Inputs;
 use crate::resident::Resident;
 
 /// How long a step may spend on pulling changes, and then on looking up cells.
@@ -84,7 +83,6 @@ impl Work {
 
 struct Wanted<'a> {
     inventory: &'a Inventory,
-    inputs: &'a Inputs,
     arrivals: &'a Arrivals,
     start: Epoch,
     sources: &'a BTreeSet<SourceId>,
@@ -95,9 +93,7 @@ impl Interest for Wanted<'_> {
         if epoch <= self.start {
             return self.arrivals.keys.get(&hash).is_some_and(|filled| epoch > *filled);
         }
-        self.inventory.is_watched(hash)
-            || self.inventory.routes.is_read(hash)
-            || self.inputs.holds(hash)
+        self.inventory.is_watched(hash) || self.inventory.routes.is_read(hash)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
@@ -115,14 +111,10 @@ impl Maintainer {
         arrivals: &mut Arrivals,
         catalog: &Catalog,
     ) -> bool {
-        let (sources, inputs) = (self.caches.sources_in_use(), self.keeping.inputs.clone());
-        let wanted = Wanted {
-            inventory: &self.inventory,
-            inputs: &inputs,
-            arrivals,
-            start: step.start,
-            sources: &sources,
-        };
+        let sources =
+            if self.inventory.is_empty() { BTreeSet::new() } else { self.caches.sources_in_use() };
+        let wanted =
+            Wanted { inventory: &self.inventory, arrivals, start: step.start, sources: &sources };
         let shards = self.keeping.shards.clone();
         let mut changes =
             Changes::gather(&shards, frames, &wanted, Instant::now() + PATIENCE).await;
@@ -138,9 +130,7 @@ impl Maintainer {
             self.evict_where(|held| held.uses(*source));
         }
 
-        step_inputs(&inputs, step, &changes);
-        _ = tokio::time::timeout(PATIENCE, inputs.admit(&shards, step.end)).await;
-        let upqueries = Arc::new(Upqueries::new(shards, inputs, step.end));
+        let upqueries = Arc::new(Upqueries::new(shards, step.end));
         let deadline = Instant::now() + PATIENCE;
         let cells = CellSteps::new(&self.inventory, step, &changes, catalog);
         let cells = cells.finish(catalog, &upqueries, deadline);
@@ -188,24 +178,6 @@ impl Maintainer {
         }
         work
     }
-}
-
-/// Shared inputs go first, so that the results' lookups find them at the step's end.
-fn step_inputs(inputs: &Inputs, step: Step, changes: &Changes) {
-    if !changes.lost_sources.is_empty() {
-        inputs.clear();
-    }
-    changes.lost_keys.iter().for_each(|hash| inputs.remove(*hash));
-    for hash in changes.by_hash.keys() {
-        let all = || changes.since(*hash, step.start);
-        let rows = all().flat_map(|(_, key)| key.changes.iter().map(|it| (&*key.key, it)));
-        all()
-            .last()
-            .into_iter()
-            .zip([rows])
-            .for_each(|(last, rows)| inputs.apply(*hash, last.0, rows));
-    }
-    inputs.reach(step.end);
 }
 
 /// [`Bug::DeltaAppliedTwice`]. Any other delta would trip an assertion before a client saw it.

@@ -23,7 +23,6 @@ use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 use super::Answer;
 use super::budget::FillBudget;
 use crate::dataflow::{Circuit, Page, Upstream, count_read, flat};
-use crate::inputs::Inputs;
 use crate::maintain::{Candidate, Resting, least_size};
 use crate::policy::{POPULAR, Saving, timed};
 use crate::render::{Overrides, render};
@@ -43,7 +42,6 @@ pub type FillFlight = Flight<Key, Filled>;
 /// The shards at a fill's epoch.
 struct Upqueries<'a> {
     shards: &'a Shards,
-    inputs: &'a Inputs,
     cache: &'a CacheHandle,
     epoch: Epoch,
     lookups: AtomicUsize,
@@ -60,14 +58,13 @@ impl Upqueries<'_> {
     }
 
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
-    async fn in_turns(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+    async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
         let is_local = || self.shards.calls_for(source.id, ranges.len()) == 0.0;
         let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
-            let found =
-                self.inputs.lookup(self.shards, source, self.epoch, part, ReadClass::Fill).await?;
+            let found = self.shards.lookup(source, self.epoch, part, ReadClass::Fill).await?;
             let read = count_read(&found)?;
             if windows.is_empty() {
                 windows = found
@@ -307,15 +304,8 @@ impl Filler {
         is_flat: bool,
     ) -> SqlResult<Evaluated> {
         let (lookups, bytes, calls) = Default::default();
-        let upqueries = Upqueries {
-            shards: &self.keeping.shards,
-            inputs: &self.keeping.inputs,
-            cache,
-            epoch,
-            lookups,
-            bytes,
-            calls,
-        };
+        let upqueries =
+            Upqueries { shards: &self.keeping.shards, cache, epoch, lookups, bytes, calls };
         let plan = &cache.definition.plan;
         // Each future that wraps another holds it twice and copies it, so the large one is boxed.
         let opening = match is_flat {
