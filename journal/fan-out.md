@@ -16,7 +16,8 @@ rewrites every resident feed that shows it, in every epoch.
 ## The choice
 
 The third. The planner calls a join a *decoration* if it is an outer join to at most one row that
-only the output reads, since that cannot change which rows are shown. Decorations get no routes, only
+only the output reads, since that cannot change which rows are shown. ([Two more kinds](operator-state.md#sharing-built-and-measured) came later.)
+Decorations get no routes, only
 a count of watchers, so a change to one never visits a result.
 
 A hit renders from the page and any cells. A result that is read often also keeps its finished

@@ -10,7 +10,8 @@ eviction before it finishes. Memory is also the scarce thing. At the standard sc
 
 ## The options
 
-All reasoned, from sizes of the data structures. Only the last was built.
+At first these were reasoned, from sizes of the data structures, and only the last was built. Sharing was
+[measured later](#sharing-built-and-measured).
 
 | | per resident feed | fills | eviction |
 | --- | --- | --- | --- |
@@ -47,6 +48,45 @@ Two smaller decisions follow from it.
 - A celebrity's new thread does change every follower's feed, and each that is read is stepped.
 - An `IN` list is a union of keys only where the query has no order, limit or aggregate across the
   list. Otherwise the whole list is one key, and overlapping lists share nothing in memory.
+
+## Sharing, built and measured
+
+We then built two ways to share more, and kept one.
+
+- **Shared inputs** (`0fe5386`, removed by `18b1dc4`). A node holds the first 64 entries of each source key that several fills have
+  asked for, in up to an eighth of its memory for results. The maintainer applies each change to that once. Fills and steps read it
+  before the shards, and joins keep no right rows of their own. It needs no pins, since whatever is missing is looked up.
+  Left rows, totals in memory and rankings stay private, so this is less than Noria shares.
+- **More cells.** Two more operators became [cells](fan-out.md), which all results and caches on a node share. One is the first row
+  of a key, which is what `max`, `EXISTS` and `LIMIT 1` ask for. The other is an inner join along a foreign key. That can drop a row,
+  so the planner *presumes* that it does not, and a key for which it does gets a second plan that joins for itself. A page of comments
+  with their authors' names had held each comment twice, once in its join.
+
+One binary ran all the designs at the same time on the same three cores, so that they met the same noise. Each was three nodes, with
+too little memory for its results. All answers checked were right. Each figure is from one run.
+
+| | private | shared inputs | **more cells** | both |
+| --- | --- | --- | --- | --- |
+| Quillhouse at scale 0.001 and 4,000 requests a second: hits | 77.0% | 76.4% | **78.1%** | 77.2% |
+| the same: cores busy | 0.64 | 0.64 | **0.62** | 0.63 |
+| the same, overloaded: reads a second | **6,511** | 5,767 | 6,424 | 6,448 |
+| the shop, flat out: hits; pages a second for each busy core | 85.5%; 2,200 | 85.2%; 2,000 | **86.5%; 2,300** | |
+| the tracker | 59.7%; **1,300** | 57.7%; **1,300** | **60.2%; 1,300** | |
+| the chat | 44.1%; 760 | 43.9%; 760 | **45.5%; 850** | |
+
+Cells gain about a point of hits everywhere, and shared inputs lose up to two. Throughput differs by little more than the noise, which
+is about a tenth. Shared inputs take memory from results, and save only lookups that were in memory already, in a mirror or
+the store's cache. On a large cluster they would also save calls, but [mirrors](mirrors.md) do that for whole sources. We did not run them there.
+
+Two earlier runs of Quillhouse had shared inputs ahead, at 78,800 reads a second against 65,700 private and 76,500 with cells, and then by
+a quarter. In the first the designs ran minutes apart on a machine whose load was changing, and in the second that one had the cores
+partly to itself. The first also gave cells five points of hits, at scale 0.003, but it served more reads and so was warmer. Starting all
+together removed both gains.
+
+We had hoped that sharing would close [the gap to the best choice of keys](eviction.md), of about five points. It closed one.
+
+The planner chooses, by shape: a lookup that is only shown is a cell, and any other is private. The presumption has a price. A key with a
+missing row is filled twice, a page after an `OFFSET` always joins for itself, and deleting a row that pages show evicts them when they are next read.
 
 ## Wrong guesses
 
