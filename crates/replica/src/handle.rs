@@ -268,12 +268,12 @@ impl<M: Machine> Group<M> {
     /// Queues a command at once, after those proposed before. All that is queued when the log has
     /// room becomes one entry, so callers need not batch. Dropping the result cancels nothing.
     pub fn propose(&self, command: &M::Command) -> Proposal<M::Reply> {
-        self.submit(None, command)
+        self.submit(None, command, M::haste(command))
     }
 
     /// Like [`Group::propose`], for a command that holds only while leading in `term`.
     pub fn propose_in_term(&self, term: u64, command: &M::Command) -> Proposal<M::Reply> {
-        self.submit(Some(term), command)
+        self.submit(Some(term), command, M::haste(command))
     }
 
     /// Says whether the node has more reads than it can serve, so that writes should save it CPU
@@ -282,9 +282,18 @@ impl<M: Machine> Group<M> {
         self.company.is_overloaded.store(is_overloaded, std::sync::atomic::Ordering::Relaxed);
     }
 
-    fn submit(&self, only_in_term: Option<u64>, command: &M::Command) -> Proposal<M::Reply> {
+    /// The same, when others are held up until this one is applied, whatever its kind.
+    pub fn propose_promptly(&self, term: u64, command: &M::Command) -> Proposal<M::Reply> {
+        self.submit(Some(term), command, Haste::Prompt)
+    }
+
+    fn submit(
+        &self,
+        only_in_term: Option<u64>,
+        command: &M::Command,
+        haste: Haste,
+    ) -> Proposal<M::Reply> {
         let (waiter, outcome) = oneshot::channel();
-        let haste = M::haste(command);
         let _presence = (haste == Haste::Patient).then(|| self.company.enter());
         self.shared.propose(Proposed {
             command: postcard::to_extend(command, Vec::with_capacity(128))

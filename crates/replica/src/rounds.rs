@@ -59,8 +59,9 @@ impl Company {
         Presence { _counted: self.present.clone() }
     }
 
+    /// Under overload even a few writes had better wait for each other.
     pub fn is_thick(&self) -> bool {
-        self.company.load(Relaxed) > Self::ONE / 3
+        self.company.load(Relaxed) > Self::ONE / 3 || self.is_overloaded.load(Relaxed)
     }
 }
 

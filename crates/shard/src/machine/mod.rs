@@ -155,6 +155,9 @@ impl Machine for ShardMachine {
     fn haste(command: &Command) -> Haste {
         match command {
             Command::Write(_) => Haste::Patient,
+            // One transaction's prepares overlap, and must not make its client look like many. Whoever
+            // waits for its locks is proposed after its outcome, and takes that along.
+            Command::Prepare(_) | Command::Resolve(_) => Haste::Background,
             Command::Ingest(_) | Command::Trim { .. } => Haste::Background,
             _ => Haste::Prompt,
         }

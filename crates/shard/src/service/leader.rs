@@ -178,11 +178,14 @@ impl<'a> Leader<'a> {
             group.set_overloaded(fetcher.service.admission.is_overloaded());
             self.in_demand = true;
             self.ops += job.ops() as u64;
-            self.propose_job(job);
+            self.propose_job(job, false);
         }
     }
 
-    fn propose_job(&mut self, job: Job) {
+    /// A prepare shares the beat with other writes, unless its rows are fought over: locks pass from
+    /// one transaction to the next only as fast as each is prepared.
+    fn propose_job(&mut self, job: Job, has_waited: bool) {
+        let is_contested = matches!(job, Job::Vote(_)) && (has_waited || self.queue.len() > 0);
         let mut job = match job {
             Job::Vote(mut candidate) if self.is_doomed(&candidate) || self.is_draining() => {
                 candidate.give_up();
@@ -198,7 +201,10 @@ impl<'a> Leader<'a> {
         };
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &mut job;
         self.rewrites.propose(command, &self.catalog);
-        let proposal = self.context.group.propose_in_term(self.term, command);
+        let proposal = match is_contested {
+            true => self.context.group.propose_promptly(self.term, command),
+            false => self.context.group.propose_in_term(self.term, command),
+        };
         self.proposals.push_back((proposal, Purpose::Job(job)));
     }
 
@@ -260,7 +266,7 @@ impl<'a> Leader<'a> {
                 None
             }
         };
-        again.into_iter().for_each(|job| self.propose_job(job));
+        again.into_iter().for_each(|job| self.propose_job(job, true));
     }
 
     /// Logs the outcomes that epochs have decided, followed by whatever waits for those locks.
@@ -277,7 +283,7 @@ impl<'a> Leader<'a> {
         let prepares: Vec<_> = outcomes.iter().map(|outcome| outcome.prepare).collect();
         let released = self.queue.release(|holder| prepares.contains(&holder));
         self.propose(&Command::Resolve(outcomes), Purpose::Resolve(prepares));
-        released.into_iter().for_each(|job| self.propose_job(job));
+        released.into_iter().for_each(|job| self.propose_job(job, true));
     }
 
     fn install_catalog(&mut self) {
@@ -302,7 +308,7 @@ impl<'a> Leader<'a> {
         self.install_catalog();
         self.resolve();
         for job in self.queue.expire(self.context.cluster.now()) {
-            self.propose_job(job);
+            self.propose_job(job, true);
         }
         if Instant::now() >= self.next_trim {
             self.next_trim = Instant::now() + TRIM_INTERVAL;
