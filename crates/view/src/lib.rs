@@ -96,6 +96,8 @@ pub struct Published {
     start: Option<usize>,
     /// Whether it can be filled without building state.
     is_flat: bool,
+    /// Whether making a reply takes more than copying a page's fields.
+    computes_outputs: bool,
     fill_cost: FillCost,
     upkeep: Upkeep,
     hits: Counter,
@@ -113,6 +115,7 @@ impl Published {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
             is_flat: dataflow::flat::is_flat(&plan.body),
+            computes_outputs: render::computes_outputs(plan),
             start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),

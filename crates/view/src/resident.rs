@@ -25,6 +25,8 @@ use crate::{At, CacheHandle, Formats, Request, Served};
 
 /// A result that is read this often keeps its reply, ready to copy.
 pub const HOT: u8 = 24;
+/// The same where outputs are computed, which takes about eight times as long as copying fields.
+const HOT_IF_COMPUTED: u8 = HOT / 8;
 
 /// The arguments of a cache, encoded, and their hash, which is the same on every node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -194,7 +196,8 @@ impl Residents {
         if !is_ours || resident.parking.is_parked() {
             return None;
         }
-        let is_hot = resident.reads.record(self.now()) >= HOT;
+        let hot = if request.cache.computes_outputs { HOT_IF_COMPUTED } else { HOT };
+        let is_hot = resident.reads.record(self.now()) >= hot;
         let start = out.len();
         let mut at = if let At::Latest(_) = request.at { done } else { floor };
         loop {
@@ -236,7 +239,8 @@ impl Residents {
         out: &mut BytesMut,
     ) -> SqlResult<Epoch> {
         let slots = &shown.page.slots;
-        if shown.page.rows <= 1 && slots.is_empty() {
+        let is_slow = shown.page.rows > 1 || request.cache.computes_outputs;
+        if !is_slow && slots.is_empty() {
             return render(request, &shown.page, &Overrides::new(), out).map(|()| Epoch(0));
         }
         let reply = shown.reply.load();
