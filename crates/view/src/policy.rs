@@ -191,6 +191,12 @@ impl std::ops::Add for Saving {
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Price(pub f32);
 
+impl Price {
+    pub fn time(self) -> Duration {
+        Duration::from_micros(self.0 as u64)
+    }
+}
+
 /// What some work took while it was not waiting.
 #[derive(Clone, Copy, Default)]
 pub struct Took {
@@ -272,6 +278,8 @@ pub struct FillCost {
     unit: Slowness,
     /// What one more element of its list adds to the work.
     part: Average,
+    /// In microseconds. Unlike `work`, it knows at once of a join that makes a million pairs.
+    time: Average,
 }
 
 #[derive(Default)]
@@ -327,6 +335,15 @@ impl FillCost {
     /// What a fill takes, here and on the nodes that it calls.
     pub fn usual(&self) -> Duration {
         Duration::from_secs_f32(self.price_of(Saving::of_hop(0)).0 * self.in_hops() / 1e6)
+    }
+
+    /// By the clock, with no allowance for bad luck, and whether or not the fill succeeded.
+    pub fn record_time(&self, took: Took) {
+        self.time.record(took.price().0);
+    }
+
+    pub fn usual_time(&self) -> Duration {
+        Price(self.time.get()).time()
     }
 
     pub fn price_of(&self, saving: Saving) -> Price {

@@ -3,7 +3,8 @@
 //! Most of a request's cost is the kernel's, and that doubles if its socket was last touched on
 //! another core. So every task has a *home*, and its sockets are watched there. Another worker
 //! steps in only when the home is behind: overloaded, in a long task, or robbed of its core. A thread
-//! that stays in one task for milliseconds is replaced (`relief`).
+//! that stays in one task for milliseconds is replaced (`relief`), and work that is known to be
+//! costly runs on other threads (`aside`).
 //!
 //! Tasks may use `tokio::time` and `tokio::sync`. The runtime that is current at the start drives
 //! their timers, and any of tokio's own sockets.
@@ -11,6 +12,7 @@
 //! Invariant: no task waits for one particular thread, unless that thread is running it or is
 //! in the middle of a look at its socket.
 
+mod aside;
 mod queue;
 mod relief;
 mod socket;
@@ -25,6 +27,8 @@ use std::time::{Duration, Instant};
 
 use async_task::{Builder, ScheduleInfo, WithInfo};
 
+use self::aside::{Aside, GOES_ASIDE};
+pub use self::aside::{COSTLY, aside_if_costly};
 use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Socket};
@@ -35,6 +39,7 @@ type Task = async_task::Runnable<Affinity>;
 #[derive(Clone, Copy)]
 struct Affinity {
     home: &'static Worker,
+    aside: &'static Aside,
     is_client: bool,
 }
 
@@ -62,6 +67,7 @@ pub async fn go_last() {
 /// They last as long as the process.
 pub struct Workers {
     all: Box<[Worker]>,
+    aside: Aside,
     started: Instant,
     next_home: AtomicUsize,
     is_polling: AtomicBool,
@@ -72,6 +78,7 @@ impl Workers {
     pub fn start(count: NonZeroUsize, stack_bytes: usize) -> io::Result<&'static Workers> {
         let workers: &Workers = Box::leak(Box::new(Workers {
             all: (0..count.get()).map(|_| Worker::new()).collect::<io::Result<_>>()?,
+            aside: Aside::new(count.get(), stack_bytes),
             started: Instant::now(),
             next_home: AtomicUsize::new(0),
             is_polling: AtomicBool::new(false),
@@ -88,7 +95,7 @@ impl Workers {
     /// A task that nothing can wake any more is dropped.
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let home = &self.all[self.next_home.fetch_add(1, Relaxed) % self.all.len()];
-        start(Affinity { home, is_client: false }, task);
+        start(Affinity { home, aside: &self.aside, is_client: false }, task);
     }
 
     /// Starts a client's task on the worker that has the fewest. What arrives on its [`Socket`]
@@ -97,7 +104,7 @@ impl Workers {
         let emptiest = self.all.iter().min_by_key(|worker| worker.clients.load(Relaxed));
         let home = emptiest.expect("there is a worker");
         home.clients.fetch_add(1, Relaxed);
-        start(Affinity { home, is_client: true }, async move {
+        start(Affinity { home, aside: &self.aside, is_client: true }, async move {
             task.await;
             home.clients.fetch_sub(1, Relaxed);
         });
@@ -125,9 +132,12 @@ fn start(placement: Affinity, task: impl Future<Output = ()> + Send + 'static) {
 }
 
 fn schedule(task: Task, info: ScheduleInfo) {
-    let Affinity { home, is_client } = *task.metadata();
+    let Affinity { home, aside, is_client } = *task.metadata();
     match DOING.get() {
         Doing::Looking if is_client => home.push(task, Cause::Request),
+        _ if info.woken_while_running && GOES_ASIDE.take() => {
+            aside.take(task).unwrap_or_else(|task| home.push(task, Cause::Pause));
+        }
         _ if info.woken_while_running && GOES_LAST.get() => home.push(task, Cause::Last),
         _ if info.woken_while_running && is_client => home.push(task, Cause::Yield),
         _ if info.woken_while_running => home.push(task, Cause::Pause),

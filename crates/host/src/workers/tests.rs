@@ -174,3 +174,27 @@ async fn clients_are_served_while_more_tasks_are_stuck_than_there_are_workers() 
     drop(release);
     assert_eq!(in_time(was_one_too_many).await, Ok(true));
 }
+
+#[tokio::test]
+async fn costly_work_leaves_its_worker_free_and_never_waits_for_a_thread() {
+    let workers = workers(1);
+    let thread = || std::thread::current().name().map(str::to_owned);
+    let cheap = aside_if_costly(Duration::ZERO, Box::pin(async move { thread() }));
+    assert_eq!(run(workers, cheap).await.as_deref(), Some("worker"));
+    let turns_out_costly = Box::pin(async move {
+        std::thread::sleep(COSTLY);
+        tokio::task::yield_now().await;
+        thread()
+    });
+    let ended_on = run(workers, aside_if_costly(Duration::ZERO, turns_out_costly)).await;
+    assert_eq!(ended_on.as_deref(), Some("aside"));
+
+    // None ends until all have begun, and there are more than there are threads for them.
+    let all = Arc::new(std::sync::Barrier::new(8));
+    let costly = (0..8).map(|_| {
+        let all = all.clone();
+        run(workers, aside_if_costly(COSTLY, Box::pin(async move { (all.wait(), thread()).1 })))
+    });
+    let threads = join_all(costly).await;
+    assert!(threads.contains(&Some("aside".into())) && threads.contains(&Some("worker".into())));
+}

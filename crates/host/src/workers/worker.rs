@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::aside::GOES_ASIDE;
 use super::queue::{Cause, Queue};
 use super::relief::Duty;
 use super::socket::Sockets;
@@ -137,7 +138,8 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
         let has_slept = sleep != Some(Duration::ZERO);
         let mut has_run = thread.round(thread.own, sleep).await;
         let now = workers.nanos();
-        let is_polling = workers.is_polling.load(Relaxed) && now >= rests_until;
+        let is_polling =
+            workers.is_polling.load(Relaxed) && now >= rests_until && !workers.aside.is_busy();
         let has_helped = match thread.choose_whom_to_help(now, is_polling) {
             Some(other) => thread.round(other, Some(Duration::ZERO)).await,
             None => false,
@@ -229,6 +231,7 @@ impl Thread<'_> {
     async fn run(&self, task: Task) {
         DOING.set(Doing::Running { thread: self.own, home: task.metadata().home });
         GOES_LAST.set(false);
+        GOES_ASIDE.set(false);
         self.duty.beat();
         task.run();
         self.duty.beat();

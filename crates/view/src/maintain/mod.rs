@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, mpsc};
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Epoch, Frame, Gone, Schema};
+use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{CacheId, KeyHash};
@@ -357,6 +358,9 @@ impl Maintainer {
     }
 
     fn evict(&mut self, slot: Slot) {
+        if let Some(state) = self.inventory.take_state(slot).filter(Resting::is_slow_to_free) {
+            self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(state) })));
+        }
         let resident = self.inventory.remove(slot);
         self.keeping
             .policy

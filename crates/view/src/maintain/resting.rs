@@ -69,6 +69,11 @@ impl Resting {
         }
     }
 
+    /// A live circuit is freed a row at a time.
+    pub fn is_slow_to_free(&self) -> bool {
+        matches!(self, Self::Live(_)) && self.size() > ALWAYS_LIVE * INFLATION
+    }
+
     pub fn size(&self) -> usize {
         match self {
             // Its first change must not push out all the other results.

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::Epoch;
-use tributary_host::workers::go_last;
+use tributary_host::workers::{aside_if_costly, go_last};
 use tributary_host::{Bug, Host};
 use tributary_value::SqlState;
 
@@ -70,12 +70,13 @@ impl Elsewhere {
         host.spawn(outcomes.for_each(move |outcome| std::future::ready(_ = sender.send(outcome))));
     }
 
-    fn run_in_background(&self, host: &Host, job: Job) {
+    fn run_in_background(&self, host: &Host, job: Job, price: Price) {
         let (lanes, sender) = (self.lanes.clone(), self.sender.clone());
         host.spawn(async move {
             let lane = timeout(LONGEST_QUEUE, lanes.acquire()).await;
             go_last().await;
-            _ = sender.send(if lane.is_ok() { job.run().await } else { job.give_up() });
+            let running = async { if lane.is_ok() { job.run().await } else { job.give_up() } };
+            _ = sender.send(aside_if_costly(price.time(), Box::pin(running)).await);
         });
     }
 }
@@ -138,7 +139,7 @@ impl Maintainer {
                         awaited.push(job);
                     } else {
                         self.leave_behind(slot, end);
-                        self.elsewhere.run_in_background(&host, job);
+                        self.elsewhere.run_in_background(&host, job, own);
                     }
                 }
             }

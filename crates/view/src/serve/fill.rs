@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
+use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Blob, Change, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Loan, ReadClass, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
@@ -293,7 +294,8 @@ impl Filler {
         let (admission, work) =
             (self.keeping.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
         self.keeping.policy.set_overloaded(admission.is_overloaded());
-        admission.run(work, pin!(self.evaluate_now(cache, args, epoch, is_flat))).await?
+        let evaluating = pin!(self.evaluate_now(cache, args, epoch, is_flat));
+        admission.run(work, pin!(aside_if_costly(cache.fill_cost.usual_time(), evaluating))).await?
     }
 
     async fn evaluate_now(
@@ -313,6 +315,7 @@ impl Filler {
             false => Circuit::open(plan, args, &upqueries).map_ok(|it| (Some(it.0), it.1)).boxed(),
         };
         let (opened, took) = timed(pin!(self.budget.run(opening))).await;
+        cache.fill_cost.record_time(took);
         let (circuit, page) = opened?;
         let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {
