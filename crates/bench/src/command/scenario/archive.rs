@@ -93,14 +93,14 @@ impl Order {
         let Some(percent) = self.archive else { return Ok(None) };
         self.create(&connect(&scene.servers.target.sql[0]).await?).await?;
         let victim = scene.servers.only(|node| node == doomed);
-        let sample = owned_elsewhere(&victim, 0..self.archive_sample).await?;
+        let survivors = scene.servers.only(|node| node != doomed);
+        let sample = filled_elsewhere(&survivors, &victim, 0..self.archive_sample).await?;
         let started = Instant::now();
         let keys = fill(scene, f64::from(percent) / 100.0).await?;
         let (bytes, seconds) = (victim.counters().await.cache_bytes, started.elapsed().as_secs());
         let gigabytes = bytes / 1e9;
         scene.notes.push(format!("{gigabytes:.1} GB on the node, {keys} pages in {seconds} s"));
 
-        let survivors = scene.servers.only(|node| node != doomed);
         let (cpu, is_over) = (scene.take_core().nth(0), Arc::new(AtomicBool::new(false)));
         let (nodes, rate, stop) =
             (survivors.target.sql.clone(), self.archive_rate, is_over.clone());
@@ -143,16 +143,21 @@ impl Archive {
     }
 }
 
-/// Fills the keys by way of one node, and returns those that it had another fill.
-async fn owned_elsewhere(node: &Servers, keys: Range<i64>) -> Result<Vec<i64>> {
-    let reader = Reader::open(&node.target.sql[0], SAMPLED_PAGE).await?;
-    let (mut sample, mut upqueries) = (Vec::new(), node.counters().await.upqueries);
+/// Reads the keys as a probe will, and returns those that the `victim` had no part in. Reading them
+/// through the victim would not tell, since it fills a page itself if that is cheaper than asking.
+async fn filled_elsewhere(
+    survivors: &Servers,
+    victim: &Servers,
+    keys: Range<i64>,
+) -> Result<Vec<i64>> {
+    let reader = Reader::open(&survivors.target.sql[0], SAMPLED_PAGE).await?;
+    let (mut sample, mut upqueries) = (Vec::new(), victim.counters().await.upqueries);
     for key in keys {
         reader.read(key).await?;
-        let before = std::mem::replace(&mut upqueries, node.counters().await.upqueries);
+        let before = std::mem::replace(&mut upqueries, victim.counters().await.upqueries);
         sample.extend((upqueries == before).then_some(key));
     }
-    ensure!(!sample.is_empty(), "no other node owns any page");
+    ensure!(!sample.is_empty(), "the doomed node filled every page");
     Ok(sample)
 }
 
