@@ -175,10 +175,6 @@ impl Load {
         tasks.spawn(registry::alterer(client()));
         if self.upstream.is_some() {
             tasks.spawn(upstream::bulk_reader(client()));
-            for rival in 0..3 {
-                tasks.spawn(upstream::locking_rival(client(), rival == 0));
-            }
-            tasks.spawn(upstream::timekeeper(client()));
         }
         if self.target(0).login.is_some() {
             tasks.spawn(trespass::trespasser(client()));
@@ -200,6 +196,13 @@ impl Load {
         }
         for _ in 0..if self.extras.ballast > 0 { STRANGERS } else { 0 } {
             tasks.spawn(archive::stranger(client(), Shape::Inbox, self.inboxes..MOST_INBOXES));
+        }
+        // Each client draws its seed in turn, so new ones go last and leave the others theirs.
+        if self.upstream.is_some() {
+            for rival in 0..3 {
+                tasks.spawn(upstream::locking_rival(client(), rival == 0));
+            }
+            tasks.spawn(upstream::timekeeper(client()));
         }
         tasks
     }
