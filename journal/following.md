@@ -164,6 +164,11 @@ With all that fixed, a fifth run (`--seconds 420 --seed 1601 --huge-rows 300000`
 It had 269,105 acknowledged writes, 400,167 cached reads and 19,436 locked increments. Writes resumed within 1.47 s. A sixth, on five nodes
 (`--seconds 360 --seed 1618`), kept every promise through 14.
 
+A later run of `cut-postgres` broke `Heals`: two minutes after the cut, a table was still "being copied". PostgreSQL's log of running transactions showed one from the moment
+of the cut that never ended. A node had given its connection up, and the reset was lost with everything else, so PostgreSQL would have kept the session and its locks for two hours.
+A copy waits for every older transaction. Short runs had passed because they ended before any table needed copying. Every session now starts with settings that have PostgreSQL
+probe a silent connection after five seconds. With them, a run of seven cuts healed from each.
+
 ## Keeping up
 
 Three nodes of one core fell behind at 38,000 single-row inserts a second, and at half of that a write took 89 and 236 ms to show at p99. We expected the cure to be

@@ -13,7 +13,7 @@ use tributary_schema::Server;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::wire::{garbled, lost};
-use crate::{Message, Reader, Wire, put_message};
+use crate::{KEEPALIVE_SETTINGS, Message, Reader, Wire, put_message};
 
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const SETTINGS: &[(&str, &str)] = &[
@@ -53,7 +53,7 @@ impl Connection {
     }
 
     async fn start(server: &Server, more: &[(&str, &str)]) -> SqlResult<Connection> {
-        let mut body = vec![0, 3, 0, 0];
+        let mut body = [&[0, 3, 0, 0], KEEPALIVE_SETTINGS].concat();
         let identity = [("user", &*server.user), ("database", &*server.database)];
         for (name, value) in identity.iter().chain(SETTINGS).chain(more) {
             body.extend([name.as_bytes(), b"\0", value.as_bytes(), b"\0"].concat());

@@ -18,4 +18,4 @@ pub use position::{Lsn, Snapshot};
 pub use replication::{Cell, Change, Event, Layout, Replication, Tuple};
 pub use text::{copied_fields, identifier, literal};
 pub use url::parse_url;
-pub use wire::{Message, Reader, Stream, Wire, is_listening, put_message};
+pub use wire::{KEEPALIVE_SETTINGS, Message, Reader, Stream, Wire, is_listening, put_message};

@@ -20,6 +20,12 @@ const KEEPALIVE: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 16 << 10;
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 
+/// The first settings of every startup packet, so that PostgreSQL probes a silent connection too.
+/// It never hears that we gave one up while it was out of reach. By default it would keep that
+/// session's transaction for two hours, with its locks, and no table could be copied meanwhile.
+pub const KEEPALIVE_SETTINGS: &[u8] =
+    b"tcp_keepalives_idle\x005\0tcp_keepalives_interval\x001\0tcp_keepalives_count\x0010\0";
+
 pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {
     /// Sets whether the connection fails when the server's machine acknowledges nothing for a few
     /// seconds, as it does at first. TCP would go on trying for a quarter of an hour. It must be off

@@ -10,7 +10,7 @@
 use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tributary_schema::Server;
-use tributary_upstream::{Message, Wire, prove_by_scram, put_message};
+use tributary_upstream::{KEEPALIVE_SETTINGS, Message, Wire, prove_by_scram, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Client;
@@ -52,7 +52,7 @@ pub async fn log_in(
         database == Some(server.database.as_bytes()) && parameter(startup, "replication").is_none();
     let mut login =
         Login { wire: Wire::open(server).await?, greeting: BytesMut::new(), key: 0, is_followed };
-    login.wire.send(&packet(code, startup)).await?;
+    login.wire.send(&packet(code, &[KEEPALIVE_SETTINGS, startup].concat())).await?;
     let mut was_asked = false;
     loop {
         let message = login.wire.receive().await?;

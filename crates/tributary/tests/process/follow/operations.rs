@@ -98,6 +98,16 @@ async fn a_postgresql_that_is_only_slow_is_not_taken_for_gone() {
     pair.expect_cached(&client, READ, "1").await;
 }
 
+/// Or else a session that a node gave up while cut off would hold its locks for hours.
+#[tokio::test]
+async fn postgresql_probes_the_connections_of_the_nodes() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    for (setting, value) in [("idle", "5"), ("interval", "1"), ("count", "10")] {
+        assert_eq!(answer(&client, &format!("SHOW tcp_keepalives_{setting}")).await, value);
+    }
+}
+
 #[tokio::test]
 async fn caches_come_back_after_each_loss() {
     let pair = Pair::start(3).await;
