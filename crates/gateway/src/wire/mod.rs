@@ -132,6 +132,7 @@ async fn converse(
     protocol: &mut Protocol,
 ) -> Result<(), Closed> {
     let mut input = BytesMut::with_capacity(READ_BYTES);
+    let mut is_new = true;
     loop {
         while protocol.is_copying_out() {
             Box::pin(protocol.copy_out(stream)).await?;
@@ -154,12 +155,16 @@ async fn converse(
                             return Err(error.into());
                         }
                     }
+                    if is_new && input.first() == Some(&protocol::PARSE) {
+                        make_way().await;
+                    }
                     spare::take(&mut protocol.session.out.0);
                 }
             }
             continue;
         };
         let (tag, body) = (input[0], &input[HEADER_BYTES..size]);
+        is_new &= tag != protocol::BIND;
         if !protocol.handle_at_once(tag, body) {
             // Finished statements of a pipeline should not wait for this one.
             if protocol.has_finished_reply() {
@@ -173,6 +178,12 @@ async fn converse(
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// A dead node's clients all arrive at once, and each logs in and prepares its statements. They take
+/// those steps one at a time, so that a hit is behind one of them and not behind all.
+async fn make_way() {
+    tributary_host::workers::go_last().await;
 }
 
 async fn receive(

@@ -22,13 +22,13 @@ use crate::codec::{Body, Signal, message_size, messages, violation};
 use crate::prepared::Prepared;
 use crate::session::{Call, Copying, Done, Export, catch_up_to_bind};
 
-const BIND: u8 = b'B';
+pub(super) const BIND: u8 = b'B';
 const CLOSE: u8 = b'C';
 const DESCRIBE: u8 = b'D';
 const EXECUTE: u8 = b'E';
 const FUNCTION_CALL: u8 = b'F';
 const FLUSH: u8 = b'H';
-const PARSE: u8 = b'P';
+pub(super) const PARSE: u8 = b'P';
 const QUERY: u8 = b'Q';
 const SYNC: u8 = b'S';
 const TERMINATE: u8 = b'X';

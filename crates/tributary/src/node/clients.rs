@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tributary_host::workers::{Socket, Workers};
+use tributary_host::workers::{Socket, Workers, go_last};
 use tributary_value::{SqlError, SqlState};
 
 use crate::http::Process;
@@ -42,6 +42,8 @@ pub async fn accept(
     let sockets = max_connections.saturating_add(STARTING_CLIENTS).min(descriptors / 2);
     let sockets = Arc::new(Semaphore::new(sockets));
     while let Ok(socket) = sockets.clone().acquire_owned().await {
+        // A dead node's clients all come at once, and hits must not wait for the whole crowd.
+        go_last().await;
         match listener.accept().await {
             Ok((stream, _)) => workers.spawn_client(serve_client(stream, process.clone(), socket)),
             Err(error) => {

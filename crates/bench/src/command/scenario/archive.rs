@@ -40,8 +40,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 // What archive is wanted, if any.
 #[derive(clap::Args)]
 pub struct Order {
-    /// First fill this percentage of --view-memory with pages of articles, and keep reading those too
-    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=97))]
+    /// First fill this percentage of --view-memory with pages of articles, and keep reading those too.
+    /// Above 90, a node keeps no key that is read only once
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=90))]
     archive: Option<u8>,
     /// The size of each such page
     #[arg(long, value_name = "BYTES", default_value_t = 8000)]
