@@ -264,7 +264,7 @@ someone who had not written the code, and "the same review" is the one last name
   ordinary attempt ends after half a second, which looks like contention. One that locks whole shards has 4 s. The first guess, a late prepare of
   an aborted attempt, was wrong; logging the queue of any lock held for 0.8 s showed the cycle within a minute.
 - **A backup could rest on one replica of a shard** (backups; the history check, when one that began just after packet loss failed with a
-  single node). Replicas that could not be frozen in 2 s were left out without a word. It now freezes again. The cause is inferred.
+  single node). Replicas that could not be frozen in 2 s were left out without a word. It now freezes again. The cause is inferred, and a scripted test fails in the same way without the fix.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

@@ -43,6 +43,41 @@ whether that is their own stores saving together, or a neighbour.
 
 Of three nodes, two are left with 105% of their peak. That is an [overload](overload.md).
 
+## Measured again
+
+A profile of four nodes of one core, sampled four times a millisecond, showed no single long task around a kill. It showed the node that takes the dead one's clients going
+from 58% busy to over 90%, nearly all of the rise being those clients' own requests, while the other survivors rose by about ten points.
+
+These runs were of `a9e10ac` without link-time optimization, on five nodes of one core, at scale 0.004 and with outages of 14 s. Three ran at once on a machine whose host was
+busy, so the peak that they found (45,000 to 60,000 requests a second) is half of the usual one, and the usual p99 was 2 to 5 ms. **That flatters every ratio.**
+
+| the worst second's p99, times the usual | as it is | with fills behind any line of three requests |
+| --- | --- | --- |
+| `crash` | **6.4**, **2.8**: each over 2 only in the second of the kill | **3.0** |
+| `crash --spread` | 1.6, **3.3** | **8.7** |
+| `lost-sequencer` | 1.2 | **3.5** |
+
+- **Putting hits strictly before fills did not help**, as far as one noisy round can tell. Its worst seconds came to all three clusters at about the same time, so they were probably the
+  host's. But the usual p99 was no lower either, and fills are only an eighth of the busy node's time. It was not kept.
+- **Turning new connections away**, so that drivers try another node, would spread the load (reasoned). But a client that knows one address would
+  be refused by a healthy node. Clients should [pick at random](../docs/connections.md) instead.
+- **Chosen: new connections make way.** The second of the kill stood out in both of the plain runs of `crash`, where all clients move to one node. 128 of them are accepted, log in and
+  prepare 21 statements each, and hits stood in line behind all of that. Each such step now goes behind the whole line, one at a time.
+  On one core of a debug build, the slowest hit during such a crowd fell from 3.6 to 4.9 ms to 1.4 to 1.9 (three alternating runs, each the median of twelve crowds; the two builds
+  also differ by unrelated commits). The crowd itself takes 21 ms instead of 14.
+
+**So the bar of 2x is still not shown to be met.** The scenario has not been run on a quiet machine since that change.
+
+## With 20 GB of views
+
+The bar had only been tried with 37 MB. Quillhouse would need over a billion rows to fill 20 GB, so `crash --archive` makes 2.8 million pages of 16 KB from a small table.
+On three nodes of four cores, each 85% full of 20.2 GB, beside 70,000 requests a second of Quillhouse, **the survivors' pages hit 100% before the kill, after 25 s without the node, and
+25 s after its return**. Resident keys' p99 was at worst 2.2 times its usual 1.4 ms, and had been at 3.2 times before the kill. The longest write took 0.63 s.
+
+That is one run, and an easy one: the survivors grew only to 90%, so nothing had to be evicted. A node stops admitting keys that are read once at about 92%.
+A run that was meant to try a full node overfilled it twentyfold, which evicted three quarters of the sample before the kill and the rest after it. It says nothing of the death, and
+that case remains untested at this size.
+
 ## Not reproduced
 
 `lost-shard` once had other keys take 1.58 s to show, just after the restart. Before any of the changes above, a loss of
