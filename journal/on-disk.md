@@ -14,7 +14,7 @@ For 8,100 reads a second the nodes made 27,000 reads of files, and asked a secon
   block of rows. So a lookup read a page of the filter, a page of the index, and only then its block.
 - **A lookup that needed the disk was a call to its own node**, and queued for admission behind all the fills that had yet to
   start. That made it late, so it was hedged, and two more disks read the same block.
-- **The mirrors never arrived**, since seeding them took the same path. After 25 s they had 1 MB of 39.
+- **The mirrors never arrived**, since seeding them took the same path. After 25 s they had 1 MB of the 12 that fitted.
 - **A batch stopped at its first cold key**, so its reads of the disk were made one after another.
 
 ## Making the filters fit
@@ -36,10 +36,11 @@ eighths, and lookups have the rest.
 | before | 110 | 8,100 | 13.8 |
 | filters that fit, a batch's reads started together, and no second admission | 50 | 32,800 | 1.5 |
 | and memory enough to mirror threads by author, 28 MB | 27 | 36,400 | 0.8 |
-| the same build, in a quieter minute | 36 | 57,700 | 0.6 |
+| the same build, compacted, in a quieter minute | 36 | 57,700 | 0.6 |
 | PostgreSQL, in that minute | | 19,800 | 0.9, in another run |
 
-The third row depends on a near fit: the mirrors take 39 MiB of 45. If they were a tenth larger, the second row is what we would get.
+The third row depends on a near fit: the mirrors take 38 MiB of the 40 that they may plan for. If they were any larger, the second row is
+what we would get. The second and third also had eleven files left in level 0 by the load.
 
 After that, reading RocksDB and the disk was about a ninth of the CPU. Two smaller changes followed from its profile. A bucket
 that is read backwards is loaded forwards and turned round, since a backward seek opens a neighbouring file even when the filter has
