@@ -52,3 +52,26 @@ At 2,100 votes a second, two runs each, on a quieter machine:
 | an epoch spacing of 6 ms, so a longer wait for a burst | 1.39, 1.47 | 10.1, 10.7 ms | 20, 22 ms |
 
 A beat of 10 ms was [tried later](write-buffer.md#does-it-still-earn-its-lines), and gained nothing either.
+
+## A longer beat
+
+Much of the cost is for each beat, however few writes it has. With 800 writes and 9,000 reads a second, three one-core nodes took 1.62 cores at a beat of 7 ms,
+and 1.29 at 14. So we hoped to buy CPU with the room left under the 25 ms bar.
+
+Whole runs differ by more than that, so settings took turns of 3 s in one running cluster. These are medians of six to nine turns, in cores at
+work and milliseconds of acknowledgement. The first two runs had three one-core nodes and 900 writes a second on a busy machine. The third had
+two-core nodes and 1,650 on a quiet one, at a rate of reads that was over their limit.
+
+| | cores | p50 | p99 | cores | p50 | p99 | cores | p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **7 ms** | 2.10 | 11.6 | 24.9 | 2.07 | 11.0 | 26.5 | 5.11 | 13.6 | 31.6 |
+| 9 ms | 2.04 | 13.0 | 24.7 | 2.02 | 13.1 | 30.5 | 5.19 | 15.6 | 33.2 |
+| 11 ms (in the first run, with 2 ms for reports) | 2.00 | 14.9 | 27.3 | | | | 5.24 | 17.6 | 32.3 |
+| 7 ms, and the sequencer waits 3 ms for reports, not 1 | 2.12 | 13.3 | 26.0 | | | | | | |
+| 9 ms, and it waits 0.1 | | | | 2.21 | 12.4 | 34.4 | 5.36 | 17.5 | 42.2 |
+| 9 ms, and apply sleeps between groups after 250 µs | | | | 2.01 | 12.8 | 35.6 | 5.28 | 16.4 | 35.0 |
+
+The first run made 9 ms look free, and the others did not bear it out, so **the beat stays at 7**. Having apply give way to the worker
+made reads' p99 no better either: 18.2 ms against 15.5, and 10.7 against 9.5.
+
+The beat does double while a node is refusing reads, when there is no latency left to protect.
