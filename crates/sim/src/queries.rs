@@ -113,6 +113,35 @@ const QUERIES: &[(&str, &[Domain], &str)] = &[
         "SELECT id, title FROM threads WHERE author_id = $1 \
          UNION ALL SELECT id, body FROM comments WHERE author_id = $1",
     ),
+    (
+        "digest",
+        &[Below(3)],
+        "SELECT t.id, (SELECT c.body FROM comments c WHERE c.thread_id = t.id \
+         ORDER BY c.created_at DESC, c.id LIMIT 1), \
+         (SELECT max(v.user_id) FROM votes v WHERE v.thread_id = t.id), \
+         EXISTS (SELECT 1 FROM follows f WHERE f.follower_id = t.author_id) \
+         FROM threads t WHERE t.board_id = $1 ORDER BY t.created_at DESC, t.id LIMIT k",
+    ),
+    (
+        "bookmarks",
+        &[User],
+        "SELECT t.id, t.title, t.body, u.name FROM votes v JOIN threads t ON t.id = v.thread_id \
+         JOIN users u ON u.id = t.author_id WHERE v.user_id = $1 \
+         ORDER BY t.created_at DESC, t.id LIMIT k",
+    ),
+    (
+        "activity",
+        &[User],
+        "SELECT id, id AS thread, created_at, 0 AS kind FROM threads WHERE author_id = $1 \
+         UNION ALL SELECT id, thread_id, created_at, 1 FROM comments WHERE author_id = $1 \
+         ORDER BY created_at DESC, id, thread, kind LIMIT k",
+    ),
+    (
+        "next_page",
+        &[Below(3), Thread],
+        "SELECT t.id, t.title FROM threads t WHERE t.board_id = $1 AND t.id > $2 \
+         AND EXISTS (SELECT 1 FROM votes v WHERE v.thread_id = t.id) ORDER BY t.id LIMIT k",
+    ),
     ("balance", &[Below(ACCOUNT_COUNT)], "SELECT balance, marks FROM accounts WHERE id = $1"),
     (
         "branch",
