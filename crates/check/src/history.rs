@@ -127,6 +127,8 @@ pub enum Request {
         rows: i64,
         atomic: bool,
     },
+    /// A `ROLLBACK` behind a `COPY` that the client gave up on. Its reply shows when that had ended.
+    Abandon,
     /// Inserts a scroll. One that is `forged` repeats a `UNIQUE` value that is always taken.
     Inscribe {
         id: i64,

@@ -34,6 +34,9 @@ pub struct Options {
     /// How many nodes to start
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=64))]
     pub nodes: u8,
+    /// How many shards to begin with [default: one for each node, and at least 6]
+    #[arg(long, conflicts_with = "hosts")]
+    pub shards: Option<usize>,
     /// Each node's budget for cached results
     #[arg(long, default_value = "2MiB", value_name = "SIZE")]
     pub cache_memory: String,
@@ -52,6 +55,9 @@ pub struct Options {
     /// Add clients that migrate and truncate tables in transactions, and that count and insert rows
     #[arg(long, conflicts_with = "follow")]
     pub migrations: bool,
+    /// Add readers of more kinds of joins, of subqueries, of a union and of a list of keys
+    #[arg(long)]
+    pub joins: bool,
     /// Add so many threads and votes that no query shows, and readers that nearly always miss
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub ballast: i64,
@@ -95,7 +101,7 @@ impl Options {
     }
 
     fn extras(&self) -> Extras {
-        Extras { migrations: self.migrations, ballast: self.ballast }
+        Extras { migrations: self.migrations, ballast: self.ballast, joins: self.joins }
     }
 
     /// After this long without writes, any node that lacks one has broken the freshness promise.
@@ -127,6 +133,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         certs: options.secure.then(|| dir.join("certs")),
         dir,
         nodes: options.nodes.into(),
+        shards: options.shards,
         cache_memory: options.cache_memory.clone(),
         follows: options.follow,
         proxied: kinds.contains(&Kind::Delay),

@@ -43,6 +43,7 @@ pub struct Config {
     pub binary: PathBuf,
     pub dir: PathBuf,
     pub nodes: usize,
+    pub shards: Option<usize>,
     pub cache_memory: String,
     /// Whether peers reach each other through proxies, which can delay them.
     pub proxied: bool,
@@ -185,7 +186,8 @@ impl Cluster {
             cluster.add().await?;
         }
         cluster.members().into_iter().try_for_each(|node| cluster.launch(node))?;
-        let sizes = ["--nodes", &count.to_string(), "--shards", &count.max(6).to_string()];
+        let shards = cluster.config.shards.unwrap_or(count.max(6));
+        let sizes = ["--nodes", &count.to_string(), "--shards", &shards.to_string()];
         output(cluster.config.tool("init", 1).args(sizes)).await?;
         if cluster.config.follows {
             cluster.postgres = Some(Postgres::start(&cluster.config.dir).await?);

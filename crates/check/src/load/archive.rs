@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use futures::future::join_all;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -9,10 +10,12 @@ use super::Client;
 use super::session::{Form, Session, Settings};
 use crate::history::{Request, Route};
 use crate::model::archive::{
-    self, FIRST_SCROLLS, MIGRATION_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER, SWEEP_COUNTER,
+    self, FIRST_SCROLLS, MIGRATION_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER, REWRITE_COUNTER,
+    SWEEP_COUNTER,
 };
 use crate::model::{Query, Shape};
 
+const CROWD: usize = 5;
 const SCROLLS: Query = Query { shape: Shape::Scrolls, key: None };
 const HEAP: Query = Query { shape: Shape::Heap, key: None };
 /// Those tables, and the counters that change with them.
@@ -104,6 +107,24 @@ pub async fn usher(mut client: Client) {
             let event = if client.rng.random() { MUTEX_COUNTER } else { PHANTOM_COUNTER };
             session.book_seat(event).await;
             client.rest(200).await;
+        }
+    }
+}
+
+/// Books seats in a crowd. All use one node and begin at once, so that their commits queue together.
+pub async fn crowd(mut client: Client) {
+    while client.load.is_running() {
+        let (slot, settings) = (client.rng.random_range(0..usize::MAX), client.some_settings());
+        let mut sessions = Vec::new();
+        for _ in 0..CROWD {
+            sessions.extend(client.connect(Some(slot), settings).await);
+        }
+        while client.load.is_running()
+            && client.rng.random_bool(0.9)
+            && sessions.iter().all(Session::is_usable)
+        {
+            join_all(sessions.iter_mut().map(|session| session.book_seat(REWRITE_COUNTER))).await;
+            client.rest(100).await;
         }
     }
 }

@@ -93,6 +93,27 @@ pub async fn fan(mut client: Client) {
     }
 }
 
+/// Reads what `--joins` adds, picks up the newest token, and now and then evicts what it has read.
+pub async fn joiner(mut client: Client) {
+    let shapes: Vec<_> = client.load.extras.joined().collect();
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(None, settings).await else { continue };
+        while client.load.is_running() && client.stays(&session) {
+            let shape = shapes.choose(&mut client.rng).expect("not empty");
+            let query = *shape.queries().choose(&mut client.rng).expect("not empty");
+            if !session.read(query, client.some_route()).await.succeeded() {
+                break;
+            }
+            match client.rng.random_range(0..100) {
+                0 => drop(session.operate(&format!("EVICT CACHE {}", shape.cache_name())).await),
+                1..10 => adopt_newest(&client, &mut session).await,
+                _ => client.rest(4).await,
+            }
+        }
+    }
+}
+
 /// Reads several keys in one transaction, slowly enough for writes to pass it.
 pub async fn browser(mut client: Client) {
     while client.load.is_running() {

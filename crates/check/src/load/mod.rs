@@ -38,6 +38,8 @@ use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, MOST_INBOXES, Query, Shape,
 const READERS: usize = 10;
 const TELLERS: usize = 32;
 const STRANGERS: usize = 4;
+const CROWDS: usize = 2;
+const JOINERS: usize = 5;
 const RUSHERS_PER_NODE: usize = 8;
 /// How long clients get to finish, and then each node to answer the final reads.
 const WIND_DOWN: Duration = Duration::from_secs(60);
@@ -55,6 +57,13 @@ pub struct Target {
 pub struct Extras {
     pub migrations: bool,
     pub ballast: i64,
+    pub joins: bool,
+}
+
+impl Extras {
+    fn joined(self) -> impl Iterator<Item = Shape> {
+        Shape::JOINED.into_iter().chain([Shape::Listed]).filter(move |_| self.joins)
+    }
 }
 
 struct Counter {
@@ -109,7 +118,7 @@ impl Load {
         if let Some(upstream) = &upstream {
             upstream.prepare(&connection, &recorder).await?;
         }
-        for shape in Shape::cacheable() {
+        for shape in Shape::cacheable().chain(extras.joined()) {
             connection.text(&shape.create_cache()).await?;
             for cached in [true, false] {
                 let plan = explain(&connection, shape, cached).await?;
@@ -204,6 +213,12 @@ impl Load {
             }
             tasks.spawn(upstream::timekeeper(client()));
         }
+        for _ in 0..if self.extras.migrations { CROWDS } else { 0 } {
+            tasks.spawn(archive::crowd(client()));
+        }
+        for _ in 0..if self.extras.joins { JOINERS } else { 0 } {
+            tasks.spawn(clients::joiner(client()));
+        }
         tasks
     }
 
@@ -239,7 +254,8 @@ impl Load {
     async fn audit(self: &Arc<Self>, target: &Target) {
         let bulk = self.upstream.as_ref().map(|_| Query { shape: Shape::Bulk, key: None });
         let counters = self.counter_queries().chain(bulk).chain(self.marked_queries());
-        let cached = Shape::cacheable().filter(|&shape| shape != Shape::Page);
+        let cached =
+            Shape::cacheable().filter(|&shape| shape != Shape::Page).chain(self.extras.joined());
         let cached: Vec<Query> = cached.flat_map(Shape::queries).chain(counters).collect();
         let tables =
             Table::ALL.map(Shape::Dump).into_iter().chain([Shape::Ledger, Shape::Deliveries]);

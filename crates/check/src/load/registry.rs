@@ -71,7 +71,10 @@ pub async fn courier(mut client: Client) {
             let line = |n: i64| format!("{}\t{batch}\t{filling}\n", batch * LARGE.0 + n);
             let request = Request::Copy { batch, rows, atomic: in_transaction || !is_large };
             client.load.newest_batch.store(batch, Relaxed);
-            session.copy(request, (0..rows).map(line).collect(), in_transaction).await;
+            let reply = session.copy(request, (0..rows).map(line).collect(), in_transaction).await;
+            if reply == Reply::Hung {
+                session.abandon().await;
+            }
             session.read(Shape::Delivery.of(batch), Route::Cached).await;
             client.rest(100).await;
         }

@@ -20,12 +20,14 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{Load, Target};
 use crate::history::{Call, Event, Micros, Reply, Request, Route, SECOND};
-use crate::model::archive::{MIGRATION_COUNTER, MUTEX_COUNTER};
+use crate::model::archive::{MIGRATION_COUNTER, MUTEX_COUNTER, REWRITE_COUNTER, REWRITTEN_ROW};
 use crate::model::{BULK_COUNTER, NULL, Query, Row, SPLIT_COUNTER};
 
 pub const DEFAULT_TIMEOUT: Micros = 5 * SECOND;
 /// How long past its timeout a statement is waited for, and how long DDL is.
 pub const PATIENCE: Micros = 10 * SECOND;
+/// So many timeouts outlast any fault that holds up a `COPY`, and the healing after it.
+const ABANDON_TIMEOUTS: u64 = 8;
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 const INCREMENT: &str = "UPDATE counters SET n = n + 1 WHERE id = $1 RETURNING n";
@@ -216,9 +218,11 @@ impl Session {
         self.call(Request::Increment { counter }, None, run).await
     }
 
-    /// Counts an event's seats and adds one, under a row's lock or else `SERIALIZABLE`.
+    /// Counts an event's seats and adds one. The event says what keeps two bookings apart: a row's
+    /// lock, a write that changes nothing under `REPEATABLE READ`, or else `SERIALIZABLE`.
     pub async fn book_seat(&mut self, event: i64) -> Reply {
-        let (id, locks) = (self.load.unique(), event == MUTEX_COUNTER);
+        let (id, locks, rewrites) =
+            (self.load.unique(), event == MUTEX_COUNTER, event == REWRITE_COUNTER);
         let body = async |this: &mut Self| {
             if locks {
                 this.rows("SELECT id FROM counters WHERE id = $1 FOR UPDATE", &[event], 0).await?;
@@ -226,12 +230,24 @@ impl Session {
             let count = "SELECT count(*) + 1 FROM seats WHERE event = $1";
             let reply = this.rows(count, &[event], 0).await?;
             sleep(DAWDLE).await;
+            if rewrites {
+                this.execute("UPDATE counters SET n = n WHERE id = $1", &[REWRITTEN_ROW]).await?;
+            }
             this.execute("INSERT INTO seats VALUES ($1, $2)", &[event, id]).await?;
             Ok(reply)
         };
-        let begin = if locks { "BEGIN" } else { "BEGIN ISOLATION LEVEL SERIALIZABLE" };
+        let begin = match event {
+            MUTEX_COUNTER => "BEGIN",
+            REWRITE_COUNTER => "BEGIN ISOLATION LEVEL REPEATABLE READ",
+            _ => "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        };
         let run = async |this: &mut Self| this.transaction(begin, body).await;
-        self.call(Request::Increment { counter: event }, Some(3 + u64::from(locks)), run).await
+        self.call(
+            Request::Increment { counter: event },
+            Some(3 + u64::from(locks || rewrites)),
+            run,
+        )
+        .await
     }
 
     /// Runs one statement in a transaction, and waits a little before it commits.
@@ -272,6 +288,13 @@ impl Session {
             false => body(this).await,
         };
         self.call(request, None, run).await
+    }
+
+    /// Waits for a `COPY` that hung to end, and leaves its transaction, so that the next statement is
+    /// timed and judged by itself.
+    pub async fn abandon(&mut self) {
+        let run = async |this: &mut Self| this.command("ROLLBACK").await;
+        self.call(Request::Abandon, Some(ABANDON_TIMEOUTS), run).await;
     }
 
     pub async fn snapshot(&mut self, open: bool) -> bool {

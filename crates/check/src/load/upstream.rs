@@ -42,7 +42,11 @@ impl Load {
     /// Answers from PostgreSQL are always right, so a run proves nothing unless the caches return.
     pub async fn check_caches_in_use(&self, connection: &Connection) -> Result<()> {
         let shapes = Shape::cacheable().filter(|shape| *shape != Shape::CommentsBy);
-        for shape in shapes.chain([Shape::Bulk]).filter(|_| self.upstream.is_some()) {
+        for shape in shapes
+            .chain([Shape::Bulk])
+            .chain(self.extras.joined())
+            .filter(|_| self.upstream.is_some())
+        {
             let plan = explain(connection, shape, true).await?.concat().concat();
             ensure!(plan.starts_with("Served by"), "{shape:?} to be cached, and not: {plan}");
         }

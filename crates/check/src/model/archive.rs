@@ -12,6 +12,10 @@ pub const SWEEP_COUNTER: i64 = -4;
 /// These count the `seats` that were booked under a row's lock, and under `SERIALIZABLE`.
 pub const MUTEX_COUNTER: i64 = -5;
 pub const PHANTOM_COUNTER: i64 = -6;
+/// This counts those booked under `REPEATABLE READ`, beside a write that leaves a row as it was.
+pub const REWRITE_COUNTER: i64 = -8;
+/// That row of `counters`. Its key is not the seats', so that a booking can span shards.
+pub const REWRITTEN_ROW: i64 = -9;
 /// The scrolls that are there from the start. Their ids are negative, and like all are their worth.
 pub const FIRST_SCROLLS: i64 = 200;
 /// A heap has one row in each of so many bins, which lie on all shards.
@@ -39,7 +43,7 @@ pub fn schema() -> Vec<String> {
         "CREATE TABLE seats (event bigint, id bigint, PRIMARY KEY (event, id))".into(),
         format!(
             "INSERT INTO counters VALUES ({MIGRATION_COUNTER}, 0), ({SWEEP_COUNTER}, 0), \
-             ({MUTEX_COUNTER}, 0)"
+             ({MUTEX_COUNTER}, 0), ({REWRITTEN_ROW}, 0)"
         ),
     ]
 }

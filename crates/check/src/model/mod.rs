@@ -29,6 +29,14 @@ pub const SPLIT_COUNTER: i64 = -1;
 pub const BULK_COUNTER: i64 = -2;
 /// A second split counter there, which is only read `FOR UPDATE`, at `READ COMMITTED`.
 pub const LOCKED_COUNTER: i64 = -7;
+/// The counters that only isolation keeps right. They are read only by those who write them.
+pub const ISOLATED_COUNTERS: [i64; 5] = [
+    SPLIT_COUNTER,
+    LOCKED_COUNTER,
+    archive::MUTEX_COUNTER,
+    archive::PHANTOM_COUNTER,
+    archive::REWRITE_COUNTER,
+];
 pub const LOCKED_HALVES: &str = "SELECT n FROM locked_halves ORDER BY id";
 /// Its rows, in the form that a cache serves.
 pub const CACHED_HALVES: &str = "SELECT n FROM halves ORDER BY id";

@@ -3,9 +3,16 @@
 use serde::{Deserialize, Serialize};
 
 use super::archive::FIRST_BALLAST;
-use super::{CELEBRITIES, FOUNDERS, NULL, PAGES, Record, Row, TOPICS, Table, World, world_of};
+use super::{
+    ACCOUNTS, CELEBRITIES, FOUNDERS, NULL, PAGES, Record, Row, TOPICS, Table, World, world_of,
+};
 
 const LIMIT: usize = 8;
+const VOTES_OF_T: &str = "FROM forum_votes v WHERE v.thread_id = t.id";
+
+fn listed(ids: &str) -> String {
+    format!("id, balance, moves FROM accounts WHERE id IN ({ids})")
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Shape {
@@ -42,6 +49,18 @@ pub enum Shape {
     /// The same two tables, looked up key by key, as mirrors serve them.
     PeggedScrolls,
     PeggedHeap,
+    /// Votes with their threads: an inner join that nearly always finds its row, but not always.
+    Ballots,
+    /// Threads, each with the first row of its votes in three ways.
+    Digest,
+    /// Threads that have a vote.
+    Voted,
+    /// Follows in the order of a joined table, which can be read starting from either.
+    Idols,
+    /// The newest of a user's threads and comments together.
+    Activity,
+    /// The balances again, asked for as a list of keys that are cached one by one.
+    Listed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +82,10 @@ impl Shape {
         Self::CommentsBy,
     ];
 
+    /// The forum queries that `--joins` adds.
+    pub const JOINED: [Shape; 5] =
+        [Self::Ballots, Self::Digest, Self::Voted, Self::Idols, Self::Activity];
+
     pub fn cacheable() -> impl Iterator<Item = Shape> {
         let contended = [Self::Counter, Self::BankTotal, Self::Balances, Self::Handles];
         Self::FORUM.into_iter().chain(contended).chain([Self::Page, Self::Delivery])
@@ -73,7 +96,8 @@ impl Shape {
     }
 
     pub fn create_cache(self) -> String {
-        format!("CREATE CACHE IF NOT EXISTS {} AS SELECT {}", self.cache_name(), self.body())
+        let body = if self == Self::Listed { listed("$1") } else { self.body() };
+        format!("CREATE CACHE IF NOT EXISTS {} AS SELECT {body}", self.cache_name())
     }
 
     /// The uncached form has one more column, in front, so that it matches no cache.
@@ -121,6 +145,33 @@ impl Shape {
                 "id, thread_id, stamp FROM forum_comments WHERE author_id = $1 \
                  ORDER BY id DESC LIMIT {LIMIT}"
             ),
+            Self::Ballots => format!(
+                "v.id, v.weight, t.stamp FROM forum_votes v \
+                 JOIN forum_threads t ON t.id = v.thread_id ORDER BY v.id DESC LIMIT {LIMIT}"
+            ),
+            Self::Digest => format!(
+                "t.id, (SELECT v.weight {VOTES_OF_T} ORDER BY v.id DESC LIMIT 1), \
+                 (SELECT min(v.id) {VOTES_OF_T}), \
+                 CASE WHEN EXISTS (SELECT 1 {VOTES_OF_T}) THEN t.stamp END \
+                 FROM forum_threads t WHERE t.board_id = $1 ORDER BY t.id DESC LIMIT {LIMIT}"
+            ),
+            Self::Voted => format!(
+                "t.id, t.stamp FROM forum_threads t WHERE t.board_id = $1 \
+                 AND EXISTS (SELECT 1 {VOTES_OF_T}) ORDER BY t.id DESC LIMIT {LIMIT}"
+            ),
+            Self::Idols => format!(
+                "u.id, u.name FROM forum_follows f \
+                 JOIN forum_users u ON u.id = f.followee_id \
+                 WHERE f.follower_id = $1 ORDER BY u.name DESC, u.id LIMIT {LIMIT}"
+            ),
+            Self::Activity => format!(
+                "id, stamp FROM (SELECT id, stamp FROM forum_threads WHERE author_id = $1 \
+                 UNION ALL SELECT id, stamp FROM forum_comments WHERE author_id = $1) posts \
+                 ORDER BY id DESC LIMIT {LIMIT}"
+            ),
+            Self::Listed => {
+                listed(&Vec::from_iter((0..ACCOUNTS).map(|id| id.to_string())).join(", "))
+            }
             Self::Counter => "n FROM counters WHERE id = $1".into(),
             Self::BankTotal => {
                 "count(*), sum(balance)::bigint, sum(moves)::bigint FROM accounts".into()
@@ -160,9 +211,10 @@ impl Shape {
     /// and all inboxes but the first.
     pub fn queries(self) -> Vec<Query> {
         let keys = match self {
-            Self::VoteCount | Self::Profile | Self::CommentsBy => FOUNDERS,
+            Self::VoteCount | Self::Profile | Self::CommentsBy | Self::Activity => FOUNDERS,
             // The last of these is a key that no row has.
             Self::CommentPage | Self::TopThreads | Self::Feed => TOPICS + 1,
+            Self::Digest | Self::Voted | Self::Idols => TOPICS + 1,
             Self::Page => PAGES,
             Self::Counter | Self::Delivery => 0,
             Self::Inbox => 1,
@@ -177,6 +229,11 @@ impl Shape {
 
     pub fn reads(self, table: Table) -> bool {
         match table {
+            _ if matches!(self, Self::Ballots | Self::Digest | Self::Voted) => {
+                matches!(table, Table::Threads | Table::Votes)
+            }
+            Table::Users | Table::Follows if self == Self::Idols => true,
+            Table::Threads | Table::Comments if self == Self::Activity => true,
             Table::Users | Table::Threads | Table::Votes if self == Self::Inbox => true,
             Table::Users => matches!(self, Self::CommentPage | Self::Feed | Self::Names),
             Table::Threads => {
@@ -199,6 +256,7 @@ impl Shape {
         let column = |index: usize| row.get(index).copied().unwrap_or(NULL);
         match self {
             Self::TopThreads | Self::FrontPage => (!column(2), column(0)),
+            Self::Idols => (!column(1), column(0)),
             _ => (0, !column(0)),
         }
     }
@@ -207,7 +265,10 @@ impl Shape {
 impl Query {
     /// The only world that a forum query reads. If it reads all, a row's first column tells its own.
     pub fn owner(self) -> Option<usize> {
-        let owned = matches!(self.shape, Shape::VoteCount | Shape::Profile | Shape::CommentsBy);
+        let owned = matches!(
+            self.shape,
+            Shape::VoteCount | Shape::Profile | Shape::CommentsBy | Shape::Activity
+        );
         self.key.filter(|_| owned).map(world_of)
     }
 
@@ -252,10 +313,40 @@ impl Query {
             Shape::CommentsBy => {
                 by(Table::Comments, self.key).map(|c| vec![c.id, c.parent, c.stamp]).collect()
             }
-            shape => unreachable!("{shape:?} is not a forum query"),
+            _ => self.joined(world),
         };
         rows.sort_by_key(|row| self.shape.rank(row));
         rows.truncate(self.shape.limit());
         rows
+    }
+
+    fn joined(self, world: &World) -> Vec<Row> {
+        let under = |table| world.records(table).filter(|r| Some(r.parent) == self.key);
+        let ballot = |vote: &Record| {
+            let thread = world.records(Table::Threads).find(|thread| thread.id == vote.parent)?;
+            Some(vec![vote.id, vote.link, thread.stamp])
+        };
+        let digest = |t: &Record| match (world.votes_on(t.id).next(), world.votes_on(t.id).last()) {
+            (Some(first), Some(last)) => vec![t.id, last.link, first.id, t.stamp],
+            _ => vec![t.id, NULL, NULL, NULL],
+        };
+        match self.shape {
+            Shape::Ballots => world.records(Table::Votes).filter_map(ballot).collect(),
+            Shape::Digest => under(Table::Threads).map(digest).collect(),
+            Shape::Voted => under(Table::Threads)
+                .filter(|t| world.votes_on(t.id).next().is_some())
+                .map(|t| vec![t.id, t.stamp])
+                .collect(),
+            Shape::Idols => {
+                under(Table::Follows).map(|f| vec![f.link, world.name_of(f.link)]).collect()
+            }
+            Shape::Activity => {
+                (world.records(Table::Threads).chain(world.records(Table::Comments)))
+                    .filter(|post| Some(post.link) == self.key)
+                    .map(|post| vec![post.id, post.stamp])
+                    .collect()
+            }
+            shape => unreachable!("{shape:?} is not a forum query"),
+        }
     }
 }

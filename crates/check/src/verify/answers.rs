@@ -13,9 +13,9 @@ pub struct Answers {
 }
 
 impl Answers {
-    pub fn replay(writes: &Writes) -> Self {
+    pub fn replay(writes: &Writes, shapes: &[Shape]) -> Self {
         let worlds = std::thread::scope(|scope| {
-            let start = |(world, edits)| scope.spawn(move || replay(world, edits));
+            let start = |(world, edits)| scope.spawn(move || replay(world, edits, shapes));
             let threads: Vec<_> =
                 writes.edits.iter().map(Vec::as_slice).enumerate().map(start).collect();
             threads.into_iter().map(|thread| thread.join().expect("replay is total")).collect()
@@ -39,11 +39,11 @@ impl Answers {
     }
 }
 
-fn replay(index: usize, writes: &[&[Edit]]) -> BTreeMap<Query, Runs> {
+fn replay(index: usize, writes: &[&[Edit]], shapes: &[Shape]) -> BTreeMap<Query, Runs> {
     let mut world = World::new(index);
-    let mut answers: BTreeMap<Query, Runs> = Shape::FORUM
-        .into_iter()
-        .flat_map(Shape::queries)
+    let mut answers: BTreeMap<Query, Runs> = shapes
+        .iter()
+        .flat_map(|shape| shape.queries())
         .filter(|query| query.owner().is_none_or(|owner| owner == index))
         .map(|query| (query, vec![(0, query.answer(&world))]))
         .collect();

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use crate::history::{
     Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds,
 };
+use crate::model::archive::REWRITE_COUNTER;
 use crate::model::{LOCKED_COUNTER, SPLIT_COUNTER, Shape};
 use crate::report::{Promise, Report};
 
@@ -212,6 +213,7 @@ fn check_effort(history: &History, report: &mut Report) {
             if history.bulk_rows.is_some() { 10 } else { 0 },
             count(|r| matches!(r, Request::Increment { counter: LOCKED_COUNTER })),
         ),
+        ("rewrites", 0, count(|r| matches!(r, Request::Increment { counter: REWRITE_COUNTER }))),
         ("claims", 20, count(|r| matches!(r, Request::Claim { .. }))),
         ("copies", 3, count(|r| matches!(r, Request::Copy { .. }))),
         (

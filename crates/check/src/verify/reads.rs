@@ -60,7 +60,13 @@ struct Sighting {
 type Verdict<T> = Result<T, (Promise, String)>;
 
 pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses {
-    let judge = Judge { history, writes, answers: Answers::replay(writes) };
+    let is_read = |shape: &Shape| {
+        history
+            .calls()
+            .any(|it| matches!(it.request, Request::Read { query, .. } if query.shape == *shape))
+    };
+    let shapes: Vec<_> = Shape::FORUM.into_iter().chain(Shape::JOINED).filter(is_read).collect();
+    let judge = Judge { history, writes, answers: Answers::replay(writes, &shapes) };
     let mut sessions = BTreeMap::<u64, Knowledge>::new();
     let mut tokens = BTreeMap::<&str, Knowledge>::new();
     let mut misses = Misses::new();
@@ -167,7 +173,7 @@ impl Judge<'_> {
                 };
                 vec![self.exact(call, Line::Counter(BULK_COUNTER), version as Version, session)?]
             }
-            (Shape::BankTotal | Shape::Balances, _) => {
+            (Shape::BankTotal | Shape::Balances | Shape::Listed, _) => {
                 vec![self.exact(call, Line::Bank, transfers_in(query.shape, rows)?, session)?]
             }
             _ => self.forum(call, query, rows, session)?,

@@ -321,6 +321,18 @@ fn only_a_pause_excuses_a_late_reply() {
 }
 
 #[test]
+fn only_a_fault_excuses_a_copy_that_does_not_end() {
+    let tell =
+        |story: &mut Story| story.call(1, Request::Abandon, Reply::Done).span.end += 2 * SECOND;
+    breaks(&[], tell);
+    breaks(&[Promise::Deadline], |story| {
+        story.healthy();
+        tell(story);
+    });
+    breaks(&[Promise::Deadline], |story| _ = story.call(1, Request::Abandon, Reply::Hung));
+}
+
+#[test]
 fn writes_that_resume_late() {
     breaks(&[Promise::Resumes], |story| {
         story.fault(Effect::Dead, 10 * SECOND);

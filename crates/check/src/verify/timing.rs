@@ -6,8 +6,7 @@ use super::History;
 use super::reads::Misses;
 use super::writes::{Line, Writes};
 use crate::history::{Call, Effect, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds};
-use crate::model::archive::{MUTEX_COUNTER, PHANTOM_COUNTER};
-use crate::model::{LOCKED_COUNTER, SPLIT_COUNTER};
+use crate::model::ISOLATED_COUNTERS;
 use crate::report::{Promise, Report};
 
 const FRESHNESS: Micros = SECOND;
@@ -31,8 +30,7 @@ fn took(call: &Call) -> Micros {
 /// A write's lag runs from its acknowledgement to the start of the last cached read that lacks it.
 fn check_freshness(history: &History, writes: &Writes, misses: &Misses, report: &mut Report) {
     let mut lags = Vec::new();
-    // These are read only by those who write them.
-    let unread = [SPLIT_COUNTER, LOCKED_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER].map(Line::Counter);
+    let unread = ISOLATED_COUNTERS.map(Line::Counter);
     for (line, timeline) in writes.lines().filter(|(line, _)| !unread.contains(line)) {
         for healthy in &history.healthy {
             let within = |time: Micros| (healthy.start..=healthy.end).contains(&time);
@@ -103,6 +101,9 @@ fn check_resident(history: &History, report: &mut Report) {
 fn check_deadlines(history: &History, report: &mut Report) {
     let mut worst = 0;
     for call in history.calls() {
+        if matches!(call.request, Request::Abandon) {
+            check_abandoned(history, call, report);
+        }
         let Some(limit) = call.limit else { continue };
         let paused = |fault: &&Fault| {
             fault.effect == Effect::Paused
@@ -121,6 +122,16 @@ fn check_deadlines(history: &History, report: &mut Report) {
         }
     }
     report.measure(Promise::Deadline, format!("worst {:.3} s over", seconds(worst)));
+}
+
+/// A `COPY` has no timeout, so a fault may hold it up. But one that its client has already given up on
+/// must end as soon as the cluster is healthy.
+fn check_abandoned(history: &History, call: &Call, report: &mut Report) {
+    let shared =
+        |it: &Span| it.end.min(call.span.end).saturating_sub(it.start.max(call.span.start));
+    if history.healthy.iter().map(shared).sum::<Micros>() > history.allow(GRACE) {
+        report.blame(Promise::Deadline, call, "it was still held up in good health");
+    }
 }
 
 /// Each shard has a counter. Writes have resumed once every one of them has taken a new increment.

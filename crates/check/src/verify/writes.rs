@@ -6,8 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::History;
 use crate::history::{Call, Micros, Reply, Request};
-use crate::model::archive::{MUTEX_COUNTER, PHANTOM_COUNTER};
-use crate::model::{Edit, LOCKED_COUNTER, SPLIT_COUNTER, WORLDS};
+use crate::model::{Edit, ISOLATED_COUNTERS, WORLDS};
 use crate::report::{Promise, Report};
 
 /// Something whose states form one sequence.
@@ -180,8 +179,7 @@ fn check_increments(history: &History, writes: &Writes, report: &mut Report) {
                 report.blame(Promise::Once, call, format!("only {most} were sent and not refused"));
             }
             Some(value) if value < least || !returned.insert((counter, value)) => {
-                let reads = [SPLIT_COUNTER, LOCKED_COUNTER, MUTEX_COUNTER, PHANTOM_COUNTER]
-                    .contains(&counter);
+                let reads = ISOLATED_COUNTERS.contains(&counter);
                 let promise = if reads { Promise::Isolated } else { Promise::Durable };
                 report.blame(promise, call, "an acknowledged increment was lost");
             }
