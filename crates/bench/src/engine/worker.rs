@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
@@ -33,6 +34,8 @@ pub const EMPTY_TURN: Duration = Duration::from_micros(4);
 const QUEUE_CAPACITY: usize = 200_000;
 /// The clock lets answers be handled after this many requests, however far behind it is.
 const BURST: usize = 256;
+/// Each takes several round trips, and over a network there may be thousands.
+const OPENED_AT_ONCE: usize = 32;
 /// One list in this many has every row judged.
 const THOROUGH_ONE_IN: u32 = 32;
 
@@ -103,8 +106,10 @@ pub(super) async fn run(
     };
     let rng = RefCell::new(SmallRng::from_os_rng());
     let worker = Rc::new(Worker { shared: shared.clone(), gauges, pool: pool.into(), rng });
-    for connection in 0..count {
-        let link = Rc::new(Link::open(&settings.target, index * count + connection).await?);
+    let open = |connection| Link::open(&settings.target, index * count + connection);
+    let mut links = stream::iter(0..count).map(open).buffered(OPENED_AT_ONCE).enumerate();
+    while let Some((connection, link)) = links.next().await {
+        let link = Rc::new(link?);
         for _ in 0..settings.pipeline {
             tokio::task::spawn_local(worker.clone().serve(link.clone(), connection % nodes));
         }
