@@ -104,6 +104,13 @@ impl Plan {
         }
     }
 
+    /// The scans that are made for each row of something else, and so look up many keys at once.
+    pub fn probes(&self) -> Vec<&Scan> {
+        let mut probes = Vec::from_iter(&self.decorations);
+        self.body(false).find_probes(false, &mut probes);
+        probes
+    }
+
     /// The positions of the decorations without which a row may not be shown.
     pub fn required(&self) -> &[usize] {
         if let Operator::Presuming(it) = &self.body { &it.required } else { &[] }
@@ -162,6 +169,25 @@ impl Operator {
             Operator::Either(ways) => ways[0].width(),
             Operator::Presuming(it) => it.unchecked.width(),
         }
+    }
+
+    fn find_probes<'a>(&'a self, is_repeated: bool, probes: &mut Vec<&'a Scan>) {
+        let inputs = match self {
+            Operator::Scan(scan) => return probes.extend(is_repeated.then_some(scan)),
+            Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => &[],
+            Operator::Join(join) => {
+                join.right.find_probes(is_repeated || !join.key.is_empty(), probes);
+                std::slice::from_ref(&join.left)
+            }
+            Operator::Map { input, .. }
+            | Operator::Aggregate { input, .. }
+            | Operator::First { input, .. }
+            | Operator::Top { input, .. } => std::slice::from_ref(&**input),
+            Operator::Union { inputs } => &inputs[..],
+            Operator::Either(ways) => &ways[..],
+            Operator::Presuming(it) => std::slice::from_ref(&it.unchecked),
+        };
+        inputs.iter().for_each(|input| input.find_probes(is_repeated, probes));
     }
 
     /// What a ranking over it can choose from.

@@ -21,5 +21,5 @@ pub use machine::{
     check_constraints, duplicate,
 };
 pub use protocol::*;
-pub use service::{Admission, Work, Worth};
+pub use service::{Admission, Calls, Work, Worth};
 pub use snapshot::{Purpose, Snapshot};

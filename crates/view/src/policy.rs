@@ -309,6 +309,10 @@ impl FillCost {
     pub fn record(&self, Saving(work): Saving, calls: f32) -> Saving {
         self.work.record(work);
         self.calls.record(calls);
+        // Mirrors have come, and fills that are no longer wide must not go on queueing as if they were.
+        if calls < self.calls.get() / 16.0 && self.calls.get() > 16.0 {
+            self.calls.set(self.calls.get() / 2.0);
+        }
         Saving(work + calls * Saving::of_hop(0).0)
     }
 

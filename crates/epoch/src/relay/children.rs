@@ -6,7 +6,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Address;
 
-use super::SILENCE;
 use super::messages::{Attendance, News, Stamp};
 use super::pace::{Median, Strikes};
 use crate::{Epoch, Membership, NodeId};
@@ -88,8 +87,8 @@ impl Children {
         self.by_id.remove(&child);
     }
 
-    pub fn drop_silent(&mut self, now: Instant) {
-        self.by_id.retain(|_, child| now < child.heard + SILENCE);
+    pub fn drop_silent(&mut self, silence: Duration, now: Instant) {
+        self.by_id.retain(|_, child| now < child.heard + silence);
     }
 
     pub fn arrived(&mut self, epoch: Epoch, now: Instant) {

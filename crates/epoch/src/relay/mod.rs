@@ -23,6 +23,7 @@ use self::children::Children;
 pub(crate) use self::compressed::Bundle;
 use self::messages::{Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up};
 use self::pace::Pace;
+pub(crate) use self::pace::leeway;
 use self::tree::Tree;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
@@ -152,7 +153,7 @@ impl Relay {
     }
 
     pub fn in_touch(&self, now: Instant) -> bool {
-        self.leading || now < self.pulsed + SILENCE
+        self.leading || now < self.pulsed + self.longest_silence()
     }
 
     pub fn silence(&self, now: Instant) -> Duration {
@@ -303,7 +304,7 @@ impl Relay {
         let heartbeat = now >= self.next_heartbeat;
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
-            self.children.drop_silent(now);
+            self.children.drop_silent(self.longest_silence(), now);
             // A relay that is in touch speaks when its parent does.
             if self.leading || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
                 self.send_down(Bundle::default(), now);
@@ -331,10 +332,11 @@ impl Relay {
             return;
         }
         let Some(parent) = &self.parent else { return self.choose_parent(0, now) };
-        let alive = parent.heard.is_some_and(|heard| now < heard + SILENCE);
+        let silence = self.longest_silence();
+        let alive = parent.heard.is_some_and(|heard| now < heard + silence);
         let waited = now - self.pulsed.max(parent.chosen);
-        let deaf = !alive && now >= parent.chosen + SILENCE;
-        if deaf || waited >= if parent.rank == 0 { PATIENCE } else { SILENCE } {
+        let deaf = !alive && now >= parent.chosen + silence;
+        if deaf || waited >= if parent.rank == 0 { PATIENCE.max(2 * silence) } else { silence } {
             self.choose_parent(parent.rank + 1, now);
         } else if parent.rank > 0 && now >= self.next_probe {
             self.next_probe = now + PROBE_INTERVAL;
@@ -405,6 +407,11 @@ impl Relay {
         } else if hops < MAX_HOPS && self.in_touch(now) && self.parent.is_some() {
             self.parcels.push((hops, parcel));
         }
+    }
+
+    fn longest_silence(&self) -> Duration {
+        let usual = Duration::from_micros(self.pulse.lateness.into());
+        SILENCE + leeway(self.membership.live_nodes().len(), usual)
     }
 
     fn grace(&self) -> Duration {

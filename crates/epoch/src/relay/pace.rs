@@ -73,6 +73,14 @@ pub(super) fn grace(config: &Config, nodes: usize, usual: Duration) -> Duration 
     (SLACK * usual).clamp(least, longest)
 }
 
+/// How much longer than usual a silence must be before it means that a node or a link has failed.
+///
+/// When all of a large cluster is overloaded, some of it is always silent for a while. Mending the tree
+/// round those nodes and calling them down costs everyone more work, and the overload then feeds itself.
+pub(crate) fn leeway(nodes: usize, usual: Duration) -> Duration {
+    if nodes > FEW_NODES { SLACK * usual.saturating_sub(2 * NOISE) } else { Duration::ZERO }
+}
+
 /// How long a parent waits for a child: enough for one that runs out of grace to say so.
 pub(super) fn patience(config: &Config, grace: Duration, round_trip: Duration) -> Duration {
     (grace + (grace / 3).max(SLACK * round_trip)).min(config.settle_deadline)

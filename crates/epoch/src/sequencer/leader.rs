@@ -13,8 +13,8 @@ use tributary_schema::SourceId;
 use super::command::{Command, Orders, Request, ShardReport};
 use super::ledger::Ledger;
 use super::stragglers::Stragglers;
-use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Correction, Parcel};
+use crate::relay::{HEARTBEAT, leeway};
 use crate::state::State;
 use crate::steering::Placer;
 use crate::{
@@ -74,6 +74,8 @@ struct Liveness {
     /// When the leader began to listen. Like `heard`, it moves on by the time that it stood still.
     listening_since: Instant,
     reviewed: Instant,
+    /// The nodes' lateness, by the last attendance.
+    usual: Duration,
     down_since: BTreeMap<NodeId, Instant>,
 }
 
@@ -95,6 +97,8 @@ impl Liveness {
             }
         }
         let (attendance, presences) = (self.attendance.take(), std::mem::take(&mut self.presences));
+        self.usual = attendance.as_ref().map_or(self.usual, |it| it.standard.usual());
+        let down_after = DOWN_AFTER + 2 * leeway(membership.live_nodes().len(), self.usual);
         let mut amendments = Vec::new();
         for member in membership.nodes() {
             if let Some(attendance) =
@@ -105,7 +109,7 @@ impl Liveness {
             }
             let heard = self.heard.get(&member.id).map(|(heard, _)| *heard);
             let last = heard.map_or(self.listening_since, |it| it.max(self.listening_since));
-            let silent = (now - last >= DOWN_AFTER).then_some(NodeState::Down);
+            let silent = (now - last >= down_after).then_some(NodeState::Down);
             let state = presences.get(&member.id).copied().or(silent).unwrap_or(member.state);
             if state != member.state {
                 tracing::info!(node = member.id.0, address = %member.address, %state, "node state");
@@ -142,6 +146,7 @@ impl<Caller> Leader<Caller> {
                 presences: BTreeMap::new(),
                 listening_since: now,
                 reviewed: now,
+                usual: Duration::ZERO,
                 down_since: BTreeMap::new(),
             },
             stragglers: Stragglers::default(),

@@ -7,6 +7,7 @@
 //!
 //! Invariant: an answer is exact at its label, like an index's, and the caller rolls it to its own
 //! epoch. A gatherer that fails costs time and nothing else: the caller asks the shards itself.
+//! But a gatherer fails for everyone at once, so in a large cluster they ask its stand-ins, or give up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,11 +21,14 @@ use tributary_schema::{SourceId, Window};
 use super::epochs::reach;
 use super::lookup::Lookups;
 use super::{Fetcher, ReadClass};
-use crate::KeyRange;
+use crate::{KeyRange, ReadError};
 
 /// Up to this many nodes, the extra hop costs more than it saves.
 const FEW_NODES: usize = 8;
 /// A longer window is no ranking's first page, so others are unlikely to want the same.
+/// Up to this many can all ask all the shards at once.
+const MOST_SCATTERING: usize = 64;
+const GATHERERS: u64 = 3;
 const MOST_ENTRIES: usize = 1024;
 /// Long enough for every node that ran out at the same epoch to have asked.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
@@ -60,23 +64,31 @@ type Gathered = (Epoch, Window);
 type Gatherings = Flights<(SourceId, KeyRange, u64), Gathered>;
 
 /// `None` if this node should ask the shards itself.
-pub(super) async fn ask_gatherer(
+pub(super) async fn ask_gatherers(
     Fetcher { host, cluster, health, .. }: &Fetcher,
     source: SourceId,
     epoch: Epoch,
     range: &KeyRange,
     class: ReadClass,
-) -> Option<Gathered> {
-    let (gatherer, patience) = {
-        let membership = cluster.membership();
-        let is_worth = membership.live_nodes().len() > FEW_NODES && range.limit <= MOST_ENTRIES;
-        let gatherer = is_worth.then(|| membership.owner(source.0.into()))??;
-        let gatherer = membership.address(gatherer).filter(|it| !health.is_suspect(it))?;
-        (gatherer.clone(), PATIENCE + PATIENCE_PER_SHARD * membership.shards().len() as u32)
-    };
-    let gather = Gather { source, epoch, range: range.clone(), class };
-    let gathered = host.call(&gatherer, gather, patience).await;
-    gathered.inspect_err(|_| health.failed(&gatherer)).ok()?
+) -> Result<Option<Gathered>, ReadError> {
+    let membership = Arc::clone(&cluster.membership());
+    let (nodes, shards) = (membership.live_nodes().len(), membership.shards().len() as u32);
+    if nodes <= FEW_NODES || range.limit > MOST_ENTRIES {
+        return Ok(None);
+    }
+    let may_scatter = nodes <= MOST_SCATTERING;
+    for turn in 0..if may_scatter { 1 } else { GATHERERS } {
+        let gatherer = membership.owner(u64::from(source.0) | turn << 32);
+        let gatherer = gatherer.and_then(|it| membership.address(it));
+        let Some(gatherer) = gatherer.filter(|it| !health.is_suspect(it)) else { continue };
+        let gather = Gather { source, epoch, range: range.clone(), class };
+        match host.call(gatherer, gather, PATIENCE + PATIENCE_PER_SHARD * shards).await {
+            Ok(Some(gathered)) => return Ok(Some(gathered)),
+            Ok(None) => {}
+            Err(_) => health.failed(gatherer),
+        }
+    }
+    if may_scatter { Ok(None) } else { Err(ReadError::Unavailable) }
 }
 
 /// Makes scattered lookups for other nodes.

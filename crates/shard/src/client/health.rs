@@ -72,7 +72,7 @@ impl Default for Health {
 impl Health {
     /// How long to wait for one peer before trying another way as well.
     pub fn patience(&self) -> Duration {
-        let usual = Duration::from_micros(self.usual_micros.load(Relaxed));
+        let usual = self.usual_wait();
         (SLACK * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE.max(2 * usual))
     }
 
@@ -80,6 +80,11 @@ impl Health {
     pub fn answered(&self, wait: Duration) {
         self.answers.fetch_add(1, Relaxed);
         self.note_wait(wait.min(LONGEST_USUAL));
+    }
+
+    /// What peers have lately taken over a small call.
+    pub fn usual_wait(&self) -> Duration {
+        Duration::from_micros(self.usual_micros.load(Relaxed))
     }
 
     /// Whether one more call may be made for something that another peer is still working on.

@@ -22,7 +22,7 @@ use tributary_store::disk_reads;
 use tributary_value::key;
 
 use super::epochs::{moment, reach, touches};
-use super::gather::ask_gatherer;
+use super::gather::ask_gatherers;
 use super::mirror::{Mirror, Mirrors, Probed, Prober};
 use super::{Fetcher, ReadClass, ReadError, Trail};
 use crate::machine::{BucketId, Sheet};
@@ -353,20 +353,18 @@ impl Lookup<'_> {
         if let Some(recalled) = self.recall(ranges).await {
             return Ok(recalled);
         }
-        match self.borrow_window(ranges).await.inspect(|it| self.remember(ranges, it)) {
-            Some(windows) => Ok(windows),
-            None => self.scatter(ranges).await,
+        let (Target::Source(source), [range]) = (&self.target, ranges) else {
+            return self.scatter(ranges).await;
+        };
+        let asking = ask_gatherers(&self.lookups.fetcher, *source, self.epoch, range, self.class);
+        if let Some((label, window)) = asking.await? {
+            let mut windows = vec![window];
+            if self.roll(&[(0, label)], ranges, &mut windows).await.is_ok() {
+                self.remember(ranges, &windows);
+                return Ok(windows);
+            }
         }
-    }
-
-    /// The gatherer's window, rolled to the epoch.
-    async fn borrow_window(&self, ranges: &[KeyRange]) -> Option<Vec<Window>> {
-        let (Target::Source(source), [range]) = (&self.target, ranges) else { return None };
-        let (label, window) =
-            ask_gatherer(&self.lookups.fetcher, *source, self.epoch, range, self.class).await?;
-        let mut windows = vec![window];
-        self.roll(&[(0, label)], ranges, &mut windows).await.ok()?;
-        Some(windows)
+        self.scatter(ranges).await
     }
 
     async fn scatter(&self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {

@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_host::workers::go_last;
 use tributary_host::{Counter, Host};
 
-use crate::ReadError;
+use crate::{Health, ReadError};
 
 /// For each thread. It is long enough that ordinary bursts of misses do not wait.
 const SLICE: Duration = Duration::from_millis(2);
@@ -54,11 +54,15 @@ const MOST_FILLS: usize = 512;
 const MOST_CALLS: usize = 2048;
 /// A fill is *wide* if it makes this many calls. Its work falls on other nodes, whose load this one
 /// cannot see. So each thread has only so many such calls going, and further fills wait a while.
-const WIDE_CALLS: f32 = 10.0;
+pub(crate) const WIDE_CALLS: f32 = 10.0;
 /// Room for several wide fills at once.
 const WIDE_CALLS_PER_THREAD: usize = 192;
 /// A fill that has waited this long for room is refused, while its reader can still try again.
 const WIDE_PATIENCE: Duration = Duration::from_millis(500);
+/// Even so, nodes that each start another as soon as one ends keep a large cluster saturated, and its
+/// heartbeats late. Beyond this usual wait for a call, a wide fill's places rest when it is over.
+const CONGESTED: Duration = Duration::from_millis(40);
+const LONGEST_REST: Duration = Duration::from_secs(8);
 
 /// What a piece of work is good for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,11 +77,17 @@ pub enum Worth {
 
 /// What asks to be let in.
 #[derive(Clone, Copy)]
-pub enum Work {
+pub enum Work<'a> {
     /// A client's uncached statement, or a peer's call.
     Read(Worth),
-    /// A fill, and how many calls to other nodes its like have made.
-    Fill(Worth, f32),
+    Fill(Worth, Calls<'a>),
+}
+
+/// What a fill is likely to ask of other nodes.
+#[derive(Clone, Copy)]
+pub struct Calls<'a> {
+    pub count: f32,
+    pub health: &'a Health,
 }
 
 /// Rations a node's time among fills and uncached reads, so that they cannot crowd out hits.
@@ -89,7 +99,7 @@ pub struct Admission {
     turnstile: Semaphore,
     waiting: AtomicU32,
     pressure: AtomicU32,
-    wide_calls: Semaphore,
+    wide_calls: Arc<Semaphore>,
     fills: Semaphore,
     calls: Arc<Semaphore>,
     shed: Counter,
@@ -104,7 +114,7 @@ impl Admission {
             turnstile: Semaphore::new(TURNS as usize * host.threads()),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
-            wide_calls: Semaphore::new(WIDE_CALLS_PER_THREAD * host.threads()),
+            wide_calls: Arc::new(Semaphore::new(WIDE_CALLS_PER_THREAD * host.threads())),
             fills: Semaphore::new(MOST_FILLS),
             calls: Arc::new(Semaphore::new(MOST_CALLS)),
             shed: host.metrics().counter("tributary_shed_reads_total", help),
@@ -113,7 +123,11 @@ impl Admission {
     }
 
     /// Runs `task` in its turn, unless this node has more such work than it can do.
-    pub async fn run<T>(&self, work: Work, task: impl Future<Output = T>) -> Result<T, ReadError> {
+    pub async fn run<T>(
+        &self,
+        work: Work<'_>,
+        task: impl Future<Output = T>,
+    ) -> Result<T, ReadError> {
         let (Work::Read(worth) | Work::Fill(worth, _)) = work;
         let refuse = || {
             self.shed.increment();
@@ -147,14 +161,25 @@ impl Admission {
 
     /// The wide place comes first, or wide fills that are only waiting would leave no other place
     /// for narrow ones.
-    async fn places_for_fill(&self, calls: f32) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
-        let places =
-            || self.wide_calls.acquire_many(calls.min(WIDE_CALLS_PER_THREAD as f32) as u32);
-        let wide = match calls >= WIDE_CALLS {
-            true => Box::pin(timeout(WIDE_PATIENCE, places())).await.ok()?.ok(),
+    async fn places_for_fill<'a>(
+        &'a self,
+        calls: Calls<'a>,
+    ) -> Option<(Option<Wide<'a>>, SemaphorePermit<'a>)> {
+        let wide = match calls.count >= WIDE_CALLS {
+            true => Some(Box::pin(self.places_for_calls(calls)).await?),
             false => None,
         };
-        Some([wide, Some(self.fills.try_acquire().ok()?)])
+        Some((wide, self.fills.try_acquire().ok()?))
+    }
+
+    async fn places_for_calls<'a>(
+        &'a self,
+        Calls { count, health }: Calls<'a>,
+    ) -> Option<Wide<'a>> {
+        let count = count.min(WIDE_CALLS_PER_THREAD as f32) as u32;
+        let places = timeout(WIDE_PATIENCE, self.wide_calls.clone().acquire_many_owned(count));
+        let places = Some(places.await.ok()?.ok()?);
+        Some(Wide { host: &self.host, places, began: Instant::now(), health })
     }
 
     fn charge(&self, time: Duration) {
@@ -203,6 +228,29 @@ impl Admission {
                 pressure => pressure.saturating_sub(RELIEF),
             };
             self.pressure.store(pressure.min(2 * OVERLOADED), Relaxed);
+        }
+    }
+}
+
+/// A wide fill's places among the calls.
+struct Wide<'a> {
+    host: &'a Host,
+    places: Option<OwnedSemaphorePermit>,
+    began: Instant,
+    health: &'a Health,
+}
+
+impl Drop for Wide<'_> {
+    /// The rest grows much faster than the queues do, so that they stay short.
+    fn drop(&mut self) {
+        let took = self.began.elapsed();
+        let excess = self.health.usual_wait().min(took).div_duration_f32(CONGESTED);
+        if excess > 1.0 {
+            let (places, rest) = (self.places.take(), took.mul_f32(excess * excess - 1.0));
+            self.host.spawn(async move {
+                sleep(rest.min(LONGEST_REST)).await;
+                drop(places);
+            });
         }
     }
 }
@@ -280,6 +328,21 @@ mod tests {
             let pause = admission.run(ONE_READ, work(Duration::from_secs(5)));
             assert_eq!(tokio::join!(clients(&admission, 300, 1), pause), ((300, 0), Ok(())));
             assert_eq!(clients(&admission, 2, 100).await.1, 0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wide_fills_leave_congested_peers_alone_for_most_of_the_time() {
+        for (wait, expected) in [(10, 600..=700), (160, 3..=4)] {
+            let (wait, health) = (Duration::from_millis(wait), Health::default());
+            (0..1000).for_each(|_| health.answered(wait));
+            let admission = Admission::new(Network::new(1).start("a:1"));
+            let wide = Work::Fill(Worth::OneRead, Calls { count: 150.0, health: &health });
+            let (end, mut done) = (Instant::now() + Duration::from_secs(20), 0);
+            while Instant::now() < end {
+                done += usize::from(admission.run(wide, sleep(3 * wait)).await.is_ok());
+            }
+            assert!(expected.contains(&done), "{done} at {wait:?}");
         }
     }
 }

@@ -25,7 +25,8 @@ use tributary_host::{AbortHandle, Address, CallError, Host};
 use tributary_replica::{Group, Replicas, Status};
 use tributary_store::Store;
 
-pub use self::admission::{Admission, Work, Worth};
+pub(crate) use self::admission::WIDE_CALLS;
+pub use self::admission::{Admission, Calls, Work, Worth};
 use self::leader::Leader;
 use self::queue::Job;
 use self::reads::{DiskReaders, ReadCounters};

@@ -18,7 +18,7 @@ use tributary_epoch::Epoch;
 use tributary_host::flights::{Flight, Flights, Role};
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Blob, Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Loan, ReadClass, Shards, Work, Worth};
+use tributary_shard::{Calls, KeyRange, Loan, ReadClass, Shards, Work, Worth};
 use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
@@ -291,8 +291,8 @@ impl Filler {
             Purpose::Keeping(worth) => worth,
         };
         let is_flat = cache.is_flat && purpose == Purpose::OneAnswer;
-        let (admission, work) =
-            (self.keeping.shards.admission(), Work::Fill(worth, cache.fill_cost.calls()));
+        let calls = Calls { count: cache.fill_cost.calls(), health: self.keeping.shards.health() };
+        let (admission, work) = (self.keeping.shards.admission(), Work::Fill(worth, calls));
         self.keeping.policy.set_overloaded(admission.is_overloaded());
         let evaluating = pin!(self.evaluate_now(cache, args, epoch, is_flat));
         admission.run(work, pin!(aside_if_costly(cache.fill_cost.usual_time(), evaluating))).await?

@@ -30,7 +30,7 @@ const BOUNDED: usize = 2;
 /// Every change to a key rewrites its block, and every lookup reads all of it.
 const MOST_KEY_BYTES: usize = 8 << 10;
 /// A block that is larger than this is not kept, and its keys are asked of the shards.
-const MOST_BYTES: usize = 32 << 10;
+pub const MOST_BYTES: usize = 32 << 10;
 
 /// The block is not what it should be.
 #[derive(Debug, PartialEq, Eq)]

@@ -29,6 +29,8 @@ pub struct Copy {
     blocks: Vec<Option<Block>>,
     pub label: Epoch,
     size: Size,
+    /// How many blocks are empty for want of room.
+    overgrown: usize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -72,7 +74,7 @@ impl Copy {
     pub fn new(layout: Layout, numbers: Range<usize>, label: Epoch) -> Self {
         let blocks = vec![None; numbers.len()];
         let size = Size { bytes: size_of_val(&blocks[..]), missing: blocks.len() };
-        Self { layout, first: numbers.start, blocks, label, size }
+        Self { layout, first: numbers.start, blocks, label, size, overgrown: 0 }
     }
 
     pub fn size(&self) -> Size {
@@ -94,7 +96,9 @@ impl Copy {
     /// What all the slices would take, if enough of this one is there to tell.
     pub fn estimate(&self) -> Option<usize> {
         let (held, slots) = (self.blocks.len() - self.size.missing, size_of_val(&self.blocks[..]));
-        let slice = (self.size.bytes - slots) as f64 * self.blocks.len() as f64 / held as f64;
+        // Without the overgrown, a source that grew all at once would seem to have shrunk.
+        let bytes = self.size.bytes - slots + self.overgrown * block::MOST_BYTES;
+        let slice = bytes as f64 * self.blocks.len() as f64 / held as f64;
         (held * 4 > self.blocks.len()).then_some((slice as usize + slots) * self.layout.slices)
     }
 
@@ -183,6 +187,9 @@ impl Copy {
             self.size.bytes = self.size.bytes + bytes(block) - bytes(held);
             self.size.missing += usize::from(block.is_none());
             self.size.missing -= usize::from(held.is_none());
+            let is_overgrown = |it: &Option<Block>| it.as_ref().is_some_and(|it| it.is_empty());
+            self.overgrown += usize::from(is_overgrown(block));
+            self.overgrown -= usize::from(is_overgrown(held));
             std::mem::swap(held, block);
         }
     }

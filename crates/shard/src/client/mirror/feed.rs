@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tributary_epoch::{Advance, Epoch, Notice};
 use tributary_host::Bug;
 use tributary_schema::Source;
+use tributary_value::key;
 
 use super::Mirrors;
 use super::copy::{Copy, Edits, News, Size};
@@ -26,6 +27,9 @@ use crate::{KeyChanges, Selection};
 
 /// Meanwhile the label stands still, and lookups have further to roll.
 const PULL_PATIENCE: Duration = Duration::from_millis(200);
+/// All the mirrors of a source pull the same changes at once. Beyond this many calls between them,
+/// it is better to drop the blocks, which come back down the tree of donors.
+const MOST_PULLS_IN_ALL: usize = 512;
 /// One seed takes a thread for well under a millisecond.
 const SEED_BLOCKS: usize = (64 << 10) / BLOCK_BYTES;
 /// Enough to hide the round trips.
@@ -152,8 +156,19 @@ impl Feeder {
         }
         let label = self.extent().0;
         self.check_source()?;
-        for (hashes, exact_at) in parts {
-            let news = self.news(&hashes, exact_at, label).await;
+        // There may be hundreds of parts, so each frame is read once for them all.
+        let hashes = self.layout.hashes_of(&blocks.numbers());
+        let earliest = parts.iter().map(|(_, label)| *label).min().unwrap_or(label);
+        for before in (earliest.0..label.0).map(Epoch) {
+            let mut news = self.news(&hashes, before, before.next()).await;
+            news.changes.retain(|it| {
+                let hash = key::shard_hash_encoded(&it.key);
+                let part = parts.get(parts.partition_point(|(part, _)| *part.end() < hash));
+                part.is_some_and(|(_, exact_at)| *exact_at <= before)
+            });
+            if news.lost.contains(&hashes) {
+                return Some(());
+            }
             blocks.swap(&mut self.edits(&blocks, &news));
         }
         if blocks.size().bytes <= self.mirrors.room() {
@@ -175,7 +190,11 @@ impl Feeder {
         let advances = frames.iter().flat_map(|frame| &frame.advances);
         let advances: Vec<_> = advances.map(|it| (it, it.notices.riders(concerns))).collect();
         let bare = advances.iter().filter(|(_, riders)| riders.is_none());
-        let pulls: Vec<_> = bare.map(|(it, _)| self.pull(it, hashes, &concerns)).collect();
+        let is_far = |advance: &Advance| !self.fetcher.service.has_replica(advance.span.shard);
+        let far = bare.clone().filter(|(advance, _)| is_far(advance)).count();
+        let may_call = far * self.fetcher.cluster.membership().nodes().len() <= MOST_PULLS_IN_ALL;
+        let pull = |&(it, _): &(_, _)| self.pull(it, hashes, &concerns, may_call || !is_far(it));
+        let pulls: Vec<_> = bare.map(pull).collect();
         let (mut pulled, mut news) = (join_all(pulls).await.into_iter(), News::default());
         for (_, riders) in advances {
             match riders.map_or_else(|| pulled.next().expect("one pull for each"), Ok) {
@@ -195,6 +214,7 @@ impl Feeder {
         advance: &Advance,
         hashes: &RangeInclusive<u32>,
         concerns: &impl Fn(&Notice) -> bool,
+        is_allowed: bool,
     ) -> Result<Vec<KeyChanges>, Vec<RangeInclusive<u32>>> {
         let (source, notices) = (self.source.id, advance.notices.iter().filter(|it| concerns(it)));
         let keys: Option<Vec<_>> = notices.map(|it| Some((source, it.hash()?))).collect();
@@ -208,6 +228,9 @@ impl Feeder {
                 Selection::Hashes { sources: vec![source], range: hashes.clone() },
             ),
         };
+        if !is_allowed {
+            return Err(lost);
+        }
         let pulled =
             timeout(PULL_PATIENCE, changes::pull(&self.fetcher, &advance.span, selection)).await;
         pulled.ok().and_then(Result::ok).ok_or(lost)

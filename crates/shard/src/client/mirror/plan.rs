@@ -3,6 +3,9 @@
 //! A source is worth mirroring if the lookups that it saves outweigh what every node spends on its
 //! changes. Nothing but measurements goes into that, so it holds for any schema.
 //!
+//! But a large cluster cannot wait to measure: its first seconds without mirrors are enough to swamp
+//! it. So room that is left over goes to sources that the caches are *expected* to probe.
+//!
 //! Invariant: a plan fits in a node's memory by the sizes that were measured, and stays as it is for
 //! as long as it does and is nearly as good as a new one, since changing it means seeding again.
 
@@ -16,7 +19,7 @@ use tributary_schema::SourceId;
 /// and its pointer and checksum add little to it.
 pub const BLOCK_BYTES: usize = 384;
 /// Each mirror has a task that looks at every frame.
-const MOST_SOURCES: usize = 32;
+pub const MOST_SOURCES: usize = 32;
 /// Prices, in what it costs a mirror to apply one change, which is about half a microsecond.
 const STORE_LOOKUP: f64 = 4.0;
 /// A call to another node, counting both ends.
@@ -27,6 +30,9 @@ const SEEDED_BYTE: f64 = 1.0 / 64.0;
 const PAYBACK: f64 = 600.0;
 /// A source that is mirrored stays so until it earns this much less than it costs.
 const LOYALTY: f64 = 4.0;
+
+/// What each node is taken to look up of an expected source, in keys a second.
+const EXPECTED_LOOKUPS: f64 = 100.0;
 
 pub type Plan = BTreeMap<SourceId, Layout>;
 
@@ -84,6 +90,8 @@ pub struct Usage {
     pub lookups: f64,
     pub changes: f64,
     pub bytes: usize,
+    /// Some cache probes it for each row, and without a mirror that would be a wide fill.
+    pub is_expected: bool,
 }
 
 /// What is known of the cluster.
@@ -137,7 +145,25 @@ impl Fleet {
             }
         }
         let layouts = sizes.into_iter().zip(slices).map(|(size, slices)| Layout::new(size, slices));
-        ids.into_iter().zip(layouts).collect()
+        let mut plan = ids.into_iter().zip(layouts).collect();
+        self.add_expected(&mut plan, usages);
+        plan
+    }
+
+    /// They are whole or not at all, and the smallest come first. None costs another its room.
+    fn add_expected(&self, plan: &mut Plan, usages: &BTreeMap<SourceId, Usage>) {
+        let taken: usize = plan.iter().map(|(id, layout)| usages[id].bytes / layout.slices).sum();
+        let mut room = (self.memory - self.memory / 4).saturating_sub(taken);
+        let lookups = EXPECTED_LOOKUPS * self.nodes as f64;
+        let would_pay = |it: &Usage| it.is_expected && self.gain(&Usage { lookups, ..*it }) > 1.0;
+        let mut expected: Vec<_> = usages.iter().filter(|(_, it)| would_pay(it)).collect();
+        expected.sort_by_key(|(_, it)| it.bytes);
+        for (id, Usage { bytes, .. }) in expected {
+            if *bytes <= room && plan.len() < MOST_SOURCES && !plan.contains_key(id) {
+                room -= bytes;
+                plan.insert(*id, Layout::new(*bytes, 1));
+            }
+        }
     }
 
     pub fn plan(&self, usages: &BTreeMap<SourceId, Usage>, current: &Plan) -> Plan {
@@ -167,6 +193,7 @@ mod tests {
             lookups,
             changes,
             bytes: mebibytes << 20,
+            is_expected: lookups == 0.0,
         };
         (1..).map(SourceId).zip(sources.iter().map(usage)).collect()
     }
@@ -179,6 +206,15 @@ mod tests {
     fn small_sources_stay_whole_and_the_costly_or_vast_are_left_out() {
         let sources = [(1e6, 1e3, 100), (1e6, 1e3, 1500), (1e3, 1e5, 1), (1e7, 0.0, 90_000)];
         assert_eq!(slices(&FLEET.plan(&usages(&sources), &Plan::new())), [(1, 1), (2, 2)]);
+    }
+
+    #[test]
+    fn sources_that_are_only_expected_get_the_room_that_is_left_if_they_are_quiet() {
+        let idle = [(0.0, 0.0, 40), (0.0, 1e6, 1), (0.0, 0.0, 10), (0.0, 0.0, 900)];
+        let first = FLEET.plan(&usages(&idle), &Plan::new());
+        assert_eq!(slices(&first), [(1, 1), (3, 1)]);
+        let busy = [&idle[..], &[(1e6, 1e3, 720)]].concat();
+        assert_eq!(slices(&FLEET.plan(&usages(&busy), &first)), [(3, 1), (5, 1)]);
     }
 
     #[test]

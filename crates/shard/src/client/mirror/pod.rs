@@ -19,8 +19,8 @@ pub struct Pod {
     pub own: usize,
     /// For each slice, its holder in this pod and then a stand-in from another.
     holders: Vec<SmallVec<[NodeId; 2]>>,
-    /// Whom to seed from, unless it is to be the shards. Following these never leads in a circle.
-    pub donor: Option<NodeId>,
+    /// Whom to seed from: its donor, or failing that the donor's, and so on. The last resort is the shards.
+    pub donors: Vec<NodeId>,
 }
 
 impl Pod {
@@ -48,13 +48,14 @@ impl Pod {
             let pods = [near].into_iter().chain(other);
             pods.filter_map(|pod| line.get(pod * slices + slice).copied()).collect()
         };
-        let donor = match (pod.checked_sub(1), ours.checked_sub(1)) {
-            (Some(before), _) => Some(line[before / FAN_OUT * slices + own]),
+        let nearer = |(line, pod): &(usize, usize)| match pod.checked_sub(1) {
+            Some(before) => Some((*line, before / FAN_OUT)),
             // The first pods of the lines form a tree too, so only one pod reads the shards.
-            (None, Some(before)) => lines[before / FAN_OUT].get(own).copied(),
-            (None, None) => None,
+            None => Some((line.checked_sub(1)? / FAN_OUT, 0)),
         };
-        Some(Pod { own, holders: (0..slices).map(holders).collect(), donor })
+        let above = std::iter::successors(nearer(&(ours, pod)), nearer);
+        let donors = above.filter_map(|(line, pod)| lines[line].get(pod * slices + own).copied());
+        Some(Pod { own, holders: (0..slices).map(holders).collect(), donors: donors.collect() })
     }
 
     fn line_of<'a>(
@@ -105,8 +106,8 @@ mod tests {
                     }
                     callers.entry(ours.holders(slice)[0]).or_default().insert(me.id);
                 }
-                assert!(ours.donor.is_none_or(|it| it < me.id && pod(it).own == ours.own));
-                seeded += usize::from(ours.donor.is_none());
+                assert!(ours.donors.iter().all(|it| *it < me.id && pod(*it).own == ours.own));
+                seeded += usize::from(ours.donors.is_empty());
             }
             assert!(callers.values().all(|callers| callers.len() < 2 * slices));
             assert!(seeded <= slices);

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use tributary_epoch::{Epoch, ShardInfo};
+use tributary_epoch::{Epoch, NodeId, ShardInfo};
 use tributary_host::{self as host, Address, CallError, Host, Responder};
 use tributary_schema::{Source, SourceId, SourceKind};
 use tributary_value::key;
@@ -37,8 +37,8 @@ const CALL_PATIENCE: Duration = Duration::from_secs(2);
 const DONOR_PATIENCE: u32 = 8;
 /// Or this many, while it says that it is being seeded itself.
 const SEEDING_PATIENCE: u32 = 30;
-/// And for how many one that did not deliver is left alone.
-const DONOR_REST: u32 = 30;
+/// And for how many one that did not deliver is left alone, which is long enough to try all the rest.
+const DONOR_REST: u32 = 8 * SEEDING_PATIENCE;
 /// A seed that takes more reads of the shards than this was planned for a far smaller source.
 const MOST_PARTS: usize = 128;
 /// In a large cluster, one seed of a small source comes from hundreds of shards.
@@ -46,7 +46,7 @@ const SHARDS_AT_ONCE: usize = 16;
 
 pub struct Seed {
     pub blocks: Copy,
-    /// The hashes of each part, and the epoch at which it is exact.
+    /// The hashes of each part, in order, and the epoch at which it is exact.
     pub parts: Vec<(RangeInclusive<u32>, Epoch)>,
 }
 
@@ -87,7 +87,8 @@ pub struct Seeder {
     mirrors: Arc<Mirrors>,
     source: Arc<Source>,
     layout: Layout,
-    donor_rests_until: Mutex<Instant>,
+    /// The donors that did not deliver, and until when they are left alone.
+    resting: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Seeder {
@@ -97,29 +98,36 @@ impl Seeder {
         source: Arc<Source>,
         layout: Layout,
     ) -> Self {
-        Self { fetcher, mirrors, source, layout, donor_rests_until: Instant::now().into() }
+        Self { fetcher, mirrors, source, layout, resting: Mutex::default() }
     }
 
     /// Rests afterwards, which leaves the threads and links to others.
     pub async fn seed(&self, numbers: Range<usize>) -> Option<Seed> {
-        let seed = match self.ask_donor(&numbers).await {
-            Some(seed) => Some(seed),
-            None => self.read_shards(numbers).await,
-        };
+        let mut seed = None;
+        while let Some(donor) = self.donor().filter(|_| seed.is_none()) {
+            seed = self.ask_donor(donor, &numbers).await;
+        }
+        if seed.is_none() {
+            seed = self.read_shards(numbers).await;
+        }
         sleep(REST).await;
         seed
     }
 
-    fn donor(&self) -> Option<Address> {
-        let Fetcher { cluster, health, .. } = &*self.fetcher;
-        let (donor, membership) =
-            (self.mirrors.of(self.source.id)?.pod.donor?, cluster.membership());
-        let is_ready =
-            membership.is_live(donor) && Instant::now() >= *self.donor_rests_until.lock();
-        membership.address(donor).filter(|it| is_ready && !health.needs_detour(it)).cloned()
+    fn donor(&self) -> Option<NodeId> {
+        let (mirror, resting) = (self.mirrors.of(self.source.id)?, self.resting.lock());
+        let is_rested = |donor: &NodeId| resting.get(donor).is_none_or(|it| Instant::now() >= *it);
+        mirror.pod.donors.iter().copied().find(|it| is_rested(it) && self.address(*it).is_some())
     }
 
-    async fn ask_donor(&self, numbers: &Range<usize>) -> Option<Seed> {
+    /// `None` while the node cannot be called.
+    fn address(&self, donor: NodeId) -> Option<Address> {
+        let (membership, health) = (self.fetcher.cluster.membership(), &self.fetcher.health);
+        let address = membership.address(donor).filter(|_| membership.is_live(donor));
+        address.filter(|it| !health.needs_detour(it)).cloned()
+    }
+
+    async fn ask_donor(&self, donor: NodeId, numbers: &Range<usize>) -> Option<Seed> {
         let (source, layout) = (self.source.id, self.layout);
         let every = self.mirrors.config.survey_every;
         let (began, mut patience) = (Instant::now(), DONOR_PATIENCE);
@@ -127,7 +135,7 @@ impl Seeder {
         // cluster would never get its mirrors.
         while began.elapsed() < patience * every {
             let share = Share { source, layout, numbers: numbers.clone() };
-            match self.fetcher.host.call(&self.donor()?, share, CALL_PATIENCE).await {
+            match self.fetcher.host.call(&self.address(donor)?, share, CALL_PATIENCE).await {
                 Ok(Shared::Blocks(label, blocks)) if blocks.len() == numbers.len() => {
                     let blocks = numbers.clone().zip(blocks.iter().map(|it| Block::from(&it[..])));
                     let parts = vec![(layout.hashes_of(numbers), label)];
@@ -138,7 +146,7 @@ impl Seeder {
                 Ok(Shared::Blocks(..)) | Err(_) => break,
             }
         }
-        *self.donor_rests_until.lock() = Instant::now() + DONOR_REST * every;
+        self.resting.lock().insert(donor, Instant::now() + DONOR_REST * every);
         None
     }
 
@@ -174,7 +182,10 @@ impl Seeder {
     fn cut_at_shards(&self, hashes: RangeInclusive<u32>) -> Vec<RangeInclusive<u32>> {
         let (membership, (first, last)) = (self.fetcher.cluster.membership(), hashes.into_inner());
         let overlap = |it: &ShardInfo| first.max(*it.hashes.start())..=last.min(*it.hashes.end());
-        membership.shards().map(overlap).filter(|piece| !piece.is_empty()).collect()
+        let mut pieces: Vec<_> =
+            membership.shards().map(overlap).filter(|it| !it.is_empty()).collect();
+        pieces.sort_by_key(|piece| *piece.start());
+        pieces
     }
 
     /// Gives up after `most` extracts.

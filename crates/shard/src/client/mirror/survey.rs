@@ -7,7 +7,7 @@
 //! Invariant: a node that cannot reach its parent keeps the plan that it has. One with an old plan,
 //! or none, is only slower.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -16,16 +16,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
 use tributary_host::{self as host, AbortHandle, Address, Responder};
-use tributary_schema::{Source, SourceId};
+use tributary_schema::{Source, SourceId, SourceKind};
 
 use super::block::Builder;
 use super::copy::{Copy, weight};
 use super::feed::Feeder;
-use super::plan::{Fleet, Layout, Plan, Usage};
+use super::plan::{Fleet, Layout, MOST_SOURCES, Plan, Usage};
 use super::pod::Pod;
 use super::seed::extract;
 use super::{Mirror, Mirrors};
 use crate::client::Fetcher;
+use crate::service::WIDE_CALLS;
 
 /// Each level costs a cold cluster a survey on the way up, and another on the way down.
 const CHILDREN: usize = 32;
@@ -132,6 +133,7 @@ impl Surveyor {
             // A new root has yet to hear from the bottom of the tree.
             self.first_decision = self.rounds + if is_inherited { DEPTH } else { 2 };
         }
+        self.note_expected();
         self.measure_rates(&demand, &current);
         self.measure_sizes().await;
         self.rounds += 1;
@@ -150,6 +152,19 @@ impl Surveyor {
         let measured =
             self.usages.iter().filter(|(id, it)| it.bytes > 0 && catalog.sources.contains_key(*id));
         Some(fleet.plan(&measured.map(|(id, usage)| (*id, *usage)).collect(), &current))
+    }
+
+    fn note_expected(&mut self) {
+        let catalog = self.fetcher.cluster.catalog();
+        let is_wide = self.fetcher.cover().calls_for(BATCH) >= WIDE_CALLS;
+        let caches = catalog.caches.values().filter(|_| is_wide);
+        let probed = caches.flat_map(|cache| cache.plan.probes()).map(|scan| &scan.source);
+        let mirrorable = probed.filter(|it| it.definition.kind != SourceKind::Scattered);
+        let expected: BTreeSet<_> = mirrorable.map(|source| source.id).collect();
+        self.usages.values_mut().for_each(|usage| usage.is_expected = false);
+        for id in expected.into_iter().take(MOST_SOURCES) {
+            self.usages.entry(id).or_default().is_expected = true;
+        }
     }
 
     fn measure_rates(&mut self, demand: &BTreeMap<SourceId, u64>, current: &Plan) {
@@ -172,7 +187,7 @@ impl Surveyor {
             usage.lookups = lookups.max(usage.lookups * (1.0 - 1.0 / LOOKUP_MEMORY));
             usage.changes +=
                 (changes.get(id).unwrap_or(&0.0) / seconds - usage.changes) / CHANGE_MEMORY;
-            catalog.sources.contains_key(id) && usage.lookups > FORGOTTEN
+            catalog.sources.contains_key(id) && (usage.lookups > FORGOTTEN || usage.is_expected)
                 || current.contains_key(id)
         });
     }
