@@ -87,6 +87,12 @@ impl Cluster {
     }
 
     /// This node's number, which it keeps across restarts.
+    /// How much longer than otherwise to wait before taking a delay for a failure, because the whole
+    /// of a large cluster is late. Usually zero.
+    pub fn leeway(&self) -> Duration {
+        self.node().leeway()
+    }
+
     pub fn node_id(&self) -> NodeId {
         self.node().id
     }
@@ -356,7 +362,7 @@ impl Cluster {
             return Err(FetchError::Gone);
         }
         // A voter that is catching up lacks frames too, so only the horizon proves them gone.
-        let fetched = fetch::frames(&node.host, &node.archives(), after).await;
+        let fetched = fetch::frames(node, &node.archives(), after).await;
         let mut page = fetched
             .map_err(|_| if expired() { FetchError::Gone } else { FetchError::Unreachable })?;
         node.timeline.write().prepend(

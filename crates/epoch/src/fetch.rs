@@ -81,15 +81,18 @@ pub(crate) async fn donated_state(host: &Host, donor: &Address, at_least: Epoch)
 
 /// The first frames that follow `after`. `Gone` if some peer answered, and none had them.
 pub(crate) async fn frames(
-    host: &Host,
+    node: &Node,
     peers: &[Address],
     after: Epoch,
 ) -> Result<Frames, FetchError> {
-    let mut error = FetchError::Unreachable;
+    // Pages are large, and the next peers are the sequencer's voters, whom everyone is waiting for.
+    let (host, leeway, mut error) = (&node.host, node.leeway(), FetchError::Unreachable);
     let (mut peers, mut calls) = (peers.iter(), FuturesUnordered::new());
     loop {
-        calls.extend(peers.next().map(|peer| host.call(peer, FetchFrames { after }, TIMEOUT)));
-        match timeout(HEDGE, calls.next()).await {
+        calls.extend(
+            peers.next().map(|peer| host.call(peer, FetchFrames { after }, TIMEOUT + 2 * leeway)),
+        );
+        match timeout(HEDGE + leeway, calls.next()).await {
             Ok(Some(Ok(Some(page)))) => return Ok(page),
             Ok(Some(Ok(None))) => error = FetchError::Gone,
             Ok(Some(Err(_))) | Err(_) => {}
@@ -109,7 +112,7 @@ pub(crate) async fn fill_gaps(node: Arc<Node>) {
         peers.insert(0, gap.peer);
         let fetched = match gap.through.0.saturating_sub(after.0) {
             0 => continue,
-            1..=MAX_REPLAY => frames(&node.host, &peers, after).await,
+            1..=MAX_REPLAY => frames(&node, &peers, after).await,
             _ => Err(FetchError::Gone),
         };
         match fetched {

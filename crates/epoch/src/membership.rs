@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
@@ -149,8 +150,9 @@ pub enum Amendment {
 /// The nodes and shards of the cluster at one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
-    nodes: BTreeMap<NodeId, Member>,
-    shards: BTreeMap<ShardId, ShardInfo>,
+    // Shared between versions, since every node copies the membership for each change of a leader.
+    nodes: Arc<BTreeMap<NodeId, Member>>,
+    shards: BTreeMap<ShardId, Arc<ShardInfo>>,
     sequencer: Replication,
     replication_factor: usize,
     last_node: u32,
@@ -176,6 +178,11 @@ impl Membership {
     }
 
     /// It goes through all the nodes, so keep it off hot paths.
+    /// `true` proves that the two have the same members, in the same states.
+    pub(crate) fn shares_members(&self, other: &Membership) -> bool {
+        Arc::ptr_eq(&self.nodes, &other.nodes)
+    }
+
     pub fn node_at(&self, address: &Address) -> Option<&Member> {
         self.nodes().find(|member| member.address == *address)
     }
@@ -213,12 +220,12 @@ impl Membership {
 
     /// In order of id.
     pub fn shards(&self) -> impl ExactSizeIterator<Item = &ShardInfo> + Clone {
-        self.shards.values()
+        self.shards.values().map(|info| &**info)
     }
 
     /// `None` if this membership is from before its birth.
     pub fn shard(&self, id: ShardId) -> Option<&ShardInfo> {
-        self.shards.get(&id)
+        self.shards.get(&id).map(|info| &**info)
     }
 
     /// The shard that owns a shard hash.
@@ -285,24 +292,24 @@ impl Membership {
         match amendment {
             Amendment::Member(member) => {
                 self.last_node = self.last_node.max(member.id.0);
-                self.nodes.insert(member.id, member.clone());
+                Arc::make_mut(&mut self.nodes).insert(member.id, member.clone());
                 self.relist(member.id);
             }
             Amendment::State(id, state) => {
-                if let Some(member) = self.nodes.get_mut(id) {
+                if let Some(member) = Arc::make_mut(&mut self.nodes).get_mut(id) {
                     member.state = *state;
                 }
                 self.relist(*id);
             }
             Amendment::Retire(id) => {
-                self.nodes.remove(id);
+                Arc::make_mut(&mut self.nodes).remove(id);
                 self.relist(*id);
             }
             Amendment::Shard(info) => {
                 let start = (*info.hashes.start(), info.id);
                 let at = self.starts.partition_point(|other| *other < start);
                 let before = self.starts[..at].last().and_then(|(_, id)| self.shards.get_mut(id));
-                match before.filter(|before| before.hashes.contains(&start.0)) {
+                match before.filter(|before| before.hashes.contains(&start.0)).map(Arc::make_mut) {
                     Some(parent) => {
                         parent.hashes = *parent.hashes.start()..=start.0 - 1;
                         parent.splitting = None;
@@ -310,11 +317,11 @@ impl Membership {
                     None => self.founders = self.nodes.len(),
                 }
                 self.starts.insert(at, start);
-                let earlier = self.shards.insert(info.id, info.clone());
+                let earlier = self.shards.insert(info.id, Arc::new(info.clone()));
                 assert!(earlier.is_none(), "a shard is born once");
             }
             Amendment::Split(shard, split) => {
-                if let Some(info) = self.shards.get_mut(shard) {
+                if let Some(info) = self.shards.get_mut(shard).map(Arc::make_mut) {
                     info.splitting = Some(*split);
                 }
             }
@@ -322,7 +329,7 @@ impl Membership {
                 self.sequencer = replication.clone();
             }
             Amendment::Replication(Group::Shard(shard), replication) => {
-                if let Some(info) = self.shards.get_mut(shard) {
+                if let Some(info) = self.shards.get_mut(shard).map(Arc::make_mut) {
                     info.replication = replication.clone();
                 }
             }

@@ -328,6 +328,10 @@ impl Node {
         }
     }
 
+    pub fn leeway(&self) -> Duration {
+        self.core.lock().relay.leeway()
+    }
+
     pub fn furthest_settled(&self) -> Epoch {
         self.core.lock().relay.furthest_settled()
     }

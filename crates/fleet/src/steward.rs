@@ -130,6 +130,8 @@ impl Steward {
                 notes.down = down.map(|member| member.address.clone()).collect();
             }
             self.correct(&membership, &mut notes);
+            // A write waits this long anyway, and every node has to hear of each change of leader.
+            self.replicas.tolerate_pauses(self.cluster.added_spacing() + self.cluster.leeway());
             if Instant::now() >= next_call {
                 next_call = Instant::now() + 2 * HEARTBEAT;
                 self.call_on_absentees(&mut notes);

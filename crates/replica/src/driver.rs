@@ -102,6 +102,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         leaving: false.into(),
         company: Arc::default(),
         stalling: false.into(),
+        leeway: Mutex::default(),
         has_lost_log: log.groups().is_empty().into(),
         newborn: Mutex::default(),
         snapshot_permits: Semaphore::new(CONCURRENT_TRANSFERS),
@@ -194,6 +195,7 @@ impl Driver {
                     .for_each(|(from, bundle)| self.receive(&from, bundle));
             }
             if ticked {
+                stalls.leeway = *self.node.leeway.lock();
                 self.set_stalling(stalls.tick(Instant::now()));
                 self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.turn));
                 self.touched.extend(self.replicas.keys());

@@ -190,6 +190,11 @@ impl Replicas {
         self.node.host.blocking(move || store.flush()).await
     }
 
+    /// From now on, pauses of this node that are so much longer do not make it hand over what it leads.
+    pub fn tolerate_pauses(&self, leeway: Duration) {
+        *self.node.leeway.lock() = leeway;
+    }
+
     /// The groups with a log on this disk, open or not.
     pub fn stored(&self) -> Vec<GroupId> {
         let log = &*self.node.log;

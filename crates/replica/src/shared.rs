@@ -37,6 +37,8 @@ pub struct Node {
     pub leaving: AtomicBool,
     pub company: Arc<Company>,
     pub stalling: AtomicBool,
+    /// See [`Replicas::tolerate_pauses`](crate::Replicas::tolerate_pauses).
+    pub leeway: Mutex<std::time::Duration>,
     /// Whether the log was blank at this boot, or some group's part of it did not meet the store.
     pub has_lost_log: AtomicBool,
 }

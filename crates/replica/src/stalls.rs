@@ -23,6 +23,8 @@ const PROBATION: Duration = Duration::from_secs(5);
 
 pub struct Stalls {
     period: Duration,
+    /// So much more is noise too.
+    pub leeway: Duration,
     last_tick: Option<Instant>,
     /// The time lost, less what has been forgiven since.
     debt: Duration,
@@ -31,13 +33,19 @@ pub struct Stalls {
 
 impl Stalls {
     pub fn new(period: Duration) -> Self {
-        Self { period, last_tick: None, debt: Duration::ZERO, steady_from: None }
+        Self {
+            period,
+            leeway: Duration::ZERO,
+            last_tick: None,
+            debt: Duration::ZERO,
+            steady_from: None,
+        }
     }
 
     /// Takes a tick that was due a period after the last. Returns whether the node is stalling.
     pub fn tick(&mut self, now: Instant) -> bool {
         let gap = self.last_tick.replace(now).map_or(Duration::ZERO, |last| now - last);
-        let lost = gap.saturating_sub(self.period + NOISE).min(LONGEST);
+        let lost = gap.saturating_sub(self.period + NOISE + self.leeway).min(LONGEST);
         self.debt = (self.debt + lost).saturating_sub(self.period / FORGIVEN);
         if self.debt > TOLERATED {
             (self.debt, self.steady_from) = (TOLERATED, Some(now + PROBATION));

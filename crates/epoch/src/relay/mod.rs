@@ -251,7 +251,10 @@ impl Relay {
             self.trails_until = now + TRAILING_AFTERWARDS;
         }
         let first = self.choices.first().copied();
-        (self.membership, self.tree) = (membership.clone(), Tree::of(membership));
+        let old = std::mem::replace(&mut self.membership, membership.clone());
+        if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
+            self.tree = Tree::of(membership);
+        }
         self.choices = self.tree.parents(self.me, self.pulse.root, membership);
         if !self.leading && self.choices.first().copied() != first {
             self.choose_parent(0, now);
@@ -409,9 +412,14 @@ impl Relay {
         }
     }
 
-    fn longest_silence(&self) -> Duration {
+    /// See [`leeway`].
+    pub fn leeway(&self) -> Duration {
         let usual = Duration::from_micros(self.pulse.lateness.into());
-        SILENCE + leeway(self.membership.live_nodes().len(), usual)
+        leeway(self.membership.live_nodes().len(), usual)
+    }
+
+    fn longest_silence(&self) -> Duration {
+        SILENCE + self.leeway()
     }
 
     fn grace(&self) -> Duration {

@@ -8,18 +8,27 @@
 //! Nothing here matters for safety: any replica gives the same answer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 use tributary_epoch::{Cluster, Membership, NodeId, NodeState, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Among more nodes than this, choosing takes long and some leader is always changing. So a choice is
+/// kept for a while, which at worst has a node ask another replica than it would have liked.
+const QUICK_TO_COVER: usize = 64;
+const KEPT_FOR_EACH_NODE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Covers(ArcSwapOption<Cover>);
 
 pub(super) struct Cover {
     pub membership: Arc<Membership>,
-    chosen: FxHashMap<ShardId, NodeId>,
+    chosen: Arc<FxHashMap<ShardId, NodeId>>,
+    /// Until then it is kept, whatever changes.
+    kept_until: Instant,
     /// How many other nodes are chosen, and the chance that a key is on a given one of them.
     peers: f32,
     share: f32,
@@ -55,7 +64,15 @@ impl Cover {
             }
         }
         let remote = 1.0 - own.len() as f32 / chosen.len().max(1) as f32;
-        Cover { membership, chosen, peers, share: remote / f32::max(peers, 1.0) }
+        let nodes = membership.nodes().len().saturating_sub(QUICK_TO_COVER) as u32;
+        let kept_until = Instant::now() + nodes * KEPT_FOR_EACH_NODE;
+        Cover {
+            membership,
+            chosen: Arc::new(chosen),
+            kept_until,
+            peers,
+            share: remote / f32::max(peers, 1.0),
+        }
     }
 
     pub fn prefers(&self, shard: ShardId, node: NodeId) -> bool {
@@ -72,12 +89,15 @@ impl Covers {
     /// For the membership as it is now.
     pub fn current(&self, cluster: &Cluster) -> Arc<Cover> {
         let membership = cluster.membership();
-        let known = self.0.load_full().filter(|it| Arc::ptr_eq(&it.membership, &membership));
-        known.unwrap_or_else(|| {
-            let cover = Arc::new(Cover::new(membership.clone(), cluster.node_id()));
-            self.0.store(Some(cover.clone()));
-            cover
-        })
+        let cover = Arc::new(match self.0.load_full() {
+            Some(known) if Arc::ptr_eq(&known.membership, &membership) => return known,
+            Some(known) if Instant::now() < known.kept_until => {
+                Cover { membership: membership.clone(), chosen: known.chosen.clone(), ..*known }
+            }
+            _ => Cover::new(membership.clone(), cluster.node_id()),
+        });
+        self.0.store(Some(cover.clone()));
+        cover
     }
 }
 

@@ -77,6 +77,7 @@ impl<'a> Route<'a> {
     pub fn new(leaders: &'a Leaders, shard: ShardId, ops: usize) -> Self {
         let timeout =
             FIRST_TIMEOUT + TIME_PER_OP.saturating_mul(ops.try_into().unwrap_or(u32::MAX));
+        let timeout = timeout + 2 * leaders.cluster.leeway();
         Self { leaders, shard, believed: None, hint: None, misses: 0, timeout }
     }
 
@@ -131,7 +132,8 @@ impl<'a> Route<'a> {
             (Some(CallError::TimedOut), None) => {
                 // It may only have been slow, or have queued the call on a lock.
                 let probe = Read { class: ReadClass::Maintenance, questions: Vec::new() };
-                health.set_detour(to, host.call(to, probe, PROBE_TIMEOUT).await.is_err());
+                let patience = PROBE_TIMEOUT.max(health.patience());
+                health.set_detour(to, host.call(to, probe, patience).await.is_err());
             }
             (Some(_), Some(_)) => health.set_detour(to, false),
             _ => {}

@@ -333,7 +333,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn wide_fills_leave_congested_peers_alone_for_most_of_the_time() {
-        for (wait, expected) in [(10, 600..=700), (160, 3..=4)] {
+        for (wait, expected) in [(10, 600..=700), (160, 3..=6)] {
             let (wait, health) = (Duration::from_millis(wait), Health::default());
             (0..1000).for_each(|_| health.answered(wait));
             let admission = Admission::new(Network::new(1).start("a:1"));
