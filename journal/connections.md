@@ -25,6 +25,24 @@ A connection that is idle for a minute closes, as before. Beyond a burst of 128,
 and the tree's. A socket used to be bound to the node's address before it connected, which takes a port for that connection alone, so
 200 nodes on one address ran out. It is now bound only if the system would pick another address.
 
+### Later: both directions, and go-betweens on the caller's machine
+
+A link that carries one direction makes its receiver send a packet of its own to acknowledge each message. A node now also sends on the
+links that its peers opened, which halves the sockets. If both dial at once, both keep the lower address's. Lanes still have a connection each.
+
+The square of ids sent a casual call across the network twice. Rows are now whole hosts of one zone, and the go-between is in the caller's row.
+With 25 nodes to a machine it is always on that machine, and a node has 24 local peers and 39 remote ones on a lane.
+
+What runs out is a *machine's* sockets, so a node that has one to itself now connects directly in clusters of up to 512. That takes the extra hop
+out of the simulated 400 nodes, at the price of up to 399 peers on a lane. With pods of about twelve (`--storage-cache 425000` and `3540000`), one run each:
+
+| for each request | 48 nodes | 400 nodes | ratio | before |
+| --- | --- | --- | --- | --- |
+| calls for reads and maintenance | 1.80 | 1.66 | 0.92 | about 1.4, with the extra hops |
+| bytes from peers | 2,533 | 3,303 | 1.30 | 2.2 |
+
+What still grows is the frames. Above 512 nodes the hop is back.
+
 ## The first node's memory
 
 On 1,000 nodes, the one that `init` ran on had 363 MiB against the median's 62. It led the sequencer, and so encoded the cluster's

@@ -41,5 +41,4 @@ We had taken the 180 for the figure to beat, but most of the way to 50 comes fro
 report nets the votes for a hot thread, and a frame's own overhead is shared. So these numbers depend on the skew, and will be
 higher with more threads or more shards. On a running cluster the count is `tributary_peer_received_bytes_total{type="epoch.down"}`.
 
-A relay compresses a frame again rather than pass on the bytes that it received, which keeps the tree's code ignorant of all this.
-That work grows with the rate of writes, and was not measured. Keeping the bytes is the next step if relays become the busiest nodes.
+At first a relay compressed each frame again. It now [passes on the bytes](hearing.md) that it received.

@@ -75,4 +75,4 @@ Two hazards were found by reasoning, and neither by a test:
 - When a source outgrows its slices, every node drops that mirror and seeds the new one. Misses are slow meanwhile.
 - A feed on a pod of three still takes two rounds of calls, and its p99 is two to four times a hit's.
 - The prices that decide what is worth mirroring are constants, and were estimated, not measured.
-- A cold cluster of 1,000 nodes under load [did not get its mirrors](../docs/scale.md#1000-nodes), probably since hedged lookups crowded out the seeding.
+- A cold cluster of 1,000 nodes under load did not get its mirrors, and a large one now [seeds them before it has any load](cold-start.md).

@@ -14,6 +14,8 @@ This is a map of what stopped clusters of 20 to 1,000 nodes, and of the decision
 | A miss called more nodes in a larger cluster | [Mirrors and pods](mirrors.md) |
 | Every pair of nodes connected, and replicas kept moving | [A grid, and a balancer that ignores reads](connections.md) |
 | Every write waited for the slowest machine | [It slows only itself](slow-machines.md) |
+| Every node pulled a hot key from its one shard | [It rides, and its window is rolled](hearing.md) |
+| A thousand cold nodes collapsed | [Mirrors come first, and overload lengthens every wait](cold-start.md) |
 
 ## How these were measured
 
