@@ -33,7 +33,7 @@ It **was missed again**. Three nodes of two cores took 1,500 writes and 8,500 re
 | | share of all CPU |
 | --- | --- |
 | applying: deriving 3, the ops 2, the buffer and buckets 3, reading RocksDB and the disk 4.5, and the rest | 19% |
-| going to sleep and waking, on the workers | 12% |
+| going to sleep and waking, on the workers, which the profiler itself makes dearer | 12% |
 | peers' sockets | 8% |
 | the log: each sync writes the data, then the inode, then flushes | 8% |
 | keeping results and mirrors current | about 8% |

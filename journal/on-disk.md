@@ -73,5 +73,8 @@ The aim was to keep hits within twice their usual p99, and this one pair of runs
 
 ## What is left
 
+A miss that has waited 20 ms for its turn is refused, and its client sends it again. Waiting 150 ms nearly ended those retries, but in one run of
+turns it served 44,300 reads a second against 46,800, so it was left.
+
 Each shard's replica keeps up to 2 MiB of rows that its writes have read, and `--storage-cache` does not count those. A run of half
 a minute uses little of that.

@@ -74,4 +74,5 @@ two-core nodes and 1,650 on a quiet one, at a rate of reads that was over their 
 The first run made 9 ms look free, and the others did not bear it out, so **the beat stays at 7**. Having apply give way to the worker
 made reads' p99 no better either: 18.2 ms against 15.5, and 10.7 against 9.5.
 
-The beat does double while a node is refusing reads, when there is no latency left to protect.
+The beat does double while a node is refusing reads, when there is no latency left to protect. Taking turns at saturation, on disk, that gave
+46,800 reads a second against 47,100 in one run, and 55,400 against 52,600 in one with twice as many turns. So it gains a few percent at most.
