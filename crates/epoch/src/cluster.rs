@@ -86,13 +86,13 @@ impl Cluster {
         self.node().config.added_spacing(self.membership().live_nodes().len())
     }
 
-    /// This node's number, which it keeps across restarts.
     /// How much longer than otherwise to wait before taking a delay for a failure, because the whole
     /// of a large cluster is late. Usually zero.
     pub fn leeway(&self) -> Duration {
         self.node().leeway()
     }
 
+    /// This node's number, which it keeps across restarts.
     pub fn node_id(&self) -> NodeId {
         self.node().id
     }

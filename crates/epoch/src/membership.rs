@@ -177,12 +177,12 @@ impl Membership {
         self.nodes.get(&id)
     }
 
-    /// It goes through all the nodes, so keep it off hot paths.
     /// `true` proves that the two have the same members, in the same states.
     pub(crate) fn shares_members(&self, other: &Membership) -> bool {
         Arc::ptr_eq(&self.nodes, &other.nodes)
     }
 
+    /// It goes through all the nodes, so keep it off hot paths.
     pub fn node_at(&self, address: &Address) -> Option<&Member> {
         self.nodes().find(|member| member.address == *address)
     }

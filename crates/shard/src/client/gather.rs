@@ -25,10 +25,10 @@ use crate::{KeyRange, ReadError};
 
 /// Up to this many nodes, the extra hop costs more than it saves.
 const FEW_NODES: usize = 8;
-/// A longer window is no ranking's first page, so others are unlikely to want the same.
 /// Up to this many can all ask all the shards at once.
 const MOST_SCATTERING: usize = 64;
 const GATHERERS: u64 = 3;
+/// A longer window is no ranking's first page, so others are unlikely to want the same.
 const MOST_ENTRIES: usize = 1024;
 /// Long enough for every node that ran out at the same epoch to have asked.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
