@@ -9,7 +9,7 @@
 //! shared clock, so that they share syncs and packets, and their writes share an epoch.
 //! After a beat the log waits a moment for the peers that took part in the last, so one sync does.
 //!
-//! A node that is turning reads away beats half as often, which leaves them a tenth more of a core.
+//! A node that is turning reads away beats half as often, which leaves them a little more CPU.
 
 use std::collections::BTreeSet;
 use std::pin::Pin;
