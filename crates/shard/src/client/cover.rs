@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Among more nodes than this, choosing takes long and some leader is always changing. So a choice is
 /// kept for a while, which at worst has a node ask another replica than it would have liked.
 const QUICK_TO_COVER: usize = 64;
+/// The time that choosing takes grows with the nodes, and so does that while.
 const KEPT_FOR_EACH_NODE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]

@@ -27,6 +27,7 @@ use crate::{KeyRange, ReadError};
 const FEW_NODES: usize = 8;
 /// Up to this many can all ask all the shards at once.
 const MOST_SCATTERING: usize = 64;
+/// In a larger cluster this many are tried, since a node must not then ask all the shards itself.
 const GATHERERS: u64 = 3;
 /// A longer window is no ranking's first page, so others are unlikely to want the same.
 const MOST_ENTRIES: usize = 1024;

@@ -62,6 +62,7 @@ const WIDE_PATIENCE: Duration = Duration::from_millis(500);
 /// Even so, nodes that each start another as soon as one ends keep a large cluster saturated, and its
 /// heartbeats late. Beyond this usual wait for a call, a wide fill's places rest when it is over.
 const CONGESTED: Duration = Duration::from_millis(40);
+/// So that the places come back soon after the congestion has ended.
 const LONGEST_REST: Duration = Duration::from_secs(8);
 
 /// What a piece of work is good for.
