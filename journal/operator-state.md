@@ -47,7 +47,8 @@ Two smaller decisions follow from it.
   suits pages. At first it was true of large ones too, which now [stay live](upkeep.md).
 - A celebrity's new thread does change every follower's feed, and each that is read is stepped.
 - An `IN` list is a union of keys only where the query has no order, limit or aggregate across the
-  list. Otherwise the whole list is one key, and overlapping lists share nothing in memory.
+  list. Otherwise the whole list is one key, and overlapping lists share nothing in memory. (Cheap elements
+  are [now read together](apps.md#lists-of-keys).)
 
 ## Sharing, built and measured
 

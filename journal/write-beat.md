@@ -39,6 +39,7 @@ Options that were reasoned away:
   lone write's p50 was 1.8 to 3.9 ms. The price is that a handful of clients in a loop do wait.
 
 Prepares, outcomes and backfills hold others up, and 32 KiB is a batch already. Those skip the beat.
+([Later](apps.md#transactions-broke-the-beat), prepares and outcomes joined it, unless their rows are fought over.)
 
 ## What did not help
 
