@@ -77,4 +77,6 @@ best: a saturated node would then never finish the very fill that it needs most.
 - **`huddle`'s writes.** Each took about 450 µs over three replicas, their indexes and the results that it changed. Twice
   PostgreSQL's rate needs under 100, and no one part is over a third of it.
 - Replies whose outputs are computed, such as JSON, are now kept from the third read. Making them was 8% of `huddle`'s CPU.
-  The gain was not measured by itself.
+  The gain was not measured by itself, and pages have since come to store such outputs, which may make the rule needless.
+- **Keeping a result from its first read** while memory is free. With 384 MiB all three were as fast as with 6 GiB or faster.
+- **The rest of `hog`'s effect.** On the quiet machine, with two cores a node, other reads' p99 still rose ninefold. Why is not known.

@@ -62,7 +62,7 @@ pub struct Options {
     /// Memory for cached results, over the whole cluster
     #[arg(long, value_name = "SIZE", default_value = "1536MiB")]
     cache_memory: ByteSize,
-    /// Connections, over all nodes [default: 64 for each server core, or 12 for PostgreSQL's]
+    /// Connections, over all nodes [default: 64 for each server core, or 4 for PostgreSQL's]
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
     /// Seconds of full load before anything is measured
@@ -161,7 +161,7 @@ impl Options {
             None => (None, all.slice(0, wanted).expect("there is a core")),
         };
         let polls = cpus.is_some() && !self.sleeping_generator;
-        let per_core = if system == System::Tributary { 64 } else { 12 };
+        let per_core = if system == System::Tributary { 64 } else { 4 };
         let connections = self.connections.map_or(per_core * cores, NonZeroUsize::get);
         eprintln!("{app} on {}: scale {}, seed {seed}, {cores} cores", system.name(), self.scale);
         let name = format!("{}-{}", app.replace('/', "-"), system.name());
