@@ -49,14 +49,15 @@ are tens of thousands a second at three replicas.
 ## The bar is missed
 
 On the real machines a heard write cost about 6 µs at 6,000 writes a second (one profile): less is netted at that rate, and with 25 processes on four
-cores every step begins with cold caches. So hearing alone allows those machines under 20,000 writes a second. Messages set a limit of the same
-size, since a write to a quiet shard is about ten of them.
+cores every step begins with cold caches. That is a quarter of all their cores at that rate. Add the tunnel, idle heartbeats and some ten
+messages for a write to a quiet shard, and [writes stop at about 7,500 a second](../docs/scale.md#1000-nodes).
 
 ## A step does not wait for another node
 
 On 20 servers at 11,000 requests a second each, a node's step took 7 ms on average and over 16 ms one time in ten, against 1.4 ms at a third of
 that load. A write waits for the slowest node's. Each node made about one remote lookup for each epoch, and a step waited up to 20 ms for it.
-It now waits 2 ms, and then parks that result, so only its own readers wait. The effect was not measured apart from the other changes.
+It now waits 2 ms, and then parks that result, so only its own readers wait. On 40 servers at that load a step then took 5.5 ms on average, so waiting for
+other nodes was the smaller part of it. The median client's write p99 fell from 289 to 208 ms, with every other change and on other machines.
 
 We also reckoned what a flat tree, or reports sent straight to the sequencer, would save of a write's fifteen hops: four, and one. The first adds a
 third to the packets of the sequencer's machine, whose queue is on six of the other hops. Neither was built.
