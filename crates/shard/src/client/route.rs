@@ -106,6 +106,8 @@ impl<'a> Route<'a> {
             Ok(Err(Declined::Stalled)) => Miss::Stalled,
             Err(CallError::NotDelivered) => Miss::NoLeader,
             Err(CallError::Lost) => Miss::Unknown,
+            // That explains the silence. A longer timeout would only be waited out after the cut.
+            Err(CallError::TimedOut) if self.leaders.cluster.is_cut_off() => Miss::Unknown,
             Err(CallError::TimedOut) => {
                 self.timeout = self.timeout.max(MAX_TIMEOUT.min(2 * self.timeout));
                 Miss::Unknown

@@ -138,6 +138,29 @@ async fn a_node_that_is_cut_off_acknowledges_nothing_and_comes_to_refuse() {
     assert_eq!(shown.range(100..).collect::<Vec<_>>(), [&200]);
 }
 
+/// Only a bulk load waits so long.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_outlasts_a_cut_ends_soon_after_it() {
+    let mut waits = Vec::new();
+    for seconds in 5..20 {
+        let (cluster, bank) = bank(seconds).await;
+        sleep(Duration::from_secs(2)).await;
+        let shard = ShardId(1);
+        let node = cluster.node((leader(&cluster.node(0).await, shard) + 1) % 3).await;
+        let ops = bank.relocate(0, bank.accounts_on(&node, shard)[0], 0);
+        cluster.network.isolate(node.host.address());
+        let heal = async {
+            sleep(Duration::from_secs(seconds)).await;
+            cluster.network.heal();
+            Instant::now()
+        };
+        let deadline = Instant::now() + Duration::from_secs(30);
+        let (_, healed) = tokio::join!(node.shards.write(&bank.catalog, ops, deadline), heal);
+        waits.push(healed.elapsed());
+    }
+    assert!(waits.iter().all(|wait| *wait < Duration::from_secs(2)), "{waits:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fence_shows_every_write_of_an_older_catalog() {
     let (cluster, bank) = bank(0).await;
