@@ -64,7 +64,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Checking it**
 
 - [The simulator](simulator.md), [the history check](history-check.md), [the query tester](query-tester.md)
-- [Every bug that they found](bugs-found.md)
+- [Every bug that they found](bugs-found.md), and [their earlier runs](earlier-checks.md)
 
 **Reading it**
 

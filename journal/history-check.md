@@ -101,7 +101,22 @@ leaves such a session. No rule changed.
 
 **A correction that was withdrawn.** The client that loads with `COPY` also reads after giving up, and seed 60031 blamed that read for the time
 that it spent behind the `COPY`. Timing it from the next good health was tried, and a second reader showed that this leaves its deadline
-unchecked during a fault. The old rule stands, with its false alarm. Waiting for the `COPY` to end, and timing the read from there, would be as strict.
+unchecked during a fault.
+
+**What replaced it.** The client now sends `ROLLBACK` behind that `COPY`, and records the reply, which is when the `COPY` really ended. The read is
+timed from there by the old rule, and can no longer get `25P02`. The wait is judged too: only a fault excuses it, and for 41 s at most. A second reader
+agreed that this is as strict.
 
 **Counters move.** `lost-shard` excused the counters that had been on the lost shards when the run began, so after a split it could blame a
 shard that had no majority. It now asks just before the kill.
+
+## Cells, rival join orders and rewrites
+
+A fourth list of the promises found that the planner had outgrown the check's queries. Its only inner join always found its row, and
+none had a subquery, two join orders or a list of keys. `--joins` adds those, and `EXPLAIN` showed the intended plans for the first three. They are an option
+with readers of their own, so that the other runs read each old query as often as before. The simulator got four such queries.
+
+`REPEATABLE READ` had been checked only with writes that change a value. Crowds of five now count seats, write `n = n` to a shared row,
+and add a seat. Against `4998b38`, an earlier form of this client broke Isolated 53 times in 15 s (seed 80001). **It does not catch the
+[second bug](isolation.md) there**, in commits that go to the shards together: `ee275a8` had it, and passed (seeds 80002 and 80003).
+That probably needs the first commit of a queue to fail while the rest are current. It has a scripted test.
