@@ -1,6 +1,7 @@
 //! Many sessions serving an application's pages at once, and how long everything took.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +21,8 @@ use crate::machine::{Cpus, spawn_local_thread};
 
 /// How many of each statement's latest calls a thread remembers.
 const CALLS_KEPT: usize = 100;
+/// A client is not told which reads hit. But a call that one thread has made this often is resident.
+const HOT_FROM: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub enum Pace {
@@ -33,7 +36,9 @@ pub enum Pace {
 pub struct Tally {
     /// In the application's order. Each from when it was sent.
     pub statements: Vec<Latencies>,
-    /// Likewise. Each from when it was due.
+    /// The reads of cached queries that had been [repeated](HOT_FROM). Only of paced traffic.
+    pub hot: Latencies,
+    /// In the application's order. Each from when it was due.
     pub pages: Vec<Latencies>,
     pub retries: u64,
     /// Polling that found nothing to do.
@@ -46,6 +51,7 @@ impl Tally {
     fn new(app: &App) -> Tally {
         Tally {
             statements: vec![Latencies::default(); app.statements.len()],
+            hot: Latencies::default(),
             pages: vec![Latencies::default(); app.pages.len()],
             retries: 0,
             idle: Duration::ZERO,
@@ -66,6 +72,7 @@ impl Tally {
     fn add(&mut self, other: Tally) {
         self.statements.iter_mut().zip(&other.statements).for_each(|(own, other)| own.add(other));
         self.pages.iter_mut().zip(&other.pages).for_each(|(own, other)| own.add(other));
+        self.hot.add(&other.hot);
         self.retries += other.retries;
         self.idle += other.idle;
         self.calls.iter_mut().zip(other.calls).for_each(|(own, other)| own.extend(other));
@@ -149,7 +156,7 @@ impl Traffic {
             tokio::task::spawn_local(poll(tally.clone()));
         }
         _ = ready.send(());
-        let next_due = RefCell::new(Instant::now());
+        let (next_due, repeats) = (RefCell::new(Instant::now()), RefCell::default());
         let serve = async |session: &Session| {
             let mut timer = Timer::new()?;
             while !over.load(Relaxed) {
@@ -162,7 +169,12 @@ impl Traffic {
                     }
                 };
                 let page = self.world.page(rand::random());
-                let record = |call, _: &[_], took| tally.lock().record(call, took);
+                let record = |call, _: &[_], took| {
+                    if self.is_hot(&call, &mut repeats.borrow_mut()) {
+                        tally.lock().hot.record(took);
+                    }
+                    tally.lock().record(call, took);
+                };
                 let retries = session.serve(page, rand::random(), record).await?;
                 let mut tally = tally.lock();
                 tally.pages[page].record(due.elapsed());
@@ -171,6 +183,14 @@ impl Traffic {
             anyhow::Ok(())
         };
         try_join_all(sessions.iter().map(serve)).await.map(drop)
+    }
+
+    /// Counts a call among the thread's `repeats`, unless the generator has no time to spare.
+    fn is_hot(&self, call: &Call, repeats: &mut HashMap<Call, u32>) -> bool {
+        if matches!(self.pace, Pace::FlatOut) || !self.world.app.statements[call.statement].cached {
+            return false;
+        }
+        *repeats.entry(call.clone()).and_modify(|count| *count += 1).or_default() >= HOT_FROM
     }
 
     /// Between two pages of one thread.

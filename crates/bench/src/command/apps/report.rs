@@ -44,8 +44,8 @@ pub struct Stretch {
     generator_busy: f64,
     hit_rate: Option<f64>,
     cache_bytes: u64,
-    /// All the cached queries together, and all the writes.
-    totals: [Timing; 2],
+    /// All the cached queries together, and all the writes, and those of the former that surely hit.
+    totals: [Timing; 3],
     statements: Vec<Timing>,
     pages: Vec<Timing>,
 }
@@ -73,7 +73,11 @@ impl Stretch {
             generator_busy: busy,
             hit_rate: used.hit_rate(),
             cache_bytes: used.cache_bytes as u64,
-            totals: [Timing::of("cached queries", &cached), Timing::of("writes", &writes)],
+            totals: [
+                Timing::of("cached queries", &cached),
+                Timing::of("writes", &writes),
+                Timing::of("hot keys", &tally.hot),
+            ],
             statements: statements.map(|(it, times)| Timing::of(&it.name, times)).collect(),
             pages: pages.map(|(it, times)| Timing::of(&it.name, times)).collect(),
         }
@@ -208,10 +212,10 @@ impl Change {
         let pages = self.after.pages.iter().zip(&self.before.pages).filter(|(_, it)| it.count > 0);
         let ratios = pages.map(|(after, before)| (after.p50_ms / before.p50_ms, &after.name));
         let (ratio, page) = ratios.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((1.0, &self.app));
-        let [reads, writes] =
-            [0, 1].map(|i| self.after.totals[i].p99_ms / self.before.totals[i].p99_ms);
+        let [reads, writes, hot] =
+            [0, 1, 2].map(|i| self.after.totals[i].p99_ms / self.before.totals[i].p99_ms);
         format!(
-            "{}: p99 of cached queries {reads:.2}x, of writes {writes:.2}x, worst page's p50 {ratio:.2}x ({page})",
+            "{}: p99 of cached queries {reads:.2}x, of hot keys {hot:.2}x, of writes {writes:.2}x, worst page's p50 {ratio:.2}x ({page})",
             self.app
         )
     }
