@@ -165,7 +165,11 @@ impl Transport for Tcp {
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
         let runtime = self.runtime.clone();
         let thread = std::thread::Builder::new().name(name.into());
-        thread.spawn(move || runtime.block_on(task)).expect("the system allows another thread");
+        let run = move || {
+            crate::recycling::recycle();
+            runtime.block_on(task);
+        };
+        thread.spawn(run).expect("the system allows another thread");
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
