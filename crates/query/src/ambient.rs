@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::UNIX_EPOCH;
+use std::pin::pin;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
+use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::{AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Value, key, meter};
 
@@ -184,7 +186,8 @@ impl<'a> Ambience<'a> {
         loop {
             let watched =
                 Meter::new(u64::MAX).supervise(|_| self.watch(), attempt(self.statement()));
-            let result = timeout_at(self.deadline, watched).await;
+            let watched = pin!(watched);
+            let result = timeout_at(self.deadline, aside_if_costly(Duration::ZERO, watched)).await;
             let result = result.map_err(|_| timed_out())?;
             let Some(want) = self.take_want() else { return result };
             self.supply(want).await?;

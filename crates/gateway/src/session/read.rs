@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
+use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{Work, Worth};
 use tributary_value::wire::Format;
@@ -157,7 +158,8 @@ impl Reader<'_> {
             // A fill holds all its rows at once, where an uncached read may stream them. Making a
             // cache must not turn an answer into an error.
             Err(error) if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
-                return Box::pin(self.select_uncached(call, query, locks)).await;
+                let uncached = Box::pin(self.select_uncached(call, query, locks));
+                return aside_if_costly(COSTLY, uncached).await;
             }
             served => served?,
         };

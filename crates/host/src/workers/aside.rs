@@ -2,9 +2,9 @@
 //!
 //! A task that yields every millisecond still makes each request wait for up to that long, and a
 //! page or a write waits so at every one of its steps. Only the kernel can interrupt sooner. So
-//! such a task is handed, for one poll at a time, to a thread that asks the kernel for long turns at a
-//! low priority. A worker that wakes then takes the core at once, and the work still gets a share
-//! of a core that is never idle. Workers do not poll meanwhile, since only a sleeper is let in.
+//! such a task is handed, for one poll at a time, to a thread of low priority that an [`alarm`] makes
+//! give way. A worker that wakes then has the core within a tenth of a millisecond, and the work still
+//! gets a share of a core that is never idle. Workers do not poll meanwhile, which would take that core.
 //!
 //! Invariant: nothing queues here. If no such thread is free, the task runs on its worker as usual.
 
@@ -20,16 +20,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::{DOING, Doing, GOES_LAST, Task};
+use super::{DOING, Doing, GOES_LAST, Task, alarm};
 
 /// Work that takes longer goes aside. The two changes of thread then add a hundredth to it.
 pub const COSTLY: Duration = Duration::from_millis(3);
 /// Threads beyond one for each worker. Together they must not outweigh the workers by much.
 const SPARE_THREADS: usize = 4;
-/// About half the weight of a worker. With much less, other programs could starve the work.
-const NICENESS: i32 = 3;
-/// Longer than a worker's turn, which is what lets that cut in. Linux before 6.12 ignores it.
-const TURN: Duration = Duration::from_millis(5);
+/// About a quarter of the weight of a worker. With much less, other programs could starve the work.
+const NICENESS: i32 = 6;
 
 thread_local! {
     static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
@@ -94,11 +92,12 @@ impl Aside {
         let serve = move || {
             IS_ASIDE.set(true);
             defer_to_workers();
+            alarm::install();
             for task in tasks {
                 let home = task.metadata().home;
                 DOING.set(Doing::Running { thread: home, home });
                 GOES_LAST.set(false);
-                self.runtime.block_on(async { task.run() });
+                alarm::in_stretches(|| _ = self.runtime.block_on(async { task.run() }));
                 self.free.lock().push(own.clone());
                 self.busy.fetch_sub(1, Relaxed);
             }
@@ -116,7 +115,8 @@ fn defer_to_workers() {
         sched_flags: 0,
         sched_nice: rustix::process::nice(NICENESS).unwrap_or(NICENESS),
         sched_priority: 0,
-        sched_runtime: TURN.as_nanos() as u64,
+        // A thread that yields may forfeit the rest of its turn. Linux before 6.12 ignores this.
+        sched_runtime: alarm::STRETCH.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };

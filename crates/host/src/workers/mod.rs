@@ -12,6 +12,7 @@
 //! Invariant: no task waits for one particular thread, unless that thread is running it or is
 //! in the middle of a look at its socket.
 
+mod alarm;
 mod aside;
 mod queue;
 mod relief;
