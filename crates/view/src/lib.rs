@@ -43,9 +43,9 @@ use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::caches::Caches;
 use crate::maintain::{Eviction, Inbox, Maintainer};
-use crate::policy::{FillCost, Policy, Upkeep};
+use crate::policy::{FillCost, Policy, Upkeep, Wagers};
 use crate::resident::{Key, Residents};
-use crate::serve::Misses;
+use crate::serve::{Misses, Oversized};
 pub use crate::stats::CacheStats;
 
 /// How much a node keeps in memory, and how much of that it keeps current at once.
@@ -96,10 +96,10 @@ pub struct Published {
     start: Option<usize>,
     /// Whether it can be filled without building state.
     is_flat: bool,
-    /// Whether making a reply takes more than copying a page's fields.
-    computes_outputs: bool,
     fill_cost: FillCost,
     upkeep: Upkeep,
+    wagers: Wagers,
+    oversized: Oversized,
     hits: Counter,
     misses: Counter,
     /// Key lookups that fills made, for each of the definition's sources.
@@ -115,10 +115,11 @@ impl Published {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
             is_flat: dataflow::flat::is_flat(&plan.body),
-            computes_outputs: render::computes_outputs(plan),
             start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
+            wagers: Wagers::default(),
+            oversized: Oversized::default(),
             hits: Counter::default(),
             misses: Counter::default(),
             upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),

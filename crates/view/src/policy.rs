@@ -5,6 +5,9 @@
 //! of what would have to leave, so a scan of cold keys, or the keys of a node that died, cannot
 //! flush hotter ones. What its changes cost is taken off, at prices that are measured as it is stepped.
 //!
+//! Free memory is not reason enough to keep a key, or to step it, since both take time. Most keys of
+//! some caches are never read again, and then a key is kept only from its second read ([`Wagers`]).
+//!
 //! Counts saturate, so the hottest keys are read without writing to shared memory, and all are
 //! halved from time to time. A key that was hot would outlast many halvings, so a result's count
 //! is also believed only as far as the time since its last read bears it out.
@@ -16,6 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize}
 use std::task::Context;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_value::meter;
 
@@ -96,6 +100,13 @@ impl Popularity {
     /// Whether its reads have kept up with its changes.
     pub fn is_recent(&self) -> bool {
         self.unread_steps.load(Relaxed) < Self::MOST_UNREAD_STEPS
+    }
+
+    /// Whether its reads, each of which spared a `fill`, have paid for so many `steps` at a `price`.
+    /// A count that may have saturated since it was halved could stand for any number.
+    pub fn pays_for(&self, steps: u8, price: Price, fill: Duration) -> bool {
+        let reads = self.count.get();
+        reads >= u8::MAX / 2 || price.time() * steps.into() <= fill * reads.into()
     }
 
     /// A step may be `for_a_read`, which shows that it is in use even if it is never unparked.
@@ -265,6 +276,43 @@ impl Upkeep {
 
     pub fn spent(&self) -> Duration {
         Duration::from_nanos(self.spent_nanos.load(Relaxed))
+    }
+}
+
+/// Whether it pays to keep a cache's keys from their first read.
+///
+/// That wins a fill if the key is read again, and otherwise loses what keeping it took. Every key is
+/// counted as if it had been kept, so the account recovers when keys begin to come back.
+#[derive(Default)]
+pub struct Wagers {
+    /// Second reads that are not yet in the account. A hit may add one, so this takes no lock.
+    won: AtomicU32,
+    /// The microseconds that have been lost, and as of when.
+    account: Mutex<(f32, Option<Instant>)>,
+}
+
+impl Wagers {
+    /// A cache may lose this many microseconds at once, which is some thousands of small keys.
+    const STAKE: f32 = 100_000.0;
+    /// And so many each second, half a percent of a core. So a quiet node keeps every key.
+    const ALLOWANCE: f32 = 5_000.0;
+
+    /// Notes that some key has now had so many `reads`.
+    pub fn count(&self, reads: u8) {
+        if reads == 2 {
+            self.won.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Notes a key's first read, and says whether to keep it.
+    fn place(&self, Saving(fill): Saving) -> bool {
+        // Letting it in takes about as long as the smallest fill, and building state a third more.
+        let keeping = Saving::of_fill(1, 0).0 + fill / 3.0;
+        let (now, (lost, then)) = (Instant::now(), &mut *self.account.lock());
+        let allowed = then.replace(now).map_or(0.0, |then| (now - then).as_secs_f32());
+        let won = self.won.swap(0, Relaxed) as f32 * (fill + keeping);
+        *lost = (*lost + keeping - won - allowed * Self::ALLOWANCE).clamp(0.0, 2.0 * Self::STAKE);
+        *lost <= Self::STAKE
     }
 }
 
@@ -468,6 +516,16 @@ impl Policy {
         reads >= POPULAR || self.admits(saving, reads, bytes.max(RESULT_OVERHEAD))
     }
 
+    /// Whether a key that is about to be filled has to be read again first, although there is room.
+    pub fn wants_second_read(&self, cache: &Published, hash: u64) -> bool {
+        if self.bar() != 0.0 {
+            return false;
+        }
+        let reads = self.estimate(hash);
+        cache.wagers.count(reads);
+        reads < 2 && !cache.wagers.place(Saving(cache.fill_cost.in_hops() * Saving::of_hop(0).0))
+    }
+
     /// What a copy of another node's result would save, if one should be made here. A copy takes a
     /// fill, which is worth it once asking has cost as much.
     pub fn saving_of_copy(&self, cost: &FillCost, reads: u8, reply_bytes: usize) -> Option<Saving> {
@@ -493,5 +551,36 @@ impl Policy {
 
     pub fn set_bar(&self, score: f32) {
         self.bar.store(score.to_bits(), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 20,000 new keys are kept, if one in `returning` is read again.
+    async fn kept(wagers: &Wagers, returning: usize, gap: Duration) -> usize {
+        let mut kept = 0;
+        for key in 1..=20_000_usize {
+            kept += usize::from(wagers.place(Saving(60.0)));
+            wagers.count(if key.is_multiple_of(returning) { 2 } else { 3 });
+            tokio::time::advance(gap).await;
+        }
+        kept
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keys_are_kept_from_their_first_read_while_they_come_back_or_are_few() {
+        let (wagers, busy) = (Wagers::default(), Duration::from_micros(100));
+        assert!((2000..4000).contains(&kept(&wagers, 10, busy).await));
+        assert!(kept(&wagers, 1, busy).await > 18_000);
+        assert_eq!(kept(&wagers, usize::MAX, 100 * busy).await, 20_000);
+    }
+
+    #[test]
+    fn only_a_count_that_is_known_can_fail_to_pay_for_steps() {
+        let (price, fill) = (Price(100.0), Duration::from_micros(50));
+        let pays = |reads, steps| Popularity::new(reads, Tick(0)).pays_for(steps, price, fill);
+        assert_eq!([pays(10, 5), pays(10, 6), pays(200, 255)], [true, false, true]);
     }
 }

@@ -141,17 +141,6 @@ fn write_row(
     Ok(())
 }
 
-/// Whether some output has to be evaluated for each row of each reply, as JSON or an average has.
-pub fn computes_outputs(plan: &Plan) -> bool {
-    fn only_picks(output: &Expr) -> bool {
-        match output {
-            Expr::Coalesce(choices) => choices.iter().all(only_picks),
-            other => matches!(other, Expr::Column(_) | Expr::Const(_)),
-        }
-    }
-    !plan.outputs.iter().all(only_picks)
-}
-
 enum Picked<'a> {
     Stored(Field<'a>),
     Value(&'a Value),

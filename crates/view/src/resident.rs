@@ -25,8 +25,6 @@ use crate::{At, CacheHandle, Formats, Request, Served};
 
 /// A result that is read this often keeps its reply, ready to copy.
 pub const HOT: u8 = 24;
-/// The same where outputs are computed, which takes about eight times as long as copying fields.
-const HOT_IF_COMPUTED: u8 = HOT / 8;
 
 /// The arguments of a cache, encoded, and their hash, which is the same on every node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -196,8 +194,9 @@ impl Residents {
         if !is_ours || resident.parking.is_parked() {
             return None;
         }
-        let hot = if request.cache.computes_outputs { HOT_IF_COMPUTED } else { HOT };
-        let is_hot = resident.reads.record(self.now()) >= hot;
+        let reads = resident.reads.record(self.now());
+        request.cache.wagers.count(reads);
+        let is_hot = reads >= HOT;
         let start = out.len();
         let mut at = if let At::Latest(_) = request.at { done } else { floor };
         loop {
@@ -239,7 +238,8 @@ impl Residents {
         out: &mut BytesMut,
     ) -> SqlResult<Epoch> {
         let slots = &shown.page.slots;
-        let is_slow = shown.page.rows > 1 || request.cache.computes_outputs;
+        let is_slow =
+            shown.page.rows > 1 || shown.page.leaves_outputs(&request.cache.definition.plan);
         if !is_slow && slots.is_empty() {
             return render(request, &shown.page, &Overrides::new(), out).map(|()| Epoch(0));
         }

@@ -135,6 +135,11 @@ impl Circuit {
 }
 
 impl Page {
+    /// Whether each reader has to work out some output, because that was too much to store.
+    pub fn leaves_outputs(&self, plan: &Plan) -> bool {
+        self.computed.is_empty() && plan.outputs.iter().any(super::is_computed)
+    }
+
     /// The same rows with their decorations as they are upstream, so that it needs no cells.
     pub async fn redecorated(
         &self,

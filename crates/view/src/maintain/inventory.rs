@@ -114,6 +114,15 @@ impl Held {
         self.resident.cache.fill_cost.price_of(self.saving)
     }
 
+    /// Whether it is read often enough to take steps that no reader has asked for.
+    pub fn is_in_use(&self) -> bool {
+        let Resident { reads, parking, cache, .. } = &*self.resident;
+        let fill = || self.price_without().time().max(cache.fill_cost.usual());
+        !parking.is_parked()
+            && reads.is_recent()
+            && reads.pays_for(self.steps.get(), self.price_of_one(), fill())
+    }
+
     pub fn is_busy(&self) -> bool {
         self.steps.get() >= BUSY
     }

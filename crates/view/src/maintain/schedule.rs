@@ -160,12 +160,11 @@ impl Maintainer {
             return if put_off > 2 * MOST_PUT_OFF { When::Never } else { When::OnceWanted };
         };
         let price = held.price_of(state, rows);
-        let is_in_use = !held.resident.parking.is_parked() && held.resident.reads.is_recent();
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
             0 => When::Now,
             _ if work.is_wanted => When::Now,
-            _ if is_in_use && price <= self.most_awaited() => When::Perhaps,
+            _ if held.is_in_use() && price <= self.most_awaited() => When::Perhaps,
             1..=FEW_PUT_OFF => When::OnceWanted,
             _ if !held.is_worth(price) => When::Outrun,
             MOST_PUT_OFF.. => When::InBackground,

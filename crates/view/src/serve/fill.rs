@@ -179,7 +179,10 @@ impl Filler {
             if let Some(served) = self.keeping.residents.read(request, key, epoch, out) {
                 return Ok(Answer { served, was_resident });
             }
-            if request.cache.is_flat && !self.keeping.policy.may_admit(request.cache, key.hash) {
+            let policy = &self.keeping.policy;
+            if request.cache.is_flat && !policy.may_admit(request.cache, key.hash)
+                || policy.wants_second_read(request.cache, key.hash)
+            {
                 return self
                     .read_once(request, fresh.max(self.keeping.cluster.settled()), out)
                     .await;
@@ -282,6 +285,7 @@ impl Filler {
         epoch: Epoch,
         purpose: Purpose,
     ) -> SqlResult<Evaluated> {
+        cache.oversized.check(|| Key::new(cache, args).hash)?;
         if epoch > self.keeping.cluster.newest() {
             self.keeping.cluster.wait_epoch(epoch).await;
         }
@@ -316,7 +320,9 @@ impl Filler {
         };
         let (opened, took) = timed(pin!(self.budget.run(opening))).await;
         cache.fill_cost.record_time(took);
-        let (circuit, page) = opened?;
+        let (circuit, page) = opened.inspect_err(|error| {
+            cache.oversized.record(Key::new(cache, args).hash, error, took.price().time());
+        })?;
         let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {
             cache.fill_cost.record_parts(parts.len(), lookups, bytes);

@@ -7,6 +7,7 @@ mod budget;
 mod fill;
 mod forward;
 mod list;
+mod oversized;
 mod owners;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use self::fill::FillFlight;
 use self::fill::Filler;
 use self::forward::{Forwarder, Owner};
 pub use self::list::List;
+pub use self::oversized::Oversized;
 pub use self::owners::start_of;
 use crate::caches::Caches;
 use crate::resident::Key;

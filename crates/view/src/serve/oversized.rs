@@ -1,0 +1,67 @@
+//! Keys that were lately too large to fill.
+//!
+//! Such a key is read without its cache, but only after its fill has used up its whole budget. Trying
+//! that for every read would double the work, and take a quarter of a gibibyte each time.
+//!
+//! Invariant: this only repeats an error after which the reader does without the cache, so no answer
+//! depends on it.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+/// A key may have shrunk, so it is tried again after this many times as long as its fill took.
+const PAUSE: u32 = 64;
+/// Each costs about a second to find, so few are ever paused at once.
+const MOST_KEYS: usize = 256;
+
+#[derive(Default)]
+pub struct Oversized {
+    /// Spares other fills the lock.
+    has_any: AtomicBool,
+    /// Each key's hash, when to try it again, and its error.
+    keys: Mutex<VecDeque<(u64, Instant, SqlError)>>,
+}
+
+impl Oversized {
+    /// Fails as the key's last fill did, if that was too large.
+    pub fn check(&self, hash: impl FnOnce() -> u64) -> SqlResult<()> {
+        if !self.has_any.load(Relaxed) {
+            return Ok(());
+        }
+        let (hash, now, mut keys) = (hash(), Instant::now(), self.keys.lock());
+        keys.retain(|(_, until, _)| *until > now);
+        self.has_any.store(!keys.is_empty(), Relaxed);
+        keys.iter().find(|it| it.0 == hash).map_or(Ok(()), |it| Err(it.2.clone()))
+    }
+
+    /// Takes note of a fill that failed after working for so long.
+    pub fn record(&self, hash: u64, error: &SqlError, took: Duration) {
+        if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED {
+            let mut keys = self.keys.lock();
+            keys.truncate(MOST_KEYS - 1);
+            keys.push_front((hash, Instant::now() + took * PAUSE, error.clone()));
+            self.has_any.store(true, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_key_that_was_too_large_is_paused_and_not_for_good() {
+        let (oversized, took) = (Oversized::default(), Duration::from_secs(1));
+        oversized.record(1, &SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too large"), took);
+        oversized.record(2, &SqlError::refused("no shard answers"), took);
+        assert_eq!([1, 2, 3].map(|hash| oversized.check(|| hash).is_ok()), [false, true, true]);
+        tokio::time::advance(took * PAUSE).await;
+        assert!(oversized.check(|| 1).is_ok());
+    }
+}
