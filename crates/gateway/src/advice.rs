@@ -30,7 +30,7 @@ const NAME_BYTES: usize = 56;
 pub struct Advice {
     /// A `CREATE CACHE`, or a comment that says why not.
     pub suggestion: String,
-    /// The time of the calls that would have hit.
+    /// The time of the calls that would have hit, or would have been spared a scan.
     pub saving: Duration,
     pub bytes_per_key: u64,
     pub warning: Option<String>,
@@ -78,8 +78,14 @@ impl<'a> Adviser<'a> {
             Err(error) => return Some(decline(&error.message)),
         };
         let repeats = cost.calls.saturating_sub(cost.keys) as f64 / cost.calls.max(1) as f64;
-        let warning = match tributary_plan::excess(&catalog, &cache) {
-            _ if cost.calls >= TELLING_CALLS && repeats < LEAST_REPEATS => {
+        let excess = tributary_plan::excess(&catalog, &cache);
+        // Even a miss is then a lookup where the query is a scan, so every call gains.
+        let spares_a_scan = self.catalog.upstream.is_none()
+            && !matches!(excess, Some(Excess::Everything(_)))
+            && tributary_query::scans_a_table(&query.rel, self.catalog);
+        let gaining = if spares_a_scan { 1.0 } else { repeats };
+        let warning = match excess {
+            _ if cost.calls >= TELLING_CALLS && gaining < LEAST_REPEATS => {
                 return Some(decline("its arguments seldom repeat, so a cache would seldom hit"));
             }
             _ if bytes_per_key > MOST_BYTES_PER_KEY && cost.keys > 1 => {
@@ -95,7 +101,7 @@ impl<'a> Adviser<'a> {
         let name = self.fresh_name(&tributary_plan::describe(&catalog, &cache));
         let suggestion = format!("CREATE CACHE {name} AS {shape};");
         let warning = warning.map(|it| format!("{it}, and may hold them beside its answer"));
-        Some(Advice { suggestion, saving: cost.time.mul_f64(repeats), bytes_per_key, warning })
+        Some(Advice { suggestion, saving: cost.time.mul_f64(gaining), bytes_per_key, warning })
     }
 
     fn plan(&self, shape: &str) -> SqlResult<(Catalog, Arc<Cache>)> {

@@ -347,6 +347,19 @@ async fn only_caches_that_would_have_paid_are_suggested() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_that_scans_is_advised_a_cache_even_if_its_arguments_never_repeat() {
+    let (_network, nodes) = start(10).await;
+    let session = &mut nodes[0].gateway.session();
+    run(session, "CREATE TABLE carts (id int PRIMARY KEY, who int, item int, UNIQUE (who, item))")
+        .await;
+    for n in 0..60 {
+        run(session, &format!("SELECT item FROM carts WHERE who = {n}")).await;
+    }
+    let shown = session.execute("SHOW UNCACHED QUERIES", &[]).await.unwrap().rows;
+    assert!(shown[0][3].as_str().unwrap().starts_with("CREATE CACHE carts_by_who "), "{shown:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cache_that_does_not_serve_says_why() {
     let (_network, nodes) = start(10).await;
     let session = &mut nodes[0].gateway.session();
@@ -369,6 +382,20 @@ async fn a_cache_that_does_not_serve_says_why() {
     assert_eq!(run(session, outdated).await, Value::Null);
     run(session, "ALTER TABLE votes ADD weight int").await;
     assert_eq!(run(session, outdated).await, Value::text("latest"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_statement_is_explained_as_its_query_is() {
+    let (_network, nodes) = start(10).await;
+    let session = &mut nodes[0].gateway.session();
+    let query = "SELECT count(*) FROM votes WHERE thread =";
+    run(session, &format!("PREPARE counted AS {query} $1")).await;
+    let plan = session.execute("EXPLAIN EXECUTE counted(1)", &[]).await.unwrap().rows;
+    assert_eq!(plan[0][0], Value::text("Served by cache votes_for"));
+    assert_eq!(plan, session.execute(&format!("EXPLAIN {query} 1"), &[]).await.unwrap().rows);
+    for wrong in ["counted", "counted('one')", "unknown(1)"] {
+        session.execute(&format!("EXPLAIN EXECUTE {wrong}"), &[]).await.unwrap_err();
+    }
 }
 
 /// A column of `tributary.caches` for the cache `profile`.

@@ -29,6 +29,7 @@ pub use ambient::{Environment, SessionState};
 pub use copy::{CopyIn, CopyOut, Outlet};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;
+pub use plan::scans_a_table;
 pub use tables::MemoryTables;
 pub use transaction::{Amended, Isolation, Savepoint, Transaction};
 pub use write::{Affected, PreparedWrite};

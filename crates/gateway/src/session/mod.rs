@@ -310,6 +310,9 @@ impl Session {
             Statement::EvictCache { cache, arguments } => {
                 self.definer().evict_cache(*cache, arguments.as_deref(), catalog).await?
             }
+            Statement::Explain(inner) if let Statement::Execute { name, arguments } = &**inner => {
+                self.explain_named(name, arguments, call)?
+            }
             Statement::ShowCaches
             | Statement::ShowUncachedQueries
             | Statement::Explain(_)
@@ -405,6 +408,14 @@ impl Session {
         } else {
             Ok(())
         }
+    }
+
+    /// `EXPLAIN EXECUTE`. A plan does not depend on the arguments, so they are only checked.
+    fn explain_named(&mut self, name: &str, arguments: &Arguments, call: Call) -> SqlResult<Tag> {
+        let prepared = self.binder().statement(name.as_bytes())?.0.clone();
+        arguments.bind(&prepared.catalog, &prepared.params, self.caller.settings().zone())?;
+        let reports = Reports { shared: &self.shared, caller: &mut self.caller };
+        reports.report_plan(&prepared.statement, &prepared.catalog, call, &mut self.out)
     }
 
     /// SQL's `EXECUTE`.

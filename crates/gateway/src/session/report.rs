@@ -96,19 +96,32 @@ pub struct Reports<'a> {
 }
 
 impl Reports<'_> {
+    /// Answers an `EXPLAIN` with the plan of `statement`, which was bound to `catalog`.
+    pub fn report_plan(
+        &self,
+        statement: &Statement,
+        catalog: &Catalog,
+        call: Call,
+        out: &mut Output,
+    ) -> SqlResult<Tag> {
+        let lines = self.explain(statement, catalog)?;
+        let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::text(line)]).collect();
+        out.rows(&rows, call.prepared.fields(), call.formats);
+        Ok(Tag::plain("EXPLAIN"))
+    }
+
     pub async fn report(&mut self, call: Call<'_>, out: &mut Output) -> SqlResult<Tag> {
         let catalog = &call.prepared.catalog;
-        let (rows, tag) = match &call.prepared.statement {
+        let rows = match &call.prepared.statement {
             Statement::Explain(statement) => {
-                let lines = self.explain(statement, catalog)?;
-                (lines.into_iter().map(|line| vec![Value::text(line)]).collect(), "EXPLAIN")
+                return self.report_plan(statement, catalog, call, out);
             }
-            Statement::Show { name } => (self.show(name).await?, "SHOW"),
-            Statement::ShowCaches => (self.show_caches(catalog).await?, "SHOW"),
-            _ => (uncached_rows(self.shared.uncached.costliest_first(), catalog), "SHOW"),
+            Statement::Show { name } => self.show(name).await?,
+            Statement::ShowCaches => self.show_caches(catalog).await?,
+            _ => uncached_rows(self.shared.uncached.costliest_first(), catalog),
         };
         out.rows(&rows, call.prepared.fields(), call.formats);
-        Ok(Tag::plain(tag))
+        Ok(Tag::plain("SHOW"))
     }
 
     async fn show(&mut self, name: &str) -> SqlResult<Vec<Row>> {

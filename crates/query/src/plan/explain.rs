@@ -17,6 +17,15 @@ pub(crate) fn explain(
     Ok(lines)
 }
 
+/// Whether evaluating `rel` reads some table whole, even with all the indexes that are being built.
+pub fn scans_a_table(rel: &Rel, catalog: &Catalog) -> bool {
+    fn scans(plan: &Plan) -> bool {
+        matches!(plan.node, PlanNode::Read(Access { path: Path::Scan, .. }))
+            || describe(&plan.node).1.into_iter().any(scans)
+    }
+    Planned::new(rel, catalog, &|_| true).is_ok_and(|planned| scans(&planned.plan))
+}
+
 fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {
     let (label, inputs) = describe(&plan.node);
     if let Some(label) = &label {

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use access::{Access, Part, Path, fixed_value};
 pub(crate) use explain::explain;
+pub use explain::scans_a_table;
 use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, SortKey, SourceId, SubqueryKind};
 use tributary_value::{Comparison, Direction, Expr, SqlResult, Value};
 

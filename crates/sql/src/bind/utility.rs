@@ -78,10 +78,12 @@ impl Binder<'_> {
             refuse(&[(!is_plain, &format!("EXPLAIN with {}", option.defname.to_uppercase()))])?;
         }
         match ast::kind(required(&explain.query)?)? {
-            node @ (N::SelectStmt(_) | N::InsertStmt(_) | N::UpdateStmt(_) | N::DeleteStmt(_)) => {
-                Ok(Statement::Explain(Box::new(self.statement(parsed, node)?)))
-            }
-            _ => unsupported("EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE"),
+            node @ (N::SelectStmt(_)
+            | N::InsertStmt(_)
+            | N::UpdateStmt(_)
+            | N::DeleteStmt(_)
+            | N::ExecuteStmt(_)) => Ok(Statement::Explain(Box::new(self.statement(parsed, node)?))),
+            _ => unsupported("EXPLAIN of anything but SELECT, INSERT, UPDATE, DELETE and EXECUTE"),
         }
     }
 
