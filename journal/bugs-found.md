@@ -265,6 +265,10 @@ someone who had not written the code, and "the same review" is the one last name
   an aborted attempt, was wrong; logging the queue of any lock held for 0.8 s showed the cycle within a minute.
 - **A backup could rest on one replica of a shard** (backups; the history check, when one that began just after packet loss failed with a
   single node). Replicas that could not be frozen in 2 s were left out without a word. It now freezes again. The cause is inferred, and a scripted test fails in the same way without the fix.
+- **A cached result lacked a write for good** (views; simulator seed 1200002966). A fill ended after a write's epoch, and pulling that
+  change timed out. That evicts the key's readers, but those in its crowd were only told that the crowd's log was complete from the step's end.
+  In a step with no new epoch, the newcomer had already heard that much. Newcomers that read a lost key are now evicted outright. *Why it was missed:* it takes a
+  crowd, a change too large to ride in its frame, a slow pull and an idle moment, all at once. One of 60,000 seeds had them.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

@@ -177,3 +177,30 @@ async fn the_locks_of_a_dead_gateway_are_soon_released() {
         assert!(write.await.is_ok(), "node {gateway} died {millis} ms into its commit");
     }
 }
+
+/// The fill ends after the write's epoch and before the next, and pulling that change takes too long.
+#[tokio::test(start_paused = true)]
+async fn a_fill_that_cannot_learn_a_change_it_missed_is_not_kept_in_a_crowd() {
+    const FEED: &str = "SELECT t.score FROM follows f JOIN threads t ON t.author = f.followee \
+        WHERE f.follower = $1";
+    let mut layout = Layout { replicas: 1, shards: 6, ..Layout::default() };
+    (layout.config.eager_results, layout.config.lookup_memory) = (0, 0);
+    layout.config.cluster.epochs.inline_bytes = 0;
+    let stage = Stage::with(layout).await;
+    stage.run("INSERT INTO threads SELECT n, n, 0 FROM generate_series(1, 60) n").await;
+    stage.run("INSERT INTO follows SELECT n, n + 1 FROM generate_series(0, 59) n").await;
+    stage.run(&format!("CREATE CACHE c AS {FEED}")).await;
+    let delay = Duration::from_millis(120);
+    stage.fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    for n in 0..60 {
+        let feed = FEED.replace("$1", &n.to_string());
+        let write = format!("UPDATE threads SET score = 1 WHERE id = {n} + 1");
+        let read = async {
+            sleep(Duration::from_millis(n % 10 * 80)).await;
+            stage.on(n as usize % 3, &feed).await
+        };
+        tokio::join!(stage.run(&write), read);
+        sleep(Duration::from_secs(1)).await;
+        stage.expect(&feed, "1").await;
+    }
+}

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
@@ -122,9 +122,7 @@ impl Maintainer {
             repeat_rises(&mut changes, catalog);
         }
         let mut lost = changes.lost_keys.clone();
-        let readers: BTreeSet<Slot> =
-            lost.iter().flat_map(|hash| self.inventory.routes.readers(*hash)).collect();
-        readers.into_iter().for_each(|slot| self.evict(slot));
+        self.bereft(&lost, arrivals).into_iter().for_each(|slot| self.evict(slot));
         let signals = self.inventory.routes.log(&changes, step.start, step.end);
         for source in &changes.lost_sources {
             self.evict_where(|held| held.uses(*source));
@@ -148,6 +146,17 @@ impl Maintainer {
         }
         raise(signals);
         !lost.is_empty() || !changes.lost_sources.is_empty()
+    }
+
+    /// The results that lack a change to a `lost` key. A crowd tells its own members, but only of
+    /// epochs after the step's start, and an arrival may have needed an earlier one.
+    fn bereft(&self, lost: &FxHashSet<KeyHash>, arrivals: &Arrivals) -> BTreeSet<Slot> {
+        let reads_lost = |slot: &Slot| {
+            let held = self.inventory.results().get(*slot).filter(|_| !lost.is_empty());
+            held.is_some_and(|held| held.keys().any(|hash| lost.contains(hash)))
+        };
+        let routed = lost.iter().flat_map(|hash| self.inventory.routes.readers(*hash));
+        routed.chain(arrivals.results.keys().copied().filter(reads_lost)).collect()
     }
 
     /// What each result has to apply, beside what it has put off and what its crowds have logged.
