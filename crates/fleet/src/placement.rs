@@ -109,10 +109,21 @@ pub(crate) fn plan(
     let mut amendments: Vec<_> =
         changed.map(|(group, replication)| Amendment::Replication(group, replication)).collect();
     let gone = |member: &&Member| member.draining && member.state == NodeState::Down;
-    let idle = |member: &&Member| membership.groups().all(|(_, it)| !it.involves(member.id));
+    let idle = |member: &&Member| {
+        membership.groups().all(|(_, it)| !it.involves(member.id)) && are_groups_up(membership)
+    };
     amendments
         .extend(membership.nodes().filter(gone).filter(idle).map(|m| Amendment::Retire(m.id)));
     amendments
+}
+
+/// Whether most of each group is up. Until then no node is done with: a move to it that was called
+/// off may have left it a learner's seat, and restarted replicas wait to hear from every seat.
+pub(crate) fn are_groups_up(membership: &Membership) -> bool {
+    let is_up = |id: &&NodeId| membership.node(**id).is_some_and(|it| it.state == NodeState::Up);
+    membership
+        .groups()
+        .all(|(_, it)| 2 * it.replicas.iter().filter(is_up).count() > it.replicas.len())
 }
 
 struct Planner<'a> {

@@ -73,6 +73,24 @@ fn a_move_that_is_called_off_counts_against_the_node_that_keeps_the_replica() {
     assert_eq!(Vec::from_iter(planner.load.into_values()), [UNIT, UNIT, UNIT, 0]);
 }
 
+#[test]
+fn a_node_is_not_retired_while_a_group_that_may_have_seated_it_is_recovering() {
+    let (mut membership, newcomer) = (founded(3, 1, 1), NodeId(4));
+    let gone = Member { state: NodeState::Down, draining: true, ..member(4, 1) };
+    membership.amend(&Amendment::Member(gone));
+    let mut moving = membership.shard(ShardId(1)).unwrap().replication.clone();
+    moving.wanted = vec![NodeId(1), NodeId(2), newcomer];
+    membership.amend(&Amendment::Replication(Group::Shard(ShardId(1)), moving));
+    for (state, is_kept) in [(NodeState::Recovering, true), (NodeState::Up, false)] {
+        (1..=2).for_each(|id| membership.amend(&Amendment::State(NodeId(id), state)));
+        for _ in 0..2 {
+            let amendments = plan(&membership, &BTreeSet::from([newcomer]), &Weights::new());
+            amendments.iter().for_each(|amendment| membership.amend(amendment));
+        }
+        assert_eq!(membership.node(newcomer).is_some(), is_kept, "{state:?}");
+    }
+}
+
 proptest! {
     #[test]
     fn a_new_cluster_is_spread_evenly(nodes in 1..30_u32, zones in 1..5_u32, shards in 1..99_usize) {
