@@ -269,6 +269,15 @@ someone who had not written the code, and "the same review" is the one last name
   change timed out. That evicts the key's readers, but those in its crowd were only told that the crowd's log was complete from the step's end.
   In a step with no new epoch, the newcomer had already heard that much. Newcomers that read a lost key are now evicted outright. *Why it was missed:* it takes a
   crowd, a change too large to ride in its frame, a slow pull and an idle moment, all at once. One of 60,000 seeds had them.
+- **A drain ended while a shard still waited for that node** (placement; simulator seed 1200002704). The node had a learner's seat for a move,
+  and the shard's three replicas restarted. The node was then cut off, so the move was called off, the drain returned, and the node was switched off. But
+  restarted replicas wait to hear from every seat. A drain now ends, and its node is retired, only while most of every group is up, and so can remove such a seat. If most of
+  the group crashes in the moment before it has, the shard still needs `tributary resume`. (Not calling the move off was tried first, and failed a test.) *Why it was missed:* only voters are reported, and the seat that a
+  *leaving* voter keeps had been provided for.
+- **A `COPY` went on waiting for up to 10 s after a partition had healed** (the shards' client; the history check, seed 81031). A call's timeout doubled each time
+  that it passed, and the last call had been lost in the cut. The first fix stopped the doubling while the node did not hear the sequencer. Its
+  review found that a node that hears but is not heard still waited 9.7 s, and any other 1.6 s. The timeout now goes back to its first length in either case.
+  *Why it was missed:* other statements time out first.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

@@ -58,6 +58,15 @@ impl Leaders {
             Ok(())
         }
     }
+
+    /// Whether this node does not hear the sequencer, or is not heard: it is then called down, or
+    /// cannot fetch the frame that says so.
+    fn is_out_of_touch(&self) -> bool {
+        let cluster = &self.cluster;
+        cluster.is_cut_off()
+            || !cluster.membership().is_live(cluster.node_id())
+            || cluster.steering().is_behind()
+    }
 }
 
 /// The calls for one write or prepare.
@@ -71,6 +80,7 @@ pub(super) struct Route<'a> {
     /// Calls that have failed in a row.
     misses: usize,
     timeout: Duration,
+    first_timeout: Duration,
 }
 
 impl<'a> Route<'a> {
@@ -78,7 +88,15 @@ impl<'a> Route<'a> {
         let timeout =
             FIRST_TIMEOUT + TIME_PER_OP.saturating_mul(ops.try_into().unwrap_or(u32::MAX));
         let timeout = timeout + 2 * leaders.cluster.leeway();
-        Self { leaders, shard, believed: None, hint: None, misses: 0, timeout }
+        Self {
+            leaders,
+            shard,
+            believed: None,
+            hint: None,
+            misses: 0,
+            timeout,
+            first_timeout: timeout,
+        }
     }
 
     /// Makes one call, at the likeliest node.
@@ -107,7 +125,10 @@ impl<'a> Route<'a> {
             Err(CallError::NotDelivered) => Miss::NoLeader,
             Err(CallError::Lost) => Miss::Unknown,
             // That explains the silence. A longer timeout would only be waited out after the cut.
-            Err(CallError::TimedOut) if self.leaders.cluster.is_cut_off() => Miss::Unknown,
+            Err(CallError::TimedOut) if self.leaders.is_out_of_touch() => {
+                self.timeout = self.first_timeout;
+                Miss::Unknown
+            }
             Err(CallError::TimedOut) => {
                 self.timeout = self.timeout.max(MAX_TIMEOUT.min(2 * self.timeout));
                 Miss::Unknown

@@ -138,17 +138,19 @@ async fn a_node_that_is_cut_off_acknowledges_nothing_and_comes_to_refuse() {
     assert_eq!(shown.range(100..).collect::<Vec<_>>(), [&200]);
 }
 
-/// Only a bulk load waits so long.
-#[tokio::test(start_paused = true)]
-async fn a_write_that_outlasts_a_cut_ends_soon_after_it() {
+/// How long a write goes on after cuts of its node, of 5 to 19 s. Only a bulk load waits so long.
+async fn waits_after(cut: impl Fn(&Network, &Address, &Address)) -> Vec<Duration> {
     let mut waits = Vec::new();
     for seconds in 5..20 {
         let (cluster, bank) = bank(seconds).await;
         sleep(Duration::from_secs(2)).await;
         let shard = ShardId(1);
-        let node = cluster.node((leader(&cluster.node(0).await, shard) + 1) % 3).await;
+        let leader = leader(&cluster.node(0).await, shard);
+        let node = cluster.node((leader + 1) % 3).await;
         let ops = bank.relocate(0, bank.accounts_on(&node, shard)[0], 0);
-        cluster.network.isolate(node.host.address());
+        for other in [leader, (leader + 2) % 3] {
+            cut(&cluster.network, node.host.address(), cluster.node(other).await.host.address());
+        }
         let heal = async {
             sleep(Duration::from_secs(seconds)).await;
             cluster.network.heal();
@@ -158,7 +160,16 @@ async fn a_write_that_outlasts_a_cut_ends_soon_after_it() {
         let (_, healed) = tokio::join!(node.shards.write(&bank.catalog, ops, deadline), heal);
         waits.push(healed.elapsed());
     }
-    assert!(waits.iter().all(|wait| *wait < Duration::from_secs(2)), "{waits:?}");
+    waits
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_outlasts_a_cut_ends_soon_after_it() {
+    let both_ways = waits_after(|network, node, _| network.isolate(node)).await;
+    let unheard = waits_after(|network, node, other| network.cut_one_way(node, other)).await;
+    let deaf = waits_after(|network, node, other| network.cut_one_way(other, node)).await;
+    let all = [both_ways, unheard, deaf];
+    assert!(all.iter().flatten().all(|wait| *wait < Duration::from_secs(1)), "{all:?}");
 }
 
 #[tokio::test(start_paused = true)]
