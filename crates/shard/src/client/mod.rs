@@ -40,7 +40,7 @@ use tributary_epoch::{Advance, Epoch, Span};
 use tributary_fleet::Fleet;
 use tributary_host::Host;
 use tributary_replica::Replicas;
-use tributary_schema::{Catalog, Definition, KeyHash, Source, SourceId, Window};
+use tributary_schema::{Blob, Catalog, Definition, KeyHash, Source, SourceId, Window};
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
@@ -143,6 +143,19 @@ impl Shards {
         ranges: &[KeyRange],
     ) -> impl Future<Output = Result<Vec<Window>, ReadError>> {
         self.0.lookups.lookup_table(definition, epoch, ranges)
+    }
+
+    /// Shows `borrow` up to `most` entries of each of a fill's `keys`, exact at `epoch`, if this
+    /// node's mirror has them all. A null key has none. `borrow` may decline too, and must be quick.
+    pub fn lend<T>(
+        &self,
+        source: SourceId,
+        epoch: Epoch,
+        keys: &[Option<Blob>],
+        most: usize,
+        borrow: impl FnOnce(Loan) -> Option<T>,
+    ) -> Option<T> {
+        self.0.lookups.lend(source, epoch, keys, most, borrow)
     }
 
     /// How many other nodes a lookup of this many keys calls, on average.

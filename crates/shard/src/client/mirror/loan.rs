@@ -1,6 +1,6 @@
 //! Reading many keys straight out of this node's mirror, without copying them.
 //!
-//! A feed looks at some 200 of its authors' posts to show 50. A [lookup](Shards::lookup) would copy
+//! A feed looks at some 200 of its authors' posts to show 50. A [lookup](crate::Shards::lookup) would copy
 //! them all into windows, which costs several times as much as finding them. A *loan* shows them where
 //! they lie, so that the borrower copies only what it keeps.
 //!
@@ -12,8 +12,8 @@ use tributary_epoch::Epoch;
 use tributary_schema::{Blob, KeyHash, SourceId};
 use tributary_value::key;
 
+use crate::ReadClass;
 use crate::client::Lookups;
-use crate::{ReadClass, Shards};
 
 /// The feeder cannot change a mirror while it is lent, so no loan is for more keys than these.
 const MOST_KEYS: usize = 1024;
@@ -55,9 +55,8 @@ impl<'a> Loan<'a> {
     }
 }
 
-impl Shards {
-    /// Shows `borrow` up to `most` entries of each of a fill's `keys`, exact at `epoch`, if this
-    /// node's mirror has them all. A null key has none. `borrow` may decline too, and must be quick.
+impl Lookups {
+    /// See [`Shards::lend`](crate::Shards::lend).
     pub fn lend<T>(
         &self,
         source: SourceId,
@@ -66,7 +65,7 @@ impl Shards {
         most: usize,
         borrow: impl FnOnce(Loan) -> Option<T>,
     ) -> Option<T> {
-        let Lookups { fetcher, mirrors, .. } = &*self.0.lookups;
+        let Lookups { fetcher, mirrors, .. } = self;
         let held = mirrors.held.load();
         let mirror = held.get(&source).filter(|_| keys.len() <= MOST_KEYS)?;
         let present = || keys.iter().enumerate().filter_map(|(at, key)| Some((at, key.as_ref()?)));
