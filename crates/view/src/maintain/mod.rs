@@ -51,6 +51,9 @@ pub const RESULT_OVERHEAD: usize = 512;
 const SAMPLE: usize = 12;
 /// More samples are drawn while the victim would itself be let in.
 const MOST_SAMPLES: usize = 4;
+/// Hits wait while results are evicted, at some 5 µs each. So no more than these go after one step,
+/// unless the budget itself would be passed.
+const EVICTIONS_AT_ONCE: usize = 32;
 /// While nothing happens, old versions are dropped this long after the last step.
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 /// How long an offer waits for the next epoch, so as to share a step with it and with others.
@@ -400,7 +403,10 @@ impl Maintainer {
         if used(&self.inventory) > limit && self.inventory.superseded_bytes() > budget / 64 {
             self.inventory.forget_before(residents.done());
         }
-        while used(&self.inventory) > limit {
+        for evicted in 0.. {
+            if used(&self.inventory) <= if evicted < EVICTIONS_AT_ONCE { limit } else { budget } {
+                break;
+            }
             let Some((victim, score)) = self.sample_worst() else {
                 self.inventory.forget_before(residents.done());
                 break;
