@@ -11,7 +11,7 @@ use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, r
 
 use super::float_sum::FloatSum;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
-use super::{Cutoff, Env, Opened, State, Stepping, Upstream};
+use super::{Cutoff, Env, Opened, Sources, State, Stepping};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Groups {
@@ -54,9 +54,9 @@ pub async fn open(
     input: &Operator,
     envs: &[Env],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
-    let inputs = super::open(input, envs, cutoff, upstream).await?;
+    let inputs = super::open(input, envs, cutoff, sources).await?;
     let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
         let mut rows = groups.apply(operator, input.rows, env)?;
@@ -73,7 +73,7 @@ impl Groups {
         operator: &Operator,
         input: &Operator,
         env: &[Value],
-        stepping: &mut Stepping<'_, impl Upstream>,
+        stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<Rows> {
         let delta =
             super::step(input, &mut self.input, env, &mut Cutoff::default(), stepping).await?;

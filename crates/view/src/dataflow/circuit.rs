@@ -18,7 +18,7 @@ use super::computed::{Computer, is_computed};
 use super::decorations::{Found, find_all};
 use super::rows::{Decoder, prefix_length};
 use super::top::{Top, shown_range};
-use super::{Reroutes, Stepping, Upstream, key_of};
+use super::{Reroutes, Sources, Stepping, key_of};
 
 /// The state of a result's operators, without the rows that its page holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,11 +72,11 @@ impl Circuit {
     pub async fn open(
         plan: &Plan,
         args: &[Value],
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<(Self, Page)> {
         let mut is_checked = starts_checked(plan, args)?;
         loop {
-            let opened = Self::open_body(plan, is_checked, args, upstream).await;
+            let opened = Self::open_body(plan, is_checked, args, sources).await;
             if std::mem::replace(&mut is_checked, true) || !calls_for_checking(plan, &opened) {
                 return opened;
             }
@@ -87,16 +87,16 @@ impl Circuit {
         plan: &Plan,
         is_checked: bool,
         args: &[Value],
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<(Self, Page)> {
-        let mut top = Top::open(plan.body(is_checked), &plan.ranking, args, upstream).await?;
+        let mut top = Top::open(plan.body(is_checked), &plan.ranking, args, sources).await?;
         let (shown, known) = (top.take_shown(), FxHashMap::default());
         // As with the operators, the box keeps this future's type out of every caller's.
-        let page = decorate(plan, args, &shown, &known, upstream).boxed().await?;
+        let page = decorate(plan, args, &shown, &known, sources).boxed().await?;
         Ok((Self { top, is_checked }, page))
     }
 
-    /// Brings the circuit and its `page` to the upstream's epoch. If the circuit `is_lasting`, and
+    /// Brings the circuit and its `page` to the epoch of the `sources`. If the circuit `is_lasting`, and
     /// so will not be packed afterwards, it is indexed on the way.
     pub async fn step(
         &mut self,
@@ -104,10 +104,10 @@ impl Circuit {
         args: &[Value],
         page: &Page,
         is_lasting: bool,
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<Stepped> {
         let (body, ranking) = (plan.body(self.is_checked), &plan.ranking);
-        let mut stepping = Stepping { upstream, is_lasting, reroutes: Reroutes::new() };
+        let mut stepping = Stepping { sources, is_lasting, reroutes: Reroutes::new() };
         let Some(ahead) = self.top.start_step(body, ranking, args, &mut stepping).await? else {
             return Ok(Stepped { page: None, reroutes: stepping.reroutes });
         };
@@ -121,7 +121,7 @@ impl Circuit {
         }
         let is_reusable = !page.slots.is_empty() || !page.computed.is_empty();
         let known = old.iter().map(|row| &row[..]).zip(known).filter(|_| is_reusable);
-        let page = decorate(plan, args, &new, &known.collect(), upstream).await?;
+        let page = decorate(plan, args, &new, &known.collect(), sources).await?;
         Ok(Stepped { page: Some(page), reroutes })
     }
 
@@ -140,15 +140,15 @@ impl Page {
         self.computed.is_empty() && plan.outputs.iter().any(super::is_computed)
     }
 
-    /// The same rows with their decorations as they are upstream, so that it needs no cells.
+    /// The same rows with their decorations as the `sources` have them, so that it needs no cells.
     pub async fn redecorated(
         &self,
         plan: &Plan,
         args: &[Value],
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<Page> {
         let rows: Vec<_> = self.split(plan)?.into_iter().map(|(body, _)| body).collect();
-        decorate(plan, args, &rows, &FxHashMap::default(), upstream).await
+        decorate(plan, args, &rows, &FxHashMap::default(), sources).await
     }
 
     /// Each row's body, with the whole row.
@@ -179,7 +179,7 @@ async fn decorate(
     args: &[Value],
     rows: &[Blob],
     known: &FxHashMap<&[u8], Decorated<'_>>,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Page> {
     let earlier: Vec<_> = rows.iter().map(|row| known.get(&row[..])).collect();
     let new: Vec<&Blob> =
@@ -187,7 +187,7 @@ async fn decorate(
     let key = |scan: &Scan, decoder: &mut Decoder, at: usize| {
         key_of(scan, decoder.decode(new[at])?, args)
     };
-    let found = find_all(&plan.decorations, new.len(), key, upstream).await?;
+    let found = find_all(&plan.decorations, new.len(), key, sources).await?;
     require_matches(plan, &found)?;
     let mut fields = Vec::with_capacity(rows.iter().map(|row| row.len() + 16 * found.len()).sum());
     let (mut slots, mut next) = (Vec::with_capacity(rows.len() * found.len()), 0);

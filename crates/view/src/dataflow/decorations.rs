@@ -12,7 +12,7 @@ use tributary_schema::{Blob, Scan, Source};
 use tributary_shard::{KeyRange, Loan};
 use tributary_value::{SqlResult, meter};
 
-use super::Upstream;
+use super::Sources;
 use super::rows::{Decoder, write_nulls};
 
 /// One decoration of some rows.
@@ -35,7 +35,7 @@ pub async fn find_all(
     scans: &[Scan],
     rows: usize,
     key_of: impl Fn(&Scan, &mut Decoder, usize) -> SqlResult<Option<Blob>>,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<SmallVec<[Found; 2]>> {
     let mut all = SmallVec::<[Found; 2]>::new();
     for scan in scans {
@@ -47,8 +47,8 @@ pub async fn find_all(
     }
     let mut lookups = Vec::new();
     for (scan, found) in scans.iter().zip(&mut all) {
-        if !found.borrow(scan, upstream)? {
-            lookups.push(found.look_up(scan, upstream).boxed());
+        if !found.borrow(scan, sources)? {
+            lookups.push(found.look_up(scan, sources).boxed());
         }
     }
     if !lookups.is_empty() {
@@ -60,7 +60,7 @@ pub async fn find_all(
 
 impl Found {
     /// Returns whether that has found all that there is.
-    fn borrow(&mut self, scan: &Scan, upstream: &impl Upstream) -> SqlResult<bool> {
+    fn borrow(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<bool> {
         let Self { keys, spans, bytes } = self;
         spans.resize(keys.len(), None);
         let mut copy = |loan: Loan| {
@@ -76,11 +76,11 @@ impl Found {
         }
         // A key that was lent no entry may have one beyond what the loan reaches.
         let is_enough = |loan: &Loan| loan.through.is_none() || loan.entries.len() == asked;
-        let lent = upstream.lend(&scan.source, keys, 1, |it| is_enough(&it).then(|| copy(it)));
+        let lent = sources.lend(&scan.source, keys, 1, |it| is_enough(&it).then(|| copy(it)));
         lent.unwrap_or(Ok(false))
     }
 
-    async fn look_up(&mut self, scan: &Scan, upstream: &impl Upstream) -> SqlResult<()> {
+    async fn look_up(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<()> {
         let (mut ranges, mut distinct) = (Vec::new(), FxHashMap::default());
         let mut choose = |key: &Blob| {
             *distinct.entry(key.clone()).or_insert_with(|| {
@@ -89,7 +89,7 @@ impl Found {
             })
         };
         let chosen: Vec<_> = self.keys.iter().map(|key| key.as_ref().map(&mut choose)).collect();
-        let windows = upstream.lookup(&scan.source, &ranges).await?;
+        let windows = sources.lookup(&scan.source, &ranges).await?;
         let firsts = windows.iter().map(|window| window.entries.first());
         let kept: Vec<_> = firsts.map(|first| Some(keep(&mut self.bytes, &first?.row))).collect();
         self.spans = chosen.into_iter().map(|at| kept[at?].clone()).collect();

@@ -21,7 +21,7 @@ use super::join::{more_than_one_row, right_env};
 use super::map::elements;
 use super::rows::{Decoder, count_row, evaluate, write_nulls};
 use super::top::{Cutoff, shown_range, spare, widened};
-use super::{Env, Page, Upstream, key_of, scan};
+use super::{Env, Page, Sources, key_of, scan};
 
 /// Where one encoded value lies in the buffer. The meter ends a fill long before this overflows.
 #[derive(Clone, Copy)]
@@ -72,10 +72,10 @@ fn chain(last: &Operator) -> SmallVec<[&Operator; 8]> {
 }
 
 /// The plan's body must be [flat](is_flat). The page has no slots, so it cannot be kept.
-pub async fn fill(plan: &Plan, args: &[Value], upstream: &impl Upstream) -> SqlResult<Page> {
+pub async fn fill(plan: &Plan, args: &[Value], sources: &impl Sources) -> SqlResult<Page> {
     let mut is_checked = starts_checked(plan, args)?;
     loop {
-        let page = fill_body(plan, plan.body(is_checked), args, upstream).await;
+        let page = fill_body(plan, plan.body(is_checked), args, sources).await;
         if std::mem::replace(&mut is_checked, true) || !calls_for_checking(plan, &page) {
             return page;
         }
@@ -86,7 +86,7 @@ async fn fill_body(
     plan: &Plan,
     body: &Operator,
     args: &[Value],
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Page> {
     let shown = shown_range(&plan.ranking, args)?;
     let (envs, mut wanted) = ([Env::from(args)], shown.end.saturating_add(spare(shown.end)));
@@ -95,9 +95,9 @@ async fn fill_body(
         let mut table = Table::new(0, 0);
         for operator in chain(body) {
             table = match operator {
-                Operator::Scan(scan) => buffer.scan(scan, &envs, &mut cutoff, upstream).await?,
+                Operator::Scan(scan) => buffer.scan(scan, &envs, &mut cutoff, sources).await?,
                 Operator::Join(join) => {
-                    buffer.join(join, &table, args, &mut cutoff, upstream).await?
+                    buffer.join(join, &table, args, &mut cutoff, sources).await?
                 }
                 Operator::Unnest { array, distinct } => {
                     buffer.column(&elements(array, *distinct, args)?)?
@@ -108,7 +108,7 @@ async fn fill_body(
         if table.len() >= shown.end || cutoff.through.is_none() {
             let ranked = buffer.rank(&table, &plan.ranking.order, args)?;
             let rows = &ranked[shown.start.min(ranked.len())..shown.end.min(ranked.len())];
-            return buffer.decorate(plan, &table, rows, args, upstream).await;
+            return buffer.decorate(plan, &table, rows, args, sources).await;
         }
         wanted = widened(wanted, table.len(), shown.end);
     }
@@ -166,13 +166,13 @@ impl Buffer {
         scan: &Scan,
         envs: &[Env],
         cutoff: &mut Cutoff,
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<Table> {
         let take = |lent: &[Lent]| self.add_rows(scan, lent.iter().map(|it| (it.key, it.row)));
-        if let Some(table) = scan::borrow(scan, envs, cutoff, upstream, take)? {
+        if let Some(table) = scan::borrow(scan, envs, cutoff, sources, take)? {
             return Ok(table);
         }
-        let cursors = scan::read(scan, envs, cutoff, upstream).await?;
+        let cursors = scan::read(scan, envs, cutoff, sources).await?;
         let rows = cursors.iter().enumerate().flat_map(|(env, cursor)| {
             cursor.entries.iter().map(move |entry| (env, &entry.row[..]))
         });
@@ -264,13 +264,13 @@ impl Buffer {
         left: &Table,
         args: &[Value],
         cutoff: &mut Cutoff,
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<Table> {
         let (envs, chosen) = self.keys(join, left, args)?;
         let mut right = Table::new(join.right.width(), 0);
         for operator in chain(&join.right).into_iter().filter(|_| !envs.is_empty()) {
             right = match operator {
-                Operator::Scan(scan) => self.scan(scan, &envs, cutoff, upstream).await?,
+                Operator::Scan(scan) => self.scan(scan, &envs, cutoff, sources).await?,
                 stateless => self.map(stateless, &right, &envs)?,
             };
         }
@@ -341,12 +341,12 @@ impl Buffer {
         table: &Table,
         rows: &[usize],
         args: &[Value],
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<Page> {
         let key = |scan: &Scan, decoder: &mut Decoder, at: usize| {
             key_of(scan, self.decode(decoder, table.row(rows[at]))?, args)
         };
-        let found = find_all(&plan.decorations, rows.len(), key, upstream).await?;
+        let found = find_all(&plan.decorations, rows.len(), key, sources).await?;
         require_matches(plan, &found)?;
         let spans = || rows.iter().flat_map(|at| table.row(*at));
         let bytes: usize = spans().map(|span| (span.end - span.start) as usize).sum();

@@ -20,7 +20,7 @@ use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, meter, row};
 
 use super::rows::{Bag, Builder, Decoder, Rows, consolidate, require_present};
 use super::rows::{size_of_rows, write_nulls};
-use super::{Cutoff, Env, Opened, Sorted, State, Stepping, Upstream};
+use super::{Cutoff, Env, Opened, Sorted, Sources, State, Stepping};
 
 /// More right rows than this are not kept for one key, if they can simply be read again.
 const MOST_RIGHT_ROWS: usize = if cfg!(test) { 2 } else { 32 };
@@ -256,9 +256,9 @@ pub async fn open(
     join: &Join,
     envs: &[Env],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
-    let lefts = super::open(&join.left, envs, cutoff, upstream).await?;
+    let lefts = super::open(&join.left, envs, cutoff, sources).await?;
     let mut grouped = Vec::with_capacity(lefts.len());
     let mut inner = Vec::new();
     for (left, env) in lefts.into_iter().zip(envs) {
@@ -267,7 +267,7 @@ pub async fn open(
         inner.extend(groups.iter().map(|(key, _)| right_env(env, key)));
         grouped.push((left.state, groups));
     }
-    let mut rights = super::open(&join.right, &inner, cutoff, upstream).await?.into_iter();
+    let mut rights = super::open(&join.right, &inner, cutoff, sources).await?.into_iter();
     let mut pairing = Pairing::new(join);
     let mut instances = Vec::with_capacity(envs.len());
     for ((left, groups), env) in grouped.into_iter().zip(envs) {
@@ -296,14 +296,14 @@ impl JoinState {
         join: &Join,
         env: &[Value],
         cutoff: &mut Cutoff,
-        stepping: &mut Stepping<'_, impl Upstream>,
+        stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<Rows> {
         let mut pairing = Pairing::new(join);
         let mut out = Builder::default();
         if stepping.is_lasting && self.index.is_none() {
             self.index = Some(self.new_index(join, env));
         }
-        for key in self.touched(join, env, stepping.upstream.changed()) {
+        for key in self.touched(join, env, stepping.sources.changed()) {
             let at = self.groups.find(|group| group.key.cmp(&key));
             let group = self.groups.get_mut(at.ok().expect("only its own groups are touched"));
             let (inner, mark) = (right_env(env, &key), stepping.reroutes.len());
@@ -331,7 +331,7 @@ impl JoinState {
         delta: Rows,
         env: &[Value],
         cutoff: &mut Cutoff,
-        stepping: &mut Stepping<'_, impl Upstream>,
+        stepping: &mut Stepping<'_, impl Sources>,
         out: &mut Builder,
     ) -> SqlResult<()> {
         let join = pairing.join;
@@ -342,7 +342,7 @@ impl JoinState {
         let lacking = deltas.iter().filter(|(key, _)| !has_rows(key));
         let inner: Vec<Env> = lacking.map(|(key, _)| right_env(env, key)).collect();
         let mut opened =
-            super::open(&join.right, &inner, cutoff, stepping.upstream).await?.into_iter();
+            super::open(&join.right, &inner, cutoff, stepping.sources).await?.into_iter();
         let mut next_opened = || opened.next().expect("one instance for each key that lacks rows");
         for (key, delta) in deltas {
             let mark = stepping.reroutes.len();

@@ -12,7 +12,7 @@
 //! A step costs in proportion to its changes and to the deltas that they cause, not to the state.
 //! The exceptions are a window that must be read again, and the aggregates that keep whole inputs.
 //!
-//! Invariant: all that [`Upstream`] answers during one open or step is exact at one epoch, the one
+//! Invariant: all that [`Sources`] answer during one open or step is exact at one epoch, the one
 //! that the instance is being brought to. State of different epochs is therefore never combined,
 //! and there is no race between a fill and a write to reason about.
 //!
@@ -56,7 +56,7 @@ pub use self::top::shown_range;
 type Env = SmallVec<[Value; 3]>;
 
 /// The sources, at the epoch that an open or a step leads to.
-pub trait Upstream: Sync {
+pub trait Sources: Sync {
     fn lookup(
         &self,
         source: &Arc<Source>,
@@ -88,7 +88,7 @@ pub type Reroutes = Vec<(KeyHash, i8)>;
 
 /// One step of one circuit.
 struct Stepping<'a, U> {
-    upstream: &'a U,
+    sources: &'a U,
     /// Whether the state stays unpacked, so that an index of it will be used again.
     is_lasting: bool,
     reroutes: Reroutes,
@@ -125,18 +125,18 @@ fn open<'a>(
     operator: &'a Operator,
     envs: &'a [Env],
     cutoff: &'a mut Cutoff,
-    upstream: &'a impl Upstream,
+    sources: &'a impl Sources,
 ) -> BoxFuture<'a, SqlResult<Vec<Opened>>> {
     match operator {
         _ if envs.is_empty() => async { Ok(Vec::new()) }.boxed(),
-        Operator::Scan(scan) => scan::open(scan, envs, cutoff, upstream).boxed(),
+        Operator::Scan(scan) => scan::open(scan, envs, cutoff, sources).boxed(),
         Operator::Values { rows } => async { map::values(rows, envs) }.boxed(),
         Operator::Unnest { array, distinct } => {
             async { map::unnest(array, *distinct, envs) }.boxed()
         }
         Operator::Numbered { array } => async { map::numbered(array, envs) }.boxed(),
         Operator::Map { input, filter, columns } => async move {
-            let mut opened = open(input, envs, cutoff, upstream).await?;
+            let mut opened = open(input, envs, cutoff, sources).await?;
             let mut map = map::Map::new(filter.as_ref(), columns);
             for (instance, env) in opened.iter_mut().zip(envs) {
                 map.apply(&mut instance.rows, env)?;
@@ -144,12 +144,12 @@ fn open<'a>(
             Ok(opened)
         }
         .boxed(),
-        Operator::Join(join) => join::open(join, envs, cutoff, upstream).boxed(),
+        Operator::Join(join) => join::open(join, envs, cutoff, sources).boxed(),
         Operator::Aggregate { input, .. } | Operator::First { input, .. } => {
-            aggregate::open(operator, input, envs, cutoff, upstream).boxed()
+            aggregate::open(operator, input, envs, cutoff, sources).boxed()
         }
-        Operator::Top { input, ranking } => top::open(input, ranking, envs, upstream).boxed(),
-        Operator::Union { inputs } => open_union(inputs, envs, cutoff, upstream).boxed(),
+        Operator::Top { input, ranking } => top::open(input, ranking, envs, sources).boxed(),
+        Operator::Union { inputs } => open_union(inputs, envs, cutoff, sources).boxed(),
         Operator::Either(_) | Operator::Presuming(_) => unreachable!("its ranking has chosen"),
     }
 }
@@ -158,11 +158,11 @@ async fn open_union(
     inputs: &[Operator],
     envs: &[Env],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
     let mut instances: Vec<(Vec<State>, Rows)> = envs.iter().map(|_| Default::default()).collect();
     for input in inputs {
-        let opened = open(input, envs, cutoff, upstream).await?;
+        let opened = open(input, envs, cutoff, sources).await?;
         for ((states, rows), branch) in instances.iter_mut().zip(opened) {
             states.push(branch.state);
             rows.extend(branch.rows);
@@ -172,20 +172,18 @@ async fn open_union(
     Ok(instances.into_iter().map(union).collect())
 }
 
-/// Brings an instance to the upstream's epoch, and returns how its rows changed.
+/// Brings an instance to the epoch of the `sources`, and returns how its rows changed.
 /// After an error the state is of no use.
 fn step<'a>(
     operator: &'a Operator,
     state: &'a mut State,
     env: &'a [Value],
     cutoff: &'a mut Cutoff,
-    stepping: &'a mut Stepping<'_, impl Upstream>,
+    stepping: &'a mut Stepping<'_, impl Sources>,
 ) -> BoxFuture<'a, SqlResult<Rows>> {
     async move {
         match (operator, state) {
-            (Operator::Scan(scan), state) => {
-                scan::step(scan, state, env, cutoff, stepping.upstream)
-            }
+            (Operator::Scan(scan), state) => scan::step(scan, state, env, cutoff, stepping.sources),
             (Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. }, _) => {
                 Ok(Rows::new())
             }

@@ -14,7 +14,7 @@ use tributary_shard::{KeyRange, Lent, Loan};
 use tributary_value::{Expr, Scope, SqlError, SqlResult, Value, key, meter};
 
 use super::rows::{Rows, consolidate, evaluate};
-use super::{Cutoff, Env, Opened, State, Upstream};
+use super::{Cutoff, Env, Opened, Sources, State};
 
 /// A tally's rows, by place.
 pub type Totals = BTreeMap<Blob, Blob>;
@@ -118,7 +118,7 @@ pub async fn open(
     scan: &Scan,
     envs: &[Env],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
     let copy = |lent: &[Lent]| {
         let mut all = vec![Entries::new(); envs.len()];
@@ -128,10 +128,10 @@ pub async fn open(
         }
         Ok(all)
     };
-    let all = match borrow(scan, envs, cutoff, upstream, copy)? {
+    let all = match borrow(scan, envs, cutoff, sources, copy)? {
         Some(all) => all,
         None => {
-            let cursors = read(scan, envs, cutoff, upstream).await?;
+            let cursors = read(scan, envs, cutoff, sources).await?;
             cursors.into_iter().map(|cursor| cursor.entries).collect()
         }
     };
@@ -143,7 +143,7 @@ pub fn borrow<T>(
     scan: &Scan,
     envs: &[Env],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
     take: impl FnOnce(&[Lent]) -> SqlResult<T>,
 ) -> SqlResult<Option<T>> {
     let is_bounded = scan.least.is_some() || scan.greatest.is_some();
@@ -156,7 +156,7 @@ pub fn borrow<T>(
     }
     let wanted = Some(cutoff.wanted).filter(|_| scan.windowed);
     let most = wanted.unwrap_or(usize::MAX).min(MOST_LENT / keys.len().max(1)).max(1);
-    let lent = upstream.lend(&scan.source, &keys, most, |Loan { mut entries, through }| {
+    let lent = sources.lend(&scan.source, &keys, most, |Loan { mut entries, through }| {
         let last = wanted.and_then(|wanted| nth_place(&entries, wanted));
         let is_short = through.is_some_and(|through| last.is_none_or(|last| last > through));
         if is_short || !scan.windowed && cutoff.ration.is_some_and(|it| entries.len() > it) {
@@ -183,22 +183,22 @@ pub async fn read(
     scan: &Scan,
     envs: &[Env],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Cursor>> {
     let mut cursors = Vec::with_capacity(envs.len());
     for env in envs {
         cursors.push(Cursor { entries: Entries::new(), rest: range_of(scan, env)? });
     }
     if !scan.windowed {
-        read_all(scan, &mut cursors, cutoff, upstream).await?;
+        read_all(scan, &mut cursors, cutoff, sources).await?;
     } else if let Some(apart) = &mut cutoff.apart {
-        read_more(scan, &mut cursors, &None, cutoff.wanted, upstream).await?;
+        read_more(scan, &mut cursors, &None, cutoff.wanted, sources).await?;
         apart.extend(cursors.iter().map(|cursor| cursor.rest.as_ref()?.after.clone()));
     } else if cutoff.is_chosen {
-        read_more(scan, &mut cursors, &cutoff.through, cutoff.most(), upstream).await?;
+        read_more(scan, &mut cursors, &cutoff.through, cutoff.most(), sources).await?;
         cutoff.is_crowded |= cursors.iter().any(|c| c.request(&cutoff.through, 1).is_some());
     } else {
-        cutoff.through = merge(scan, &mut cursors, cutoff.wanted, upstream).await?;
+        cutoff.through = merge(scan, &mut cursors, cutoff.wanted, sources).await?;
     }
     Ok(cursors)
 }
@@ -208,10 +208,10 @@ async fn read_all(
     scan: &Scan,
     cursors: &mut [Cursor],
     cutoff: &mut Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<()> {
     let ration = cutoff.ration.unwrap_or(usize::MAX);
-    while read_more(scan, cursors, &None, PAGE.min(ration.saturating_add(1)), upstream).await? {
+    while read_more(scan, cursors, &None, PAGE.min(ration.saturating_add(1)), sources).await? {
         if cutoff.ration.is_some()
             && cursors.iter().map(|it| it.entries.len()).sum::<usize>() > ration
         {
@@ -229,12 +229,12 @@ async fn merge(
     scan: &Scan,
     cursors: &mut [Cursor],
     wanted: usize,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Option<Blob>> {
     let most = wanted.min(PAGE);
     let mut limit = (most * 2 / cursors.len() + 2).min(most);
     let mut cutoff = None;
-    while read_more(scan, cursors, &cutoff, limit, upstream).await? {
+    while read_more(scan, cursors, &cutoff, limit, sources).await? {
         let mut places: Vec<&Blob> =
             cursors.iter().flat_map(|c| &c.entries).map(|e| &e.place).collect();
         if places.len() >= wanted {
@@ -256,7 +256,7 @@ async fn read_more(
     cursors: &mut [Cursor],
     cutoff: &Option<Blob>,
     limit: usize,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<bool> {
     let (mut ranges, mut asked) =
         (Vec::with_capacity(cursors.len()), Vec::with_capacity(cursors.len()));
@@ -269,7 +269,7 @@ async fn read_more(
     if ranges.is_empty() {
         return Ok(false);
     }
-    for (cursor, window) in asked.into_iter().zip(upstream.lookup(&scan.source, &ranges).await?) {
+    for (cursor, window) in asked.into_iter().zip(sources.lookup(&scan.source, &ranges).await?) {
         match cursor.entries.is_empty() {
             true => cursor.entries = window.entries,
             false => cursor.entries.extend(window.entries),
@@ -295,7 +295,7 @@ pub fn step(
     state: &mut State,
     env: &[Value],
     cutoff: &Cutoff,
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Rows> {
     let mut delta = Rows::new();
     let Some(range) = range_of(scan, env)? else { return Ok(delta) };
@@ -304,7 +304,7 @@ pub fn step(
             && is_within(place, &range.through)
             && (!scan.windowed || is_within(place, &cutoff.through))
     };
-    for change in upstream.changes(scan.source.id, &range.key) {
+    for change in sources.changes(scan.source.id, &range.key) {
         let place = Blob::from(&change.place);
         if !holds(&place) {
             continue;

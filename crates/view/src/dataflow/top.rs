@@ -21,7 +21,7 @@ use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 
 use super::join::beneath_maps;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies};
-use super::{Env, Opened, State, Stepping, Upstream};
+use super::{Env, Opened, Sources, State, Stepping};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Cutoff {
@@ -85,7 +85,7 @@ impl Top {
         input: &Operator,
         ranking: &Ranking,
         env: &[Value],
-        upstream: &impl Upstream,
+        sources: &impl Sources,
     ) -> SqlResult<Top> {
         let shown = shown_range(ranking, env)?;
         let mut wanted = shown.end.saturating_add(spare(shown.end));
@@ -95,7 +95,7 @@ impl Top {
             for (way, input) in ways.iter().enumerate() {
                 let ration = (ways.len() > 1).then(|| wanted.saturating_mul(HEAD_START));
                 let mut cutoff = Cutoff { wanted, ration, ..Cutoff::default() };
-                let opened = match super::open(input, &envs, &mut cutoff, upstream).await {
+                let opened = match super::open(input, &envs, &mut cutoff, sources).await {
                     Err(_) if cutoff.is_crowded => continue,
                     opened => opened?.remove(0),
                 };
@@ -133,7 +133,7 @@ impl Top {
         input: &Operator,
         ranking: &Ranking,
         env: &[Value],
-        stepping: &mut Stepping<'_, impl Upstream>,
+        stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<Option<Rows>> {
         let input = &input.ways()[self.way];
         let mut delta =
@@ -166,11 +166,11 @@ impl Top {
         input: &Operator,
         ranking: &Ranking,
         env: &[Value],
-        stepping: &mut Stepping<'_, impl Upstream>,
+        stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<()> {
         if self.must_read_again(&input.ways()[self.way]) {
             self.keys(input, env, &mut |hash| stepping.reroutes.push((hash, -1)));
-            *self = Top::open(input, ranking, env, stepping.upstream).await?;
+            *self = Top::open(input, ranking, env, stepping.sources).await?;
             self.keys(input, env, &mut |hash| stepping.reroutes.push((hash, 1)));
             return Ok(());
         }
@@ -235,12 +235,12 @@ pub async fn open(
     input: &Operator,
     ranking: &Ranking,
     envs: &[Env],
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
-    let mut tops = open_together(input, ranking, envs, upstream).await?;
+    let mut tops = open_together(input, ranking, envs, sources).await?;
     tops.resize_with(envs.len(), || None);
     let rest = tops.iter().zip(envs).filter(|(top, _)| top.is_none());
-    let opening: Vec<_> = rest.map(|(_, env)| Top::open(input, ranking, env, upstream)).collect();
+    let opening: Vec<_> = rest.map(|(_, env)| Top::open(input, ranking, env, sources)).collect();
     let mut rest = try_join_all(opening).await?.into_iter();
     let instance = |top: Top| Opened {
         rows: counted(top.shown(), 1).collect(),
@@ -255,7 +255,7 @@ async fn open_together(
     input: &Operator,
     ranking: &Ranking,
     envs: &[Env],
-    upstream: &impl Upstream,
+    sources: &impl Sources,
 ) -> SqlResult<Vec<Option<Top>>> {
     let is_scan = matches!(beneath_maps(input), Operator::Scan(scan) if scan.windowed);
     let is_fixed = ranking.limit.iter().chain(&ranking.offset).all(|it| it.as_const().is_some());
@@ -265,7 +265,7 @@ async fn open_together(
     let needed = shown_range(ranking, &[])?.end;
     let wanted = needed.saturating_add(spare(needed));
     let mut cutoff = Cutoff { wanted, apart: Some(Vec::new()), ..Cutoff::default() };
-    let opened = super::open(input, envs, &mut cutoff, upstream).await?;
+    let opened = super::open(input, envs, &mut cutoff, sources).await?;
     let top = |((opened, through), env): ((Opened, Option<Blob>), &Env)| {
         let is_enough = total(&opened.rows) as usize >= needed || through.is_none();
         is_enough.then(|| Top::new((0, opened), (wanted, through), ranking, env)).transpose()
@@ -278,7 +278,7 @@ pub async fn step(
     input: &Operator,
     ranking: &Ranking,
     env: &[Value],
-    stepping: &mut Stepping<'_, impl Upstream>,
+    stepping: &mut Stepping<'_, impl Sources>,
 ) -> SqlResult<Rows> {
     let Some(ahead) = top.start_step(input, ranking, env, stepping).await? else {
         return Ok(Rows::new());

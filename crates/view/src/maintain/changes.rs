@@ -15,7 +15,7 @@ use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection, Shards};
 use tributary_value::{SqlResult, meter};
 
-use crate::dataflow::{Upstream, count_read};
+use crate::dataflow::{Sources, count_read};
 
 /// What a row that was looked up may keep alive beside itself.
 const LOOKUP_BUFFER: usize = 2048;
@@ -268,7 +268,7 @@ impl<'a> Since<'a> {
     }
 }
 
-impl Upstream for Since<'_> {
+impl Sources for Since<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let windows = self.upqueries.lookup(source, ranges).await?;
         count_read(&windows)?;

@@ -23,7 +23,7 @@ use tributary_value::{Row, SqlError, SqlResult, Value, meter};
 
 use super::Answer;
 use super::budget::FillBudget;
-use crate::dataflow::{Circuit, Page, Upstream, count_read, flat};
+use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
 use crate::maintain::{Candidate, Resting, least_size};
 use crate::policy::{POPULAR, Saving, timed};
 use crate::render::{Overrides, render};
@@ -85,7 +85,7 @@ impl Upqueries<'_> {
     }
 }
 
-impl Upstream for Upqueries<'_> {
+impl Sources for Upqueries<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
         self.cache.fill_cost.expect_calls(*self.calls.lock());

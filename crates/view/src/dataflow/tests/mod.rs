@@ -11,7 +11,7 @@ use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, meter, row};
 
 use self::model::Model;
-use super::{Circuit, Page, Upstream, flat};
+use super::{Circuit, Page, Sources, flat};
 
 const SEEDS: u64 = 6;
 const STEPS: usize = 40;

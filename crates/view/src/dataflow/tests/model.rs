@@ -11,7 +11,7 @@ use tributary_schema::*;
 use tributary_shard::{KeyRange, Loan};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, row};
 
-use crate::dataflow::Upstream;
+use crate::dataflow::Sources;
 
 type Places = BTreeMap<Bytes, Bytes>;
 
@@ -57,7 +57,7 @@ impl Model {
     }
 }
 
-impl Upstream for Model {
+impl Sources for Model {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let window = |range: &KeyRange| {
             let places =
