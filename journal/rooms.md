@@ -45,7 +45,7 @@ their tests. The review had counted an earlier version.
 
 | | before | after |
 | --- | --- | --- |
-| files with an `impl` of `Session`; `Shards` and its inner type; `Views` | 15; 12 and 11; 8 | 1; 2; 1 |
+| files with an `impl` of `Session`; `Shards` and its inner type; `Views` | 15; 12 and 11; 8 | 1; 1; 1 |
 | types called `Step`, `Ledger`, `Lane`, `Horizon`, `Roll`, `Placement` | 10, 3, 2, 2, 2, 2 | 1, 1, 1, 1, 1, 0 |
 | words of the glossary that name several types | 32 | 12 |
 | names of any kind that several types have | 176 | 159 |

@@ -96,7 +96,7 @@ impl Circuit {
         Ok((Self { top, is_checked }, page))
     }
 
-    /// Brings the circuit and its `page` to the epoch of the `sources`. If the circuit `is_lasting`, and
+    /// Brings the circuit and its `page` to the epoch of `sources`. If the circuit `is_lasting`, and
     /// so will not be packed afterwards, it is indexed on the way.
     pub async fn step(
         &mut self,
