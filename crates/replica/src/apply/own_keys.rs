@@ -40,20 +40,21 @@ pub struct Manifest {
 pub struct OwnKeys(pub GroupId);
 
 impl OwnKeys {
-    /// The groups of which the store holds a state.
+    /// The groups of which the store holds a state, be it only a snapshot that is staged whole:
+    /// a crash may have undone its copying, and opening the group then copies it again.
     pub fn groups(store: &dyn Store) -> Result<Vec<GroupId>> {
         let all = GroupId(u32::MAX).range();
         let (mut groups, mut start, mut cursor) = (Vec::new(), all.start.to_vec(), store.cursor());
         loop {
             let mut found = None;
             cursor.scan(&start, &all.end, Order::Forward, &mut |key, _| {
-                found = key[all.start.len()..]
-                    .split_first_chunk()
-                    .map(|(id, suffix)| (GroupId(u32::from_be_bytes(*id)), suffix == RECORD));
+                found = key[all.start.len()..].split_first_chunk().map(|(id, suffix)| {
+                    (GroupId(u32::from_be_bytes(*id)), suffix == RECORD || suffix == MANIFEST)
+                });
                 ControlFlow::Break(())
             })?;
-            let Some((group, has_record)) = found else { return Ok(groups) };
-            groups.extend(has_record.then_some(group));
+            let Some((group, has_state)) = found else { return Ok(groups) };
+            groups.extend(has_state.then_some(group));
             start = tributary_store::successor(&OwnKeys(group).key(&[]));
         }
     }
@@ -125,5 +126,29 @@ impl OwnKeys {
 
     pub fn damaged(self) -> Error {
         Error::Corrupt(format!("the staged snapshot of {:?} is incomplete", self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_store::MemoryStore;
+
+    use super::*;
+
+    /// Otherwise a descendant could open first, and the group would then replay its birth over it.
+    #[test]
+    fn a_group_is_in_the_store_once_its_snapshot_is_staged_whole() {
+        let (store, keys) = (MemoryStore::new(), OwnKeys(GroupId(3)));
+        let manifest = Manifest { applied: Applied::default(), chunks: 1 };
+        let steps = [
+            (keys.chunk_key(0), Default::default(), vec![]),
+            (keys.key(MANIFEST), format::encode(&manifest), vec![keys.0]),
+        ];
+        for (key, value, groups) in steps {
+            let mut batch = Batch::new();
+            batch.put(key, value);
+            store.write(&batch).unwrap();
+            assert_eq!(OwnKeys::groups(&store).unwrap(), groups);
+        }
     }
 }
