@@ -22,7 +22,7 @@ use tributary_host::{Address, Host, Lane, Message, Request};
 use crate::charter::Charter;
 use crate::join::Boot;
 use crate::placement;
-use crate::placement::are_groups_up;
+use crate::placement::may_hide_seats;
 use crate::resume::{Inquiry, Resume, complaints};
 
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
@@ -264,8 +264,8 @@ async fn drain_step(cluster: &Cluster, node: NodeId) -> Verdict {
         ));
     }
     match status.membership.groups().filter(|(_, it)| it.involves(node)).count() {
-        0 if !are_groups_up(&status.membership) => {
-            Err(Unfinished::Waiting("waiting for a group that lacks a majority".into()))
+        0 if may_hide_seats(&status.membership) => {
+            Err(Unfinished::Waiting("waiting for a split, or a group that lacks a majority".into()))
         }
         0 if member.draining => Ok(status),
         left => Err(Unfinished::Waiting(format!("node {} still holds {left} replicas", node.0))),

@@ -110,20 +110,22 @@ pub(crate) fn plan(
         changed.map(|(group, replication)| Amendment::Replication(group, replication)).collect();
     let gone = |member: &&Member| member.draining && member.state == NodeState::Down;
     let idle = |member: &&Member| {
-        membership.groups().all(|(_, it)| !it.involves(member.id)) && are_groups_up(membership)
+        membership.groups().all(|(_, it)| !it.involves(member.id)) && !may_hide_seats(membership)
     };
     amendments
         .extend(membership.nodes().filter(gone).filter(idle).map(|m| Amendment::Retire(m.id)));
     amendments
 }
 
-/// Whether most of each group is up. Until then no node is done with: a move to it that was called
-/// off may have left it a learner's seat, and restarted replicas wait to hear from every seat.
-pub(crate) fn are_groups_up(membership: &Membership) -> bool {
+/// Whether a node may have a seat that the membership does not show, and which restarted replicas
+/// would wait to hear from. A split gives the new shard its parent's voters, and is reported later.
+/// A move that was called off leaves a learner, until a group that is mostly up removes it.
+pub(crate) fn may_hide_seats(membership: &Membership) -> bool {
     let is_up = |id: &&NodeId| membership.node(**id).is_some_and(|it| it.state == NodeState::Up);
-    membership
-        .groups()
-        .all(|(_, it)| 2 * it.replicas.iter().filter(is_up).count() > it.replicas.len())
+    let is_stopped =
+        |it: &Replication| 2 * it.replicas.iter().filter(is_up).count() <= it.replicas.len();
+    membership.shards().any(|it| it.splitting.is_some())
+        || membership.groups().any(|(_, it)| is_stopped(it))
 }
 
 struct Planner<'a> {

@@ -91,6 +91,21 @@ fn a_node_is_not_retired_while_a_group_that_may_have_seated_it_is_recovering() {
     }
 }
 
+#[test]
+fn a_node_is_not_retired_while_a_split_may_have_seated_it() {
+    let mut membership = founded(3, 1, 1);
+    let gone = Member { state: NodeState::Down, draining: true, ..member(4, 1) };
+    membership.amend(&Amendment::Member(gone));
+    let retires = |it: &Membership| {
+        let amendments = plan(it, &BTreeSet::new(), &Weights::new());
+        amendments.iter().any(|it| matches!(it, Amendment::Retire(_)))
+    };
+    assert!(retires(&membership));
+    let split = tributary_epoch::Split { child: ShardId(2), at: 1 << 31 };
+    membership.amend(&Amendment::Split(ShardId(1), split));
+    assert!(!retires(&membership));
+}
+
 proptest! {
     #[test]
     fn a_new_cluster_is_spread_evenly(nodes in 1..30_u32, zones in 1..5_u32, shards in 1..99_usize) {
