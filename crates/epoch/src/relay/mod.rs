@@ -468,7 +468,8 @@ impl Relay {
         let done = self.subtree_done(now);
         let schema =
             self.children.rolls().map(|attendance| attendance.schema).fold(self.schema, Epoch::min);
-        let call_roll = self.has_roll_grown(now) || heartbeat || self.told.1 != Some(schema);
+        // A fall can wait for a heartbeat. If it did not, two values could chase each other round a cycle.
+        let call_roll = self.has_roll_grown(now) || heartbeat || self.told.1 < Some(schema);
         let attendance = call_roll.then(|| self.attendance(now));
         let progressed = done > self.told.0;
         self.told = (done.max(self.told.0), Some(schema));
@@ -504,5 +505,43 @@ impl Relay {
         let parcels = std::mem::take(&mut self.parcels);
         let news = News { from: self.me, done, is_trailing, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn news(from: NodeId, schema: u64) -> Up {
+        let attendance = Some(Attendance::of(from, Epoch(schema), Default::default()));
+        let (done, parcels) = (Epoch(0), Vec::new());
+        Up::News(News { from, done, is_trailing: false, echo: None, attendance, parcels })
+    }
+
+    #[test]
+    fn two_nodes_that_take_each_other_for_parents_fall_silent() {
+        let (now, address) = (Instant::now(), Address::new("other:1"));
+        let (root, settled, everywhere) = (NodeId(3), Epoch(0), Epoch(0));
+        let pulse =
+            Pulse { term: 1, beat: 0, root, now: ClusterTime(0), settled, everywhere, lateness: 0 };
+        let mut relays = [(1, 2), (2, 1)].map(|(me, other)| {
+            let (config, state) = (Config::default(), State::default());
+            let mut relay = Relay::new(NodeId(me), &config, &state, pulse, now);
+            let (id, address) = (NodeId(other), address.clone());
+            relay.parent =
+                Some(Parent { id, address, rank: 1, chosen: now, heard: None, stamp: None });
+            relay.schema = Epoch(9);
+            relay
+        });
+        let mut mail = vec![news(NodeId(2), 4), news(NodeId(2), 5)];
+        for turn in 0..20 {
+            let relay = &mut relays[turn % 2];
+            mail.drain(..).for_each(|up| relay.receive(&address, up, now));
+            mail.extend(relay.outputs().filter_map(|output| match output {
+                Output::Up(_, up) => Some(up),
+                _ => None,
+            }));
+        }
+        assert!(mail.is_empty(), "{mail:?}");
     }
 }
