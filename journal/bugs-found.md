@@ -278,6 +278,15 @@ someone who had not written the code, and "the same review" is the one last name
   that it passed, and the last call had been lost in the cut. The first fix stopped the doubling while the node did not hear the sequencer. Its
   review found that a node that hears but is not heard still waited 9.7 s, and any other 1.6 s. The timeout now goes back to its first length in either case.
   *Why it was missed:* other statements time out first.
+- **A drain ended before a split had been reported** (placement; simulator seed 1200154324). A new shard gets its parent's voters of that moment. The parent
+  then moved off the node that was being drained, the drain returned, and only then was the new shard heard of, with a voter that had been switched off. A drain now
+  also waits for splits. *Why it was missed:* the report usually follows within an epoch.
+- **A ranking showed a thread twice, once with an old count** (hosting; simulator seed 1200155367). A node restarted on a disk on which a shard's snapshot, from before its split, was staged but
+  not yet copied. That did not count as state in the store, so the new shard opened first, blank. The parent then copied its snapshot and replayed the split
+  over it. The new shard knew of no rows to delete when its own snapshot came, and kept the stale ones. A snapshot that is staged whole now counts. *Why it was missed:* the grandparent
+  also has to finish loading between the other two's turns.
+- **Two relays could send each other news without end** (the relay tree; simulator seed 9119388, which never finished). While the tree held a cycle, two schema epochs chased each
+  other round it, since every change was passed on at once. Now only a rise is. *Why it was missed:* with any delay the tree mends within a second, and ends it. That seed's network had none, so its clock stood still.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
