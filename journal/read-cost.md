@@ -14,6 +14,7 @@ its own page. [The benchmarks](../docs/benchmarks.md) are the figures to quote.
 | Hits waited for the disk | [Never wait on a worker](disk-reads.md) |
 | A miss cost more in a larger cluster | [Mirrors](mirrors.md), and [flat fills](flat-fills.md) |
 | Fills copied what they did not keep, into cold memory | [Loans](flat-fills.md#then-reading-mirrors-in-place), and [recycling](recycling.md) |
+| The profile was flat, and the code cold | [Let a profile guide the compiler](guided-builds.md) |
 
 ## The profile after the first four
 

@@ -73,7 +73,7 @@ We logged each 100 ms of a one-core node at 88% use, on a busy machine. The p99 
 - **Spells of half a second in which everything cost 30% more**: hits, fills, Raft and applying alike. That is the machine, whose cores are
   shared. No scheduling hides it, so on such machines about three quarters of the mean capacity is the most that passes.
 - **Single stalls of 3 to 5 ms**, about one in four seconds on each node. Those that we traced were the kernel clearing a fresh huge page as the
-  heap grew. They reach the p99.9 and not the p99, and were left alone.
+  heap grew. They seemed to reach only the p99.9, and [removing them](fresh-memory.md) did not raise the main number.
 
 In the same run clients' sockets and hits took 28% of each core, writes about 24, fills 15, asking owners 9 and maintenance 6. We first
 put writes at 30, by timing tasks: the replicas' driver wakes the log and the appliers, which take its core, and so were counted twice.

@@ -74,7 +74,15 @@ fn exit(result: Result<()>) -> ! {
     if let Err(error) = &result {
         eprintln!("error: {error:#}");
     }
+    #[cfg(records_profile)]
+    __llvm_profile_write_file();
     signal_hook::low_level::exit(result.is_err().into())
+}
+
+// SAFETY: a build for `scripts/train` has this function, which an ordinary exit would call.
+#[cfg(records_profile)]
+unsafe extern "C" {
+    safe fn __llvm_profile_write_file() -> i32;
 }
 
 /// Replaces this process with a fresh one, which will set the damaged data aside. To the cluster

@@ -1,0 +1,35 @@
+# Letting a profile guide the compiler
+
+## The problem
+
+After two rounds of tuning, the profile of the standard run was flat. The kernel had 37% of it, and no function of ours had more than 3%. Each of the
+dozen changes that we could still think of was worth about 1%. But the program has 50 MB of code, a request passes through many layers of futures, and the same
+work [costs three times as much when it runs cold](write-cost.md). [Link-time optimisation alone](stalls.md#what-gained-nothing) had gained nothing, perhaps because the compiler
+does not know which paths are hot.
+
+## The options
+
+- **Mark hot and cold code by hand.** It reaches only our own crates, and only the functions that we think of. Reasoned.
+- **A script that trains and then builds**, for those who know of it. Nothing is committed, but `cargo build --release` would not give the program that we measure.
+- **Commit the profile, and have every release build use it.** Kept. It is one file of 9 MB, or about 1 MB in the repository for each version.
+
+`scripts/train` builds with counters, runs Quillhouse and two of the [three other applications](../docs/apps.md), and merges the counts into `.cargo/`. Cargo cannot pass the compiler
+a path in the workspace, so a wrapper of a few lines does (`.cargo/guided-rustc`). RocksDB and the SQL parser are C++ and C, and are not guided. Nor are the rivals,
+which are Debian's builds.
+
+## What it gained
+
+See [the benchmarks](../docs/benchmarks.md).
+
+## What it costs
+
+- **It goes stale without a word.** A function is found by its name, which holds a hash of the compiler's version and of its crate's dependencies. Many names also hold the number of
+  the unit that the function was compiled in, which any edit to its crate can change. A function that is not found is compiled as it always was. So train again before measuring.
+- Another compiler, another processor architecture, or a `RUSTC_WRAPPER` of one's own gets an unguided build.
+- Training takes a build and about two minutes, and needs the `llvm-profdata` of the compiler's LLVM.
+
+## What went wrong
+
+- The first profile was nearly empty. A node exits without running destructors, and so never wrote its counters. Keeping them in a mapped file gave files that could not be merged, so
+  a training build now writes them by itself before it exits.
+- Two clusters side by side on a busy machine gave anything from 2% slower to 44% faster, in six pairs. Such a test could show the direction and no more.
