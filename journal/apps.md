@@ -69,6 +69,14 @@ middle row failed because a fill's price is reckoned from its lookups and correc
 
 Shorter turns were reasoned away, since a sort or an aggregate does not yield at all. So was `SCHED_IDLE`, which interrupts
 best: a saturated node would then never finish the very fill that it needs most. A cache's first fill still runs on a worker.
+On a quiet machine other reads' p99 still rose ninefold, for [two reasons that were found later](giving-way.md).
+
+## A query that PostgreSQL had an index for
+
+Without caches, `bazaar` was overloaded at 600 pages a second, even after taking all advice. Its two queries of a cart, by `user_id`, took 26 to 150 ms
+on a busy machine. PostgreSQL reads them from `UNIQUE (user_id, variant_id)`. Here a `UNIQUE` is placed by the hash of all its columns, so they scanned the table.
+An index beside every such constraint would have taxed every write. Instead a query that scans is now advised a cache even if its arguments seldom
+repeat, since a miss is then a lookup. After taking that advice, the same traffic kept 0.7 cores busy, where without caches it overloads six.
 
 ## Left alone
 
@@ -76,7 +84,8 @@ best: a saturated node would then never finish the very fill that it needs most.
   be better off waiting, but a node cannot tell it from [a flood](overload.md).
 - **`huddle`'s writes.** Each took about 450 µs over three replicas, their indexes and the results that it changed. Twice
   PostgreSQL's rate needs under 100, and no one part is over a third of it.
-- Replies whose outputs are computed, such as JSON, are now kept from the third read. Making them was 8% of `huddle`'s CPU.
-  The gain was not measured by itself, and pages have since come to store such outputs, which may make the rule needless.
-- **Keeping a result from its first read** while memory is free. With 384 MiB all three were as fast as with 6 GiB or faster.
-- **The rest of `hog`'s effect.** On the quiet machine, with two cores a node, other reads' p99 still rose ninefold. Why is not known.
+- **Throughput.** Later profiles of all three were flat as well. In `huddle`, applying the log is a fifth of the CPU, steps about a seventh, and
+  keeping mirrors, building JSON, and packing circuits 3% each. The threads that apply and write the log now [recycle their memory](recycling.md),
+  as workers do. Allocating was 3.6% of all CPU there, and the gain is too small for us to have measured.
+- Replies whose outputs are computed, such as JSON, were for a while kept from the third read. Pages now store those outputs, so that rule is gone.
+- [More memory still costs `docket` throughput](free-memory.md).

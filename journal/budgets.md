@@ -49,7 +49,7 @@ The rule is that it runs on the statement's own node, which alone knows of its t
 - A write by key that *may* be costly, by its form, is first evaluated on its node. If it was, the shard gets the old and
   new rows and not the expression.
 - A key too large to fill is read without its cache, since an uncached join streams. An error would have made
-  `CREATE CACHE` change an answer. The price is a wasted fill on each such read.
+  `CREATE CACHE` change an answer. The price is a wasted fill, which is [now made only now and then](giving-way.md).
 
 ## What the fuzzer found
 
