@@ -287,6 +287,9 @@ someone who had not written the code, and "the same review" is the one last name
   also has to finish loading between the other two's turns.
 - **Two relays could send each other news without end** (the relay tree; simulator seed 9119388, which never finished). While the tree held a cycle, two schema epochs chased each
   other round it, since every change was passed on at once. Now only a rise is. *Why it was missed:* with any delay the tree mends within a second, and ends it. That seed's network had none, so its clock stood still.
+- **A `COMMIT` on a healthy cluster ended with "outcome unknown"** (the shards' client; the shop of `bench apps`, saturated). It had queued for a hot row for all of its
+  time. Each attempt took three quarters of what was left, so the last had a few milliseconds in which to hear that it was aborted. Up to half a second is now kept for that,
+  and the client gets `40001`. *Why it was missed:* the answer is allowed, so no check objects to it, and an idle cluster answers in time.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or

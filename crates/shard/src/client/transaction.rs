@@ -27,6 +27,9 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(4);
 /// An attempt with less time than this would only end in doubt.
 const MIN_TIMEOUT: Duration = Duration::from_millis(5);
+/// The most time that is kept back for hearing how the last attempt ended. A busy cluster takes tens
+/// of milliseconds to say, and a write that has not heard by its deadline is in doubt.
+const LONGEST_HEARING: Duration = Duration::from_millis(500);
 /// How long after an abort the votes that explain it are still awaited.
 const GRACE: Duration = Duration::from_millis(50);
 
@@ -67,6 +70,7 @@ impl Spanning<'_> {
         let sweeping = self.parts.iter().any(|part| part.locks == Locks::All);
         let first_timeout = if sweeping { SWEEP_TIMEOUT } else { FIRST_TIMEOUT };
         let mut allowance = first_timeout + TIME_PER_OP * self.ops.try_into().unwrap_or(u32::MAX);
+        let hearing = LONGEST_HEARING.min(self.time_left() / 4);
         let mut contested = None;
         loop {
             let participants = self.parts.iter().map(|part| part.shard);
@@ -75,9 +79,8 @@ impl Spanning<'_> {
             {
                 return Ok(error.into());
             }
-            let started = Instant::now();
-            // The rest is for hearing of an abort.
-            let timeout = allowance.min(self.deadline.saturating_duration_since(started) * 3 / 4);
+            let (started, left) = (Instant::now(), self.time_left());
+            let timeout = allowance.min(left.saturating_sub(hearing.max(left / 4)));
             if timeout < MIN_TIMEOUT {
                 return Ok(WriteError::Refused("it could not lock its rows in time").into());
             }
@@ -100,6 +103,10 @@ impl Spanning<'_> {
                 allowance *= 2;
             }
         }
+    }
+
+    fn time_left(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
     }
 
     /// Ties the change of the catalog, if there is one, to an attempt that has not been sent yet.

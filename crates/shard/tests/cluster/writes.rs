@@ -84,6 +84,24 @@ async fn nobody_starves_on_hot_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_transaction_that_queues_for_all_of_its_time_is_refused_and_not_left_in_doubt() {
+    let (cluster, bank) = bank(0).await;
+    let node = cluster.node(0).await;
+    let [from, to] = [1, 2].map(|shard| bank.accounts_on(&node, ShardId(shard))[0]);
+    cluster.network.set_conditions(Conditions { delay: Duration::from_millis(15), ..NEAR });
+    let (cluster, bank) = (&cluster, &bank);
+    let deadline = Instant::now() + Duration::from_secs(5);
+    let clients = (0..90).map(|client: usize| async move {
+        let (node, ops) =
+            (cluster.node(client % 3).await, bank.transfer(client as i64, from, to, 1));
+        node.shards.write(&bank.catalog, ops, deadline).await.result
+    });
+    let errors: Vec<_> = join_all(clients).await.into_iter().filter_map(Result::err).collect();
+    assert!(!errors.is_empty(), "too few to queue for so long");
+    assert!(errors.iter().all(|error| matches!(error, WriteError::Refused(_))), "{errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_writes_share_requests_and_all_count() {
     let (cluster, bank) = bank(0).await;
     let node = cluster.node(0).await;
