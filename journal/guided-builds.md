@@ -4,7 +4,7 @@
 
 After two rounds of tuning, the profile of the standard run was flat. The kernel had 37% of it, and no function of ours had more than 3%. Each of the
 dozen changes that we could still think of was worth about 1%. But the program has 50 MB of code, a request passes through many layers of futures, and the same
-work [costs three times as much when it runs cold](write-cost.md). [Link-time optimisation alone](stalls.md#what-gained-nothing) had gained nothing, perhaps because the compiler
+work [can cost nearly three times as much when it runs cold](write-cost.md). [Link-time optimisation alone](stalls.md#what-gained-nothing) had gained nothing, perhaps because the compiler
 does not know which paths are hot.
 
 ## The options
@@ -19,7 +19,19 @@ which are Debian's builds.
 
 ## What it gained
 
-See [the benchmarks](../docs/benchmarks.md).
+`91d8b97` took turns with the same commit, guided, alone on a 32-core virtual machine. The guided one also [spread its evictions](fresh-memory.md#evictions).
+Each run began with a restart on the same data.
+
+| three rounds | unguided | guided | gain, by round |
+| --- | --- | --- | --- |
+| the main number, in runs of 15 s: reads/s for each core | 16,839, 23,350, 20,400 | 20,980, 27,023, 27,540 | 25%, 16%, 35% |
+| the same at saturation, with 300 connections | 21,010, 27,348, 33,223 | 33,975, 34,327, 37,039 | 62%, 26%, 11% |
+| `docket`, **which it was not trained on**, at scale 0.3: pages/s | 21,828, 21,426, 20,838 | 29,064, 26,958, 24,844 | 33%, 26%, 19% |
+
+The machine's host was busy during the first round. **We had guessed a tenth**, so we looked for a mistake. Quillhouse's hit rate and memory were the same, and no answer was
+wrong. Our code is under 60% of the time, so it would have to run about half as fast again. The simulator, which has no sockets or disks and was not trained on, took 18% less CPU for the same 200
+seeds, in one pair of runs. So some of the gain is probably indirect: a faster node warms its caches sooner (`docket` hit two or three points more often), and
+its kernel finds more of its own code in the processor's caches. That was not shown.
 
 ## What it costs
 

@@ -3,7 +3,7 @@
 With memory for a tenth of its tables, a cluster saturated at 1.4 times PostgreSQL's rate, and read 250 MB/s from the disk where
 PostgreSQL read 18. Most of those reads were not for rows. Unless they say otherwise, the figures here are single runs of
 `tributary bench --on-disk --saturate` on three one-core nodes at scale 0.005, so each node had 63 MiB for 700 MB of tables. The machine was
-busy, and one build's rate varied by 40%, so trust the counts. On a quiet one, the result was [5.0 times PostgreSQL](../docs/benchmarks.md#data-on-disk).
+busy, and one build's rate varied by 40%, so trust the counts. On a quiet one, the result was [5.0 times PostgreSQL](benchmarks-10bd4fb.md#data-on-disk).
 
 ## Where the reads went
 
