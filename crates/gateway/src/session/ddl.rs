@@ -260,6 +260,8 @@ impl Definer<'_> {
         arguments: Option<&[Expr]>,
         catalog: &Catalog,
     ) -> SqlResult<Tag> {
+        let patience = self.caller.settings().timeout().max(EVICTION_PATIENCE);
+        let deadline = Instant::now() + patience.saturating_sub(self.caller.time_spent());
         self.caller.stop_clock();
         let key = match arguments {
             Some(arguments) => {
@@ -268,8 +270,7 @@ impl Definer<'_> {
             None => None,
         };
         let evicted = self.shared.views.evict(cache, key.as_deref());
-        let patience = self.caller.settings().timeout().max(EVICTION_PATIENCE);
-        self.caller.interrupts.guard(Instant::now() + patience, evicted).await??;
+        self.caller.interrupts.guard(deadline, evicted).await??;
         self.caller.start_clock();
         Ok(Tag::plain("EVICT CACHE"))
     }

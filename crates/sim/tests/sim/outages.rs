@@ -204,3 +204,24 @@ async fn a_fill_that_cannot_learn_a_change_it_missed_is_not_kept_in_a_crowd() {
         stage.expect(&feed, "1").await;
     }
 }
+
+/// The node first has to catch up with the session, and is then cut off before it can announce.
+#[tokio::test(start_paused = true)]
+async fn an_eviction_counts_the_time_that_its_session_waited() {
+    let stage = Stage::new().await;
+    stage.run("CREATE CACHE c AS SELECT count(*) FROM votes WHERE thread = $1").await;
+    let leader = stage.fleet.membership().unwrap().sequencer().leader.unwrap();
+    let leader = stage.fleet.machine_of(leader).unwrap();
+    let (node, network) = ((leader + 1) % 3, &stage.fleet.network);
+    network.isolate(&stage.fleet.address(node));
+    stage.on(leader, "INSERT INTO votes VALUES (1, 1)").await;
+    let flicker = async {
+        sleep(Duration::from_secs(3)).await;
+        network.heal();
+        let cluster = &stage.fleet.node(node).unwrap().cluster;
+        cluster.wait_epoch(stage.fleet.node(leader).unwrap().cluster.newest()).await;
+        network.isolate(&stage.fleet.address(node));
+    };
+    let evicted = timeout(Duration::from_millis(5100), stage.try_on(node, "EVICT CACHE c"));
+    assert!(tokio::join!(biased; flicker, evicted).1.expect("it outlived its timeout").is_err());
+}
