@@ -117,7 +117,8 @@ impl Seating {
             return None;
         }
         if let Some(node) = goal.voters.iter().find(|node| !self.seats.contains_key(node)) {
-            return Some((node, Some(Seat::Learner)));
+            // A goal that takes it for a holder is from before it left, and it may be gone for good.
+            return (!goal.holders.contains(node)).then_some((node, Some(Seat::Learner)));
         }
         if self.with(Seat::Learner).next().is_some() {
             return Some((self.with(Seat::Learner).find(|node| fit(node))?, Some(Seat::Voter)));
@@ -128,5 +129,24 @@ impl Seating {
         let rest = self.with(Seat::Voter).filter(|node| *node != spare);
         let keeps_quorum = 2 * rest.clone().filter(|node| fit(node)).count() > rest.count();
         keeps_quorum.then_some((spare, Some(Seat::Learner)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_goal_from_before_a_move_does_not_undo_it() {
+        let [a, b, left, joined] = ["a:1", "b:1", "left:1", "joined:1"].map(Address::new);
+        let (before, after) = (vec![a.clone(), b.clone(), left], vec![a.clone(), b, joined]);
+        let entry = EntryId { term: 2, index: 9 };
+        let seating = Seating { entry, ..Seating::founded_by(after.clone()) };
+        let step = |holders| {
+            let goal = Goal { voters: before.clone(), holders, ..Goal::default() };
+            seating.next_step(&goal, &a, |_| true)
+        };
+        assert_eq!(step(before.clone()), None);
+        assert!(matches!(step(after), Some(SeatChange::Reseat(_))), "a move back is still made");
     }
 }
