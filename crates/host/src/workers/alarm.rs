@@ -6,23 +6,28 @@
 //! whose handler yields.
 //!
 //! Invariant: the timer is set again only after a yield has returned. So the thread works for a
-//! whole [`STRETCH`] each time that it has the core, and cannot be starved.
+//! whole [`STRETCH`] each time that it has the core. On a crowded machine that may be seldom, so it stops
+//! offering once that has cost it [`MOST_WAITED`].
 
 use std::cell::Cell;
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 /// About what a hit takes. A signal costs a few microseconds.
 pub const STRETCH: Duration = Duration::from_micros(100);
+/// A statement notices its timeout only while it runs, so this is how late that can make it.
+const MOST_WAITED: Duration = Duration::from_millis(200);
 /// Nothing else here uses it, and debuggers pass it on in silence.
 const SIGNAL: libc::c_int = libc::SIGURG;
 
 thread_local! {
-    // Neither has a destructor, so a handler may read them.
+    // None has a destructor, so a handler may read them.
     static TIMER: Cell<Option<libc::timer_t>> = const { Cell::new(None) };
     static IS_ON: AtomicBool = const { AtomicBool::new(false) };
+    /// Nanoseconds that the running work has lost by yielding.
+    static WAITED: AtomicU64 = const { AtomicU64::new(0) };
 }
 
 /// Gives this thread a timer for as long as the process lasts. If the kernel refuses, the thread is
@@ -45,6 +50,7 @@ pub fn install() {
 
 /// Runs `work` in stretches, if this thread has a timer.
 pub fn in_stretches(work: impl FnOnce()) {
+    WAITED.with(|waited| waited.store(0, SeqCst));
     IS_ON.with(|is_on| is_on.store(true, SeqCst));
     ring_after(STRETCH);
     work();
@@ -52,11 +58,16 @@ pub fn in_stretches(work: impl FnOnce()) {
     ring_after(Duration::ZERO);
 }
 
-/// Neither call can fail, so the `errno` of the code that was interrupted stays as it is.
+/// None of its calls can fail, so the `errno` of the code that was interrupted stays as it is.
 extern "C" fn give_way(_: libc::c_int) {
     if IS_ON.with(|is_on| is_on.load(SeqCst)) {
+        let offered = Instant::now();
         std::thread::yield_now();
-        ring_after(STRETCH);
+        let lost = offered.elapsed().as_nanos() as u64;
+        let waited = WAITED.with(|waited| waited.fetch_add(lost, SeqCst)) + lost;
+        if Duration::from_nanos(waited) < MOST_WAITED {
+            ring_after(STRETCH);
+        }
     }
 }
 
@@ -87,6 +98,19 @@ mod tests {
                 writer.write_all(b"x").unwrap();
             });
             assert_eq!(reader.read(&mut [0]).unwrap(), 1);
+        });
+    }
+
+    #[test]
+    fn work_that_has_waited_long_stops_giving_way() {
+        install();
+        in_stretches(|| {
+            WAITED.with(|waited| waited.fetch_add(MOST_WAITED.as_nanos() as u64, SeqCst));
+            ring_after(Duration::ZERO);
+            give_way(SIGNAL);
+            let before = WAITED.with(|waited| waited.load(SeqCst));
+            std::thread::sleep(100 * STRETCH);
+            assert_eq!(WAITED.with(|waited| waited.load(SeqCst)), before);
         });
     }
 }
