@@ -290,6 +290,15 @@ someone who had not written the code, and "the same review" is the one last name
 - **A `COMMIT` on a healthy cluster ended with "outcome unknown"** (the shards' client; the shop of `bench apps`, saturated). It had queued for a hot row for all of its
   time. Each attempt took three quarters of what was left, so the last had a few milliseconds in which to hear that it was aborted. Up to half a second is now kept for that,
   and the client gets `40001`. *Why it was missed:* the answer is allowed, so no check objects to it, and an idle cluster answers in time.
+- **`EVICT CACHE` outlived its timeout** (sessions; simulator seeds 10351614 and 10358448). It first waited for its node to catch up with the session, and then began
+  its own 5 s afresh. *Why it was missed:* the node has to come back and then fail again within one statement.
+- **A leader gave a drained node a seat again** (replicas; simulator seed 1400507380). It had been cut off during the move, and was elected before it had heard of
+  it, so it steered the group back. Most of the group then crashed, and waited for a node that had been switched off. A goal that takes a node without a seat for a holder is now known to be
+  outdated. *Why it was missed:* the seat goes again as soon as the leader has caught up.
+- **Uncached reads ended up to 7 s after their timeout** (workers; the history check, seed 91062, beside a compiler). Work that runs aside [gives way](giving-way.md) every 100 µs, and on
+  crowded cores got little else done, noticing its timeout included. It now stops giving way once a turn has lost 200 ms to that. *Why it was missed:* it was new, and had been judged by what hits gained.
+- **Open: a migration that has lost its locks can fail with a constraint's error** (migrations; the history check, seed 92121), and not with `40001`. It does not commit. The cause is inferred:
+  `SET NOT NULL` found rows that others had inserted once its node counted as down.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
