@@ -168,6 +168,15 @@ impl<'a> Migrator<'a> {
 
     /// Checks the constraints that the last step added, against the rows as the transaction sees them.
     pub async fn run_tasks(&mut self, tasks: &[Task], catalog: &Catalog) -> SqlResult<()> {
+        let checked = self.check_constraints(tasks, catalog).await;
+        // The rows that break one may be from after its locks were lost, and then it is refused for that.
+        if checked.as_ref().is_err_and(|error| error.state.0.starts_with(b"23")) {
+            self.migrate()?;
+        }
+        checked
+    }
+
+    async fn check_constraints(&mut self, tasks: &[Task], catalog: &Catalog) -> SqlResult<()> {
         for task in tasks {
             let epoch = self.caller.read_epoch();
             let block = self.blocks.open.as_mut().expect("a block is open");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tributary_host::memory::Conditions;
 use tributary_sim::Layout;
-use tributary_value::Value;
+use tributary_value::{SqlState, Value};
 
 use crate::stage::Stage;
 
@@ -224,4 +224,41 @@ async fn an_eviction_counts_the_time_that_its_session_waited() {
     };
     let evicted = timeout(Duration::from_millis(5100), stage.try_on(node, "EVICT CACHE c"));
     assert!(tokio::join!(biased; flicker, evicted).1.expect("it outlived its timeout").is_err());
+}
+
+/// What a migration is told that looks for nulls so long after its node has stopped being heard.
+async fn check_unheard(delay: Duration) -> SqlState {
+    let stage = Stage::with(Layout { nodes: 6, shards: 96, ..Layout::default() }).await;
+    let (fleet, victim) = (&stage.fleet, 5);
+    stage.on(victim, "INSERT INTO users SELECT -i, 'a' FROM generate_series(1, 99) AS s (i)").await;
+    let mut migrator = fleet.connect(victim).unwrap();
+    for sql in ["BEGIN", "ALTER TABLE users ADD handle text", "UPDATE users SET handle = name"] {
+        migrator.execute(sql, &[]).await.unwrap();
+    }
+    let slow = Conditions { delay: Duration::from_millis(40), ..Conditions::default() };
+    fleet.network.set_conditions(slow);
+    for other in 0..victim {
+        fleet.network.cut_one_way(&fleet.address(victim), &fleet.address(other));
+    }
+    let others = async {
+        stage.on(0, "INSERT INTO users SELECT i FROM generate_series(1, 99) AS s (i)").await;
+        fleet.network.heal();
+    };
+    let alter = async {
+        sleep(delay).await;
+        migrator.execute("ALTER TABLE users ALTER handle SET NOT NULL", &[]).await
+    };
+    match tokio::join!(biased; alter, others).0 {
+        Ok(_) => migrator.execute("COMMIT", &[]).await.err().expect("it lost its locks").state,
+        Err(error) => error.state,
+    }
+}
+
+/// Its search stalls at a shard that is elsewhere, and goes on at a later epoch.
+#[tokio::test(start_paused = true)]
+async fn a_migration_that_loses_its_locks_does_not_blame_the_rows_that_came_after() {
+    for millis in (600..2200).step_by(200) {
+        let state = check_unheard(Duration::from_millis(millis)).await;
+        assert_eq!(state, SqlState::REFUSED, "after {millis} ms");
+    }
 }
