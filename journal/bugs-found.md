@@ -297,8 +297,9 @@ someone who had not written the code, and "the same review" is the one last name
   outdated. *Why it was missed:* the seat goes again as soon as the leader has caught up.
 - **Uncached reads ended up to 7 s after their timeout** (workers; the history check, seed 91062, beside a compiler). Work that runs aside [gives way](giving-way.md) every 100 µs, and on
   crowded cores got little else done, noticing its timeout included. It now stops giving way once a turn has lost 200 ms to that. *Why it was missed:* it was new, and had been judged by what hits gained.
-- **Open: a migration that has lost its locks can fail with a constraint's error** (migrations; the history check, seed 92121), and not with `40001`. It does not commit. The cause is inferred:
-  `SET NOT NULL` found rows that others had inserted once its node counted as down.
+- **A migration that had lost its locks failed with a constraint's error**, and not with `40001` (migrations; the history check, seed 92121). It did not commit. `SET NOT NULL` reads ever newer
+  epochs, and so found rows that others had inserted once its node counted as down. The locks are now looked at again before such an error is given. *Why it was missed:* the search moves on only between
+  pages that hold rows, so the column has to be one that the migration itself has filled.
 
 The independent review of migrations and limits found nothing wrong in: 70 cached queries over extreme values, beside PostgreSQL; caches and mirrors under `TRUNCATE`,
 migrations and restarts on five and six nodes; concurrent random DDL; slow exports of tables that were being dropped; and old or
