@@ -249,7 +249,7 @@ async fn check_unheard(delay: Duration) -> SqlState {
         migrator.execute("ALTER TABLE users ALTER handle SET NOT NULL", &[]).await
     };
     match tokio::join!(biased; alter, others).0 {
-        Ok(_) => migrator.execute("COMMIT", &[]).await.err().expect("it lost its locks").state,
+        Ok(_) => migrator.execute("COMMIT", &[]).await.expect_err("it lost its locks").state,
         Err(error) => error.state,
     }
 }
