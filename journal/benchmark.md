@@ -62,6 +62,9 @@ no gain, and latency could not be judged there. A celebrity's post reached a fee
 not 1 s. Most of Redis's time is the system calls of four commands per list, not its keys. Caching whole pages would
 avoid that, but is not this rival: it gives up invalidation on write.
 
+**A herd's test took every fill for the same size.** It failed now and then with 3.002 upqueries for each source key on three nodes. We guessed at a hedged lookup, but those runs had none.
+A trace showed one fill on each node, of which one had 517 lookups where the lone fill had 516: the number depends on which parts a mirror lends. The test now counts fills, to a tenth.
+
 ## A second look, by someone who had not written the rivals
 
 **The look-aside rival was handicapped twice.** Each of its 288 clients had its own connection to each Redis, so

@@ -162,7 +162,7 @@ fn play(scenario: &str, exact: &[&str]) {
 
 #[test]
 fn a_herd_makes_one_fill_on_each_node() {
-    play("herd --rate 2000 --duration 3", &["upqueries per source key, worst"]);
+    play("herd --rate 2000 --duration 3", &["fills, worst"]);
 }
 
 #[test]

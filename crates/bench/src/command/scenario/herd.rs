@@ -61,6 +61,12 @@ impl Options {
         scene.at_least("reads/s", rate, 0.98 * f64::from(self.rate));
         scene.at_least("upqueries per source key, usual eviction", usual, 1.0);
         scene.at_most("upqueries per source key, worst eviction", most, scene.facts.nodes as f64);
+        // One fill looks up a key more or fewer than another, by which parts a mirror lends it.
+        scene.at_most(
+            "fills, worst eviction",
+            (most * 10.0).round() / 10.0,
+            scene.facts.nodes as f64,
+        );
         scene.at_most("requests refused or dropped", failed as f64, 0.0);
         scene.close().await
     }
