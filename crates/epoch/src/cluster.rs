@@ -141,6 +141,13 @@ impl Cluster {
         self.node().catalog_version.load(Acquire)
     }
 
+    /// Whether the catalog of this version is sure not to have been replaced by `epoch`. A node has
+    /// each catalog before it has its epoch, so it is enough to have that epoch and no later catalog.
+    #[inline]
+    pub fn describes(&self, version: u64, epoch: Epoch) -> bool {
+        epoch <= self.newest() && version == self.catalog_version()
+    }
+
     /// For a task that has to act when the catalog changes, or a source is published.
     pub fn watch_schema(&self) -> watch::Receiver<Arc<Schema>> {
         self.node().schema.watchers.subscribe()

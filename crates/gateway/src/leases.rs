@@ -2,7 +2,8 @@
 //!
 //! A transaction rolls back by dropping its [`Tenancy`], however it ends. Each node removes from
 //! the catalog the leases that name it but have no tenancy, as all do after a restart, and the
-//! first live node removes those of nodes that are down.
+//! first live node removes those of nodes that are down. A lone statement that checks older rows has
+//! a lease too, and what it has added is taken back with that.
 //!
 //! Invariant: ending a lease is always safe. It changes the catalog's version, and so keeps a commit
 //! that was counting on the lease from happening.
@@ -58,8 +59,8 @@ impl Tenants {
             let current = cluster.catalog();
             let abandoned = self.abandoned(&current, &cluster);
             if !abandoned.is_empty() {
-                let mut next = Catalog::clone(&current);
-                next.leases.retain(|id, _| !abandoned.contains(id));
+                let next = Catalog::clone(&current);
+                let next = abandoned.into_iter().fold(next, tributary_sql::abandon);
                 if cluster.swap_catalog(current.version, next).await.is_err() {
                     tokio::time::sleep(RETRY).await;
                 }

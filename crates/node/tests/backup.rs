@@ -116,6 +116,24 @@ impl World {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_nothing_of_a_statement_that_is_still_checking_rows() {
+    let (source, target) = (World::bank(70).await, World::start(71, 3, 4).await);
+    let alter =
+        "ALTER TABLE accounts ADD n int CHECK (n > 0), ADD UNIQUE (balance), ADD CHECK (id > 1)";
+    let (mut session, mut schema) =
+        (source.nodes[0].gateway.session(), source.nodes[1].cluster.watch_schema());
+    let mut altering = std::pin::pin!(session.execute(alter, &[]));
+    tokio::select! {
+        biased;
+        _ = schema.wait_for(|it| !it.catalog.unvalidated.is_empty()) => {}
+        _ = &mut altering => panic!("it ended at once"),
+    }
+    target.restore(&source.backup(None).await.unwrap(), || {}).await.unwrap();
+    target.query("INSERT INTO accounts VALUES (0, 7), (-1, 7)").await;
+    assert_eq!(target.query("SELECT * FROM accounts WHERE id = 1").await[0].len(), 2);
+}
+
 async fn transfer(node: Node, acknowledged: Arc<AtomicU64>) {
     loop {
         let [debit, credit] = [(); 2].map(|()| 1 + node.host.random() % ACCOUNTS);

@@ -1,6 +1,10 @@
 //! DDL in transactions and beside them, on whole nodes in memory and in simulated time.
 
 mod common;
+#[path = "migrations/meanwhile.rs"]
+mod meanwhile;
+#[path = "migrations/unfinished.rs"]
+mod unfinished;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -191,9 +195,13 @@ async fn a_truncate_that_was_buffered_before_a_unique_leaves_no_claims() {
     let (_network, nodes) = start(5).await;
     let [mut first, mut second] = sessions(&nodes);
     run(&mut first, "BEGIN; TRUNCATE u").await;
-    run(&mut second, "CREATE UNIQUE INDEX ON u (name)").await;
-    assert_eq!(attempt(&mut first, "COMMIT").await, Err(SqlState::REFUSED));
-    assert_eq!(run(&mut first, "SELECT id FROM u WHERE name = 'ann'").await, "1");
+    let commit = async {
+        sleep(Duration::from_secs(1)).await;
+        run(&mut first, "COMMIT").await
+    };
+    tokio::join!(biased; run(&mut second, "CREATE UNIQUE INDEX ON u (name)"), commit);
+    run(&mut first, "INSERT INTO u VALUES (3, 'ann')").await;
+    assert_eq!(run(&mut first, "SELECT id FROM u WHERE name = 'ann'").await, "3");
 }
 
 #[tokio::test(start_paused = true)]

@@ -193,11 +193,12 @@ impl Translator<'_> {
             columns().filter(|it| test(it.1)).map(|it| it.0).collect()
         };
         self.documents.append(&mut those(|it| it.ty == Type::Jsonb));
+        let uniques = table.uniques.iter().filter(|it| self.catalog.is_validated(id, it));
         let base = Base {
             table: id,
             tally: None,
             key: at(&table.key),
-            uniques: table.uniques.iter().map(|unique| at(&unique.columns)).collect(),
+            uniques: uniques.map(|unique| at(&unique.columns)).collect(),
             spreads: vars.iter().copied().zip(spreads(table)).collect(),
             texts: those(|it| matches!(it.ty, Type::Text | Type::Varchar)),
             spelled: those(|it| it.ty.has_spellings(it.modifier)),

@@ -39,7 +39,7 @@ pub trait Environment: Send + Sync {
         Ok(())
     }
 
-    /// Fails if the client has cancelled the statement, or gone.
+    /// Fails if the client has cancelled the statement, gone, or lost its rights.
     fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
     }

@@ -198,7 +198,10 @@ impl Engine {
             if write.answers_late() { Assurance::FromReplies } else { Assurance::Guarded };
         let (mut attempts, nothing) = (Attempts::new(self, epoch, deadline), Overlay::default());
         loop {
-            let epoch = attempts.epoch();
+            let epoch = match attempts.epoch_under(catalog.version) {
+                Ok(epoch) => epoch,
+                Err(error) => return Outcome::at(epoch, Err(error)),
+            };
             let stored = self.stored(catalog, epoch);
             let draft = ambience.draft(write, params, (&stored, &nothing), assurance).await;
             let Draft { ops, counted, affected, .. } = match draft {
@@ -388,6 +391,16 @@ impl<'a> Attempts<'a> {
     /// The newer the epoch that it reads at, the less likely a conflict.
     pub fn epoch(&self) -> Epoch {
         self.floor.max(self.engine.cluster().newest())
+    }
+
+    /// The same for statements that are bound to this version of the catalog. It fails if there
+    /// is a later one, under which their tables' names and columns may mean something else.
+    pub fn epoch_under(&self, version: u64) -> SqlResult<Epoch> {
+        let epoch = self.epoch();
+        match self.engine.cluster().describes(version, epoch) {
+            true => Ok(epoch),
+            false => Err(serialization_failure().with_detail("The catalog has changed.")),
+        }
     }
 
     /// Waits until the state that caused a conflict can be read, and its rivals have spread out.

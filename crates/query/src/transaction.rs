@@ -547,7 +547,10 @@ impl Transaction {
             if let Err(error) = attempts.again(commit).await {
                 return Outcome::at(epoch, Err(error));
             }
-            epoch = attempts.epoch();
+            epoch = match attempts.epoch_under(self.revisions.first_version.unwrap_or_default()) {
+                Ok(epoch) => epoch,
+                Err(error) => return Outcome::at(epoch, Err(error)),
+            };
             let told = self.answers();
             if self.draft_again(epoch, context).await.is_err() || self.answers() != told {
                 return Outcome::at(epoch, Err(serialization_failure()));
@@ -569,7 +572,10 @@ impl Transaction {
         }
         let mut attempts = Attempts::new(engine, context.epoch, context.deadline);
         loop {
-            let (epoch, last) = (attempts.epoch(), batch.len() - 1);
+            let (epoch, last) = match attempts.epoch_under(context.catalog.version) {
+                Ok(epoch) => (epoch, batch.len() - 1),
+                Err(error) => return (Outcome::at(context.epoch, Err(error)), 0),
+            };
             if let Err(error) = this.draft_again(epoch, context).await {
                 return (Outcome::at(epoch, Err(error)), this.steps.len());
             }

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use tributary_value::wire::{self, Format};
 use tributary_value::{Enum, Expr, SqlResult, Type, Value};
 
-use crate::{Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts, Upstream};
+use crate::{
+    Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts, Unfinished, Upstream,
+};
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
@@ -50,8 +52,8 @@ pub struct Catalog {
     /// its migrations wrote is there. Nothing that is bound to it may read at an earlier one.
     pub since: u64,
     pub leases: Map<LeaseId, Arc<Lease>>,
-    /// For a table whose rows a migration wrote or copied, the revision that this gave it. A write
-    /// that was drafted for an earlier one cannot be made to fit.
+    /// The revision that a table got when its name or columns last changed, it gained a [`Unique`],
+    /// or a migration that had locked it committed. A write that was drafted earlier is refused.
     pub rewritten: Map<TableId, u32>,
     /// The PostgreSQL that the tables are copies of, if they are not the cluster's own.
     pub upstream: Option<Arc<Upstream>>,
@@ -139,6 +141,19 @@ impl Catalog {
         !self.unvalidated.contains(&(table, Constraint::Unique(unique.claims)))
     }
 
+    /// Gives `table` a revision that no earlier write is carried over to.
+    pub fn mark_rewritten(&mut self, table: TableId) {
+        if let Some(table) = self.tables.get_mut(&table).map(Arc::make_mut) {
+            table.revision += 1;
+            self.rewritten.insert(table.id, table.revision);
+        }
+    }
+
+    /// Whether a write that was drafted for this revision of `table` has to be refused.
+    pub fn is_rewritten_since(&self, table: TableId, revision: u32) -> bool {
+        self.rewritten.get(&table).is_some_and(|at| revision < *at)
+    }
+
     /// Removes the sources that no cache or index reads, directly or through another source.
     pub fn drop_unused_sources(&mut self) {
         let cached = self.caches.values().flat_map(|cache| cache.sources.iter().copied());
@@ -163,8 +178,8 @@ impl Catalog {
 pub struct Table {
     pub id: TableId,
     pub name: String,
-    /// Rises with each change to the columns or constraints. A shard refuses a write that was
-    /// planned against another revision.
+    /// Rises with each change to the name, columns or constraints. A shard refuses a write that
+    /// was planned against another revision.
     pub revision: u32,
     pub columns: Vec<Column>,
     /// The primary key in storage order: the shard key, then the rest as declared.
@@ -345,4 +360,6 @@ pub enum Constraint {
     Check(String),
     /// By its table of claims.
     Unique(TableId),
+    /// All that one running statement has added, taken together.
+    Unfinished(Arc<Unfinished>),
 }

@@ -20,6 +20,7 @@ mod role;
 mod source;
 mod system;
 mod texts;
+mod unfinished;
 mod upstream;
 mod walk;
 
@@ -38,4 +39,5 @@ pub use role::*;
 pub use source::*;
 pub use system::*;
 pub use texts::*;
+pub use unfinished::{Addition, Unfinished};
 pub use upstream::*;

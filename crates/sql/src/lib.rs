@@ -25,7 +25,10 @@ mod statement;
 mod template;
 
 pub use bind::{Arguments, Bound, bind, bind_in};
-pub use ddl::{Applied, Ddl, FollowUp, Notice, Task, apply_ddl, build_indexes, restart_sequence};
+pub use ddl::{
+    Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
+    is_being_altered, restart_sequence,
+};
 pub use parse::{Parsed, parse};
 pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};

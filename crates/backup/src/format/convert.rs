@@ -11,6 +11,10 @@ use super::*;
 
 impl Definitions {
     pub fn of(catalog: &Catalog, drawn: &BTreeMap<SequenceId, u64>) -> Self {
+        // Nobody would finish these statements in a restored cluster, and they may yet fail here.
+        let owners = catalog.unfinished().map(|statement| statement.owner);
+        let catalog = &owners.fold(catalog.clone(), tributary_sql::abandon);
+        let drawn = drawn.iter().filter(|(id, _)| catalog.sequences.contains_key(*id));
         // Any other hidden table means something only in the cluster that has it.
         let visible = catalog.tables.values().filter(|table| !table.hidden);
         let claims = visible.clone().flat_map(|table| &table.uniques).map(|unique| unique.claims);
@@ -26,7 +30,7 @@ impl Definitions {
             caches: catalog.caches.values().map(cache).collect(),
             views: catalog.views.values().map(|view| View::of(view)).collect(),
             sequences: catalog.sequences.values().map(|sequence| Sequence::of(sequence)).collect(),
-            drawn: drawn.iter().map(|(id, count)| (id.0, *count)).collect(),
+            drawn: drawn.map(|(id, count)| (id.0, *count)).collect(),
             notes: Notes::of(catalog),
             enums: catalog.enums.values().map(|it| Enum::of(it)).collect(),
         }
@@ -161,6 +165,7 @@ impl Notes {
             schema::Constraint::NotNull(column) => (table.0, Constraint::NotNull(column)),
             schema::Constraint::Check(name) => (table.0, Constraint::Check(name)),
             schema::Constraint::Unique(claims) => (table.0, Constraint::Unique(claims.0)),
+            schema::Constraint::Unfinished(_) => unreachable!("these have been undone"),
         };
         let schema::Texts { defaults, constraints, indexes } = &catalog.texts;
         Self {

@@ -661,12 +661,15 @@ impl<C: Client> RelayedSession<'_, C> {
         let sample = shared.sampler.start(&mut self.next_sample);
         let is_ready = at <= shared.cluster.newest() && !shared.cluster.is_trailing();
         let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
+        // The results may be a moment ahead of the epoch, and so of the catalog, that readers are shown.
+        let hit = hit.filter(|served| served.epoch <= shared.cluster.newest());
         if let Some(started) = sample {
             shared.sampler.record(started, hit.is_some(), &matched.cache, &args);
         }
         let served = match hit {
             Some(served) => served,
             None => {
+                self.out.take_back(start);
                 let started = Instant::now();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
@@ -681,7 +684,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 served.or_relay()?.ok_or(Stop::Unready)?
             }
         };
-        if shared.cluster.catalog_version() != route.version {
+        if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);
         }
         // PostgreSQL can stream what there is no room to hold.

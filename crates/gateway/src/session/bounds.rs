@@ -20,12 +20,13 @@ const ORDINARY_BYTES: usize = 16 << 10;
 /// Other DDL waits meanwhile.
 const MOST_STEPS: u64 = 1 << 28;
 
-/// Makes a change to `catalog`, unless that costs or defines too much.
+/// Makes a change to `catalog`, unless that costs or defines too much, or has to wait.
 pub fn apply<T>(
     catalog: &Catalog,
     change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)>,
 ) -> SqlResult<(Catalog, T)> {
     let (next, extra) = Meter::new(MOST_STEPS).watch(&|_| Ok(()), || change(catalog))??;
+    tributary_sql::check_finished(catalog, &next)?;
     let changed = Delta::between(catalog, &next).definitions;
     let mut columns = changed.tables.iter().flat_map(|(_, table)| table).flat_map(|it| &it.columns);
     if let Some(column) = columns.find(|column| column.missing.weight() > MOST_DEFAULT_BYTES) {

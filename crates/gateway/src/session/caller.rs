@@ -154,7 +154,9 @@ impl Caller {
             freed.await.map(drop).map_err(|_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message))
         });
         self.interrupts.guard(deadline, freed).await.flatten().map_err(|error| {
-            error.with_detail("A table is locked by an open transaction that has run DDL.")
+            error.with_detail(
+                "A table is locked by DDL, LOCK TABLE or TRUNCATE that has not committed.",
+            )
         })
     }
 

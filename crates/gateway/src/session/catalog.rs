@@ -9,14 +9,19 @@
 
 use std::sync::Arc;
 
-use tributary_epoch::Epoch;
-use tributary_schema::Catalog;
+use tributary_epoch::{Cluster, Epoch};
+use tributary_schema::{Catalog, Rel};
 use tributary_value::{SqlError, SqlResult};
 
 use super::block::Blocks;
 use super::caller::Caller;
 
 const OUTDATED: &str = "the catalog changed while the statement was starting";
+
+/// See [`is_outdated`].
+pub fn outdated() -> SqlError {
+    SqlError::refused(OUTDATED)
+}
 
 /// Whether the statement has done nothing yet, and only has to be bound again.
 pub fn is_outdated(error: &SqlError) -> bool {
@@ -50,7 +55,7 @@ pub fn epoch_now(
         migration.rebase(cluster.catalog())?;
     }
     if catalog.version != blocks.catalog_version() || epoch.0 < catalog.since {
-        return Err(SqlError::refused(OUTDATED));
+        return Err(outdated());
     }
     if let Some(block) = &mut blocks.open
         && block.transaction.take_snapshot(epoch)
@@ -61,6 +66,24 @@ pub fn epoch_now(
         }
     }
     Ok(epoch)
+}
+
+/// Whether what a cache made of `rel` at `epoch` answers a statement that is bound to `catalog`.
+/// A cache picks its own epoch, so this can only be asked afterwards.
+#[inline]
+pub fn describes(cluster: &Cluster, catalog: &Catalog, rel: &Rel, epoch: Epoch) -> bool {
+    cluster.describes(catalog.version, epoch)
+        || epoch <= cluster.newest() && is_undisturbed(catalog, &cluster.schema().catalog, rel)
+}
+
+/// Whether `rel` has meant the same from `old` to `new`, so that unrelated DDL starves no slow fill.
+/// A table whose revision is the same has had the same name and columns all along.
+#[cold]
+fn is_undisturbed(old: &Catalog, new: &Catalog, rel: &Rel) -> bool {
+    let revision = |catalog: &Catalog, id| catalog.tables.get(id).map(|table| table.revision);
+    rel.tables().iter().all(|id| revision(old, id) == revision(new, id))
+        && old.views.edits(&new.views).is_empty()
+        && old.enums.edits(&new.enums).is_empty()
 }
 
 /// Waits until this node holds any catalog that the session may have seen.

@@ -65,6 +65,7 @@ impl Controller<'_> {
         let started = Instant::now();
         let is_locked = |catalog: &Catalog| transaction.involves(|it| catalog.lessee(it).is_some());
         self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+        self.caller.settings().check_login()?;
         let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
         let epoch = self.caller.read_epoch();
         let outcome = transaction.commit(&mut self.caller.locals.context(&catalog, epoch)).await;

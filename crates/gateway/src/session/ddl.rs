@@ -2,7 +2,8 @@
 //!
 //! DDL that is a transaction of its own builds the next catalog from this node's and swaps it in at
 //! the sequencer, starting over if another got there first. It locks nothing, and a new constraint
-//! is checked while writes go on. With other statements, it is part of a [migration](super::migration).
+//! is checked while writes go on. If it is cut short meanwhile, it is [taken back](crate::leases).
+//! With other statements, it is part of a [migration](super::migration).
 //! Neither has a `statement_timeout`.
 //!
 //! Invariant: when DDL has committed, every node that is up has the change, and what it built is
@@ -12,9 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
-use tributary_schema::{CacheId, Catalog, Delta, SourceId};
-use tributary_sql::{Ddl, FollowUp, Statement, Task};
+use tokio::time::{Instant, timeout};
+use tributary_schema::{CacheId, Catalog, Delta, LeaseId, SourceId, Unfinished};
+use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState};
 
 use super::block::Blocks;
@@ -23,7 +24,8 @@ use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_published, check_connected, contended, fence, swap,
+    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, check_connected, contended, fence,
+    swap,
 };
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -85,10 +87,20 @@ impl Definer<'_> {
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.caller.interrupts.cancellable(shared.ddl_turn.lock()).await?;
             let current = shared.cluster.catalog();
-            let (next, extra) = change(&current)?;
+            let (next, extra) = match change(&current) {
+                Err(error) if is_being_altered(&error) => {
+                    drop(turn);
+                    await_finished(self.caller, &current).await?;
+                    continue;
+                }
+                changed => changed?,
+            };
             let delta = Delta::between(&current, &next);
             let is_locked = |catalog: &Catalog| {
-                delta.definitions.tables.iter().any(|(table, _)| catalog.lessee(*table).is_some())
+                let changed = delta.definitions.tables.iter().map(|(table, _)| *table);
+                let checked =
+                    next.unfinished().filter(|it| !current.leases.contains_key(&it.owner));
+                changed.chain(checked.map(Unfinished::table)).any(|it| catalog.lessee(it).is_some())
             };
             if is_locked(&current) {
                 drop(turn);
@@ -114,46 +126,95 @@ impl Definer<'_> {
                 .await?
                 .remove(0),
         });
-        let (tag, is_private) = (Tag::plain(ddl.tag()), self.blocks.open.is_some());
-        let apply = move |catalog: &Catalog| {
-            let mut applied = tributary_sql::apply_ddl(catalog, &ddl)?;
-            // In a transaction a constraint can be confirmed at once, since both fail together.
-            let confirmed = applied.follow_up.as_ref().filter(|_| is_private);
-            let confirmed = confirmed.map(|follow_up| follow_up.confirm(&applied.catalog));
-            let unconfirmed = confirmed.map(|it| std::mem::replace(&mut applied.catalog, it));
-            let indexes = new_indexes(catalog, &applied.catalog);
-            Ok((applied.catalog, (applied.notices, applied.follow_up, unconfirmed, indexes)))
-        };
-        let (notices, follow_up, unconfirmed, indexes) = self.alter(apply).await?;
+        let tag = Tag::plain(ddl.tag());
+        match self.blocks.open {
+            Some(_) => self.define_in_block(ddl).await?,
+            None => self.define_alone(ddl).await?,
+        }
+        self.caller.start_clock();
+        Ok(tag)
+    }
+
+    fn notify(&mut self, notices: Vec<Notice>) {
         for notice in notices {
             match notice.warning {
                 true => self.out.warning(SqlState::WARNING, &notice.message),
                 false => self.out.notice(&notice.message),
             }
         }
-        match (follow_up, unconfirmed) {
-            (Some(it), Some(catalog)) => self.migrator().run_tasks(&it.tasks, &catalog).await?,
-            (Some(follow_up), None) => self.follow_up(&follow_up).await?,
-            (None, _) => {}
+    }
+
+    async fn define_in_block(&mut self, ddl: Ddl) -> SqlResult<()> {
+        let apply = move |catalog: &Catalog| {
+            let Applied { catalog, notices, follow_up } = tributary_sql::apply_ddl(catalog, &ddl)?;
+            // In a transaction a constraint can be confirmed at once, since both fail together.
+            Ok(match follow_up {
+                Some(it) => (it.confirm(&catalog), (notices, Some((it.tasks, catalog)))),
+                None => (catalog, (notices, None)),
+            })
+        };
+        let (notices, checks) = self.alter(apply).await?;
+        self.notify(notices);
+        let Some((tasks, unconfirmed)) = checks else { return Ok(()) };
+        self.migrator().run_tasks(&tasks, &unconfirmed).await
+    }
+
+    async fn define_alone(&mut self, ddl: Ddl) -> SqlResult<()> {
+        // However this ends, dropping the tenancy has whatever is still unfinished taken back.
+        let tenancy = self.shared.tenants.admit(&self.shared.host, &self.shared.cluster);
+        let (owner, cluster) = (tenancy.id, self.shared.cluster.clone());
+        if self.caller.progress.has_unconfirmed() {
+            self.caller.catch_up().await?;
         }
-        self.await_built(&indexes).await?;
-        self.caller.start_clock();
-        Ok(tag)
+        let seen = self.caller.progress.epoch();
+        let apply = move |old: &Catalog| {
+            let Applied { mut catalog, notices, follow_up } = tributary_sql::apply_ddl(old, &ddl)?;
+            // The new names may not be read with the rows of before the writes that led up to them.
+            catalog.since = seen.max(cluster.newest()).0;
+            if let Some(FollowUp { addition, .. }) = &follow_up {
+                catalog.start_statement(Unfinished { owner, addition: addition.clone() });
+            }
+            let rewritten = old.rewritten.edits(&catalog.rewritten);
+            let reshapes = rewritten.iter().any(|(_, revision)| revision.is_some());
+            let indexes = new_indexes(old, &catalog);
+            Ok((catalog, (notices, follow_up, reshapes, indexes)))
+        };
+        let (notices, follow_up, reshapes, indexes) = self.alter(apply).await?;
+        self.notify(notices);
+        match follow_up {
+            Some(follow_up) => self.follow_up(&follow_up, owner).await?,
+            None if reshapes => self.await_earlier_writes().await,
+            None => {}
+        }
+        self.await_built(&indexes).await
+    }
+
+    /// A shard takes writes for the old definition until it has logged the new one. A copy or a
+    /// backfill that follows this statement, on any connection, has to see them.
+    async fn await_earlier_writes(&mut self) {
+        let cluster = &self.shared.cluster;
+        let fenced = fence(self.caller, &cluster.catalog()).await;
+        let settled = timeout(PATIENCE, cluster.wait_settled(self.caller.progress.epoch()));
+        // It is too late to fail.
+        if fenced.is_err() || settled.await.is_err() {
+            let message = "writes from before the change may still be on their way to a shard";
+            self.out.warning(SqlState::WARNING, message);
+        }
     }
 
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.
-    async fn follow_up(&mut self, follow_up: &FollowUp) -> SqlResult<()> {
+    async fn follow_up(&mut self, follow_up: &FollowUp, owner: LeaseId) -> SqlResult<()> {
         let checked = self.run_tasks(&follow_up.tasks).await;
         let conclude = if checked.is_ok() { FollowUp::confirm } else { FollowUp::undo };
         // Earlier epochs may break the constraint, or lack its claims.
         let since = self.caller.progress.epoch().0;
-        let change =
-            |catalog: &Catalog| Ok((Catalog { since, ..conclude(follow_up, catalog) }, ()));
-        self.alter_now(change).await.map_err(|error| {
-            let message = "the constraint may be left in place without having been validated";
-            SqlError::new(SqlState::OUTCOME_UNKNOWN, message).with_detail(error.message)
-        })?;
-        checked
+        let change = |catalog: &Catalog| {
+            let mut catalog = Catalog { since, ..catalog.clone() };
+            let lost = || SqlError::refused("the statement was undone while its node was down");
+            catalog.end_lease(owner).ok_or_else(lost)?;
+            Ok((conclude(follow_up, &catalog), ()))
+        };
+        self.alter_now(change).await.and(checked)
     }
 
     async fn run_tasks(&mut self, tasks: &[Task]) -> SqlResult<()> {
@@ -166,14 +227,16 @@ impl Definer<'_> {
                 (&self.shared.engine, &mut self.caller.locals.context(catalog, epoch));
             match task {
                 Task::Validate { violations, error } => {
-                    let found = engine.finds_any(violations, context).await;
+                    let found = engine.finds_any(violations, context);
+                    let found = self.caller.interrupts.cancellable(found).await?;
                     self.caller.locals.deadline = Instant::now() + PATIENCE;
                     if self.caller.acknowledge(found).await? {
                         return Err(error.clone());
                     }
                 }
                 Task::BuildClaims { table, claims } => {
-                    let built = engine.build_claims(*table, *claims, context).await;
+                    let built = engine.build_claims(*table, *claims, context);
+                    let built = self.caller.interrupts.cancellable(built).await?;
                     self.caller.locals.deadline = Instant::now() + PATIENCE;
                     self.caller.acknowledge(built).await?;
                 }
@@ -206,7 +269,7 @@ impl Definer<'_> {
         // As in PostgreSQL it is not rolled back, unless the transaction has a catalog of its own.
         match self.blocks.own_catalog() {
             Some(_) => self.alter(change).await?,
-            None => self.alter_now(change).await?,
+            None => self.alter_now(|catalog| super::bounds::apply(catalog, &change)).await?,
         }
         self.caller.start_clock();
         Ok(())

@@ -1,7 +1,8 @@
 //! What a session's role may do.
 //!
 //! Invariant: once this node's catalog says that a role has lost a right, no further message from
-//! its sessions is acted on. They are ended, so nothing that they had begun can commit either.
+//! its sessions is acted on, and nothing that they had begun is sent to be committed. A statement
+//! can be made to wait for any time, so the login is checked again after each wait and while it runs.
 
 use tributary_epoch::Cluster;
 use tributary_schema::{Access, BUILT_IN_ROLE, Catalog};
@@ -16,6 +17,7 @@ pub struct Login {
     pub access: Access,
     id: u32,
     catalog_version: u64,
+    cluster: Cluster,
 }
 
 /// What `user` has to prove. For one who may not log in, nothing can.
@@ -48,31 +50,41 @@ fn needed(statement: &Statement) -> Access {
 
 impl Login {
     /// For a `user` who has proved the password that `catalog` knows.
-    pub fn of(user: &str, catalog: &Catalog) -> Option<Login> {
+    pub fn of(user: &str, catalog: &Catalog, cluster: &Cluster) -> Option<Login> {
         catalog.roles.get(user).map(|role| Login {
             name: user.into(),
             access: role.access,
             id: role.id,
             catalog_version: catalog.version,
+            cluster: cluster.clone(),
         })
     }
 
-    pub fn is_current(&self, cluster: &Cluster) -> bool {
-        self.catalog_version == cluster.catalog_version()
+    pub fn is_current(&self) -> bool {
+        self.catalog_version == self.cluster.catalog_version()
     }
 
     /// Takes on any new rights. It fails for good if some were lost.
-    pub fn renew(&mut self, catalog: &Catalog) -> SqlResult<()> {
-        if self.catalog_version == catalog.version {
-            return Ok(());
+    pub fn renew(&mut self) -> SqlResult<()> {
+        if !self.is_current() {
+            let catalog = self.cluster.catalog();
+            (self.access, self.catalog_version) = (self.access_in(&catalog)?, catalog.version);
         }
-        let role = catalog.roles.get(&self.name).filter(|role| role.id == self.id);
-        let Some(role) = role.filter(|role| role.access >= self.access) else {
-            let message = format!("role \"{}\" has been dropped, or has lost rights", self.name);
-            return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION, message));
-        };
-        (self.access, self.catalog_version) = (role.access, catalog.version);
         Ok(())
+    }
+
+    /// Fails if the role has lost a right by now.
+    pub fn check(&self) -> SqlResult<()> {
+        if self.is_current() { Ok(()) } else { self.access_in(&self.cluster.catalog()).map(drop) }
+    }
+
+    /// A later role of the same name is another.
+    fn access_in(&self, catalog: &Catalog) -> SqlResult<Access> {
+        let role = catalog.roles.get(&self.name).filter(|role| role.id == self.id);
+        role.map(|role| role.access).filter(|access| *access >= self.access).ok_or_else(|| {
+            let message = format!("role \"{}\" has been dropped, or has lost rights", self.name);
+            SqlError::new(SqlState::INVALID_AUTHORIZATION, message)
+        })
     }
 
     pub fn authorize(&self, statement: &Statement) -> SqlResult<()> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use tributary_query::{Amended, Transaction};
-use tributary_schema::{Catalog, Delta, Lease, Table, TableId};
+use tributary_schema::{Catalog, Delta, Lease, Role, Table, TableId};
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
@@ -37,6 +37,8 @@ pub struct Migration {
     pub tenancy: Tenancy,
     /// What it is known to have been granted.
     pub lease: Lease,
+    /// The tables that it has locked for `TRUNCATE`, and for nothing else.
+    pub only_emptied: BTreeSet<TableId>,
     steps: Vec<Alteration>,
     /// The cluster's catalog that `private` was made from.
     pub base: Arc<Catalog>,
@@ -50,12 +52,14 @@ pub struct Alteration {
     change: CatalogEdit,
     /// Those that it made, changed or dropped. It has to do the same each time that it is applied.
     pub tables: BTreeSet<TableId>,
-    /// If it made tables or sequences, which are used before the commit: the catalog's last id
+    /// If it made tables, sequences or roles, which are used before the commit: the catalog's last id
     /// before and after. Anything else gets a new id each time.
     pub ids: Option<RangeInclusive<u32>>,
     /// As it left those that it changed, or that its tables have. The transaction's rows hold the
     /// ranks of their labels, so they must come out the same each time.
     enums: Vec<Arc<Enum>>,
+    /// As it found those that it changed. It knows them by name, which another role may have next.
+    roles: Vec<Option<Role>>,
 }
 
 pub fn overtaken() -> SqlError {
@@ -71,13 +75,16 @@ impl Alteration {
         let delta = Delta::between(old, new);
         let tables = changed_tables(&delta);
         let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.0);
+        let roles = old.roles.edits(&new.roles);
+        let roles: Vec<_> = roles.iter().map(|(name, _)| old.roles.get(name).cloned()).collect();
         let makes = tables.iter().map(|id| id.0).chain(sequences).any(|id| id > old.last_id)
+            || roles.contains(&None)
             || delta.definitions.enums.iter().any(|(oid, _)| !old.enums.contains_key(oid));
         let ids = makes.then_some(old.last_id..=new.last_id);
         let columns = tables.iter().filter_map(|id| new.tables.get(id)).flat_map(|it| &it.columns);
         let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
         let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
-        Alteration { change, tables, ids, enums }
+        Alteration { change, tables, ids, enums, roles }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -86,7 +93,11 @@ impl Alteration {
         let mut next =
             (self.change)(&catalog).map_err(|error| overtaken().with_detail(error.message))?;
         let again = Alteration::new(self.change.clone(), &catalog, &next);
-        if again.tables != self.tables || again.ids != self.ids || again.enums != self.enums {
+        if again.tables != self.tables
+            || again.ids != self.ids
+            || again.enums != self.enums
+            || again.roles != self.roles
+        {
             return Err(overtaken());
         }
         next.last_id = next.last_id.max(last_id);
@@ -96,12 +107,13 @@ impl Alteration {
 
 impl Migration {
     pub fn new(tenancy: Tenancy, base: Arc<Catalog>, frozen: bool) -> Migration {
-        let (lease, steps) = Default::default();
-        Migration { tenancy, lease, steps, private: base.clone(), base, frozen }
+        let (lease, only_emptied, steps) = Default::default();
+        Migration { tenancy, lease, only_emptied, steps, private: base.clone(), base, frozen }
     }
 
     /// Adds a statement, which has made `private` of the private catalog.
     pub fn push(&mut self, step: Alteration, private: Catalog) {
+        self.only_emptied.retain(|table| !step.tables.contains(table));
         self.steps.push(step);
         self.adopt(private);
     }
@@ -185,18 +197,14 @@ impl Migration {
 
     /// The catalog that its commit installs. `since` must show what its constraints were checked
     /// against.
-    fn outcome(&self, transaction: &Transaction, since: u64) -> SqlResult<Catalog> {
+    fn outcome(&self, since: u64) -> SqlResult<Catalog> {
         let mut next = self.replayed(&self.base)?;
         if next.leases.remove(&self.tenancy.id).is_some() {
             next.since = next.since.max(since);
         }
-        // A write that others drafted before the rows were rewritten would have missed that.
-        let rewrites = transaction.rewrites_rows();
-        for id in self.lease.locked.iter().filter(|_| rewrites) {
-            let Some(table) = next.tables.get_mut(id).map(Arc::make_mut) else { continue };
-            table.revision += 1;
-            next.rewritten.insert(*id, table.revision);
-        }
+        // PostgreSQL would have made the lock wait for the writes that others have drafted, so
+        // whatever was done under it should have seen them.
+        self.lease.locked.iter().for_each(|id| next.mark_rewritten(*id));
         Ok(next)
     }
 
@@ -215,8 +223,9 @@ impl Migration {
             };
             caller.await_unlocked(caller.locals.deadline, is_taken).await?;
             self.rebase(caller.cluster.catalog())?;
+            caller.settings().check_login()?;
             let (current, epoch) = (&self.base, caller.read_epoch());
-            let next = self.outcome(&transaction, epoch.0)?;
+            let next = self.outcome(epoch.0)?;
             super::bounds::check_swap(current, &next)?;
             let mut context = caller.locals.context(&self.private, epoch);
             let outcome = transaction.commit_with((current, &next), &mut context).await;

@@ -6,15 +6,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, TableId};
-use tributary_sql::Task;
+use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
+use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::block::Blocks;
 use super::caller::Caller;
-use super::migration::{Alteration, CatalogEdit, Migration, overtaken};
+use super::catalog::outdated;
+use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
-use super::swap::{MAX_ATTEMPTS, PATIENCE, contended, fence, swap};
+use super::swap::{MAX_ATTEMPTS, PATIENCE, await_finished, contended, fence, swap};
 use crate::Shared;
 use crate::codec::Tag;
 
@@ -64,7 +65,13 @@ impl<'a> Migrator<'a> {
             let migration = self.migrate()?;
             let last_id = migration.private.last_id.max(migration.base.last_id);
             let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
-            let (new, extra) = change(&old)?;
+            let (new, extra) = match change(&old) {
+                Err(error) if is_being_altered(&error) => {
+                    await_finished(self.caller, &old).await?;
+                    continue;
+                }
+                changed => changed?,
+            };
             let step = Alteration::new(replay.clone(), &old, &new);
             let (lease, ids) = (migration.lease_for(&step.tables, &new), step.ids.clone());
             if self.take_lease(lease, ids.map(|ids| *ids.end())).await? {
@@ -81,12 +88,15 @@ impl<'a> Migrator<'a> {
 
     /// What fills a held table must not miss a row that others add to the tables that it copies
     /// from, since those are likely to be dropped next. So they are locked too.
-    pub async fn hold_inputs(&mut self, mutation: &Mutation) -> SqlResult<()> {
-        let Some(block) =
-            self.blocks.open.as_ref().filter(|it| it.transaction.holds(mutation.table))
-        else {
+    pub async fn hold_inputs(&mut self, mutation: &Mutation, catalog: &Catalog) -> SqlResult<()> {
+        let (Some(block), Some(migration)) = (&self.blocks.open, self.blocks.migration()) else {
             return Ok(());
         };
+        if !block.transaction.holds(mutation.table)
+            || migration.only_emptied.contains(&mutation.table)
+        {
+            return Ok(());
+        }
         let (Action::Insert { rows, .. }
         | Action::Update { target: rows, .. }
         | Action::Delete { target: rows }) = &mutation.action;
@@ -95,15 +105,35 @@ impl<'a> Migrator<'a> {
         if inputs.iter().all(|table| block.transaction.holds(*table)) {
             return Ok(());
         }
-        self.lock_tables(&inputs).await
+        self.lock_tables(&inputs, catalog).await
     }
 
-    /// Keeps others from writing `tables` until the open block ends.
-    async fn lock_tables(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<()> {
+    /// `TRUNCATE` runs when its block commits, so nobody may write to its tables until then.
+    pub async fn hold_to_empty(
+        &mut self,
+        tables: &BTreeSet<TableId>,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let new = tables - &self.migrate()?.lease.locked;
+        self.lock_tables(tables, catalog).await?;
+        let migration = self.migrate()?;
+        migration.only_emptied.extend(new.intersection(&migration.lease.locked));
+        Ok(())
+    }
+
+    /// Keeps others from writing `tables` until the open block ends. A statement found them by
+    /// their names in `catalog`, and is bound again if those have changed while it waited.
+    async fn lock_tables(
+        &mut self,
+        tables: &BTreeSet<TableId>,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
         for _ in 0..MAX_ATTEMPTS {
             let migration = self.migrate()?;
-            if !tables.iter().all(|id| migration.private.tables.contains_key(id)) {
-                return Err(overtaken());
+            let now = &migration.private.tables;
+            let name = |table: &Arc<Table>| table.name.clone();
+            if tables.iter().any(|id| now.get(id).map(name) != catalog.tables.get(id).map(name)) {
+                return Err(outdated());
             }
             let lease = migration.lease_for(tables, &migration.private);
             if self.take_lease(lease, None).await? {
@@ -126,6 +156,9 @@ impl<'a> Migrator<'a> {
         let is_taken = |catalog: &Catalog| {
             lease.locked.iter().any(|table| catalog.lessee(*table).is_some_and(|it| it != id))
         };
+        if lease.locked.iter().any(|table| base.is_being_altered(*table)) {
+            return await_finished(self.caller, &base).await.map(|()| false);
+        }
         if is_taken(&base) {
             // Two that each hold something may be waiting for one another.
             let patience = if migration.lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE };
@@ -204,12 +237,18 @@ impl<'a> Migrator<'a> {
     }
 
     /// `LOCK TABLE`.
-    pub async fn run_lock(&mut self, tables: &BTreeSet<TableId>) -> SqlResult<Tag> {
+    pub async fn run_lock(
+        &mut self,
+        tables: &BTreeSet<TableId>,
+        catalog: &Catalog,
+    ) -> SqlResult<Tag> {
         self.caller.settings().check_writable("LOCK TABLE")?;
         if self.blocks.open.is_none() {
             let message = "LOCK TABLE can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         }
-        self.lock_tables(tables).await.map(|()| Tag::plain("LOCK TABLE"))
+        self.lock_tables(tables, catalog).await?;
+        self.migrate()?.only_emptied.retain(|table| !tables.contains(table));
+        Ok(Tag::plain("LOCK TABLE"))
     }
 }

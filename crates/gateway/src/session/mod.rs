@@ -48,7 +48,7 @@ use std::sync::Arc;
 
 use tributary_epoch::Epoch;
 use tributary_query::SessionState;
-use tributary_schema::Query;
+use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Statement};
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Value};
@@ -63,7 +63,7 @@ use self::cursors::Cursors;
 use self::ddl::Definer;
 pub use self::direct::Answer;
 pub(crate) use self::interrupts::Canceller;
-pub(crate) use self::login::Login;
+use self::login::Login;
 pub use self::login::verifier_of;
 pub(crate) use self::migration::is_private;
 use self::migrator::Migrator;
@@ -193,10 +193,15 @@ impl Session {
         !self.deferred.is_empty()
     }
 
+    /// Makes it the session of `user`, who has proved the password that `catalog` knows.
+    pub fn log_in(&mut self, user: &str, catalog: &Catalog) {
+        self.caller.locals.settings.login = Login::of(user, catalog, &self.shared.cluster);
+    }
+
     /// Takes on any new rights of its role. It fails for good if some were lost.
     pub(crate) fn renew_login(&mut self) -> SqlResult<()> {
         let Some(login) = &mut self.caller.locals.settings.login else { return Ok(()) };
-        login.renew(&self.shared.cluster.schema().catalog)
+        login.renew()
     }
 
     async fn declare(
@@ -231,7 +236,7 @@ impl Session {
         let (cluster, login) = (&self.shared.cluster, &self.caller.settings().login);
         !self.has_deferred()
             && self.caller.progress.is_reached(cluster)
-            && login.as_ref().is_none_or(|login| login.is_current(cluster))
+            && login.as_ref().is_none_or(|login| login.is_current())
     }
 
     /// Runs a statement that was admitted. `try_hit` is false if [`Reader::hit`] just failed.
@@ -298,7 +303,7 @@ impl Session {
             Statement::HoldTables => self.copier().hold_tables(catalog).await?,
             Statement::LockTables(tables) => {
                 Migrator::new(&self.shared, &mut self.caller, &mut self.blocks)
-                    .run_lock(tables)
+                    .run_lock(tables, catalog)
                     .await?
             }
             Statement::Ddl(ddl) => self.definer().run_ddl(ddl).await?,

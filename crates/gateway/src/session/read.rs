@@ -20,7 +20,7 @@ use tributary_view::{At, CacheHandle, Formats, Request, Served};
 use super::Call;
 use super::block::Blocks;
 use super::caller::Caller;
-use super::catalog::{epoch_for, epoch_now};
+use super::catalog::{describes, epoch_for, epoch_now, outdated};
 use super::ddl::Definer;
 use super::report::{Reports, reads_tables};
 use crate::Shared;
@@ -109,6 +109,15 @@ impl Reader<'_> {
         served.rows
     }
 
+    /// Every cached read has to pass this before its rows are released. A snapshot's epoch was
+    /// chosen to fit its catalog.
+    #[inline]
+    fn is_described(&self, cached: &CachedRead, call: Call, served: &Served) -> bool {
+        let (catalog, rel) = (&call.prepared.catalog, &cached.definition.query.rel);
+        matches!(cached.at, At::Exactly(_))
+            || describes(&self.shared.cluster, catalog, rel, served.epoch)
+    }
+
     /// Every cached read starts here, once.
     fn resident(&mut self, cached: &CachedRead, call: Call) -> Option<Served> {
         let start = self.out.0.len();
@@ -118,6 +127,10 @@ impl Reader<'_> {
             self.shared.sampler.record(started, served.is_some(), cached.definition, &cached.args);
         }
         let served = served?;
+        if !self.is_described(cached, call, &served) {
+            self.out.take_back(start);
+            return None;
+        }
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok().map(|()| served)
     }
 
@@ -150,7 +163,12 @@ impl Reader<'_> {
         let (request, views) = (cached.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
         let served = {
-            let read = pin!(views.read(&request, &mut self.out.0));
+            let read = pin!(async {
+                let served = views.read(&request, &mut self.out.0).await?;
+                // Another node may have answered from beyond a change of the catalog.
+                self.shared.cluster.wait_epoch(served.epoch).await;
+                SqlResult::Ok(served)
+            });
             self.caller.interrupts.guard(self.caller.locals.deadline, read).await.flatten()
         };
         self.shared.metrics.slow_reads.observe(started.elapsed());
@@ -163,6 +181,12 @@ impl Reader<'_> {
             }
             served => served?,
         };
+        if !self.is_described(&cached, call, &served) {
+            self.out.take_back(length);
+            // A migration that cannot move on to the new catalog has to fail instead.
+            return epoch_now(self.caller, self.blocks, &call.prepared.catalog)
+                .and(Err(outdated()));
+        }
         call.finish_rows(length, self.caller.settings(), self.out, self.unsent)?;
         Ok(self.served(served))
     }

@@ -442,8 +442,16 @@ impl Settings {
     }
 }
 
+impl Settings {
+    /// Fails if the session's role has lost a right, by this node's newest catalog.
+    pub fn check_login(&self) -> SqlResult<()> {
+        self.login.as_ref().map_or(Ok(()), Login::check)
+    }
+}
+
 impl Environment for Settings {
     fn check_is_wanted(&self) -> SqlResult<()> {
+        self.check_login()?;
         self.canceller.check()
     }
 

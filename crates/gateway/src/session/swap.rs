@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
 use tributary_epoch::{CatalogError, Epoch};
 use tributary_schema::{Catalog, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
+use super::settings::NO_TIMEOUT;
 use crate::codec::Output;
 
 /// Each lost race for the catalog means that another's DDL got through, so this is a busy minute's.
@@ -29,6 +31,8 @@ pub fn check_connected(caller: &Caller) -> SqlResult<()> {
 /// Says false if the catalog's version was no longer `current`'s.
 pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlResult<bool> {
     check_connected(caller)?;
+    // This goes by `current` or a later catalog, and with a later one the swap fails.
+    caller.settings().check_login()?;
     super::bounds::check_swap(current, &next)?;
     match caller.cluster.swap_catalog(current.version, next).await {
         Ok(epoch) => caller.progress.raise(epoch),
@@ -38,6 +42,14 @@ pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlR
         }
     }
     Ok(true)
+}
+
+/// Waits until one of the unfinished statements of `catalog` has been confirmed or undone.
+pub async fn await_finished(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
+    let owners: Vec<_> = catalog.unfinished().map(|statement| statement.owner).collect();
+    // They wait for no lock themselves, so this cannot deadlock.
+    let are_running = |now: &Catalog| owners.iter().all(|owner| now.leases.contains_key(owner));
+    caller.await_unlocked(Instant::now() + NO_TIMEOUT, are_running).await
 }
 
 /// Raises the session to an epoch that shows every write that knew nothing of `catalog`. A shard

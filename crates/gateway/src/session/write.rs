@@ -44,6 +44,8 @@ pub struct Deferred {
     writes: Vec<(Arc<PreparedWrite>, Vec<Value>)>,
     gaps: Vec<Gap>,
     bytes: usize,
+    truncates: bool,
+    searches: bool,
 }
 
 impl Deferred {
@@ -71,6 +73,10 @@ fn restarts(prepared: &Prepared) -> Option<&BTreeMap<String, i64>> {
         Statement::Truncate(_, sequences) if !sequences.is_empty() => Some(sequences),
         _ => None,
     }
+}
+
+fn truncates(prepared: &Prepared) -> bool {
+    matches!(prepared.statement, Statement::Truncate(..))
 }
 
 fn is_stale(error: &SqlError) -> bool {
@@ -120,7 +126,11 @@ impl Writer<'_> {
     /// Only a transaction keeps to a snapshot, and checks what a write found there.
     pub fn may_defer(&self, prepared: &Prepared) -> bool {
         let Some((write, _)) = &prepared.write else { return false };
+        // A `TRUNCATE` would erase what others wrote after the search, so it needs its lock.
+        let needs_lock = (self.deferred.truncates || truncates(prepared))
+            && (self.deferred.searches || !write.is_self_contained());
         self.blocks.open.is_none()
+            && !needs_lock
             && restarts(prepared).is_none()
             && (write.is_self_contained()
                 || self.caller.settings().isolation() == Isolation::ReadCommitted)
@@ -136,6 +146,8 @@ impl Writer<'_> {
         let statement = if repeated { 0 } else { call.prepared.weight() };
         let params = call.params.iter().map(|value| size_of::<Value>() + value.heap_size());
         self.deferred.bytes += size_of::<Gap>() + statement + params.sum::<usize>();
+        self.deferred.truncates |= truncates(call.prepared);
+        self.deferred.searches |= !analysed(call.prepared).is_self_contained();
         self.deferred.writes.push((analysed(call.prepared).clone(), call.params.to_vec()));
         self.deferred.gaps.push(Gap {
             offset: self.out.0.len(),
@@ -184,15 +196,7 @@ impl Writer<'_> {
         let mut rebound = None;
         let epoch = loop {
             let prepared = rebound.as_deref().unwrap_or(prepared);
-            if let (Statement::Mutation(mutation), Some(_)) =
-                (&prepared.statement, self.blocks.migration())
-            {
-                Box::pin(
-                    Migrator::new(self.shared, self.caller, self.blocks).hold_inputs(mutation),
-                )
-                .await?;
-            }
-            match epoch_for(self.caller, self.blocks, &prepared.catalog).await {
+            match self.lock_and_pick_epoch(prepared).await {
                 Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {
                     rebound = self.rebound(prepared)?.or(rebound.clone());
                 }
@@ -204,6 +208,22 @@ impl Writer<'_> {
         let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
         apply_set_config(self.caller, self.blocks, affected)
+    }
+
+    async fn lock_and_pick_epoch(&mut self, prepared: &Prepared) -> SqlResult<Epoch> {
+        let (catalog, is_migration) = (&prepared.catalog, self.blocks.migration().is_some());
+        let mut migrator = Migrator::new(self.shared, self.caller, self.blocks);
+        match &prepared.statement {
+            Statement::Truncate(deletes, _) => {
+                let tables = deletes.iter().map(|delete| delete.table).collect();
+                Box::pin(migrator.hold_to_empty(&tables, catalog)).await?
+            }
+            Statement::Mutation(mutation) if is_migration => {
+                Box::pin(migrator.hold_inputs(mutation, catalog)).await?
+            }
+            _ => {}
+        }
+        epoch_for(self.caller, self.blocks, catalog).await
     }
 
     pub async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
@@ -299,6 +319,7 @@ impl Writer<'_> {
                 self.caller.progress.raise(Epoch(catalog.since));
                 catch_up_to_bind(self.caller, self.blocks).await?;
             }
+            self.caller.settings().check_login()?;
             if catalog.version == self.blocks.catalog_version() {
                 return Ok(catalog);
             }

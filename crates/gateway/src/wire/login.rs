@@ -13,7 +13,7 @@ use tributary_value::{SqlError, SqlState};
 use super::Closed;
 use super::startup::{self, CANCEL_REQUEST, MAX_PACKET_BYTES, PATIENCE, SSL_REQUEST};
 use crate::codec::{Body, Output, put_string, violation};
-use crate::session::{Login, verifier_of};
+use crate::session::verifier_of;
 use crate::{Session, Shared};
 
 /// The protocol's code for asking a client to authenticate by SASL.
@@ -80,7 +80,7 @@ pub(super) async fn authenticate(
         );
     };
     put_step(&mut session.out, SASL_FINAL, &proof);
-    session.caller.locals.settings.login = Login::of(user, &catalog);
+    session.log_in(user, &catalog);
     Ok(session.renew_login()?)
 }
 

@@ -200,6 +200,35 @@ async fn a_pipeline_is_one_transaction_from_its_first_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hit_after_ddl_that_was_rolled_back_goes_by_the_newest_names() {
+    let read = "a | SELECT balance FROM accounts WHERE id = 1";
+    let reads = format!("{read} => 100\n").repeat(20);
+    tell(&format!(
+        "a BEGIN; SAVEPOINT s; CREATE TABLE accounts (id int) => 42P07
+         a ROLLBACK TO s
+         {reads} b ALTER TABLE accounts RENAME balance TO cents; UPDATE accounts SET cents = 10000
+         {read} => 42703"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_truncates_and_searches_locks_the_table() {
+    let (_network, nodes) = wire::start(0).await;
+    let mut client = Connection::to(&nodes[0]).await;
+    for sql in SETUP {
+        client.ok(sql).await;
+    }
+    let mut schema = nodes[1].cluster.watch_schema();
+    let rebuild = client.ok("TRUNCATE entries; INSERT INTO entries SELECT id, 1 FROM accounts");
+    tokio::select! {
+        biased;
+        _ = schema.wait_for(|it| !it.catalog.leases.is_empty()) => {}
+        _ = rebuild => panic!("a write between its search and its commit would have been erased"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_level_cannot_change_once_it_could_have_mattered() {
     tell(
         "a BEGIN; SELECT balance FROM accounts WHERE id = 1 => 100

@@ -59,11 +59,6 @@ impl Transaction {
         self.own_ops().any(|op| test(op.table))
     }
 
-    /// Whether it has written to a table since it came to hold that.
-    pub fn rewrites_rows(&self) -> bool {
-        self.own_ops().any(|op| op.revision == LEASED)
-    }
-
     /// Starts to hold `tables`, which are as the shards have them. `epoch` must show the last write
     /// that anyone else can make to them.
     pub async fn hold(
@@ -72,6 +67,7 @@ impl Transaction {
         catalog: &Catalog,
         epoch: Epoch,
     ) -> SqlResult<()> {
+        self.revisions.check_overlay(&self.overlay, catalog)?;
         let mut draft = Draft::default();
         for table in tables {
             // Rows that it computed from an outdated snapshot would overwrite others' writes.
@@ -194,7 +190,8 @@ impl Transaction {
         (current, next): (&Arc<Catalog>, &Catalog),
         context: &mut Context<'_>,
     ) -> Outcome<Amended> {
-        let (epoch, stored) = (context.epoch, current.for_shards());
+        let epoch = context.epoch;
+        let stored = Catalog { rewritten: current.rewritten.clone(), ..current.for_shards() };
         // What a cache answered is read again as it was then, before any of its DDL.
         let before = &mut Context { catalog: current, session: context.session, ..*context };
         let ops = match self.final_ops(&stored, before).await {

@@ -460,8 +460,11 @@ impl<'a> Writer<'a> {
         arbiter: Arbiter,
     ) -> SqlResult<Option<(Row, Op)>> {
         let table = self.table();
+        let catalog = self.statement.catalog;
         let arbitrates = |arrival: &Arrival| match arbiter {
-            Arbiter::Any => true,
+            // No row is silently left out for a constraint that may yet be undone.
+            Arbiter::Any => (table.uniques.iter())
+                .all(|it| it.claims != arrival.table.id || catalog.is_validated(table.id, it)),
             Arbiter::PrimaryKey => arrival.table.id == table.id,
             Arbiter::Unique(at) => arrival.table.id == table.uniques[at].claims,
         };

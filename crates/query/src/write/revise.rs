@@ -1,47 +1,52 @@
-//! Carries a transaction's ops over an `ALTER TABLE` that came after they were drafted.
+//! Decides whether a transaction's ops outlast the DDL that came after they were drafted.
 //!
-//! A column keeps its position, so an op can be made to do what it would have done just before the
-//! change. That fails for a new `UNIQUE`, whose claims the ops lack, and wherever rows were moved
-//! to another column or table meanwhile, since these would be left behind.
+//! PostgreSQL would have made that DDL wait, and so whatever its author did next would have seen
+//! the transaction's rows. Here it has not. So ops are carried over only a change that gives no
+//! reason to move rows, such as a new `CHECK`, which the shard tests by itself. Every other change,
+//! and every lock, is marked in [`Catalog::rewritten`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tributary_schema::{Catalog, Table, TableId};
-use tributary_shard::{Expect, OnDuplicate, Op, Verb};
-use tributary_value::{Expr, Row, SqlResult};
+use tributary_shard::{Op, Verb};
+use tributary_value::SqlResult;
 
 use crate::engine::serialization_failure;
 use crate::tables::Overlay;
 
-/// Each table as it was when a transaction first drafted an op for it.
+/// The definitions that a transaction's statements went by.
 #[derive(Default)]
-pub(crate) struct Revisions(BTreeMap<TableId, Arc<Table>>);
+pub(crate) struct Revisions {
+    /// Each table as it was when the transaction first drafted an op for it.
+    tables: BTreeMap<TableId, Arc<Table>>,
+    /// The version of the catalog of its first statement that could be drafted again.
+    pub first_version: Option<u64>,
+}
 
 impl Revisions {
     pub fn note(&mut self, table: &Arc<Table>) {
-        self.0.entry(table.id).or_insert_with(|| table.clone());
+        self.tables.entry(table.id).or_insert_with(|| table.clone());
     }
 
     /// Fails if others have changed a table so that the rows in `overlay` cannot be carried over.
     /// A statement would miss those: they lack a new `UNIQUE`'s claims, or were left behind by a copy.
-    pub fn check_overlay(&self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
+    pub fn check_overlay(&mut self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
+        self.first_version.get_or_insert(catalog.version);
+        // A held table was checked when it came to be held. The rest is the transaction's own doing.
         let is_left_behind = |old: &Arc<Table>| {
-            let Some(new) = overlay.held(old.id).or(catalog.tables.get(&old.id)) else {
-                return true;
-            };
-            let is_rewritten =
-                || catalog.rewritten.get(&old.id).is_some_and(|at| old.revision < *at);
-            old.revision != new.revision && (is_rewritten() || !carries_over(old, new))
+            overlay.held(old.id).is_none()
+                && (!catalog.tables.contains_key(&old.id)
+                    || catalog.is_rewritten_since(old.id, old.revision))
         };
-        if self.0.values().any(|old| overlay.touches(old.id) && is_left_behind(old)) {
-            let detail = "A table that the transaction wrote has been altered or dropped.";
+        if self.tables.values().any(|old| overlay.touches(old.id) && is_left_behind(old)) {
+            let detail = "A table that the transaction wrote has been altered, locked or dropped.";
             return Err(serialization_failure().with_detail(detail));
         }
         Ok(())
     }
 
-    /// Makes `ops` fit `catalog`. One that cannot is left as it is, for the shard to refuse.
+    /// Makes `ops` fit `catalog`, or fails.
     ///
     /// Only the upkeep of a dropped `UNIQUE` can be left out. A guard on its claims stood for rows
     /// that remain, and a dropped table may have been copied first.
@@ -50,16 +55,13 @@ impl Revisions {
             let detail = "A table or a unique index that the transaction used has been dropped.";
             return Err(serialization_failure().with_detail(detail));
         }
+        if ops.iter().any(|op| catalog.is_rewritten_since(op.table, op.revision)) {
+            let detail = "A table that the transaction used has been altered or locked.";
+            return Err(serialization_failure().with_detail(detail));
+        }
         ops.retain_mut(|op| {
             let Some(table) = catalog.tables.get(&op.table) else { return false };
-            let is_rewritten = catalog.rewritten.get(&op.table).is_some_and(|at| op.revision < *at);
-            let carries = || {
-                !is_rewritten && self.0.get(&op.table).is_none_or(|old| carries_over(old, table))
-            };
-            if op.revision < table.revision && carries() {
-                op.revision = table.revision;
-                widen(op, table);
-            }
+            op.revision = op.revision.max(table.revision);
             true
         });
         Ok(())
@@ -67,41 +69,7 @@ impl Revisions {
 
     /// Whether `op` is needed only for as long as a `UNIQUE` is.
     fn keeps_claim(&self, op: &Op) -> bool {
-        let mut uniques = self.0.values().flat_map(|table| &table.uniques);
+        let mut uniques = self.tables.values().flat_map(|table| &table.uniques);
         !matches!(op.verb, Verb::Read { .. }) && uniques.any(|unique| unique.claims == op.table)
-    }
-}
-
-fn carries_over(old: &Table, new: &Table) -> bool {
-    let columns = || old.columns.iter().zip(&new.columns);
-    let may_have_moved = new.columns.len() > old.columns.len()
-        && columns().any(|(old, new)| new.hidden && !old.hidden);
-    !may_have_moved
-        && columns().all(|(old, new)| (old.ty, old.modifier) == (new.ty, new.modifier))
-        && new.uniques.iter().all(|new| old.uniques.iter().any(|old| old.claims == new.claims))
-}
-
-fn widen(op: &mut Op, table: &Table) {
-    let pad = |row: &mut Row| {
-        row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
-    };
-    if let Some(Expect::Rows(rows)) = &mut op.expect {
-        rows.iter_mut().for_each(pad);
-    }
-    match &mut op.verb {
-        Verb::Insert { row, on_duplicate } => {
-            if let OnDuplicate::Update(upsert) = on_duplicate {
-                // The columns of `excluded` follow those of the existing row.
-                let (width, added) = (row.len(), table.columns.len() - row.len());
-                let shift = |column| if column < width { column } else { column + added };
-                for expr in upsert.set.iter_mut().map(|(_, expr)| expr).chain(&mut upsert.condition)
-                {
-                    *expr = std::mem::replace(expr, Expr::NULL).map_columns(shift);
-                }
-            }
-            pad(row);
-        }
-        Verb::Swap { old, new, .. } => old.iter_mut().chain(new).for_each(pad),
-        Verb::Update { .. } | Verb::Delete { .. } | Verb::Put { .. } | Verb::Read { .. } => {}
     }
 }

@@ -231,14 +231,18 @@ async fn a_batch_is_one_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_outlast_a_change_to_their_table() {
+async fn writes_outlast_a_new_check_but_no_change_of_columns() {
     let database = bank(0).await;
     let (mut me, mut them) = (database.connect(0), database.connect(0));
     me.ok("BEGIN; INSERT INTO log VALUES (1, 1, 1); UPDATE a SET id = 9 WHERE id = 1").await;
     me.ok("INSERT INTO log VALUES (1, 1, 5) ON CONFLICT (id, at) DO UPDATE SET n = log.n + excluded.n").await;
-    them.ok("ALTER TABLE log ADD m int DEFAULT 7; ALTER TABLE a DROP owner").await;
-    assert_eq!(me.ok("UPDATE log SET m = m + n; COMMIT; SELECT * FROM log").await, ["1|1|6|13"]);
-    assert_eq!(me.ok("SELECT * FROM a WHERE id = 9").await, ["9|1000|0"]);
+    them.ok("ALTER TABLE log ADD CHECK (n > 0)").await;
+    assert_eq!(me.ok("UPDATE log SET n = n + 7; COMMIT; SELECT * FROM log").await, ["1|1|13"]);
+    assert_eq!(me.ok("SELECT n FROM a WHERE id = 9").await, ["1000"]);
+
+    me.ok("BEGIN; INSERT INTO log VALUES (2, 2, 6)").await;
+    them.ok("ALTER TABLE log ADD m int DEFAULT 7").await;
+    assert_eq!(me.fails("COMMIT").await, "40001");
 
     me.ok("BEGIN; INSERT INTO log VALUES (2, 2, 6)").await;
     them.ok("ALTER TABLE log ADD UNIQUE (n)").await;

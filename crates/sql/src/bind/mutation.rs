@@ -98,9 +98,9 @@ impl<'a> Binder<'a> {
         if self.catalog.provisional.contains(&(table.id, column)) {
             let error =
                 error!(REFUSED, "column \"{}\" is still being added", table.columns[column].name);
-            return Err(error.with_hint(
-                "If that ALTER TABLE was cut short, drop the column and add it again.",
-            ));
+            return Err(
+                error.with_hint("If no ALTER TABLE is running, drop the column and add it again.")
+            );
         }
         Ok(())
     }
@@ -297,9 +297,10 @@ impl<'a> Binder<'a> {
         let is_meant = |name: &str, columns: &[usize]| {
             if wanted.is_empty() { name == infer.conname } else { as_set(columns) == wanted }
         };
-        if let Some(index) =
-            table.uniques.iter().position(|unique| is_meant(&unique.name, &unique.columns))
-        {
+        // One that is still being built would not find the older rows.
+        if let Some(index) = table.uniques.iter().position(|unique| {
+            is_meant(&unique.name, &unique.columns) && self.catalog.is_validated(table.id, unique)
+        }) {
             return Ok(Arbiter::Unique(index));
         }
         let mut implied =

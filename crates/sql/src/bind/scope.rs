@@ -108,6 +108,12 @@ impl Scope {
         scope
     }
 
+    /// For a table whose declared key cannot yet be relied on to tell its rows apart.
+    pub fn keyed_by(mut self, key: &[usize]) -> Scope {
+        self.items[0].key = Some(key.to_vec());
+        self
+    }
+
     /// All of it under one name.
     pub fn aliased(mut self, alias: Option<&pg::Alias>) -> SqlResult<Scope> {
         let Some(alias) = alias else { return Ok(self) };

@@ -164,8 +164,8 @@ impl Editor {
         default.is_deterministic().then(|| default.eval(&[], &Scope::default())).transpose()
     }
 
-    /// After `NOT VALID`, or a statement that was cut short.
-    fn validate_named(&mut self, id: TableId, name: &str) {
+    /// After `NOT VALID`, or a statement that was cut short in a version that did not undo those.
+    pub(super) fn validate_named(&mut self, id: TableId, name: &str) {
         let unique = self.table(id).uniques.iter().find(|unique| unique.name == name);
         let constraint = unique
             .map_or(Constraint::Check(name.to_owned()), |unique| Constraint::Unique(unique.claims));

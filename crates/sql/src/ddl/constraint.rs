@@ -198,6 +198,7 @@ impl Editor {
             &Constraint::Unique(claims) => {
                 self.postpone(id, Some(constraint), Task::BuildClaims { table: id, claims })
             }
+            Constraint::Unfinished(_) => unreachable!("no statement can name one"),
         }
     }
 

@@ -3,15 +3,49 @@
 //! The constraint is installed first, marked as unvalidated. Once it binds every new write, the
 //! older rows are a fixed set, and can be checked without stopping anyone.
 //!
-//! Other DDL may run meanwhile. So the outcome is applied to whatever the catalog is by then, and
-//! touches only what this statement added.
+//! Meanwhile the catalog lists the statement as [unfinished](tributary_schema::Unfinished). Other
+//! DDL on its table waits, and any node can [`abandon`] it.
 
-use std::sync::Arc;
-
-use tributary_schema::{Catalog, Constraint, Declaration, DefaultText, Map, Query, Table, TableId};
-use tributary_value::SqlError;
+use tributary_schema::{Addition, Catalog, Constraint, LeaseId, Query, TableId};
+use tributary_value::{SqlError, SqlResult};
 
 use super::Editor;
+
+const BEING_ALTERED: &str = "another statement is still checking the rows of the table";
+
+/// The error of a statement that has done nothing, and has to wait for an unfinished one.
+pub(super) fn table_is_being_altered() -> SqlError {
+    SqlError::refused(BEING_ALTERED)
+}
+
+/// Whether a statement failed only because it has to wait for an unfinished one.
+pub fn is_being_altered(error: &SqlError) -> bool {
+    error.message == BEING_ALTERED
+}
+
+/// Fails if `next` changes, or defines a query on, a table that a statement in `current` is altering.
+pub fn check_finished(current: &Catalog, next: &Catalog) -> SqlResult<()> {
+    for table in current.unfinished().map(|statement| statement.table()) {
+        let (caches, views) =
+            (current.caches.edits(&next.caches), current.views.edits(&next.views));
+        let caches = caches.iter().flat_map(|(_, cache)| cache).map(|cache| &cache.query);
+        let views = views.iter().flat_map(|(_, view)| view).map(|view| &view.query);
+        if current.tables.get(&table) != next.tables.get(&table)
+            || caches.chain(views).any(|query| query.rel.tables().contains(&table))
+        {
+            return Err(table_is_being_altered());
+        }
+    }
+    Ok(())
+}
+
+/// Ends the lease of `owner`, and takes back the unfinished statement that it may stand for.
+pub fn abandon(mut catalog: Catalog, owner: LeaseId) -> Catalog {
+    match catalog.end_lease(owner) {
+        Some(addition) => undo(&addition, &catalog),
+        None => catalog,
+    }
+}
 
 /// Work on existing rows. Install [`Applied::catalog`](super::Applied::catalog), wait until it
 /// binds every new write, and run the tasks. Then install [`FollowUp::confirm`], or
@@ -19,11 +53,8 @@ use super::Editor;
 #[derive(Clone, Debug)]
 pub struct FollowUp {
     pub tasks: Vec<Task>,
-    before: Arc<Table>,
-    after: Arc<Table>,
+    pub addition: Addition,
     constraints: Vec<Constraint>,
-    declarations: Vec<Declaration>,
-    defaults_before: Map<(TableId, usize), DefaultText>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -43,67 +74,68 @@ impl Editor {
             self.pending.drain(..).map(|(_, constraint, task)| (constraint, task)).unzip();
         let added = self.catalog.declarations_of(id);
         let added = added.filter(|known| !original.declarations.contains(known));
-        Some(FollowUp {
-            tasks,
+        let defaults = original.texts.defaults.iter().filter(|((table, _), _)| *table == id);
+        let addition = Addition {
             before: original.tables[&id].clone(),
             after: self.table(id).clone(),
-            constraints: constraints.into_iter().flatten().collect(),
             declarations: added.cloned().collect(),
-            defaults_before: original.texts.defaults.clone(),
-        })
+            defaults: defaults.map(|((_, column), text)| (*column, text.clone())).collect(),
+        };
+        Some(FollowUp { tasks, addition, constraints: constraints.into_iter().flatten().collect() })
     }
 }
 
 impl FollowUp {
     pub fn confirm(&self, catalog: &Catalog) -> Catalog {
-        let mut catalog = catalog.clone();
-        let Some(table) = catalog.tables.get(&self.after.id) else { return catalog };
-        for added in self.before.columns.len()..self.after.columns.len() {
-            catalog.provisional.remove(&(table.id, added));
+        let (Addition { before, after, .. }, mut catalog) = (&self.addition, catalog.clone());
+        for added in before.columns.len()..after.columns.len() {
+            catalog.provisional.remove(&(after.id, added));
         }
         for constraint in &self.constraints {
-            // The name may since have been given to another condition.
-            let is_replaced = matches!(constraint, Constraint::Check(name)
-                if table.checks.iter().any(|check| check.name == *name && !self.after.checks.contains(check)));
-            if !is_replaced {
-                catalog.unvalidated.remove(&(table.id, constraint.clone()));
-            }
+            catalog.unvalidated.remove(&(after.id, constraint.clone()));
         }
         catalog
     }
 
     pub fn undo(&self, catalog: &Catalog) -> Catalog {
-        let (before, after, id) = (&self.before, &self.after, self.after.id);
-        let Some(now) = catalog.tables.get(&id) else { return catalog.clone() };
-        let mut editor = Editor::new(catalog);
-        let checks =
-            now.checks.iter().filter(|c| after.checks.contains(c) && !before.checks.contains(c));
-        let uniques =
-            now.uniques.iter().filter(|u| after.uniques.contains(u) && !before.uniques.contains(u));
-        for name in checks.map(|check| &check.name).chain(uniques.map(|unique| &unique.name)) {
-            editor.remove_constraint(id, name);
-        }
-        editor.remove_declarations(|known| self.declarations.contains(known));
-        for (index, new) in
-            after.columns.iter().enumerate().filter(|(index, _)| !now.columns[*index].hidden)
-        {
-            let Some(old) = before.columns.get(index) else {
-                editor.remove_column(id, index);
-                continue;
-            };
-            if new.default != old.default {
-                editor.revise(id).columns[index].default = old.default.clone();
-                let texts = &mut editor.catalog.texts.defaults;
-                texts.remove(&(id, index));
-                texts.extend(
-                    self.defaults_before.get(&(id, index)).map(|text| ((id, index), text.clone())),
-                );
-            }
-            if new.not_null && !old.not_null {
-                editor.revise(id).columns[index].not_null = false;
-                editor.catalog.unvalidated.remove(&(id, Constraint::NotNull(index)));
-            }
-        }
-        editor.finish()
+        undo(&self.addition, catalog)
     }
+}
+
+fn undo(
+    Addition { before, after, declarations, defaults }: &Addition,
+    catalog: &Catalog,
+) -> Catalog {
+    let id = after.id;
+    let Some(now) = catalog.tables.get(&id) else { return catalog.clone() };
+    let mut editor = Editor::new(catalog);
+    let checks =
+        now.checks.iter().filter(|c| after.checks.contains(c) && !before.checks.contains(c));
+    let uniques =
+        now.uniques.iter().filter(|u| after.uniques.contains(u) && !before.uniques.contains(u));
+    for name in checks.map(|check| &check.name).chain(uniques.map(|unique| &unique.name)) {
+        editor.remove_constraint(id, name);
+    }
+    editor.remove_declarations(|known| declarations.contains(known));
+    for (index, new) in
+        after.columns.iter().enumerate().filter(|(index, _)| !now.columns[*index].hidden)
+    {
+        let Some(old) = before.columns.get(index) else {
+            editor.remove_column(id, index);
+            continue;
+        };
+        if new.default != old.default {
+            editor.revise(id).columns[index].default = old.default.clone();
+            let texts = &mut editor.catalog.texts.defaults;
+            texts.remove(&(id, index));
+            let text = defaults.iter().find(|(column, _)| *column == index);
+            texts.extend(text.map(|(_, text)| ((id, index), text.clone())));
+        }
+        if new.not_null && !old.not_null {
+            editor.revise(id).columns[index].not_null = false;
+            editor.catalog.unvalidated.remove(&(id, Constraint::NotNull(index)));
+        }
+    }
+    editor.mark_reshaped();
+    editor.finish()
 }

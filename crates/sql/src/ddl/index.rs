@@ -59,6 +59,9 @@ impl Editor {
             check_indexable(self.table(id), &columns)?;
         }
         if !index.idxname.is_empty() && !self.is_new(&index.idxname, index.if_not_exists)? {
+            if self.table(id).uniques.iter().any(|unique| unique.name == index.idxname) {
+                self.validate_named(id, &index.idxname);
+            }
             return Ok(());
         }
         let name = self.index_name(id, &index.idxname, &columns, "idx")?;

@@ -24,7 +24,7 @@ use pg_query::protobuf::ObjectType;
 use tributary_schema::{Catalog, Constraint, Table, TableId};
 use tributary_value::{SqlResult, Value, Zone};
 
-pub use self::follow_up::{FollowUp, Task};
+pub use self::follow_up::{FollowUp, Task, abandon, check_finished, is_being_altered};
 pub use self::index::build_indexes;
 pub use self::sequence::restart_sequence;
 use crate::Parsed;
@@ -130,6 +130,7 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
     if ddl.tag == "ALTER TABLE" {
         editor.keep_view_texts(catalog);
     }
+    editor.mark_reshaped();
     let follow_up = editor.follow_up();
     let notices = std::mem::take(&mut editor.notices);
     Ok(Applied { catalog: editor.finish(), notices, follow_up })
@@ -156,6 +157,21 @@ impl Editor {
             zone: None,
             notices: Vec::new(),
             pending: Vec::new(),
+        }
+    }
+
+    /// Shuts out the writes that were drafted before a table got another name or other columns,
+    /// since its rows may be moved next, or a `UNIQUE`, whose claims they lack.
+    fn mark_reshaped(&mut self) {
+        for (id, new) in self.original.tables.edits(&self.catalog.tables) {
+            let Some((old, new)) = self.original.tables.get(&id).zip(new) else { continue };
+            let gains_unique = new.uniques.iter().any(|unique| !old.uniques.contains(unique));
+            if old.name != new.name || old.columns != new.columns || gains_unique {
+                // Many changes have raised it already, and one step is enough.
+                let revision = new.revision.max(old.revision + 1);
+                self.annotate(id).revision = revision;
+                self.catalog.rewritten.insert(id, revision);
+            }
         }
     }
 
@@ -202,6 +218,10 @@ impl Editor {
     ) -> SqlResult<Option<TableId>> {
         let name = ast::relation_name(relation)?;
         match self.catalog.table_named(name) {
+            // Even to skip with `IF NOT EXISTS` would be to rely on what may yet be undone.
+            Some(table) if self.catalog.is_being_altered(table.id) => {
+                return Err(follow_up::table_is_being_altered());
+            }
             Some(table) => return Ok(Some(table.id)),
             None if self.is_relation(name) => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"),
             None if !missing_ok => bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),

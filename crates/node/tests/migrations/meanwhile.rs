@@ -1,0 +1,162 @@
+//! What becomes of the transactions, reads and logins that are under way when the catalog changes.
+
+use super::*;
+
+const REFUSED: Result<String, SqlState> = Err(SqlState::REFUSED);
+const OTHER: &str = "CREATE TABLE other (id int PRIMARY KEY, name text)";
+const SWAP: &str = "BEGIN; LOCK u; INSERT INTO other SELECT * FROM u; \
+    ALTER TABLE u RENAME TO retired; ALTER TABLE other RENAME TO u";
+const PRICES: &str = "CREATE TABLE items (id int PRIMARY KEY, price int); \
+    INSERT INTO items VALUES (1, 5)";
+const TO_CENTS: &str =
+    "BEGIN; ALTER TABLE items RENAME price TO cents; UPDATE items SET cents = cents * 100; COMMIT";
+const FROM_CENTS: &str =
+    "BEGIN; ALTER TABLE items RENAME cents TO price; UPDATE items SET price = price / 100; COMMIT";
+
+#[tokio::test(start_paused = true)]
+async fn a_buffered_write_outlasts_no_change_of_names_or_columns_and_no_lock() {
+    let changes = [
+        &format!("{SWAP}; COMMIT"),
+        "BEGIN; LOCK u IN SHARE MODE; COMMIT",
+        "ALTER TABLE u RENAME TO retired",
+        "ALTER TABLE u RENAME name TO handle",
+        "ALTER TABLE u RENAME TO away; ALTER TABLE away RENAME TO u",
+        "ALTER TABLE u ADD n int",
+        "ALTER TABLE u DROP name",
+        "ALTER TABLE u ALTER name SET DEFAULT 'anon'",
+    ];
+    // A migration commits by another path than a plain transaction.
+    let ends = ["COMMIT", "CREATE VIEW v AS SELECT 1; COMMIT"];
+    for (change, end) in changes.iter().flat_map(|change| ends.map(|end| (change, end))) {
+        let (_network, nodes) = start(50).await;
+        let [mut migrator, mut writer] = sessions(&nodes);
+        run(&mut migrator, OTHER).await;
+        run(&mut writer, "BEGIN; INSERT INTO u VALUES (3, 'eve')").await;
+        run(&mut migrator, change).await;
+        assert_eq!(attempt(&mut writer, end).await, REFUSED, "{change}; {end}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_buffered_write_outlasts_what_moves_no_rows() {
+    let (_network, nodes) = start(51).await;
+    let [mut migrator, mut writer] = sessions(&nodes);
+    run(&mut migrator, "CREATE UNIQUE INDEX once ON u (name); ALTER TABLE u ADD n int").await;
+    run(&mut migrator, "CREATE SEQUENCE q; ALTER TABLE u ALTER n SET DEFAULT nextval('q')").await;
+    run(&mut writer, "BEGIN; INSERT INTO u VALUES (3, 'eve'); SELECT setval('q', 9)").await;
+    run(&mut migrator, "CREATE INDEX ON u (name); ALTER TABLE u ADD CHECK (id > 0)").await;
+    run(&mut migrator, "DROP INDEX once; BEGIN; LOCK u; ROLLBACK").await;
+    assert_eq!(run(&mut writer, "COMMIT; SELECT count(*) FROM u").await, "3");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_cannot_write_to_a_table_under_its_old_name() {
+    let (_network, nodes) = start(52).await;
+    let [mut migrator, mut writer] = sessions(&nodes);
+    run(&mut writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    run(&mut migrator, "ALTER TABLE u RENAME TO retired").await;
+    assert_eq!(attempt(&mut writer, "INSERT INTO u VALUES (3, 'eve'); COMMIT").await, REFUSED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_that_had_to_wait_is_on_the_table_that_has_the_name_by_then() {
+    for lock in ["LOCK u", "TRUNCATE u"] {
+        let (_network, nodes) = start(53).await;
+        let [mut migrator, mut locker, mut writer] = sessions(&nodes);
+        run(&mut migrator, &format!("{OTHER}; {SWAP}")).await;
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            run(&mut migrator, "COMMIT").await
+        };
+        let begin = format!("BEGIN; {lock}");
+        tokio::join!(biased; run(&mut locker, &begin), commit);
+        run(&mut writer, "INSERT INTO retired VALUES (3, 'eve')").await;
+        assert_eq!(attempt(&mut writer, "INSERT INTO u VALUES (3, 'eve')").await, REFUSED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_erases_no_write_that_was_acknowledged_after_it() {
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        let (_network, nodes) = start(54).await;
+        let [mut emptier, mut writer] = sessions(&nodes);
+        run(&mut writer, OTHER).await;
+        run(&mut emptier, &format!("BEGIN ISOLATION LEVEL {level}; TRUNCATE u")).await;
+        // Only the table that it emptied is locked.
+        run(&mut emptier, "INSERT INTO u SELECT * FROM other").await;
+        run(&mut writer, "INSERT INTO other VALUES (9, 'ivy')").await;
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            run(&mut emptier, "COMMIT").await
+        };
+        tokio::join!(biased; run(&mut writer, "INSERT INTO u VALUES (3, 'eve')"), commit);
+        assert_eq!(run(&mut writer, ALL).await, "3 eve", "{level}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cached_read_sees_a_migrations_rows_only_with_its_names() {
+    let (_network, nodes) = start(55).await;
+    let [mut migrator, mut reader] = sessions(&nodes);
+    let price = "SELECT price FROM items WHERE id = 1";
+    run(&mut migrator, &format!("{PRICES}; CREATE CACHE price AS {price}")).await;
+    run(&mut reader, "SET synchronous_commit = local").await;
+    for id in 3..23 {
+        run(&mut reader, &format!("INSERT INTO u VALUES ({id})")).await;
+        // The read is bound, and then often has to wait for the epoch of that write.
+        let mut read = std::pin::pin!(attempt(&mut reader, price));
+        if futures::poll!(read.as_mut()).is_pending() {
+            run(&mut migrator, TO_CENTS).await;
+            let answer = read.await;
+            assert!(
+                [Ok("5".into()), Err(SqlState::UNDEFINED_COLUMN)].contains(&answer),
+                "{answer:?}"
+            );
+            run(&mut migrator, FROM_CENTS).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_not_drafted_again_over_rows_that_a_migration_has_changed() {
+    let (_network, nodes) = start(56).await;
+    let [mut migrator, mut writer] = sessions(&nodes);
+    run(&mut migrator, &format!("{PRICES}; ALTER TABLE u ADD paid int")).await;
+    let pay = "UPDATE u SET paid = (SELECT price FROM items WHERE id = 1) WHERE name = 'ann'";
+    run(&mut writer, &format!("BEGIN; {pay}")).await;
+    run(&mut migrator, &format!("UPDATE u SET id = 7 WHERE id = 1; {TO_CENTS}")).await;
+    assert_eq!(attempt(&mut writer, "COMMIT").await, REFUSED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_role_that_is_dropped_commits_nothing_that_it_had_begun() {
+    for (statement, trace) in [
+        ("INSERT INTO u VALUES (3, 'eve')", "SELECT count(*) FROM u WHERE id = 3"),
+        ("ALTER TABLE u ADD n int", "SELECT count(*) FROM pg_attribute WHERE attname = 'n'"),
+    ] {
+        let (_network, nodes) = start(57).await;
+        let [mut admin, mut doomed] = sessions(&nodes);
+        run(&mut admin, "CREATE ROLE x IN ROLE admin").await;
+        doomed.log_in("x", &nodes[1].cluster.catalog());
+        run(&mut admin, "BEGIN; LOCK u").await;
+        let replace = async {
+            sleep(Duration::from_secs(1)).await;
+            run(&mut admin, "DROP ROLE x; CREATE ROLE x IN ROLE admin; COMMIT").await
+        };
+        let (told, _) = tokio::join!(biased; attempt(&mut doomed, statement), replace);
+        assert_eq!(told, Err(SqlState::INVALID_AUTHORIZATION), "{statement}");
+        assert_eq!(run(&mut admin, trace).await, "0");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_a_role_is_not_applied_to_another_of_its_name() {
+    let (_network, nodes) = start(58).await;
+    let [mut first, mut second] = sessions(&nodes);
+    run(&mut first, "CREATE ROLE x; BEGIN; GRANT admin TO x").await;
+    run(&mut second, "DROP ROLE x; CREATE ROLE x").await;
+    assert_eq!(attempt(&mut first, "COMMIT").await, REFUSED);
+    run(&mut first, "BEGIN; CREATE ROLE y; GRANT admin TO y").await;
+    run(&mut second, "CREATE ROLE z").await;
+    run(&mut first, "COMMIT").await;
+}
