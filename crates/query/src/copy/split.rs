@@ -44,6 +44,9 @@ pub(super) struct Splitter {
     searched: usize,
     /// Whether that point is inside quotes.
     quoted: bool,
+    /// Whether lines end in a bare carriage return, rather than in a line feed with or without one.
+    /// The first line decides, as in PostgreSQL.
+    ends_in_return: Option<bool>,
     header_pending: bool,
     /// Whether no more chunks will come.
     closed: bool,
@@ -61,6 +64,7 @@ impl Splitter {
             start: 0,
             searched: 0,
             quoted: false,
+            ends_in_return: None,
             closed: false,
             ended: false,
             lines: 0,
@@ -108,14 +112,13 @@ impl Splitter {
 
     fn next_line(&mut self, record: &mut Record) -> SqlResult<bool> {
         let rest = self.buffer.len() - self.start;
-        let length = match self.find_newline() {
-            Some(length) => length,
-            None if self.closed && rest > 0 => rest,
+        let ending = match self.find_ending()? {
+            Some(ending) => ending,
+            None if self.closed && rest > 0 => rest..rest,
             None => return Ok(false),
         };
-        let line = &self.buffer[self.start..self.start + length];
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
-        self.start += rest.min(length + 1);
+        let line = &self.buffer[self.start..self.start + ending.start];
+        self.start += ending.end;
         self.searched = 0;
         if line == b"\\." {
             self.ended = true;
@@ -132,8 +135,24 @@ impl Splitter {
         Ok(true)
     }
 
-    /// The length of the next line, if all of it has arrived.
-    fn find_newline(&mut self) -> Option<usize> {
+    /// Where the bytes that end the next line are, from its start, if they have arrived.
+    fn find_ending(&mut self) -> SqlResult<Option<Range<usize>>> {
+        let Some(at) = self.find_break() else { return Ok(None) };
+        let (is_return, length) = match (&self.buffer[self.start + at..], self.ends_in_return) {
+            ([b'\n', ..], _) => (false, 1),
+            (_, Some(true)) => (true, 1),
+            ([_, b'\n', ..], _) => (false, 2),
+            ([_], _) => return Ok(self.closed.then_some(at..at + 1)),
+            _ => (true, 1),
+        };
+        if *self.ends_in_return.get_or_insert(is_return) != is_return {
+            return Err(stray(is_return, self.options.format));
+        }
+        Ok(Some(at..at + length))
+    }
+
+    /// The first carriage return or line feed that is neither quoted nor escaped.
+    fn find_break(&mut self) -> Option<usize> {
         let CopyOptions { quote, escape, .. } = self.options;
         let csv = self.options.format == CopyFormat::Csv;
         let rest = &self.buffer[self.start..];
@@ -145,7 +164,7 @@ impl Splitter {
                 self.searched += 1;
             } else if csv && byte == quote {
                 self.quoted = !self.quoted;
-            } else if byte == b'\n' && !self.quoted {
+            } else if matches!(byte, b'\n' | b'\r') && !self.quoted {
                 return Some(self.searched);
             }
             self.searched += 1;
@@ -178,6 +197,17 @@ impl Splitter {
             }
             None => Ok(false),
         }
+    }
+}
+
+/// For a line break of the other kind than ends the lines.
+fn stray(is_return: bool, format: CopyFormat) -> SqlError {
+    let (what, escape) = if is_return { ("carriage return", "\\r") } else { ("newline", "\\n") };
+    match format {
+        CopyFormat::Csv => malformed(format!("unquoted {what} found in data"))
+            .with_hint(format!("Use quoted CSV field to represent {what}.")),
+        _ => malformed(format!("literal {what} found in data"))
+            .with_hint(format!("Use \"{escape}\" to represent {what}.")),
     }
 }
 
@@ -342,6 +372,27 @@ mod tests {
         let expected = vec![vec![text("a,\n\"b"), None, text("")], vec![text("xyz")]];
         assert_eq!(split(options(CopyFormat::Csv, b'"'), input, 1), Ok(expected));
         assert!(split(options(CopyFormat::Csv, b'"'), b"\"open\n", 1).is_err());
+    }
+
+    #[test]
+    fn lines_may_end_in_a_carriage_return() {
+        let rows = Ok(vec![vec![text("1"), text("a\r\n")], vec![text("2"), text("b")]]);
+        let csv = CopyOptions { header: true, ..options(CopyFormat::Csv, b'"') };
+        for chunk in [1, 100] {
+            assert_eq!(split(csv.clone(), b"id,name\r1,\"a\r\n\"\r2,b\r", chunk), rows);
+            let input = b"1\ta\\\r\\\n\r2\tb\r\\.\rignored";
+            assert_eq!(split(options(CopyFormat::Text, b'"'), input, chunk), rows);
+        }
+    }
+
+    #[test]
+    fn a_line_end_of_the_other_kind_is_an_error() {
+        for format in [CopyFormat::Text, CopyFormat::Csv] {
+            for input in ["a\nb\rc\n", "a\r\nb\rc\r\n", "a\rb\nc\r", "a\rb\r\n"] {
+                let error = split(options(format, b'"'), input.as_bytes(), 1).unwrap_err();
+                assert_eq!(error.state, SqlState::BAD_COPY_FILE_FORMAT, "{input:?}");
+            }
+        }
     }
 
     proptest! {
