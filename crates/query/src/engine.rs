@@ -349,10 +349,7 @@ impl Ambience<'_> {
         outlet: Option<&Outlet>,
     ) -> SqlResult<Vec<Row>> {
         // What draws from a sequence, or reads one, may have to start again.
-        let may_restart = rel.any(&|rel| {
-            matches!(rel, Rel::System { .. })
-                || rel.expressions().into_iter().any(Expr::is_volatile)
-        });
+        let may_restart = rel.is_volatile() || rel.any(&|rel| matches!(rel, Rel::System { .. }));
         let direct = outlet.filter(|_| !may_restart);
         let run = self.run(|it| async move { it.query_into(rel, params, tables, direct).await });
         match (run.await?, outlet) {

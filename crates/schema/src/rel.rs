@@ -90,7 +90,7 @@ pub enum Rel {
         input: Box<Rel>,
         by: Vec<SortKey>,
     },
-    /// `limit` and `offset` refer to no column.
+    /// `limit` and `offset` refer to no column. With neither, it is [`Rel::once`].
     Limit {
         input: Box<Rel>,
         limit: Option<Expr>,
@@ -147,6 +147,21 @@ pub enum AggregateFunction {
 }
 
 impl Rel {
+    /// The same rows however often it is read, for as long as the outer rows that it refers to are
+    /// the same ones. That says something only of an `input` that is volatile.
+    pub fn once(input: Rel) -> Rel {
+        Rel::Limit { input: Box::new(input), limit: None, offset: None }
+    }
+
+    pub fn is_once(&self) -> bool {
+        matches!(self, Rel::Limit { limit: None, offset: None, .. })
+    }
+
+    /// Whether any of its expressions is.
+    pub fn is_volatile(&self) -> bool {
+        self.any(&|rel| rel.expressions().into_iter().any(Expr::is_volatile))
+    }
+
     /// How many columns its rows have.
     pub fn width(&self) -> usize {
         match self {

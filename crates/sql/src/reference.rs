@@ -57,6 +57,15 @@ pub(crate) fn correlated_columns(query: &Rel) -> Vec<usize> {
     columns
 }
 
+/// Whether any reference reaches out of `rel`.
+pub(crate) fn reads_outer_rows(rel: &Rel) -> bool {
+    let mut reads = false;
+    rel.each_expression(0, &mut |expr, level| {
+        reads |= expr.contains(&|node| referenced(node).is_some_and(|(reach, _)| reach > level));
+    });
+    reads
+}
+
 /// Takes `right`, which was bound as lateral, out of that level if it has no need of it.
 pub(crate) fn keep_lateral(right: &mut Rel) -> bool {
     let lateral = !correlated_columns(right).is_empty();

@@ -3,7 +3,7 @@
 use crate::inet::Inet;
 use crate::resolve::Coercion;
 use crate::types::MODIFIER_BIAS;
-use crate::value::DAY;
+use crate::value::{DAY, NAN};
 use crate::{
     Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datetime, json::Json, wire,
 };
@@ -60,8 +60,14 @@ pub fn is_identity(from: Type, to: Type) -> bool {
     }
 }
 
+/// Whether it can make a value far longer than the one that it is given.
+pub fn pads_much(to: Type, modifier: i32) -> bool {
+    const MUCH: i32 = 1024;
+    to.element().unwrap_or(to) == Type::Bpchar && modifier > MUCH + MODIFIER_BIAS
+}
+
 pub fn is_total(from: Type, to: Type, modifier: i32, explicit: bool) -> bool {
-    let always_fits = modifier < 0 || (explicit && to.is_string());
+    let always_fits = modifier < 0 || (explicit && to.is_string() && !pads_much(to, modifier));
     let always_converts = is_identity(from, to)
         // Printing an array escapes its elements, so doing it again and again doubles their size.
         || (to.is_string() && from.element().is_none())
@@ -101,7 +107,12 @@ pub fn integer(value: Option<i64>, ty: Type) -> SqlResult<Value> {
 
 /// `value` rounded to `ty`, unless it is infinite or zero only for lack of range.
 pub fn float(value: f64, ty: Type, may_be_infinite: bool, may_be_zero: bool) -> SqlResult<Value> {
-    let value = if ty == Type::Float4 { f64::from(value as f32) } else { value };
+    let value = match ty {
+        // What narrowing leaves of a NaN's bits depends on the processor.
+        _ if value.is_nan() => NAN.copysign(value),
+        Type::Float4 => f64::from(value as f32),
+        _ => value,
+    };
     let problem = match value {
         _ if value.is_infinite() && !may_be_infinite => "overflow",
         0.0 if !may_be_zero => "underflow",
@@ -216,7 +227,9 @@ fn constrain(value: Value, modifier: i32, explicit: bool) -> SqlResult<Value> {
         }
         Value::Numeric(number) => Value::Numeric(number.fit(modifier)?),
         Value::Time(micros) => Value::Time(datetime::round_micros(*micros, modifier)),
-        Value::Timestamp(at) => Value::Timestamp(datetime::round_micros(*at, modifier)),
+        Value::Timestamp(at) if !datetime::is_infinite(*at) => {
+            Value::Timestamp(datetime::timestamp(0, datetime::round_micros(*at, modifier))?)
+        }
         Value::Interval(interval) => Value::Interval(Interval {
             micros: datetime::round_micros(interval.micros, modifier & 0xffff),
             ..*interval

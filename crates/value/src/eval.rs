@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 
 use crate::function::made;
+use crate::needle::Needle;
 use crate::{
     Ambient, AmbientCall, Comparison, Expr, Function, SqlError, SqlResult, SqlState, Value, cast,
-    meter,
+    meter, panics,
 };
 
 /// What a node of an expression costs, besides the bytes that it reads and makes.
@@ -67,14 +68,18 @@ impl Expr {
             Expr::Const(_) | Expr::Column(_) | Expr::Outer { .. } | Expr::Param(_) => {
                 evaluator.compute(self)
             }
-            _ => meter::evaluation(|| evaluator.value(self)),
+            // Evaluating changes nothing, wherever it is done. In a log, every replica fails alike.
+            _ => panics::contain(|| meter::evaluation(|| evaluator.value(self))),
         }
     }
 
     /// Evaluates one that [is total](Expr::is_total). Its cost is counted but never stops it, so a
     /// row gives the same value when it is removed from a summary as when it was added.
-    pub fn eval_total(&self, row: &[Value]) -> Value {
-        meter::total(|| self.eval(row, &Scope::default())).unwrap_or(Value::Null)
+    ///
+    /// It fails only for a [contained panic](panics), which no value may stand in for.
+    pub fn eval_total(&self, row: &[Value]) -> SqlResult<Value> {
+        let value = meter::total(|| self.eval(row, &Scope::default()));
+        value.or_else(|error| if error.is_panic() { Err(error) } else { Ok(Value::Null) })
     }
 
     /// Whether it is true, rather than false or null.
@@ -233,7 +238,15 @@ impl<'a> Evaluator<'a, '_> {
     ) -> SqlResult<Value> {
         let (value, array) = (self.borrow(value)?, self.borrow(array)?);
         let Some(elements) = array.as_array() else { return Ok(Value::Null) };
-        connect(true, elements.iter().map(|element| compare(comparison, &value, element)))
+        let needle = Needle::new(&value);
+        let test = |element: &Value| {
+            if !needle.is_long() {
+                return compare(comparison, &value, element);
+            }
+            meter::spend(0)?;
+            Ok((!element.is_null()).then(|| comparison.accepts(needle.compare(element))))
+        };
+        connect(true, elements.iter().map(test))
     }
 
     fn case(&mut self, arms: &'a [(Expr, Expr)], otherwise: &'a Expr) -> SqlResult<Value> {

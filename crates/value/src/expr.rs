@@ -254,6 +254,7 @@ impl Expr {
             has_costly_part |= match node {
                 Expr::Call(function, args) => function.may_be_costly(args),
                 Expr::Array(elements) => elements.len() > 8,
+                Expr::Cast { to, modifier, .. } => crate::cast::pads_much(*to, *modifier),
                 _ => false,
             } && !node.is_row_independent();
         });

@@ -1,7 +1,8 @@
 //! SQL values, their encodings and scalar expressions, with PostgreSQL's semantics.
 //!
-//! Nothing here does I/O, reads a clock or draws a random number, so every replica that evaluates
-//! an expression gets the same answer, and the same verdict on its cost ([`meter`]).
+//! Nothing here does I/O, reads a clock, draws a random number or asks the system's mathematical
+//! library, so every replica that evaluates an expression gets the same answer, to the bit, and the
+//! same verdict on its cost ([`meter`]).
 //! Text sorts as in the `C` collation and the time zone is UTC,
 //! unless an expression names another.
 
@@ -17,7 +18,9 @@ mod inet;
 mod json;
 pub mod key;
 pub mod meter;
+mod needle;
 mod numeric;
+pub mod panics;
 pub mod resolve;
 pub mod row;
 mod sum;
@@ -33,6 +36,7 @@ pub use eval::Scope;
 pub use expr::{Comparison, Expr};
 pub use function::{Function, JsonOp, MathOp, PatternOp, TextOp, TimeOp, row_count};
 pub use meter::Meter;
+pub use needle::sorted_distinct;
 pub use numeric::Numeric;
 pub use sum::Sum;
 pub use types::{Element, Named, Type};

@@ -21,6 +21,8 @@ const MAX_SCALE: i64 = 16_383;
 /// A quotient has at least this many significant digits, and at most this scale.
 const QUOTIENT_DIGITS: i64 = 16;
 const MAX_QUOTIENT_SCALE: i64 = 1000;
+/// The decimal digits that 64 bits hold.
+const WORD_DIGITS: usize = 19;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
@@ -32,6 +34,19 @@ fn overflow() -> SqlError {
 
 pub(crate) fn division_by_zero() -> SqlError {
     SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+/// The [weight](crate::Value::weight) of a number.
+pub(crate) fn weight_of(decimal: &BigDecimal) -> usize {
+    let (units, scale) = decimal.as_bigint_and_scale();
+    weight_of_words(
+        units.bits().div_ceil(64) as usize + scale.unsigned_abs() as usize / WORD_DIGITS,
+    )
+}
+
+/// Converting between bases takes time that is quadratic in the length.
+fn weight_of_words(words: usize) -> usize {
+    24 + 20 * words + words * words / 4
 }
 
 impl Numeric {
@@ -67,14 +82,15 @@ impl Numeric {
         (size_of::<BigDecimal>() + digits).max(self.weight())
     }
 
-    /// Converting between bases takes time that is quadratic in the length.
     pub(crate) fn weight(&self) -> usize {
-        let scale = self.scale() as usize;
-        let words = self.0.as_bigint_and_scale().0.bits().div_ceil(64) as usize + scale / 19;
-        24 + 20 * words + words * words / 4
+        weight_of(&self.0)
     }
 
     pub(crate) fn sql_cmp(&self, other: &Numeric) -> Ordering {
+        // At unlike scales, all but small numbers are compared by their decimal digits.
+        if self.scale() != other.scale() {
+            meter::count((self.weight() + other.weight()) as u64);
+        }
         self.0.cmp(&other.0)
     }
 
@@ -129,6 +145,8 @@ impl Numeric {
         if size > MAX_WHOLE_DIGITS as u64 {
             return Err(SqlError::unsupported("so large a power of a numeric"));
         }
+        // The exact power may be far longer than the arguments and the result, which are paid for.
+        meter::make(weight_of_words(size as usize / WORD_DIGITS))?;
         let units = units.pow(exponent.unsigned_abs() as u32);
         let exact = Numeric(Arc::new(BigDecimal::new(units, scale * exponent.abs())));
         let scale = scale.clamp(QUOTIENT_DIGITS, MAX_QUOTIENT_SCALE);
@@ -289,7 +307,7 @@ impl PartialOrd for Numeric {
 
 impl PartialEq for Numeric {
     fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
+        self.0.as_bigint_and_scale() == other.0.as_bigint_and_scale()
     }
 }
 

@@ -7,7 +7,8 @@
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Numeric, SqlError, SqlResult, Type, Value, cast};
+use crate::numeric::weight_of;
+use crate::{Interval, Numeric, SqlError, SqlResult, Type, Value, cast, meter};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sum {
@@ -189,6 +190,8 @@ fn merge_numeric(
         }
     }
     scales.retain(|(_, count)| *count != 0);
+    // One long number makes every later addition as slow, however short what is added.
+    meter::count(meter::STEPS_PER_BYTE * (weight_of(&a) + weight_of(b) + scales.len()) as u64);
     Total::Numeric((a + b * BigDecimal::from(times)).normalized(), scales)
 }
 

@@ -44,6 +44,8 @@ pub type Row = Vec<Value>;
 /// Microseconds from 1970 to 2000.
 pub(crate) const UNIX_TO_POSTGRES: i64 = 946_684_800_000_000;
 pub(crate) const DAY: i64 = 86_400_000_000;
+/// Rust does not promise the bits of `f64::NAN`.
+pub(crate) const NAN: f64 = f64::from_bits(0x7ff8 << 48);
 
 impl Value {
     pub fn text(text: impl AsRef<str>) -> Value {
@@ -136,6 +138,8 @@ impl Value {
     }
 
     /// The order of `ORDER BY`, for two values of one type. Nulls are equal, and last.
+    ///
+    /// It counts on the [`meter`] what it does beyond a pass over the shorter of them.
     #[inline]
     pub fn sql_cmp(&self, other: &Value) -> Ordering {
         match (self, other) {
@@ -144,7 +148,9 @@ impl Value {
             (Value::Float(a), Value::Float(b)) => a.canonical().total_cmp(&b.canonical()),
             (Value::Numeric(a), Value::Numeric(b)) => a.sql_cmp(b),
             (Value::Padded(a), Value::Padded(b)) => {
-                a.trim_end_matches(' ').cmp(b.trim_end_matches(' '))
+                let (bare_a, bare_b) = (a.trim_end_matches(' '), b.trim_end_matches(' '));
+                meter::count((a.len() - bare_a.len() + b.len() - bare_b.len()) as u64);
+                bare_a.cmp(bare_b)
             }
             (Value::Interval(a), Value::Interval(b)) => a.length().cmp(&b.length()),
             (Value::Array(a), Value::Array(b)) => cmp_elements(a, b),
@@ -195,7 +201,7 @@ pub struct Float(pub f64);
 impl Float {
     /// SQL has one zero and one NaN, which sorts last.
     pub(crate) fn canonical(self) -> f64 {
-        if self.0.is_nan() { f64::NAN.abs() } else { self.0 + 0.0 }
+        if self.0.is_nan() { NAN } else { self.0 + 0.0 }
     }
 }
 

@@ -1,8 +1,10 @@
 //! What an expression may cost, and that the count is the same wherever it is taken.
 
 use proptest::prelude::*;
+use tributary_value::resolve::Coercion;
 use tributary_value::{
-    Element, Expr, Meter, Scope, SqlResult, SqlState, Type, Value, meter, resolve, row, wire,
+    Comparison, Element, Expr, Function, Meter, Scope, SqlResult, SqlState, Sum, Type, Value,
+    meter, resolve, row, wire,
 };
 
 const TOO_COSTLY: SqlState = SqlState::PROGRAM_LIMIT_EXCEEDED;
@@ -125,7 +127,87 @@ fn a_total_expression_is_counted_but_never_stopped() {
     let lower = on_texts("lower", vec![Expr::Column(0)]);
     assert!(lower.is_total());
     let mut meter = Meter::new(1);
-    assert_eq!(meter.run(|| lower.eval_total(&["A".into()])), "a".into());
+    assert_eq!(meter.run(|| lower.eval_total(&["A".into()])), Ok("a".into()));
     assert!(meter.used() > 1 && meter.run(|| meter::spend(0)).is_err());
     assert!(!Expr::Coalesce(vec![lower; 1000]).is_total());
+}
+
+/// The steps that `work` takes.
+fn steps<T>(work: impl FnOnce() -> T) -> u64 {
+    let mut meter = Meter::new(u64::MAX);
+    meter.run(work);
+    meter.used()
+}
+
+/// Pairs of equal values, of which the second takes far longer to compare, and a smaller third.
+fn short_and_long() -> [(Type, [Value; 3]); 2] {
+    let three = |ty, short: &str, long: String, less: &str| {
+        (ty, [short, &long, less].map(|text| wire::parse(text, ty).unwrap()))
+    };
+    [
+        three(Type::Bpchar, "b", format!("b{}", " ".repeat(500_000)), "a"),
+        three(Type::Numeric, "2", format!("2.{}", "0".repeat(16_000)), "1"),
+    ]
+}
+
+#[test]
+fn comparing_with_a_long_value_is_counted() {
+    for (_, [short, long, _]) in short_and_long() {
+        assert!(steps(|| assert!(short.sql_cmp(&long).is_eq())) >= 500_000);
+    }
+    let mut sum = Sum::default();
+    sum.add(&wire::parse(&"7".repeat(16_000), Type::Numeric).unwrap(), 1);
+    assert!(steps(|| sum.add(&Value::Numeric(1.into()), 1)) >= 500_000);
+}
+
+/// These are total, so no meter would stop them.
+#[test]
+fn a_long_value_is_gone_through_once_however_many_it_is_compared_with() {
+    for (ty, [short, long, less]) in short_and_long() {
+        let list = ty.array().unwrap();
+        let many =
+            |last: &Value| Value::array([vec![less.clone(); 200], vec![last.clone()]].concat());
+        let (shorts, longs, one) = (many(&short), many(&long), Value::array([long.clone()]));
+        let [a, b] = [0, 1].map(Expr::Column);
+        let call =
+            |name| resolve::function(name, &[list, ty]).unwrap().build(vec![a.clone(), b.clone()]);
+        let any = Expr::Any(Comparison::Eq, Box::new(b.clone()), Box::new(a.clone()));
+        let greatest =
+            Expr::Call(Function::Greatest, [vec![a.clone()], vec![b.clone(); 200]].concat());
+        let cases = [
+            (call("array_position"), [&shorts, &long], Value::Int(201)),
+            (call("array_remove"), [&shorts, &long], Value::array(vec![less.clone(); 200])),
+            (any, [&shorts, &long], true.into()),
+            (operator("@>", list, a.clone(), b.clone()), [&shorts, &one], true.into()),
+            (operator("@>", list, a.clone(), b.clone()), [&longs, &shorts], true.into()),
+            (operator("&&", list, a.clone(), b.clone()), [&one, &shorts], true.into()),
+            (greatest, [&long, &short], long.clone()),
+        ];
+        for (expr, row, expected) in cases {
+            assert!(expr.is_total());
+            let taken = steps(|| {
+                assert!(expr.eval(&row.map(Value::clone), &Scope::default()) == Ok(expected))
+            });
+            assert!(taken < 30 * long.weight() as u64, "{expr:?} took {taken} steps");
+        }
+    }
+}
+
+#[test]
+fn a_power_pays_for_the_digits_that_it_rounds_away() {
+    let number = |number: i64| Expr::Const(Value::Numeric(number.into()));
+    let power = operator("^", Type::Numeric, number(9), number(-131_000));
+    assert_eq!(Meter::new(4_000_000).run(|| eval(&power)).unwrap_err().state, TOO_COSTLY);
+    assert!(eval(&power).is_ok());
+}
+
+#[test]
+fn padding_to_megabytes_is_neither_total_nor_cheap() {
+    let padded = |length| {
+        let modifier = Type::Bpchar.modifier(&[length]).unwrap();
+        resolve::cast(Expr::Column(0), Type::Text, Type::Bpchar, modifier, Coercion::Explicit)
+            .unwrap()
+    };
+    assert!(padded(255).is_total() && !padded(255).may_be_costly());
+    assert!(!padded(10 << 20).is_total() && padded(10 << 20).may_be_costly());
 }

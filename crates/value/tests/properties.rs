@@ -191,3 +191,80 @@ fn a_binary_array_that_does_not_start_at_one_is_refused() {
     assert_eq!(read(1), Ok(Value::array([Value::Int(7)])));
     assert_eq!(read(0).unwrap_err().state.as_str(), "0A000");
 }
+
+fn on_floats(name: &str, args: &[f64]) -> f64 {
+    let types = vec![Type::Float8; args.len()];
+    let signature = resolve::function(name, &types)
+        .or_else(|_| resolve::operator(name, Some(types[0]), types[0]));
+    let args = args.iter().map(|arg| Expr::Const(Value::float(*arg))).collect();
+    match signature.unwrap().build(args).eval(&[], &Scope::default()) {
+        Ok(Value::Float(result)) => result.0,
+        other => panic!("{name} gave {other:?}"),
+    }
+}
+
+/// Each is the exact result, rounded. On the first eight, the GNU C library is off by one bit.
+#[test]
+fn floats_do_not_depend_on_the_machine() {
+    let cases: [(&str, &[f64], f64); 18] = [
+        ("exp", &[-25.36], 9.689289652388818e-12),
+        ("exp", &[-21.94], 2.9619591664304056e-10),
+        ("ln", &[0.691], -0.36961545521446726),
+        ("ln", &[1.366], 0.3118867611485984),
+        ("log", &[11.0], 1.0413926851582251),
+        ("log", &[40.0], 1.6020599913279623),
+        ("^", &[183.0, 1.8], 11814.407911942515),
+        ("^", &[1410.0, 1.8], 466223.76024892187),
+        ("exp", &[1.0], std::f64::consts::E),
+        ("exp", &[0.0], 1.0),
+        ("ln", &[1.0], 0.0),
+        ("log", &[1000.0], 3.0),
+        ("log", &[1e-300], -300.0),
+        ("^", &[10.0, 22.0], 1e22),
+        ("^", &[-3.0, 5.0], -243.0),
+        ("^", &[2.0, 1023.0], 8.98846567431158e307),
+        ("^", &[2.0, -1074.0], 5e-324),
+        ("^", &[-1.0, 1e308], 1.0),
+    ];
+    for (name, args, expected) in cases {
+        assert_eq!(on_floats(name, args).to_bits(), expected.to_bits(), "{name}{args:?}");
+    }
+}
+
+/// Processors differ in the sign of a NaN that they make, and in what they keep of one that they get.
+#[test]
+fn the_bits_of_a_nan_do_not_depend_on_the_machine() {
+    let (infinity, marked) = (f64::INFINITY, f64::from_bits(0x7ff8_1234_0000_0001));
+    for (name, args) in [("-", [infinity; 2]), ("*", [infinity, 0.0]), ("/", [infinity; 2])] {
+        assert_eq!(on_floats(name, &args).to_bits(), 0xfff8 << 48, "{name}");
+    }
+    for (name, args) in [("+", &[marked, -marked][..]), ("*", &[2.0, marked]), ("sqrt", &[marked])]
+    {
+        assert_eq!(on_floats(name, args).to_bits(), 0x7ff8 << 48, "{name}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    #[test]
+    fn floats_are_as_near_as_the_systems(x in prop::num::f64::POSITIVE | prop::num::f64::NORMAL | prop::num::f64::SUBNORMAL, y in -700.0..700.0) {
+        let is_near = |ours: f64, theirs: f64| ours.to_bits().abs_diff(theirs.to_bits()) <= 2;
+        prop_assert!(is_near(on_floats("exp", &[y]), f64::exp(y)));
+        for x in [x, 1.0 + y / 1e3, 1.0 + y / 1e15] {
+            prop_assert!(is_near(on_floats("ln", &[x]), x.ln()));
+            prop_assert!(is_near(on_floats("log", &[x]), x.log10()));
+            let y = if x == 1.0 { y } else { y / x.ln() };
+            prop_assert!(is_near(on_floats("^", &[x, y]), x.powf(y)));
+        }
+    }
+}
+
+#[test]
+fn rounding_cannot_take_a_timestamp_past_the_last() {
+    let last = wire::parse("294276-12-31 23:59:59.999999", Type::Timestamptz).unwrap();
+    for digits in 0..6 {
+        let error = wire::fit(last.clone(), Type::Timestamptz, digits).unwrap_err();
+        assert_eq!(error.state.as_str(), "22008");
+    }
+    assert_eq!(wire::fit(last.clone(), Type::Timestamptz, 6), Ok(last));
+}

@@ -4,7 +4,9 @@ use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_schema::{Plan, Scan};
 use tributary_value::row::{self, Field};
-use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, wire};
+use tributary_value::{
+    Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, panics, wire,
+};
 
 use crate::Request;
 use crate::dataflow::{Page, is_computed, key_of, unmatched};
@@ -62,7 +64,7 @@ pub fn render(
             replace(plan, request.args, slot % slots, key, cell.as_deref(), &mut fields)?;
             computed.clear();
         }
-        write_row(request, (&fields, &computed), &mut allowance, out)?;
+        panics::contain(|| write_row(request, (&fields, &computed), &mut allowance, out))?;
     }
     Ok(())
 }

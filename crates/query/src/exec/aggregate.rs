@@ -81,6 +81,7 @@ impl Accumulator {
             bytes += self.state.add(&aggregate.function, value);
             // This counts more than the value will weigh, which is checked below.
             meter::check_size(bytes / 4)?;
+            meter::spend(0)?;
         }
         match (self.state, &aggregate.function) {
             (State::Empty, AggregateFunction::Count) => Ok(Value::Int(0)),
@@ -139,13 +140,21 @@ impl<'a> Operator<'a, '_> {
         let mut charge = self.statement().budget.charge();
         let mut groups = Vec::from_iter(keys.is_empty().then(|| (Row::new(), fresh())));
         let (mut positions, mut key) = (FxHashMap::<Vec<u8>, usize>::default(), Vec::new());
+        let is_volatile = keys.iter().any(Expr::is_volatile);
+        let columns: Vec<Expr> = (0..keys.len()).map(Expr::Column).collect();
         while let Some(rows) = input.try_next().await? {
             for row in &rows {
-                self.encode(keys, row, &mut key)?;
+                // A volatile key must show the value that it was grouped by.
+                let drawn = is_volatile.then(|| self.eval_all(keys, row)).transpose()?;
+                match &drawn {
+                    Some(values) => self.encode(&columns, values, &mut key)?,
+                    None => self.encode(keys, row, &mut key)?,
+                };
                 let known = if keys.is_empty() { Some(0) } else { positions.get(&key).copied() };
                 let at = known.unwrap_or(groups.len());
                 if known.is_none() {
-                    let (values, accumulators) = (self.eval_all(keys, row)?, fresh());
+                    let values = drawn.map_or_else(|| self.eval_all(keys, row), Ok)?;
+                    let accumulators = fresh();
                     charge.add(2 * row_size(&values) + size_of_val(&accumulators[..]))?;
                     positions.insert(key.clone(), at);
                     groups.push((values, accumulators));

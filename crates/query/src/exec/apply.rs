@@ -68,8 +68,10 @@ impl<'a> Operator<'a, '_> {
         };
         async move {
             let scope = self.scope.nested(row);
-            let nested = Operator { execution: self.execution, scope: &scope };
+            let run = self.execution.drawn.start(self.run);
+            let nested = Operator { execution: self.execution, scope: &scope, run: &run };
             let mut rows = nested.collect(nested.run(&apply.query, &[]), enough).await?;
+            self.execution.drawn.end(&run);
             rows.truncate(enough);
             Ok(rows)
         }
@@ -112,8 +114,10 @@ impl<'a> Operator<'a, '_> {
     pub(super) fn seeded(self, values: &'a Plan, input: &'a Plan) -> Batches<'a> {
         let rows = async move {
             let scope = self.scope.nested(&[]);
-            let nested = Operator { execution: self.execution, scope: &scope };
+            let run = self.execution.drawn.start(self.run);
+            let nested = Operator { execution: self.execution, scope: &scope, run: &run };
             let probe = nested.collect(nested.run(values, &[]), usize::MAX).await?;
+            self.execution.drawn.end(&run);
             SqlResult::Ok(self.run(input, &probe))
         };
         stream::once(rows).try_flatten().boxed()

@@ -50,7 +50,11 @@ impl<'a> Operator<'a, '_> {
 impl<'a> Joining<'a, '_> {
     async fn next_block(&mut self) -> SqlResult<Option<Stretch<'a>>> {
         let Self { operator, join, .. } = *self;
-        let enough = if join.other.is_probed() { 1 } else { BLOCK_BYTES };
+        let enough = match join.other.is_probed() {
+            _ if join.reads_once => usize::MAX,
+            true => 1,
+            false => BLOCK_BYTES,
+        };
         let (mut rows, mut charge) = (Vec::new(), operator.statement().budget.charge());
         while let Some(driver) = self.driver.as_mut().filter(|_| charge.bytes() < enough) {
             match driver.try_next().await? {

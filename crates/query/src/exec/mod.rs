@@ -8,6 +8,7 @@
 mod aggregate;
 mod apply;
 mod join;
+mod once;
 mod read;
 mod sort;
 
@@ -91,10 +92,11 @@ impl<'a> Statement<'a> {
         resolved?;
         let Planned { plan, slots } = Planned::new(&rel, self.catalog, &|id| tables.has_index(id))?;
         let slots = (0..slots).map(|_| apply::Slot::default()).collect();
-        let execution =
-            Execution { statement: self, tables, slots, kept: self.budget.charge().into() };
+        let (kept, drawn) = (self.budget.charge().into(), once::Drawn::default());
+        let execution = Execution { statement: self, tables, slots, kept, drawn };
         let scope = Scope::default();
-        let operator = Operator { execution: &execution, scope: &scope };
+        let operator =
+            Operator { execution: &execution, scope: &scope, run: &once::Run::STATEMENT };
         let mut rows = operator.run(&plan, &[]);
         let Some(outlet) = outlet else { return operator.collect(rows, usize::MAX).await };
         while let Some(batch) = rows.try_next().await? {
@@ -170,6 +172,7 @@ struct Execution<'a> {
     slots: Vec<apply::Slot>,
     /// For what the slots hold.
     kept: apply::KeptBytes<'a>,
+    drawn: once::Drawn<'a>,
 }
 
 /// Where an operator runs: in an execution, and for some outer rows.
@@ -177,6 +180,7 @@ struct Execution<'a> {
 struct Operator<'a, 'e> {
     execution: &'a Execution<'e>,
     scope: &'a Scope<'a>,
+    run: &'a once::Run<'a>,
 }
 
 /// An operator that is easier to write as a loop than with combinators.
@@ -245,6 +249,7 @@ impl<'a, 'e> Operator<'a, 'e> {
                 self.limit(self.run(input, probe), limit, offset).unwrap_or_else(failure)
             }
             PlanNode::Shared(shared) => self.shared(shared),
+            PlanNode::Once(once) => self.once(once),
         }
     }
 

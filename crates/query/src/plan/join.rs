@@ -3,8 +3,8 @@
 use tributary_schema::{JoinKind, Rel};
 use tributary_value::{Expr, SqlResult};
 
-use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts};
-use crate::scalar::{conjoin, conjuncts, is_correlated};
+use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts, varies};
+use crate::scalar::{conjoin, conjuncts};
 
 /// One input of a join, with the part of the join's demand that it can meet alone.
 struct Side<'a> {
@@ -59,7 +59,7 @@ impl Planner<'_> {
             JoinKind::Left => above.extract_if(.., |filter| on_left(filter)).collect(),
         };
         let right_filters: Vec<Expr> = on.extract_if(.., |filter| on_right(filter)).collect();
-        let correlated = on.iter().any(is_correlated);
+        let correlated = on.iter().any(varies);
         let mut keys = (Vec::new(), Vec::new());
         on.retain(|filter| {
             let pair = equality(filter, on_left, on_right);
@@ -73,6 +73,7 @@ impl Planner<'_> {
         let left = Side::new(left, 0, &demand, &left_filters, &keys.0);
         let right = Side::new(right, width, &demand, &right_filters, &keys.1);
         let (driver, other, swapped) = self.choose_driver(kind, &left, &right)?;
+        let reads_once = if swapped { left.rel } else { right.rel }.is_volatile();
         let (driver_keys, other_keys) =
             if swapped { (right.keys, left.keys) } else { (left.keys, right.keys) };
         let correlated = correlated || driver.traits.correlated || other.traits.correlated;
@@ -88,6 +89,7 @@ impl Planner<'_> {
             padding,
             condition,
             keeps_order,
+            reads_once,
         };
         Ok(self.filtered(Plan { node: PlanNode::Join(Box::new(join)), traits }, above))
     }

@@ -35,7 +35,7 @@ struct Traits {
     probed: bool,
     /// It has few rows, as far as can be told: they are not those of a whole table.
     narrow: bool,
-    /// The rows depend on an outer row.
+    /// The rows may differ from one run to the next: they depend on an outer row, or are volatile.
     correlated: bool,
 }
 
@@ -88,6 +88,7 @@ pub(crate) enum PlanNode {
         offset: Option<Expr>,
     },
     Shared(Box<Shared>),
+    Once(Box<Once>),
 }
 
 /// Hashes a block of the driver's rows, and streams the other side past it.
@@ -103,6 +104,8 @@ pub(crate) struct Join {
     pub padding: Option<usize>,
     pub condition: Option<Expr>,
     pub keeps_order: bool,
+    /// Whether all of the driver must be one block, since the other side would not be the same again.
+    pub reads_once: bool,
 }
 
 /// Runs `query` for each input row.
@@ -128,6 +131,16 @@ pub(crate) struct Shared {
     pub input: Plan,
     pub keys: Vec<Expr>,
     pub values: Vec<Expr>,
+}
+
+/// A volatile `input` that is run once, and gives the same rows to all who ask. Unlike [`Shared`],
+/// this is what the query means, so rows that are too many to keep are an error.
+pub(crate) struct Once {
+    pub slot: usize,
+    pub input: Plan,
+    /// It is run again for each run of the subquery so many levels out; 0 is the one that it is in.
+    /// The statement itself is the outermost.
+    pub levels_out: usize,
 }
 
 #[derive(Clone, Default)]
@@ -177,14 +190,14 @@ impl Plan {
     }
 
     fn leaf(node: PlanNode, rel: &Rel) -> Self {
-        let correlated = rel.expressions().into_iter().any(is_correlated);
+        let correlated = rel.expressions().into_iter().any(varies);
         Self { node, traits: Traits { ordered: false, probed: false, narrow: true, correlated } }
     }
 
     /// Puts the operator of `rel`, which keeps the order of its input, on top of this.
     fn under(self, rel: &Rel, node: impl FnOnce(Box<Plan>) -> PlanNode) -> Self {
         let mut traits = self.traits;
-        traits.correlated |= rel.expressions().into_iter().any(is_correlated);
+        traits.correlated |= rel.expressions().into_iter().any(varies);
         Self { node: node(Box::new(self)), traits }
     }
 
@@ -196,7 +209,7 @@ impl Plan {
 
 pub(crate) struct Planned {
     pub plan: Plan,
-    /// How many [`Shared`] nodes there may be.
+    /// How many [`Shared`] and [`Once`] nodes there may be.
     pub slots: usize,
 }
 
@@ -252,6 +265,7 @@ impl Planner<'_> {
             Rel::DistinctOn { input, on } => return self.distinct_on(rel, input, on, demand),
             Rel::Union { inputs } => return self.union(inputs, demand),
             Rel::Sort { input, by } => return self.sort(rel, input, by, demand),
+            Rel::Limit { input, .. } if rel.is_once() => return self.once(input, demand),
             Rel::Limit { input, limit, offset } => {
                 return self.limit(rel, input, limit, offset, demand);
             }
@@ -265,7 +279,8 @@ impl Planner<'_> {
             plan = self.shared(plan, &filters);
         }
         let Some(condition) = conjoin(filters) else { return plan };
-        let traits = Traits { correlated: plan.traits.correlated || correlated, ..plan.traits };
+        let traits =
+            Traits { correlated: plan.traits.correlated || varies(&condition), ..plan.traits };
         Plan { node: PlanNode::Filter { input: Box::new(plan), condition }, traits }
     }
 
@@ -278,6 +293,22 @@ impl Planner<'_> {
         let shared = Shared { slot: self.slots, input, keys, values };
         self.slots += 1;
         Plan { node: PlanNode::Shared(Box::new(shared)), traits }
+    }
+
+    fn once(&mut self, input: &Rel, mut demand: Demand) -> SqlResult<Plan> {
+        let nearest = outer_references(input).first().map(|(depth, _)| *depth);
+        let levels_out = nearest.unwrap_or(self.depth);
+        // Nothing volatile is run twice in one run of its own subquery.
+        if levels_out == 0 {
+            return self.plan(input, demand);
+        }
+        let held = std::mem::take(&mut demand.filters);
+        let below = Demand { columns: demand.columns, ..Demand::default() };
+        let input = self.plan(input, below.reading(&held))?;
+        let traits = Traits { ordered: false, correlated: nearest.is_some(), ..input.traits };
+        let once = Once { slot: self.slots, input, levels_out };
+        self.slots += 1;
+        Ok(self.filtered(Plan { node: PlanNode::Once(Box::new(once)), traits }, held))
     }
 
     fn project(
@@ -337,14 +368,16 @@ impl Planner<'_> {
         };
         let mut stable = true;
         query.each_expression(0, &mut |expr, _| stable &= expr.is_deterministic());
-        let arguments = (stable || arguments.is_empty()).then_some(arguments);
+        let is_once = arguments.is_empty() && on.is_none();
+        let is_volatile = !is_once && query.is_volatile();
+        let arguments = (stable || is_once).then_some(arguments);
         self.depth += 1;
         let query = self.plan(query, wanted)?;
         self.depth -= 1;
 
         let mut traits = input.traits;
         traits.correlated |= references.iter().any(|(depth, _)| *depth > 0);
-        traits.correlated |= on.is_some_and(is_correlated);
+        traits.correlated |= on.is_some_and(varies) || is_volatile;
         let node = PlanNode::Apply(Box::new(Apply {
             input,
             query,
@@ -453,6 +486,11 @@ impl Planner<'_> {
         plan.traits.narrow |= rows.is_some();
         Ok(self.filtered(plan.unordered(), held))
     }
+}
+
+/// Whether `expr` may give another value for the same row in the next run of its operator.
+fn varies(expr: &Expr) -> bool {
+    is_correlated(expr) || expr.is_volatile()
 }
 
 fn sorts(rel: &Rel) -> bool {

@@ -137,7 +137,7 @@ impl Projection<'_> {
             {
                 encoded.extend_from_slice(field?.encoded());
             } else {
-                row::write(encoded, &expr.eval_total(self.decoded(stored, values)?));
+                row::write(encoded, &expr.eval_total(self.decoded(stored, values)?)?);
             }
             if encoded.len() > MOST_BYTES {
                 break;
@@ -149,7 +149,7 @@ impl Projection<'_> {
     fn passes(&self, filter: &Expr, stored: &[u8], scratch: &mut Scratch) -> SqlResult<bool> {
         let row = self.decoded(stored, &mut scratch.values)?;
         if !self.is_ad_hoc {
-            return Ok(filter.eval_total(row) == Value::Bool(true));
+            return Ok(filter.eval_total(row)? == Value::Bool(true));
         }
         scratch.granted += FILTER_STEPS_PER_ROW + FILTER_STEPS_PER_BYTE * stored.len() as u64;
         let mut meter = Meter::new((FILTER_STEPS + scratch.granted).saturating_sub(scratch.taken));

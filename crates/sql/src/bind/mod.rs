@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 
 use tributary_schema::{Catalog, Column, Query, Rel, Table, View};
 use tributary_value::resolve::Coercion;
-use tributary_value::{Expr, SqlResult, Type, Zone};
+use tributary_value::{Expr, SqlResult, Type, Zone, panics};
 
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::mutation::column_of;
@@ -71,7 +71,7 @@ pub fn bind_in(
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
 pub fn bind(parsed: &Parsed, catalog: &Catalog, declared: &[Option<Type>]) -> SqlResult<Statement> {
-    Binder::new(catalog).parsed(parsed, declared)
+    panics::contain(|| Binder::new(catalog).parsed(parsed, declared))
 }
 
 /// A place where a query names a table.
@@ -263,7 +263,7 @@ impl<'a> Binder<'a> {
 
     /// Likewise for a relation.
     fn repeat_rel(&mut self, rel: &Rel) -> SqlResult<Rel> {
-        if is_volatile(rel) {
+        if rel.is_volatile() {
             return unsupported("a volatile function in a subquery that is read more than once");
         }
         self.charge(rel_size(rel))?;
@@ -280,10 +280,6 @@ fn expr_size(expr: &Expr) -> usize {
 fn rel_size(rel: &Rel) -> usize {
     let inputs: usize = rel.inputs().into_iter().map(|(input, _)| rel_size(input)).sum();
     1 + inputs + rel.expressions().into_iter().map(expr_size).sum::<usize>()
-}
-
-fn is_volatile(rel: &Rel) -> bool {
-    rel.any(&|rel| rel.expressions().into_iter().any(Expr::is_volatile))
 }
 
 /// Called wherever a relation can grow deeper without the text being nested.

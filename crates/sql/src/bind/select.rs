@@ -18,7 +18,7 @@ use super::from::Named;
 use super::scope::{Clause, Output, Scope};
 use super::subquery::{AGGREGATES, Stage};
 use super::types::{Typed, check_equality, check_not_jsonb, check_order, distinct_rows};
-use super::{Binder, check_list, is_volatile};
+use super::{Binder, check_list};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::build;
 use crate::error::{At, bail, error, refuse, unsupported};
@@ -162,7 +162,8 @@ impl Binder<'_> {
                 self.subquery_rows(query)?
             };
             let alias = pg::Alias { aliasname: name.clone(), colnames: cte.aliascolnames.clone() };
-            let (levels, is_volatile) = (self.levels.len(), is_volatile(&rel));
+            let (levels, is_volatile) = (self.levels.len(), rel.is_volatile());
+            let rel = if is_volatile { Rel::once(rel) } else { rel };
             let named = Named { rel, scope: scope.aliased(Some(&alias)).at(cte.location)? };
             self.ctes.push(Cte { name, named, levels, is_volatile, is_used: false });
         }

@@ -12,11 +12,13 @@ use tributary_value::{Expr, SqlResult, Value};
 
 use super::select::Selection;
 use super::types::{Typed, array_of};
-use super::{Binder, check_depth, check_list, is_volatile, rel_size};
+use super::{Binder, check_depth, check_list, rel_size};
 use crate::ast::{self, N, Node, pg, required};
 use crate::build::{self, not_if};
 use crate::error::{At, bail, unsupported};
-use crate::reference::{correlated_columns, keep_lateral, lift, reference, rewrite};
+use crate::reference::{
+    correlated_columns, keep_lateral, lift, reads_outer_rows, reference, rewrite,
+};
 
 /// The placeholder of a level's first [`Appended`].
 pub(super) const APPENDED: usize = 1 << 28;
@@ -84,7 +86,8 @@ impl Binder<'_> {
         stage.wrap(|input| match kind {
             Some(kind) => Rel::Subquery { kind, input: Box::new(input), query: Box::new(query) },
             None => {
-                let lateral = keep_lateral(&mut query);
+                // A volatile function is called for each row, though it reads none of it.
+                let lateral = query.is_volatile() || keep_lateral(&mut query);
                 build::join(JoinKind::Inner, input, query, Expr::TRUE, lateral)
             }
         });
@@ -98,7 +101,7 @@ impl Binder<'_> {
             return unsupported(format_args!("a subquery in {}", level.clause.name));
         }
         let known = level.appended.iter().position(|known| *known == new);
-        if let Some(index) = known.filter(|_| !is_volatile(&new.query)) {
+        if let Some(index) = known.filter(|_| !new.query.is_volatile()) {
             return Ok(Expr::Column(APPENDED + index));
         }
         if new.kind.is_none() && level.appended.iter().any(|known| known.kind.is_none()) {
@@ -123,7 +126,7 @@ impl Binder<'_> {
         let selection = self.subselect(link)?;
         let (query, value) = match (link.sub_link_type(), &selection.outputs[..]) {
             (SubLinkType::ExistsSublink, _) => {
-                return self.exists(selection.input).map(Typed::boolean);
+                return self.exists(tested_once(selection.input)).map(Typed::boolean);
             }
             (kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink), _) => {
                 let (name, subject) = self.tested(link)?;
@@ -140,6 +143,7 @@ impl Binder<'_> {
             }
             _ => bail!(SYNTAX_ERROR, "subquery must return only one column"),
         };
+        let query = if is_drawn_once(&query) { Rel::once(query) } else { query };
         let expr = self.append(Appended { kind: Some(SubqueryKind::Scalar), query })?;
         Ok(Typed { expr, ..value })
     }
@@ -208,11 +212,52 @@ impl Binder<'_> {
     }
 
     fn passes_any(&mut self, link: &pg::SubLink, negated: bool) -> SqlResult<Expr> {
-        let selection = self.subselect(link)?;
+        let selection = listed_once(self.subselect(link)?);
         let (name, subject) = self.tested(link)?;
         let test = self.row_test(name, subject, &selection)?;
         let test = if negated { Expr::Coalesce(vec![test, Expr::TRUE]) } else { test };
         Ok(not_if(negated, self.exists(build::filter(selection.input, test))?))
+    }
+}
+
+/// PostgreSQL evaluates a subquery again for each row only if it reads that row.
+fn is_drawn_once(query: &Rel) -> bool {
+    has_own_draws(query) && correlated_columns(query).is_empty()
+}
+
+/// Whether it is volatile, apart from what is evaluated [once](Rel::once) for the whole statement.
+fn has_own_draws(rel: &Rel) -> bool {
+    let below = || rel.inputs().into_iter().any(|(input, _)| has_own_draws(input));
+    let is_settled = rel.is_once() && !reads_outer_rows(rel);
+    !is_settled && (rel.expressions().into_iter().any(Expr::is_volatile) || below())
+}
+
+/// The subquery of an `IN`, to which the test is about to be added. That reads the outer row, but
+/// must not cause the list to be drawn again.
+fn listed_once(mut selection: Selection) -> Selection {
+    let values = || selection.outputs.iter().map(|output| &output.value.expr);
+    if !has_own_draws(&selection.input) && !values().any(Expr::is_volatile) {
+        return selection;
+    }
+    let list = build::project(selection.input, values().cloned().collect());
+    selection.input = if is_drawn_once(&list) { Rel::once(list) } else { list };
+    let outputs = selection.outputs.iter_mut().enumerate();
+    outputs.for_each(|(at, output)| output.value.expr = Expr::Column(at));
+    selection
+}
+
+/// The subquery of an `EXISTS`. If only its `WHERE` reads the outer row, and is not itself volatile,
+/// PostgreSQL makes it a join, which evaluates its `FROM` once.
+fn tested_once(query: Rel) -> Rel {
+    match query {
+        _ if is_drawn_once(&query) => {
+            let limit = Some(Expr::Const(Value::Int(1)));
+            Rel::once(Rel::Limit { input: Box::new(query), limit, offset: None })
+        }
+        Rel::Filter { input, condition } if !condition.is_volatile() && is_drawn_once(&input) => {
+            build::filter(Rel::once(*input), condition)
+        }
+        _ => query,
     }
 }
 

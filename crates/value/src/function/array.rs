@@ -1,9 +1,12 @@
 //! Functions on arrays. Several of them take a null array for an empty one.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{TimeOp, mistyped, text};
-use crate::{Interval, SqlError, SqlResult, Value};
+use crate::needle::{Needle, key_of};
+use crate::{Interval, SqlError, SqlResult, Value, meter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArrayOp {
@@ -35,8 +38,6 @@ impl ArrayOp {
         fn elements(array: &Value) -> &[Value] {
             array.as_array().unwrap_or_default()
         }
-        let find =
-            |array: &[Value], value: &Value| array.iter().position(|e| e.sql_cmp(value).is_eq());
         Ok(match (self, args) {
             (Concat, [Value::Null, Value::Null]) => Value::Null,
             (Concat, [a, b]) => {
@@ -44,9 +45,12 @@ impl ArrayOp {
             }
             (Append, [a, b]) => Value::try_array(elements(a).iter().chain([b]).cloned().map(Ok))?,
             (Remove, [Value::Array(a), b]) => {
-                Value::array(a.iter().filter(|e| e.sql_cmp(b).is_ne()).cloned())
+                let unwanted = Needle::new(b);
+                Value::array(a.iter().filter(|e| unwanted.compare(e).is_ne()).cloned())
             }
-            (Position, [a, b]) => find(elements(a), b).map(|at| at as i64 + 1).into(),
+            (Position, [a, b]) => {
+                Needle::new(b).position_in(elements(a)).map(|at| at as i64 + 1).into()
+            }
             (Split, [Value::Text(text), Value::Null]) => {
                 Value::try_array(text.chars().map(|c| Ok(c.to_string().into())))?
             }
@@ -58,10 +62,10 @@ impl ArrayOp {
             (Length | Lower, _) => Value::Null,
             (Cardinality, [Value::Array(a)]) => Value::Int(a.len() as i64),
             (Contains, [Value::Array(a), Value::Array(b)]) => {
-                b.iter().all(membership(a, b.len())).into()
+                b.iter().all(membership(a, b.len())?).into()
             }
             (Overlaps, [Value::Array(a), Value::Array(b)]) => {
-                b.iter().any(membership(a, b.len())).into()
+                b.iter().any(membership(a, b.len())?).into()
             }
             (Join, [Value::Array(a), Value::Text(separator)]) => text::join(separator, a)?,
             (Split, [Value::Text(text), _]) if text.is_empty() => Value::array([]),
@@ -79,17 +83,18 @@ impl ArrayOp {
 }
 
 /// Tells whether a value that is not null is in `array`, for so many questions.
-fn membership(array: &[Value], questions: usize) -> impl Fn(&Value) -> bool {
-    let mut sorted = Vec::new();
-    if questions > 8 {
-        sorted.extend(array);
-        sorted.sort_unstable_by(|a, b| a.sql_cmp(b));
-    }
-    move |value| match () {
-        () if value.is_null() => false,
-        () if sorted.is_empty() => array.iter().any(|element| element.sql_cmp(value).is_eq()),
-        () => sorted.binary_search_by(|element| element.sql_cmp(value)).is_ok(),
-    }
+fn membership(array: &[Value], questions: usize) -> SqlResult<impl Fn(&Value) -> bool> {
+    const FEW: usize = 8;
+    // A pass for each of a few questions, or hashing, which takes about as long.
+    let weight: usize = array.iter().map(Value::weight_as_element).sum();
+    meter::spend((questions.min(FEW) * weight) as u64)?;
+    // Nothing depends on the order of this set, which differs from one process to the next.
+    let keys = (questions > FEW).then(|| array.iter().map(key_of).collect::<HashSet<_>>());
+    Ok(move |value: &Value| match &keys {
+        _ if value.is_null() => false,
+        None => Needle::new(value).position_in(array).is_some(),
+        Some(keys) => keys.contains(&key_of(value)),
+    })
 }
 
 fn series(first: &Value, last: &Value, step: &Value) -> SqlResult<Value> {

@@ -3,8 +3,9 @@
 use bigdecimal::RoundingMode;
 use serde::{Deserialize, Serialize};
 
-use super::mistyped;
+use super::{elementary, mistyped};
 use crate::numeric::division_by_zero;
+use crate::value::NAN;
 use crate::{Expr, Float, Numeric, SqlError, SqlResult, SqlState, Type, Value, cast};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,6 +45,15 @@ impl MathOp {
             Round | Trunc | Floor | Ceil => ty.is_float(),
             Divide | Remainder => matches!(args, [_, Expr::Const(Value::Int(1..))]),
             _ => false,
+        }
+    }
+
+    /// What a call costs, besides the digits of its numerics.
+    pub(super) fn steps(self) -> u64 {
+        match self {
+            Power => 2 * elementary::STEPS,
+            Exp | Ln | Log => elementary::STEPS,
+            _ => 8,
         }
     }
 
@@ -99,10 +109,10 @@ impl MathOp {
             Power if (a == 0.0 && b < 0.0) || (a < 0.0 && b.is_finite() && b.fract() != 0.0) => {
                 return Err(undefined_power());
             }
-            Power => (a.powf(b), a == 0.0 || infinite),
+            Power => (elementary::power(a, b), a == 0.0 || infinite),
             _ => return Err(mistyped(self)),
         };
-        cast::float(result, ty, infinite, may_be_zero)
+        cast::float(with_portable_nan(result, [a, b]), ty, infinite, may_be_zero)
     }
 
     fn on_float(self, a: f64) -> SqlResult<Value> {
@@ -110,21 +120,29 @@ impl MathOp {
             Negate => -a,
             Abs => a.abs(),
             Sign => f64::from(i8::from(a > 0.0) - i8::from(a < 0.0)),
+            _ if a.is_nan() => NAN.copysign(a),
             Round => a.round_ties_even(),
             Trunc => a.trunc(),
             Floor => a.floor(),
             Ceil => a.ceil(),
             Sqrt if a < 0.0 => return Err(undefined_power()),
             Sqrt => a.sqrt(),
-            Exp => return cast::float(a.exp(), Type::Float8, a.is_infinite(), a.is_infinite()),
+            Exp => {
+                return cast::float(
+                    elementary::exp(a),
+                    Type::Float8,
+                    a.is_infinite(),
+                    a.is_infinite(),
+                );
+            }
             Ln | Log if a <= 0.0 => {
                 return Err(SqlError::new(
                     SqlState::INVALID_ARGUMENT_FOR_LOG,
                     "cannot take logarithm of zero or a negative number",
                 ));
             }
-            Ln => a.ln(),
-            Log => a.log10(),
+            Ln => elementary::ln(a),
+            Log => elementary::log10(a),
             _ => return Err(mistyped(self)),
         }))
     }
@@ -155,6 +173,15 @@ impl MathOp {
             _ => Err(only_for_floats(&format!("{self:?}").to_lowercase())),
         }
     }
+}
+
+/// The bits of a NaN that arithmetic gives depend on the processor and the compiler. This takes the
+/// sign that x86 does, and so most PostgreSQLs: an operand's, or else minus.
+fn with_portable_nan(result: f64, operands: [f64; 2]) -> f64 {
+    if !result.is_nan() {
+        return result;
+    }
+    NAN.copysign(operands.into_iter().find(|operand| operand.is_nan()).unwrap_or(-1.0))
 }
 
 fn numeric_power(base: &Numeric, exponent: &Numeric) -> SqlResult<Numeric> {

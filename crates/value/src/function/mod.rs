@@ -3,6 +3,7 @@
 //! The order of the variants here and in each family is part of the disk format: append.
 
 mod array;
+mod elementary;
 mod json;
 mod like;
 mod math;
@@ -11,6 +12,8 @@ mod regex;
 mod template;
 mod text;
 mod time;
+
+use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +26,7 @@ pub use self::text::TextOp;
 pub use self::time::TimeOp;
 use crate::inet::InetOp;
 use crate::meter::{self, check_size};
+use crate::needle::Needle;
 use crate::{Ambient, AmbientCall, Expr, SqlError, SqlResult, SqlState, Type, Value, wire};
 
 /// One overload of a function or operator. Get one from [`resolve`](crate::resolve).
@@ -110,7 +114,8 @@ impl Function {
             Function::IsDistinct | Function::NullIf | Function::Greatest | Function::Least => {
                 (0, 1)
             }
-            Function::Math(..) | Function::Attempt(..) | Function::Units => (8, 8),
+            Function::Math(op, _) | Function::Attempt(op, _) => (op.steps(), 8),
+            Function::Units => (8, 8),
             Function::Text(op) => (50, op.steps_per_byte()),
             Function::Pattern(_) | Function::Json(_) => (50, 2),
             Function::Print(_) | Function::Array(_) => (100, 8),
@@ -133,19 +138,13 @@ impl Function {
     }
 
     fn compute(self, args: &[Value], ambient: &mut dyn Ambient) -> SqlResult<Value> {
-        let present = || args.iter().filter(|arg| !arg.is_null());
         match (self, args) {
             (Function::IsDistinct, [a, b]) => Ok(a.sql_cmp(b).is_ne().into()),
             (Function::NullIf, [a, b]) => {
                 Ok(if a.sql_cmp(b).is_eq() { Value::Null } else { a.clone() })
             }
-            // Of equal values the first wins.
-            (Function::Greatest, _) => {
-                Ok(present().min_by(|a, b| b.sql_cmp(a)).cloned().unwrap_or_default())
-            }
-            (Function::Least, _) => {
-                Ok(present().min_by(|a, b| a.sql_cmp(b)).cloned().unwrap_or_default())
-            }
+            (Function::Greatest, _) => Ok(extreme(args, Ordering::Less)),
+            (Function::Least, _) => Ok(extreme(args, Ordering::Greater)),
             (Function::Text(op @ (TextOp::Concat | TextOp::ConcatWith)), _) => op.call(args),
             (Function::Template(op), _) => op.call(args),
             (Function::Array(op), _) => op.call(args),
@@ -178,6 +177,16 @@ impl Function {
             _ => Err(mistyped(self)),
         }
     }
+}
+
+/// The value, other than null, that is `worse` than no other. Of equal values the first wins.
+fn extreme(values: &[Value], worse: Ordering) -> Value {
+    let mut present = values.iter().filter(|value| !value.is_null());
+    let Some(first) = present.next() else { return Value::Null };
+    let best = present.fold(Needle::new(first), |best, value| {
+        if best.compare(value) == worse { Needle::new(value) } else { best }
+    });
+    best.value.clone()
 }
 
 /// The value of a `LIMIT`, or of an `OFFSET`.

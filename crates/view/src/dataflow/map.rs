@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 use tributary_value::row::{self, Field};
-use tributary_value::{Expr, Row, Scope, SqlResult, Value, meter};
+use tributary_value::{Expr, Row, Scope, SqlResult, Value, meter, sorted_distinct};
 
 use super::rows::{Builder, Decoder, Rows, count_row, size_of_rows};
 use super::{Env, Opened};
@@ -77,13 +77,11 @@ pub fn values(rows: &[Vec<Expr>], envs: &[Env]) -> SqlResult<Vec<Opened>> {
 pub fn elements(array: &Expr, distinct: bool, env: &[Value]) -> SqlResult<Vec<Value>> {
     let array = array.eval(&[], &Scope::new(env))?;
     meter::make(3 * array.weight())?;
-    let mut elements = array.as_array().unwrap_or_default().to_vec();
-    if distinct {
-        elements.retain(|element| !element.is_null());
-        elements.sort_by(Value::sql_cmp);
-        elements.dedup_by(|a, b| a.sql_cmp(b).is_eq());
+    let elements = array.as_array().unwrap_or_default();
+    if !distinct {
+        return Ok(elements.to_vec());
     }
-    Ok(elements)
+    Ok(sorted_distinct(elements).into_iter().filter(|it| !it.is_null()).cloned().collect())
 }
 
 pub fn unnest(array: &Expr, distinct: bool, envs: &[Env]) -> SqlResult<Vec<Opened>> {

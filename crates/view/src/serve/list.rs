@@ -11,7 +11,7 @@
 use bytes::BytesMut;
 use futures::future::try_join_all;
 use tributary_epoch::Epoch;
-use tributary_value::{Row, SqlResult, Value};
+use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
 use super::{Answer, Misses};
 use crate::dataflow::shown_range;
@@ -41,10 +41,7 @@ impl<'a> List<'a> {
         if shown_range(&plan.ranking, args).ok()?.start > 0 {
             return None;
         }
-        let mut elements: Vec<&Value> = all.iter().collect();
-        elements.sort_by(|a, b| a.sql_cmp(b));
-        elements.dedup_by(|a, b| a.sql_cmp(b).is_eq());
-        Some(Self { args, position, elements })
+        Some(Self { args, position, elements: sorted_distinct(all) })
     }
 
     /// The arguments of each part.

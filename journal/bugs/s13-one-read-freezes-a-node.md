@@ -1,0 +1,11 @@
+# One small read ignored its timeout, and 80 froze a node
+
+**How it showed.** `SELECT array_position(<200,000 short values>, 'a'::char(10485760))` ignored its timeout, its cancellation and its
+client's leaving. Once all spare threads were taken, each one kept a worker, and the node answered nothing.
+
+**Cause.** As in [s1](s1-one-write-stops-a-log.md): one call trimmed 10 MB of spaces for each element, and never asked the meter.
+
+**Fix.** The same: the call takes one pass over its arguments. `min`, `max` and `sum` now count what their state costs them, so they
+are stopped in time. A cached query's list of keys is sorted by the keys' encodings if one is long.
+
+**Test.** `crates/value/tests/limits.rs`: `a_long_value_is_gone_through_once_however_many_it_is_compared_with` and `comparing_with_a_long_value_is_counted`.
