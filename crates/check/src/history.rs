@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::model::traps::Bag;
 use crate::model::{Edit, Query, Row};
 
 /// Microseconds since the run began.
@@ -134,6 +135,42 @@ pub enum Request {
         id: i64,
         forged: bool,
     },
+    /// Adds a row to a bag.
+    Post {
+        bag: Bag,
+        id: i64,
+    },
+    /// Moves the letters, or truncates and refills the postings' totals. No answer may change.
+    Rework(Bag),
+    /// A statement that only sets a trap up, or clears it away.
+    Chore(String),
+    /// Gives a holder one more pass.
+    Grant {
+        holder: i64,
+    },
+    /// A write that has to find all of a holder's passes. Its reply is its count.
+    Search {
+        holder: i64,
+    },
+    /// Adds a team's payment that comes and goes, or takes it back, with a `local` commit.
+    Pay {
+        team: i64,
+        tips: bool,
+    },
+    /// Adds a unique index that the older rows satisfy, or else a `CHECK` that one of them breaks.
+    Constrain {
+        round: i64,
+        unique: bool,
+    },
+    /// A write that only that constraint forbids.
+    Probe {
+        round: i64,
+        unique: bool,
+    },
+    /// Inserts a row unless its code is taken, as it always is. Its reply is the id that it wrote.
+    Upsert {
+        id: i64,
+    },
     /// Begins a `READ ONLY` transaction, or ends it.
     Snapshot(bool),
     ShowToken,
@@ -153,7 +190,17 @@ impl Request {
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Increment { .. } | Self::Transfer { .. })
             || matches!(self, Self::Claim { .. } | Self::Release { .. } | Self::Copy { .. })
-            || matches!(self, Self::Inscribe { .. })
+            || matches!(self, Self::Inscribe { .. } | Self::Post { .. } | Self::Pay { .. })
+            || matches!(self, Self::Grant { .. } | Self::Search { .. })
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self, Self::Write { local: true, .. } | Self::Pay { .. })
+    }
+
+    /// Of the traps' requests, whether `statement_timeout` applies. It does not to DDL.
+    pub fn has_timeout(&self) -> bool {
+        !matches!(self, Self::Rework(_) | Self::Chore(_) | Self::Constrain { .. })
     }
 }
 
@@ -177,6 +224,8 @@ pub enum Reply {
     PartlyDone,
     /// `40001`, or a transaction that was abandoned before its `COMMIT`.
     Refused,
+    /// An error that the statement may rightly get, such as that of a `CHECK` which it breaks.
+    Rejected,
     /// `40003`.
     Unknown,
     /// The connection ended.

@@ -20,6 +20,8 @@ pub enum Promise {
     Unique,
     Copy,
     Migrations,
+    Searches,
+    Constraints,
     Backup,
     Access,
     Fresh,
@@ -33,7 +35,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 23] = [
+const PROMISES: [(Promise, &str); 25] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -46,6 +48,8 @@ const PROMISES: [(Promise, &str); 23] = [
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Copy, "a COPY loads what it says that it has"),
     (Promise::Migrations, "DDL and TRUNCATE commit with their writes"),
+    (Promise::Searches, "a write finds every acknowledged row"),
+    (Promise::Constraints, "a constraint is added whole or not at all"),
     (Promise::Backup, "a backup is one moment, and lacks no write"),
     (Promise::Access, "nobody does more than their role allows"),
     (Promise::Fresh, "writes show within 1 s at p99"),
@@ -65,7 +69,7 @@ const EXAMPLES: usize = 3;
 #[derive(Default)]
 pub struct Report {
     broken: BTreeMap<Promise, (usize, Vec<String>)>,
-    measured: BTreeMap<Promise, String>,
+    measured: BTreeMap<Promise, Vec<String>>,
 }
 
 impl Report {
@@ -92,7 +96,7 @@ impl Report {
     }
 
     pub(crate) fn measure(&mut self, promise: Promise, figures: String) {
-        self.measured.insert(promise, figures);
+        self.measured.entry(promise).or_default().push(figures);
     }
 }
 
@@ -101,8 +105,8 @@ impl fmt::Display for Report {
         for (promise, meaning) in PROMISES {
             let broken = self.broken.get(&promise);
             let verdict = if broken.is_some() { "BROKEN" } else { "ok" };
-            let figures = self.measured.get(&promise).map_or("", String::as_str);
-            let line = format!("{verdict:7}{:10} {meaning:45}{figures}", format!("{promise:?}"));
+            let figures = self.measured.get(&promise).map(|all| all.join(", ")).unwrap_or_default();
+            let line = format!("{verdict:7}{:11} {meaning:45}{figures}", format!("{promise:?}"));
             writeln!(f, "{}", line.trim_end())?;
             let Some((count, examples)) = broken else { continue };
             for example in examples {

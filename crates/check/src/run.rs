@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, Config, Postgres};
 use crate::fault::{Kind, Saboteur};
 use crate::history::{Event, Micros, Recorder, SECOND, Span, seconds};
 use crate::load::{Connection, Extras, Load, Target, Upstream};
+use crate::model::traps::Trap;
 
 /// A fault from outside is noticed late, so this much time before it is not counted as healthy.
 const NOTICE: Micros = 5 * SECOND;
@@ -32,7 +33,7 @@ pub struct Options {
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// How many nodes to start
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=64))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub nodes: u8,
     /// How many shards to begin with [default: one for each node, and at least 6]
     #[arg(long, conflicts_with = "hosts")]
@@ -58,6 +59,10 @@ pub struct Options {
     /// Add readers of more kinds of joins, of subqueries, of a union and of a list of keys
     #[arg(long)]
     pub joins: bool,
+    /// Add clients that each make one narrow kind of request: those that are named, or else all
+    #[arg(long, value_enum, value_delimiter = ',', num_args = 0..=1, conflicts_with = "follow")]
+    #[arg(default_missing_values = ["migrate", "truncate", "rename", "search", "sum", "constrain"])]
+    pub traps: Vec<Trap>,
     /// Add so many threads and votes that no query shows, and readers that nearly always miss
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub ballast: i64,
@@ -89,8 +94,8 @@ impl Options {
         ensure!(self.follow || !self.fault.needs_postgres(), "this fault needs --follow");
         let mixes = |kind: &Kind| match kind {
             _ if kind.needs_postgres() => self.follow && has_firewall(kind),
-            Kind::None | Kind::Mixed | Kind::Grow => false,
-            Kind::Delay => self.seed % 2 == 1,
+            Kind::None | Kind::Mixed | Kind::Grow | Kind::OldDisks | Kind::EmptyDisks => false,
+            Kind::Delay => has_nodes(kind) && self.seed % 2 == 1,
             _ => has_nodes(kind) && has_firewall(kind),
         };
         Ok(match self.fault {
@@ -101,7 +106,8 @@ impl Options {
     }
 
     fn extras(&self) -> Extras {
-        Extras { migrations: self.migrations, ballast: self.ballast, joins: self.joins }
+        let Self { migrations, ballast, joins, .. } = *self;
+        Extras { migrations, ballast, joins, traps: self.traps.clone() }
     }
 
     /// After this long without writes, any node that lacks one has broken the freshness promise.

@@ -95,7 +95,7 @@ impl Saboteur<'_> {
         Ok(())
     }
 
-    async fn await_writes(&self) -> Result<()> {
+    pub(super) async fn await_writes(&self) -> Result<()> {
         let since = self.now();
         let poll = async {
             while !self.load.has_written_since(since) {

@@ -1,9 +1,10 @@
 //! What is done to the cluster, and to which node.
 //!
-//! Invariant: a fault begins only when every node is up, and harms at most one node's disk,
-//! so nothing here excuses a lost write. Each is recorded with evidence that it took effect.
+//! Invariant: a fault begins only when every node is up, and harms at most a minority of each
+//! shard's disks, so nothing here excuses a lost write. Each is recorded with evidence that it took effect.
 
 mod absent;
+mod disks;
 mod upstream;
 
 use std::fs::{self, File};
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::{Cluster, Knob, Status, network, output};
 use crate::history::{Effect, Event, Fault, Micros, Span, seconds};
 use crate::load::{Connection, Load};
+use crate::model::traps::Trap;
 
 /// How long the cluster gets to heal, or to move replicas.
 const HEALING: Duration = Duration::from_secs(120);
@@ -108,6 +110,10 @@ pub enum Kind {
     Migrate,
     /// Change --huge-rows rows there in one transaction
     HugeWrite,
+    /// Give old disks to a minority of each shard, and to as many of the sequencer's voters as that allows
+    OldDisks,
+    /// The same with empty disks
+    EmptyDisks,
 }
 
 impl Kind {
@@ -117,6 +123,7 @@ impl Kind {
 
     pub fn least_nodes(self) -> u8 {
         match self {
+            Self::None | Self::Mixed | Self::RestartAll | Self::Clock | Self::SlowDisk => 1,
             Self::StayDown => 4,
             Self::Minority | Self::LostShard => 5,
             _ => 3,
@@ -126,8 +133,14 @@ impl Kind {
     pub fn needs_firewall(self) -> bool {
         use Kind::{EmptyDiskLagging, Isolate, Loss, Minority, OldDiskLagging, OneLink, OneWay};
         [Isolate, Minority, OneWay, OneLink, Loss, OldDiskLagging, EmptyDiskLagging].contains(&self)
-            || [Self::Storm, Self::CutPostgres, Self::CleanStopLagging, Self::Resume]
-                .contains(&self)
+            || [
+                Self::Storm,
+                Self::CutPostgres,
+                Self::CleanStopLagging,
+                Self::Resume,
+                Self::OldDisks,
+            ]
+            .contains(&self)
     }
 
     pub fn needs_postgres(self) -> bool {
@@ -149,6 +162,8 @@ enum Aim {
     Follower,
     /// The gateway of a migration that holds its locks, or is committing.
     Migration,
+    /// The node that is adding a constraint outside a transaction.
+    Constraint,
 }
 
 const AIMS: [Aim; 5] =
@@ -181,6 +196,7 @@ impl<'a> Saboteur<'a> {
 
     /// Inflicts the faults in shuffled rounds until the time is up, and leaves the cluster healthy.
     pub async fn run(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
+        self.load.await_traps().await?;
         let end = Instant::now() + duration;
         let mut round = Vec::new();
         self.recover().await?;
@@ -243,6 +259,7 @@ impl<'a> Saboteur<'a> {
     async fn inflict(&mut self, kind: Kind) -> Result<()> {
         let aim = match self.load.upstream {
             Some(_) if self.turn.is_multiple_of(2) => Aim::Follower,
+            _ if self.load.has_trap(Trap::Constrain) && self.turn % 4 >= 2 => Aim::Constraint,
             _ if self.load.extras.migrations && self.turn.is_multiple_of(3) => Aim::Migration,
             _ => AIMS[(self.turn % AIMS.len() as u64) as usize],
         };
@@ -290,6 +307,7 @@ impl<'a> Saboteur<'a> {
             Kind::OldDiskLagging | Kind::EmptyDiskLagging | Kind::CleanStopLagging => {
                 self.forget(kind, node, &status).await
             }
+            Kind::OldDisks | Kind::EmptyDisks => self.swap_disks(kind, node, &status).await,
             Kind::StayDown => self.stay_down(node).await,
             Kind::LostShard => self.lose_shard(&status).await,
             Kind::Storm => self.storm().await,
@@ -323,6 +341,7 @@ impl<'a> Saboteur<'a> {
             Aim::ShardLeader => shard_leader,
             Aim::Commit => next_named(&self.load.committing).await,
             Aim::Migration => next_named(&self.load.migrating).await,
+            Aim::Constraint => next_named(&self.load.constraining).await,
             Aim::Backfill => {
                 timeout(patience, self.load.backfilling.notified()).await.ok().and(shard_leader)
             }

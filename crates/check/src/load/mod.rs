@@ -8,6 +8,7 @@ mod clients;
 mod registry;
 mod session;
 mod tls;
+mod traps;
 mod trespass;
 mod upstream;
 
@@ -33,6 +34,7 @@ pub use self::tls::Login;
 pub use self::upstream::Upstream;
 use crate::history::{Event, Micros, Recorder, Route, SECOND};
 use crate::model::archive::SHELVES;
+use crate::model::traps::{DEBTORS_PER_NODE, Trap};
 use crate::model::{self, FOUNDERS, INBOXES_PER_NODE, MOST_INBOXES, Query, Shape, Table, WORLDS};
 
 const READERS: usize = 10;
@@ -53,15 +55,15 @@ pub struct Target {
 }
 
 /// The parts of the load that a run has to ask for.
-#[derive(Clone, Copy)]
 pub struct Extras {
     pub migrations: bool,
     pub ballast: i64,
     pub joins: bool,
+    pub traps: Vec<Trap>,
 }
 
 impl Extras {
-    fn joined(self) -> impl Iterator<Item = Shape> {
+    fn joined(&self) -> impl Iterator<Item = Shape> {
         Shape::JOINED.into_iter().chain([Shape::Listed]).filter(move |_| self.joins)
     }
 }
@@ -78,6 +80,8 @@ pub struct Load {
     pub committing: watch::Sender<usize>,
     /// Names a node in the middle of each migration that it runs, or just before the commit.
     pub migrating: watch::Sender<usize>,
+    /// Names a node that is adding a constraint outside a transaction.
+    pub constraining: watch::Sender<usize>,
     /// Fires each time that `CREATE CACHE` is sent.
     pub backfilling: Notify,
     targets: Mutex<Arc<[Target]>>,
@@ -86,6 +90,9 @@ pub struct Load {
     /// One on each shard.
     counters: Vec<Counter>,
     inboxes: i64,
+    debtors: i64,
+    /// Shared with each client of a trap until that has gone through once.
+    untried: Arc<()>,
     newest_token: Mutex<Option<String>>,
     /// The batch of the last `COPY` to begin.
     newest_batch: AtomicI64,
@@ -111,6 +118,8 @@ impl Load {
             let shapes = [Shape::Scrolls, Shape::Heap, Shape::PeggedScrolls, Shape::PeggedHeap];
             statements.extend(shapes.map(Shape::create_cache));
         }
+        let debtors = DEBTORS_PER_NODE * targets.len() as i64;
+        statements.extend(extras.traps.iter().flat_map(|trap| trap.schema(debtors)));
         for statement in statements {
             connection.text(&statement).await?;
         }
@@ -132,6 +141,9 @@ impl Load {
             recorder,
             committing: watch::Sender::new(0),
             migrating: watch::Sender::new(0),
+            constraining: watch::Sender::new(0),
+            debtors,
+            untried: Arc::default(),
             backfilling: Notify::new(),
             inboxes: INBOXES_PER_NODE * targets.len() as i64,
             targets: Mutex::new(targets.into()),
@@ -219,6 +231,7 @@ impl Load {
         for _ in 0..if self.extras.joins { JOINERS } else { 0 } {
             tasks.spawn(clients::joiner(client()));
         }
+        self.set_traps(&mut tasks, client);
         tasks
     }
 
@@ -264,6 +277,7 @@ impl Load {
         let inboxes = (1..self.inboxes).map(|key| Shape::Inbox.of(key));
         let mut reads = (cached.iter().copied().chain(inboxes).map(|query| (query, Route::Cached)))
             .chain(uncached.map(|query| (query, Route::Uncached)))
+            .chain(self.final_trap_reads(target.node))
             .peekable();
         while reads.peek().is_some() {
             if let Some(mut session) = Session::open(self, target, Settings::default()).await {

@@ -2,6 +2,8 @@
 //!
 //! Invariant: every call is recorded, with times that enclose it, and no call waits for ever.
 
+mod steps;
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+pub use self::steps::Step;
 use super::{Load, Target};
 use crate::history::{Call, Event, Micros, Reply, Request, Route, SECOND};
 use crate::model::archive::{MIGRATION_COUNTER, MUTEX_COUNTER, REWRITE_COUNTER, REWRITTEN_ROW};

@@ -7,6 +7,7 @@
 
 pub mod archive;
 mod query;
+pub mod traps;
 
 use std::collections::BTreeMap;
 

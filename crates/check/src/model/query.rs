@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::archive::FIRST_BALLAST;
+use super::traps::Bag;
 use super::{
     ACCOUNTS, CELEBRITIES, FOUNDERS, NULL, PAGES, Record, Row, TOPICS, Table, World, world_of,
 };
@@ -61,6 +62,14 @@ pub enum Shape {
     Activity,
     /// The balances again, asked for as a list of keys that are cached one by one.
     Listed,
+    /// How many rows a bag has, and by how many that is out.
+    Bag(Bag),
+    /// All of its ids.
+    Contents(Bag),
+    /// The total of a cart, whose wares' table and column keep trading names with others.
+    Cart,
+    /// What a debtor's teams have paid. It is the same for all debtors.
+    Owed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -187,6 +196,14 @@ impl Shape {
             Self::PeggedHeap => "b.mark, b.n FROM pegs p \
                  JOIN (SELECT bin, min(mark) AS mark, count(*) AS n FROM heap GROUP BY bin) b \
                  ON b.bin = p.bin WHERE p.shelf = $1"
+                .into(),
+            Self::Bag(bag) => bag.summary().into(),
+            Self::Contents(bag) => format!("id FROM {}", bag.table()),
+            Self::Cart => "sum(w.price)::bigint FROM carts c JOIN wares w ON w.id = c.ware \
+                 WHERE c.id = $1"
+                .into(),
+            Self::Owed => "sum(p.amount)::bigint FROM debtors d \
+                 JOIN payments p ON p.team = d.team WHERE d.id = $1"
                 .into(),
             Self::Roll => "id FROM scrolls".into(),
             Self::Heap => "mark, count(*) FROM heap GROUP BY mark".into(),

@@ -12,6 +12,7 @@ mod scrolls;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod traps;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -42,6 +43,7 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     check_access(&history, &mut report);
     check_healing(events, &mut report);
     check_effort(&history, &mut report);
+    traps::check(&history, &mut report);
     report
 }
 
@@ -115,7 +117,7 @@ fn check_replies(history: &History, report: &mut Report) {
             tried += usize::from(cut.span.overlaps(call.span));
             // `AlreadyDone` tells of an earlier attempt, which a cut-off node may know about.
             let is_done = matches!(call.reply, Reply::Done | Reply::Rows(_));
-            let is_local = matches!(call.request, Request::Write { local: true, .. });
+            let is_local = call.request.is_local();
             if cut.span.covers(call.span) && is_done && !(is_local && cut.nodes.len() > 1) {
                 report.blame(Promise::Minority, call, "acknowledged while cut off");
             }

@@ -9,6 +9,7 @@ use super::answers::{Answers, Share};
 use super::writes::{Line, Version, Writes, counted};
 use crate::history::{Call, Micros, Reply, Request, Route, Span, seconds};
 use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, PEGS, SWEEP_COUNTER, heap_rows};
+use crate::model::traps::{RENAME_COUNTER, TEAMS, WARES_PER_CART, owed};
 use crate::model::{
     ACCOUNTS, BULK_COUNTER, OPENING_BALANCE, PAGE_BYTES, Query, Row, Shape, WORLDS,
 };
@@ -140,6 +141,7 @@ impl Judge<'_> {
             Request::Inscribe { forged: false, .. } => {
                 (Line::Scrolls, session.of(Line::Scrolls).0 + 1)
             }
+            Request::Post { bag, .. } => (Line::Bag(bag), session.of(Line::Bag(bag)).0 + 1),
             _ => return,
         };
         session.learn(line, version, Promise::OwnWrites);
@@ -156,7 +158,11 @@ impl Judge<'_> {
             // Other modules judge these.
             (Shape::Dump(_) | Shape::Ledger | Shape::Handles, _) => Vec::new(),
             (Shape::Delivery | Shape::Deliveries | Shape::Roll, _) => Vec::new(),
-            (Shape::Scrolls | Shape::Heap | Shape::PeggedScrolls | Shape::PeggedHeap, _) => {
+            (Shape::Contents(_), _) => Vec::new(),
+            (Shape::Owed, _) if (0..=TEAMS).any(|tips| rows == [[owed(tips)]]) => Vec::new(),
+            (Shape::Owed, _) => return Err(wrong("the payments never came to that")),
+            (Shape::Scrolls | Shape::Heap | Shape::PeggedScrolls | Shape::PeggedHeap, _)
+            | (Shape::Bag(_) | Shape::Cart, _) => {
                 let see = |(line, version)| self.exact(call, line, version, session);
                 marks_in(query.shape, rows)?.into_iter().map(see).collect::<Verdict<_>>()?
             }
@@ -300,6 +306,12 @@ fn marks_in(shape: Shape, rows: &[Row]) -> Verdict<Vec<(Line, Version)>> {
         ]),
         (Shape::Heap, &[mark @ 0..=i64::MAX, count]) if count == heap_rows(mark) => {
             Ok(vec![(Line::Counter(SWEEP_COUNTER), mark as Version)])
+        }
+        (Shape::Bag(bag), &[count @ 0..=i64::MAX, 0]) => {
+            Ok(vec![(Line::Bag(bag), count as Version)])
+        }
+        (Shape::Cart, &[total @ 0..=i64::MAX]) if total % WARES_PER_CART == 0 => {
+            Ok(vec![(Line::Counter(RENAME_COUNTER), (total / WARES_PER_CART) as Version)])
         }
         _ => Err((Promise::Migrations, "not what any one transaction left".into())),
     }

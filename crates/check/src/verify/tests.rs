@@ -1,5 +1,7 @@
 //! Hand-made histories: a good one passes, and each bad one breaks the promise that it should.
 
+mod traps;
+
 use super::verify;
 use crate::history::{Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span};
 use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, SWEEP_COUNTER, heap_rows};

@@ -31,7 +31,8 @@ fn took(call: &Call) -> Micros {
 fn check_freshness(history: &History, writes: &Writes, misses: &Misses, report: &mut Report) {
     let mut lags = Vec::new();
     let unread = ISOLATED_COUNTERS.map(Line::Counter);
-    for (line, timeline) in writes.lines().filter(|(line, _)| !unread.contains(line)) {
+    let is_cached = |line: &Line| !unread.contains(line) && !matches!(line, Line::Bag(_));
+    for (line, timeline) in writes.lines().filter(|(line, _)| is_cached(line)) {
         for healthy in &history.healthy {
             let within = |time: Micros| (healthy.start..=healthy.end).contains(&time);
             // A wait that outlasts the good health counts up to its end.

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::History;
 use crate::history::{Call, Micros, Reply, Request};
+use crate::model::traps::Bag;
 use crate::model::{Edit, ISOLATED_COUNTERS, WORLDS};
 use crate::report::{Promise, Report};
 
@@ -17,6 +18,7 @@ pub enum Line {
     Bank,
     /// The inserts into the table that is migrated.
     Scrolls,
+    Bag(Bag),
 }
 
 pub type Version = usize;
@@ -140,6 +142,7 @@ fn follow_contended(history: &History, writes: &mut Writes) {
             Request::Increment { counter } => Line::Counter(counter),
             Request::Transfer { .. } => Line::Bank,
             Request::Inscribe { forged: false, .. } => Line::Scrolls,
+            Request::Post { bag, .. } => Line::Bag(bag),
             _ => continue,
         };
         let timeline = writes.lines.entry(line).or_default();
@@ -148,6 +151,7 @@ fn follow_contended(history: &History, writes: &mut Writes) {
             Line::Bank | Line::Scrolls => {
                 (call.reply == Reply::Done).then_some(timeline.acknowledged.len() + 1)
             }
+            Line::Bag(_) => call.reply.succeeded().then_some(timeline.acknowledged.len() + 1),
             _ => counted(call),
         };
         timeline.acknowledged.extend(version.map(|version| (call.span.end, version)));

@@ -1,0 +1,90 @@
+//! Old or empty disks under several nodes at once.
+//!
+//! Invariant: every shard keeps a majority of its disks, so no acknowledged write may be lost,
+//! whatever becomes of the sequencer.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+use tokio::process::Command;
+use tokio::time::sleep;
+
+use super::{Kind, POLL, Saboteur, both_ways, swap_disk};
+use crate::cluster::{Status, network, output};
+use crate::history::Effect;
+
+impl Saboteur<'_> {
+    pub(super) async fn swap_disks(
+        &mut self,
+        kind: Kind,
+        aimed: usize,
+        status: &Status,
+    ) -> Result<()> {
+        let nodes = self.minority_of_each_shard(aimed, status);
+        let (harmed, spared): (Vec<_>, Vec<_>) =
+            status.sequencer.replicas.iter().partition(|voter| nodes.contains(voter));
+        eprintln!("            nodes {nodes:?}, with voters {harmed:?} and not {spared:?}");
+        let start = self.now();
+        if kind == Kind::OldDisks {
+            self.copy_disks(&nodes).await?;
+            // Then no voter's disk will have what is published from here on.
+            if harmed.len() > spared.len() && self.rng.random_bool(0.75) {
+                network::drop_packets(&both_ways(&harmed, &spared), 100).await?;
+            }
+            sleep(Duration::from_secs(4)).await;
+        }
+        self.cluster.kill(&nodes).await?;
+        for &node in &nodes {
+            let data = &self.cluster.node(node).data;
+            swap_disk(
+                data,
+                (kind == Kind::OldDisks).then(|| data.with_extension("old")).as_deref(),
+            )?;
+        }
+        if kind == Kind::OldDisks {
+            network::drop_packets(&[], 0).await?;
+        }
+        self.cluster.revive()?;
+        self.record(&nodes, self.load.recorder.since(start), Effect::Other, true);
+        Ok(())
+    }
+
+    /// Of many such sets, one with the most voters of the sequencer, and if possible the node aimed at.
+    fn minority_of_each_shard(&mut self, aimed: usize, status: &Status) -> Vec<usize> {
+        let voters = &status.sequencer.replicas;
+        let mut members = self.cluster.members();
+        let draw = |_| {
+            members.shuffle(&mut self.rng);
+            members.sort_by_key(|node| !voters.contains(node));
+            let mut nodes = Vec::new();
+            for &node in &members {
+                nodes.push(node);
+                if !status.shards.iter().all(|shard| shard.survives(&nodes)) {
+                    nodes.pop();
+                }
+            }
+            nodes
+        };
+        let harm = |nodes: &Vec<usize>| {
+            (nodes.iter().filter(|node| voters.contains(node)).count(), nodes.contains(&aimed))
+        };
+        (0..200).map(draw).max_by_key(harm).unwrap_or_default()
+    }
+
+    /// All at one moment, as for a snapshot of the volume that they share.
+    async fn copy_disks(&mut self, nodes: &[usize]) -> Result<()> {
+        let start = self.now();
+        nodes.iter().try_for_each(|&node| self.cluster.signal(node, Signal::STOP))?;
+        sleep(POLL).await;
+        for &node in nodes {
+            let data = self.cluster.node(node).data.clone();
+            output(Command::new("cp").arg("-a").args([&data, &data.with_extension("old")])).await?;
+        }
+        nodes.iter().try_for_each(|&node| self.cluster.signal(node, Signal::CONT))?;
+        self.record(nodes, self.load.recorder.since(start), Effect::Paused, true);
+        Ok(())
+    }
+}
