@@ -10,7 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
 use tributary_sql::{Bound, Parsed, Statement};
-use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter};
+use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics};
 use tributary_view::{CacheHandle, Views};
 
 use crate::codec::{RowDescription, is_instant};
@@ -58,7 +58,8 @@ impl Prepared {
         zone: Option<&Zone>,
     ) -> SqlResult<Prepared> {
         let mut meter = Meter::new(meter::EVALUATION_STEPS);
-        let bound = meter.run(|| Self::bind_unmetered(parsed, declared, catalog, zone))?;
+        let bind = || panics::contain(|| Self::bind_unmetered(parsed, declared, catalog, zone));
+        let bound = meter.run(bind)?;
         Ok(Prepared { constant_bytes: (meter.used() / meter::STEPS_PER_BYTE) as usize, ..bound })
     }
 

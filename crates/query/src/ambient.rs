@@ -4,8 +4,10 @@
 //! which evaluation cannot wait for. So its answers go on a [`Tape`], and are given again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -14,7 +16,9 @@ use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, SEQUENCE_PREFIX, Sequence, SequenceId};
-use tributary_value::{AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Value, key, meter};
+use tributary_value::{
+    AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Value, key, meter, panics,
+};
 
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::exec::{Statement, timed_out};
@@ -148,6 +152,17 @@ fn exhausted(sequence: &Sequence) -> SqlError {
     SqlError::new(SqlState(*b"2200H"), message)
 }
 
+/// An evaluation changes only its own state and its session's, but for the sequences' reserves and
+/// what the shards' client does, which are [exposed](panics::expose). So a panic in it is an error.
+fn contained<T>(
+    mut work: Pin<&mut impl Future<Output = SqlResult<T>>>,
+) -> impl Future<Output = SqlResult<T>> {
+    poll_fn(move |context| {
+        let poll = panics::contain(|| Ok(work.as_mut().poll(context)));
+        poll.unwrap_or_else(|error| Poll::Ready(Err(error)))
+    })
+}
+
 impl<'a> Ambience<'a> {
     /// `now` is the start of the transaction.
     pub fn new(engine: &'a Engine, context: &'a mut Context<'_>, now: Value, tape: Tape) -> Self {
@@ -172,7 +187,8 @@ impl<'a> Ambience<'a> {
     pub async fn compute<T>(&self, attempt: impl Fn(&Statement) -> SqlResult<T>) -> SqlResult<T> {
         loop {
             let mut meter = Meter::new(meter::EVALUATION_STEPS);
-            let result = meter.watch(&|_| self.watch(), || attempt(&self.statement())).flatten();
+            let attempt = || panics::contain(|| attempt(&self.statement()));
+            let result = meter.watch(&|_| self.watch(), attempt).flatten();
             let Some(want) = self.take_want() else { return result };
             Box::pin(self.supply(want)).await?;
         }
@@ -184,9 +200,9 @@ impl<'a> Ambience<'a> {
         F: Future<Output = SqlResult<T>>,
     {
         loop {
+            let attempt = pin!(attempt(self.statement()));
             let watched =
-                Meter::new(u64::MAX).supervise(|_| self.watch(), attempt(self.statement()));
-            let watched = pin!(watched);
+                pin!(Meter::new(u64::MAX).supervise(|_| self.watch(), contained(attempt)));
             let result = timeout_at(self.deadline, aside_if_costly(Duration::ZERO, watched)).await;
             let result = result.map_err(|_| timed_out())?;
             let Some(want) = self.take_want() else { return result };
@@ -260,7 +276,9 @@ impl<'a> Ambience<'a> {
             AmbientCall::RandomUuid => {
                 Ok(Value::random_uuid(u128::from(host.random()) << 64 | u128::from(host.random())))
             }
-            AmbientCall::NextVal => self.next_value(state, sequence_of(self.catalog, args)?),
+            AmbientCall::NextVal => {
+                panics::expose(|| self.next_value(state, sequence_of(self.catalog, args)?))
+            }
             AmbientCall::CurrVal => {
                 let Sequence { name, .. } = sequence_of(self.catalog, args)?;
                 state.session.drawn.get(name).cloned().ok_or_else(|| {

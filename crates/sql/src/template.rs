@@ -11,7 +11,7 @@ use std::fmt::Write;
 
 use tributary_schema::Catalog;
 use tributary_value::wire::Format;
-use tributary_value::{Type, Value, resolve};
+use tributary_value::{Type, Value, panics, resolve};
 
 /// Longer statements are mostly bulk writes, which rarely repeat.
 const MAX_BYTES: usize = 4096;
@@ -34,6 +34,10 @@ enum Literal<'a> {
 impl<'a> Template<'a> {
     /// `None` unless `text` is one query or write with a literal to lift.
     pub fn of(text: &'a str) -> Option<Template<'a>> {
+        panics::contain(|| Ok(Self::lifted(text))).ok()?
+    }
+
+    fn lifted(text: &'a str) -> Option<Template<'a>> {
         let text = text.trim_ascii();
         let text = text.strip_suffix(';').unwrap_or(text);
         let verb = text.get(..6).filter(|_| text.len() <= MAX_BYTES)?;
@@ -83,7 +87,9 @@ impl<'a> Template<'a> {
     pub fn arguments(self, params: &[Type], catalog: &Catalog) -> Option<Vec<Value>> {
         let values = self.literals.into_iter().zip(params).map(|(literal, ty)| match literal {
             Literal::Number(value) => Some(value),
-            Literal::String(text) => catalog.read_value(text.as_bytes(), *ty, Format::Text).ok(),
+            Literal::String(text) => {
+                panics::contain(|| catalog.read_value(text.as_bytes(), *ty, Format::Text)).ok()
+            }
         });
         values.collect()
     }

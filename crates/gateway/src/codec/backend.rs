@@ -3,7 +3,7 @@
 use bytes::{BufMut, BytesMut};
 use tributary_schema::Field;
 use tributary_value::wire::{self, Format};
-use tributary_value::{Row, SqlError, SqlState, Type, Zone};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Zone, panics};
 
 use super::frontend::Body;
 use super::is_instant;
@@ -134,13 +134,25 @@ impl Output {
         });
     }
 
-    pub fn rows(&mut self, rows: &[Row], fields: &[Field], formats: &[Format]) {
-        for row in rows {
-            let columns = row.iter().zip(fields).enumerate().map(|(i, (value, field))| {
-                (value, field.ty, formats.get(i).copied().unwrap_or_default())
-            });
-            wire::write_data_row(&mut self.0, columns);
-        }
+    pub fn rows(&mut self, rows: &[Row], fields: &[Field], formats: &[Format]) -> SqlResult<()> {
+        self.encode(|out| {
+            for row in rows {
+                let columns = row.iter().zip(fields).enumerate().map(|(i, (value, field))| {
+                    (value, field.ty, formats.get(i).copied().unwrap_or_default())
+                });
+                wire::write_data_row(&mut out.0, columns);
+            }
+        })
+    }
+
+    /// Appends whole messages. It fails only for a [contained panic](panics), and then appends none.
+    pub fn encode(&mut self, append: impl FnOnce(&mut Self)) -> SqlResult<()> {
+        let start = self.0.len();
+        let appended = panics::contain(|| {
+            append(self);
+            Ok(())
+        });
+        appended.inspect_err(|_| self.0.truncate(start))
     }
 
     /// Rewrites the text of each `timestamptz` for a session in `zone`, in the rows from `start` on.
@@ -152,17 +164,18 @@ impl Output {
         fields: &[Field],
         formats: &[Format],
         zone: Option<&Zone>,
-    ) {
-        let Some(zone) = zone else { return };
+    ) -> SqlResult<()> {
+        let Some(zone) = zone else { return Ok(()) };
         let is_local =
             |i: usize| is_instant(fields[i].ty) && formats.get(i) != Some(&Format::Binary);
-        if (0..fields.len()).any(is_local) {
-            let rows = self.0[start..].to_vec();
-            self.0.truncate(start);
-            for row in messages(&rows) {
-                self.local_row(Body(&row[7..]), fields, &is_local, zone);
-            }
+        if !(0..fields.len()).any(is_local) {
+            return Ok(());
         }
+        let rows = self.0[start..].to_vec();
+        self.0.truncate(start);
+        self.encode(|out| {
+            messages(&rows).for_each(|row| out.local_row(Body(&row[7..]), fields, &is_local, zone));
+        })
     }
 
     #[inline(never)]
@@ -176,12 +189,15 @@ impl Output {
         self.message(b'D', |out| {
             out.put_u16(fields.len() as u16);
             for (i, field) in fields.iter().enumerate() {
-                if is_local(i) {
-                    let value = row.value(field.ty, Format::Text).expect("we wrote this row");
-                    wire::write_field(out, &zone.print(&value), field.ty, Format::Text);
-                } else {
-                    let length = 4 + Body(row.0).int().expect("we wrote this row").max(0) as usize;
-                    out.put_slice(row.0.split_off(..length).expect("we wrote this row"));
+                let length = 4 + Body(row.0).int().expect("we wrote this row").max(0) as usize;
+                let written = row.0.split_off(..length).expect("we wrote this row");
+                // An older version could store a time that is past the last, and so cannot be read.
+                // It is left in UTC, which its text says.
+                match is_local(i).then(|| Body(written).value(field.ty, Format::Text)) {
+                    Some(Ok(value)) => {
+                        wire::write_field(out, &zone.print(&value), field.ty, Format::Text);
+                    }
+                    Some(Err(_)) | None => out.put_slice(written),
                 }
             }
         });
@@ -243,4 +259,23 @@ pub fn messages(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
         let [_, length @ ..] = bytes.first_chunk::<5>()?;
         bytes.split_off(..1 + u32::from_be_bytes(*length) as usize)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_value::Value;
+
+    use super::*;
+
+    #[test]
+    fn a_stored_time_that_is_past_the_last_is_sent_in_utc() {
+        let past_the_last = Value::Timestamp(9_223_371_331_200_000_000);
+        let fields = [Field { name: "at".into(), ty: Type::Timestamptz, modifier: 0 }];
+        let mut out = Output::default();
+        out.rows(&[vec![past_the_last], vec![Value::Timestamp(0)]], &fields, &[]).unwrap();
+        out.localize(0, &fields, &[], Some(&Zone::named("Europe/Berlin").unwrap())).unwrap();
+        let texts: Vec<_> =
+            messages(&out.0).map(|row| String::from_utf8_lossy(&row[11..])).collect();
+        assert_eq!(texts, ["294277-01-01 00:00:00+00", "2000-01-01 01:00:00+01"]);
+    }
 }

@@ -619,7 +619,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 let (rows, tag) = Box::pin(self.run_own(&own, &params)).await?;
                 draft.is_final = true;
-                self.out.rows(&rows, own.fields(), &formats);
+                self.out.rows(&rows, own.fields(), &formats)?;
                 self.out.message(b'C', |body| body.put_slice(&[tag.as_bytes(), b"\0"].concat()));
                 return Ok(());
             }
@@ -690,7 +690,7 @@ impl<C: Client> RelayedSession<'_, C> {
         // PostgreSQL can stream what there is no room to hold.
         self.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.epoch);
-        self.out.localize(start, prepared.fields(), formats, self.reader.zone());
+        self.out.localize(start, prepared.fields(), formats, self.reader.zone()).or_relay()?;
         Ok(served.rows)
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use tributary_schema::{Catalog, Delta};
-use tributary_value::{Meter, SqlError, SqlResult, SqlState};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, panics};
 
 /// For a table, view, cache or source, once it is encoded. A table of 1,600 columns takes a quarter.
 const MOST_BYTES: usize = 1 << 20;
@@ -25,7 +25,8 @@ pub fn apply<T>(
     catalog: &Catalog,
     change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)>,
 ) -> SqlResult<(Catalog, T)> {
-    let (next, extra) = Meter::new(MOST_STEPS).watch(&|_| Ok(()), || change(catalog))??;
+    let change = || panics::contain(|| change(catalog));
+    let (next, extra) = Meter::new(MOST_STEPS).watch(&|_| Ok(()), change)??;
     tributary_sql::check_finished(catalog, &next)?;
     let changed = Delta::between(catalog, &next).definitions;
     let mut columns = changed.tables.iter().flat_map(|(_, table)| table).flat_map(|it| &it.columns);

@@ -160,11 +160,14 @@ async fn send_rows<'a>(
     let (mut copy, mut count) = (CopyOut::start(fields, options, |data| copy_data(out, data)), 0);
     while let Some(batch) = rows.recv().await {
         for mut row in batch {
-            if let Some(zone) = &zone {
-                let instants = row.iter_mut().zip(fields).filter(|(_, it)| is_instant(it.ty));
-                instants.for_each(|(value, _)| *value = zone.print(value));
-            }
-            copy.row(&row, |data| copy_data(out, data));
+            let encoded = out.encode(|out| {
+                if let Some(zone) = &zone {
+                    let instants = row.iter_mut().zip(fields).filter(|(_, it)| is_instant(it.ty));
+                    instants.for_each(|(value, _)| *value = zone.print(value));
+                }
+                copy.row(&row, |data| copy_data(out, data));
+            });
+            encoded.map_err(io::Error::other)?;
             count += 1;
             if out.0.len() >= PIECE_BYTES {
                 for piece in out.0.chunks(2 * PIECE_BYTES) {

@@ -144,7 +144,7 @@ impl Cursors {
             ));
         }
         let (count, start) = (count.min(cursor.rows.len()), out.0.len());
-        out.rows(&cursor.rows.as_slice()[..count], call.prepared.fields(), call.formats);
+        out.rows(&cursor.rows.as_slice()[..count], call.prepared.fields(), call.formats)?;
         call.finish_rows(start, settings, out, unsent)?;
         // Only then does the cursor move, so that a refusal may be retried.
         cursor.rows.by_ref().take(count).for_each(drop);

@@ -115,7 +115,7 @@ impl Call<'_> {
         out: &mut Output,
         unsent: &mut Unsent,
     ) -> SqlResult<()> {
-        out.localize(start, self.prepared.fields(), self.formats, settings.zone());
+        out.localize(start, self.prepared.fields(), self.formats, settings.zone())?;
         unsent.cover(out.0.len()).inspect_err(|_| out.take_back(start))
     }
 }

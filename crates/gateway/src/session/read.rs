@@ -215,7 +215,7 @@ impl Reader<'_> {
             self.shared.uncached.record(shape, hash, time, bytes);
         }
         let (rows, start) = (rows?, self.out.0.len());
-        self.out.rows(&rows, &query.columns, call.formats);
+        self.out.rows(&rows, &query.columns, call.formats)?;
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
         Ok(rows.len() as u64)
     }

@@ -106,7 +106,7 @@ impl Reports<'_> {
     ) -> SqlResult<Tag> {
         let lines = self.explain(statement, catalog)?;
         let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::text(line)]).collect();
-        out.rows(&rows, call.prepared.fields(), call.formats);
+        out.rows(&rows, call.prepared.fields(), call.formats)?;
         Ok(Tag::plain("EXPLAIN"))
     }
 
@@ -120,7 +120,7 @@ impl Reports<'_> {
             Statement::ShowCaches => self.show_caches(catalog).await?,
             _ => uncached_rows(self.shared.uncached.costliest_first(), catalog),
         };
-        out.rows(&rows, call.prepared.fields(), call.formats);
+        out.rows(&rows, call.prepared.fields(), call.formats)?;
         Ok(Tag::plain("SHOW"))
     }
 

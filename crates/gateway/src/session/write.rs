@@ -88,18 +88,24 @@ fn analysed(prepared: &Prepared) -> &Arc<PreparedWrite> {
 }
 
 /// Puts results in their places. If there are too few, the output ends where the next belongs.
-fn splice(out: &mut Output, gaps: &[Gap], results: &[Affected], zone: Option<&Zone>) {
+fn splice(
+    out: &mut Output,
+    gaps: &[Gap],
+    results: &[Affected],
+    zone: Option<&Zone>,
+) -> SqlResult<()> {
     let start = gaps[0].offset;
     let later = out.0[start..].to_vec();
     out.0.truncate(start);
     for (i, (gap, affected)) in gaps.iter().zip(results).enumerate() {
         let (first_row, fields) = (out.0.len(), gap.prepared.fields());
-        out.rows(&affected.rows, fields, &gap.formats);
-        out.localize(first_row, fields, &gap.formats, zone);
+        out.rows(&affected.rows, fields, &gap.formats)?;
+        out.localize(first_row, fields, &gap.formats, zone)?;
         out.complete(tag(&gap.prepared, affected.count));
         let end = gaps.get(i + 1).map_or(later.len(), |next| next.offset - start);
         out.0.extend_from_slice(&later[gap.offset - start..end]);
     }
+    Ok(())
 }
 
 /// Runs a session's writes.
@@ -187,7 +193,7 @@ impl Writer<'_> {
             }
             self.caller.start_clock();
         }
-        splice(self.out, &deferred.gaps, &results, self.caller.settings().zone());
+        splice(self.out, &deferred.gaps, &results, self.caller.settings().zone())?;
         outcome
     }
 
@@ -235,7 +241,7 @@ impl Writer<'_> {
         }
         let affected = self.buffer(call.prepared, call.params).await?;
         let start = self.out.0.len();
-        self.out.rows(&affected.rows, call.prepared.fields(), call.formats);
+        self.out.rows(&affected.rows, call.prepared.fields(), call.formats)?;
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
         Ok(tag(call.prepared, affected.count))
     }
@@ -247,8 +253,7 @@ impl Writer<'_> {
         self.shared.metrics.writes.observe(started.elapsed());
         match result {
             Ok(results) => {
-                splice(self.out, &deferred.gaps, &results, self.caller.settings().zone());
-                Ok(())
+                splice(self.out, &deferred.gaps, &results, self.caller.settings().zone())
             }
             Err(error) => {
                 // A client counts results to see which statement failed. So those before it are run

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use tokio::io::AsyncWrite;
 use tributary_sql::Parsed;
-use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics};
 
 use super::Closed;
 use super::portal::{Portals, Stage};
@@ -139,7 +139,7 @@ impl Protocol {
             (_, TERMINATE) => return Err(Closed::ByClient),
             (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body)).await,
             (_, SYNC) => {
-                self.sync().await;
+                self.sync().await?;
                 Ok(())
             }
             (Mode::Skipping, _) => Ok(()),
@@ -147,14 +147,23 @@ impl Protocol {
             (Mode::Normal, _) => self.dispatch(tag, Body(body), later).await,
         };
         if let Err(error) = result {
-            Box::pin(self.session.fail(error)).await;
+            self.fail(error).await?;
             self.mode = Mode::Skipping;
         } else if matches!(tag, PARSE | BIND | DESCRIBE)
             || tag == EXECUTE && self.session.has_deferred()
         {
             self.spent = self.session.caller.time_spent();
         }
-        self.end_script().await;
+        self.end_script().await
+    }
+
+    /// After a panic the session's own state cannot be trusted, and a write may have committed. So
+    /// the connection ends, as it would if the node had died.
+    async fn fail(&mut self, error: SqlError) -> Result<(), Closed> {
+        if error.is_panic() {
+            return Err(Closed::Fatal(error));
+        }
+        Box::pin(self.session.fail(error)).await;
         Ok(())
     }
 
@@ -178,23 +187,23 @@ impl Protocol {
             Err(error) => Err(error),
         };
         if let Err(error) = result {
-            self.session.fail(error).await;
+            self.fail(error).await?;
             self.mode = Mode::Skipping;
         }
-        self.end_script().await;
-        Ok(())
+        self.end_script().await
     }
 
     /// Ends a simple query, if one has nothing left to do.
-    async fn end_script(&mut self) {
+    async fn end_script(&mut self) -> Result<(), Closed> {
         let finished = |script: &VecDeque<Parsed>| match self.mode {
             Mode::Normal => script.is_empty(),
             Mode::Skipping => true,
             Mode::CopyIn(_) | Mode::CopyOut(_) => false,
         };
         if self.script.as_ref().is_some_and(finished) {
-            Box::pin(self.sync()).await;
+            Box::pin(self.sync()).await?;
         }
+        Ok(())
     }
 
     async fn dispatch(&mut self, tag: u8, body: Body<'_>, later: &[u8]) -> SqlResult<()> {
@@ -224,13 +233,14 @@ impl Protocol {
         }
     }
 
-    async fn sync(&mut self) {
+    async fn sync(&mut self) -> Result<(), Closed> {
         self.script = None;
         self.mode = Mode::Normal;
         if let Err(error) = self.session.commit_implicit().await {
-            Box::pin(self.session.fail(error)).await;
+            self.fail(error).await?;
         }
         self.ready();
+        Ok(())
     }
 
     fn ready(&mut self) {
@@ -331,7 +341,8 @@ impl Protocol {
         let (portal, statement) = (body.name()?, body.name()?);
         let statement = self.session.binder().statement(statement)?;
         // A short parameter can be a large value, and there may be thousands.
-        Meter::new(meter::EVALUATION_STEPS).run(|| self.portals.bind(portal, statement, body))?;
+        let bind = || panics::contain(|| self.portals.bind(portal, statement, body));
+        Meter::new(meter::EVALUATION_STEPS).run(bind)?;
         self.session.out.signal(Signal::BindComplete);
         Ok(())
     }

@@ -14,7 +14,7 @@ use split::{Record, Splitter, malformed};
 use tokio::time::{Duration, Instant};
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};
 use tributary_value::wire::Format;
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, panics};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::write::Target;
@@ -176,7 +176,8 @@ impl CopyIn {
     fn parse(&mut self) -> Result<Vec<(u64, Row)>, Fault> {
         let (mut rows, mut record) = (Vec::new(), Record::default());
         while rows.len() < RUN_ROWS {
-            let (found, line) = (self.splitter.next(&mut record), self.splitter.line());
+            let found = panics::contain(|| self.splitter.next(&mut record));
+            let line = self.splitter.line();
             let row = match found {
                 Ok(true) => self.read(&record),
                 Ok(false) => break,
@@ -199,8 +200,8 @@ impl CopyIn {
             if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text };
         let mut row = Row::with_capacity(fields.len());
         for (column, (bytes, field)) in record.fields().zip(fields).enumerate() {
-            let value = bytes
-                .map_or(Ok(Value::Null), |bytes| self.catalog.read_value(bytes, field.ty, format));
+            let read = |bytes| panics::contain(|| self.catalog.read_value(bytes, field.ty, format));
+            let value = bytes.map_or(Ok(Value::Null), read);
             row.push(value.map_err(|error| Fault { column: Some(column), ..error.into() })?);
         }
         Ok(row)

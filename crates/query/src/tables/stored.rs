@@ -4,13 +4,16 @@
 //! filter that is large, or that a replica finds costly, is evaluated here instead: replicas serve
 //! everyone, and only this node knows when the statement times out or is cancelled.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window};
 use tributary_shard::{KeyRange, ReadClass, ReadError, Shards};
-use tributary_value::{Direction, Expr, Row, Scope, SqlResult, SqlState, Value, meter, row};
+use tributary_value::{
+    Direction, Expr, Row, Scope, SqlResult, SqlState, Value, meter, panics, row,
+};
 
 use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
 
@@ -89,6 +92,15 @@ fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlR
     windows.into_iter().map(page).collect()
 }
 
+/// The shards' client changes what the whole node shares, so a panic in it must not be contained.
+fn exposed(mut pages: Pages<'_>) -> Pages<'_> {
+    poll_fn(move |context| panics::expose(|| pages.poll_unpin(context))).boxed()
+}
+
+fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
+    stream::poll_fn(move |context| panics::expose(|| batches.poll_next_unpin(context))).boxed()
+}
+
 impl Tables for Stored<'_> {
     fn scan(&self, mut selection: Selection) -> Batches<'_> {
         const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
@@ -98,7 +110,9 @@ impl Tables for Stored<'_> {
                 let filter = filter.clone();
                 async move { passing(rows, Option::as_ref(&filter)).await }
             };
-            return frozen.scan(selection.table, selection.width).and_then(pass).boxed();
+            return exposed_stream(
+                frozen.scan(selection.table, selection.width).and_then(pass).boxed(),
+            );
         }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
         let state = (self.shards.scan(selection.definition(ORDER), self.epoch), selection, kept);
@@ -118,7 +132,7 @@ impl Tables for Stored<'_> {
                     page.iter().map(|entry| selection.decode(entry)).collect::<SqlResult<_>>()?;
                 Ok(Some((passing(rows, kept.as_ref()).await?, (scan, selection, kept))))
             });
-        batches.boxed()
+        exposed_stream(batches.boxed())
     }
 
     fn lookup<'a>(
@@ -127,7 +141,7 @@ impl Tables for Stored<'_> {
         order: KeyOrder,
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
-        async move {
+        let pages = async move {
             let ask = async |selection: &Selection| {
                 self.shards.lookup_table(&selection.definition(order), self.epoch, ranges).await
             };
@@ -144,8 +158,8 @@ impl Tables for Stored<'_> {
                 page.rows = passing(std::mem::take(&mut page.rows), kept.as_ref()).await?;
             }
             Ok(pages)
-        }
-        .boxed()
+        };
+        exposed(pages.boxed())
     }
 
     fn has_index(&self, source: SourceId) -> bool {
@@ -153,12 +167,12 @@ impl Tables for Stored<'_> {
     }
 
     fn search<'a>(&'a self, _: &Selection, index: &'a Index, ranges: &'a [KeyRange]) -> Pages<'a> {
-        async move {
+        let pages = async move {
             let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
             let windows =
                 self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await?;
             pages(windows, row::decode)
-        }
-        .boxed()
+        };
+        exposed(pages.boxed())
     }
 }

@@ -10,6 +10,7 @@ mod losses;
 mod majorities;
 mod mirrors;
 mod outages;
+mod panics;
 mod seeds;
 mod snapshots;
 mod stage;

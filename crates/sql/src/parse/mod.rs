@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pg_query::protobuf::{KeywordKind, ScanToken, Token, TransactionStmtKind};
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::{SqlError, SqlResult, panics};
 
 use crate::ast::{N, Node, pg};
 use crate::error::{error, too_complex};
@@ -97,10 +97,11 @@ pub fn parse(text: &str) -> SqlResult<Vec<Parsed>> {
     if text.len() > MAX_BYTES {
         return Err(too_complex("it is longer than 16 MiB"));
     }
-    let tokens = scan(text)?;
-    let source = Arc::from(text);
-    let statements = split(&tokens, Token::Ascii59).into_iter().filter(|tokens| !tokens.is_empty());
-    statements.map(|tokens| Tokens { source: &source, tokens }.statement()).collect()
+    panics::contain(|| {
+        let (tokens, source) = (scan(text)?, Arc::from(text));
+        let statements = split(&tokens, Token::Ascii59).into_iter().filter(|it| !it.is_empty());
+        statements.map(|tokens| Tokens { source: &source, tokens }.statement()).collect()
+    })
 }
 
 /// The tokens of `text`, without its comments.

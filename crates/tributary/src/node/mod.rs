@@ -11,7 +11,7 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing_subscriber::EnvFilter;
 use tributary_host::workers::Workers;
-use tributary_host::{Address, Host, tcp};
+use tributary_host::{Address, Counter, Host, tcp};
 use tributary_node::Node;
 use tributary_security::NodeSecrets;
 use tributary_store::{RocksStore, Store};
@@ -51,11 +51,7 @@ pub fn run(options: Options) -> Result<()> {
     options.check()?;
     let secrets = options.certs_dir.as_deref().map(NodeSecrets::load).transpose()?.map(Arc::new);
     start_logging(options.log_json);
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
+    abort_on_panics();
     clients::reserve_descriptors(options.max_connections);
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -66,6 +62,22 @@ pub fn run(options: Options) -> Result<()> {
     let directory = DataDir::open(&options.data_dir, &address)?;
     let result = runtime.block_on(serve(&options, address, secrets, &directory));
     exit(result)
+}
+
+/// How many panics have ended only their statement's connection.
+static CONTAINED_PANICS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// Any other panic may have left what the threads share half changed.
+fn abort_on_panics() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !tributary_value::panics::claim() {
+            std::process::abort();
+        }
+        CONTAINED_PANICS.increment();
+        tracing::error!(%panic, "a statement met a bug; only its connection is ended");
+    }));
 }
 
 /// Ends the process without waiting for threads that are using the disks, or pulling their runtime
@@ -122,6 +134,8 @@ async fn serve(
     })?;
     options.planted_bug.into_iter().for_each(|bug| host.plant(bug));
     gauges::of_process(&host, &options.data_dir, secrets.as_deref());
+    let help = "Bugs that a statement met, which ended only its connection.";
+    host.metrics().enlist("tributary_statement_panics_total", help, &CONTAINED_PANICS);
     let process = Arc::new(Process::new(host.clone(), secrets.clone()));
     host.spawn(http::serve(probes, process.clone()));
     let accepting =

@@ -147,10 +147,14 @@ pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
 impl Drop for Cluster {
     fn drop(&mut self) {
         _ = tributary("cluster down --dir").arg(self.dir()).output();
-        if std::thread::panicking() {
-            for id in 1..=self.nodes {
-                let log = std::fs::read_to_string(self.dir().join(format!("node{id}.log")));
-                eprintln!("node {id}:\n{}", log.unwrap_or_default());
+        for id in 1..=self.nodes {
+            let log = std::fs::read_to_string(self.dir().join(format!("node{id}.log")));
+            let log = log.unwrap_or_default();
+            if std::thread::panicking() {
+                eprintln!("node {id}:\n{log}");
+            } else {
+                // A node outlives a statement's panic, which a test that expects errors would miss.
+                assert!(!log.contains("a statement met a bug"), "node {id}:\n{log}");
             }
         }
     }
