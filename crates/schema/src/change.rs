@@ -1,7 +1,7 @@
 //! What a [`Change`] means: how it applies, undoes and combines.
 //!
-//! Invariant: a tally's changes are amounts, so they commute, and its entry exists exactly while it
-//! counts a row. Any other change replaces the entry, so those must apply in order.
+//! Invariant: a tally's changes are amounts, so they commute, and at any epoch its entry exists
+//! exactly if it counts a row. Any other change replaces the entry, so those must apply in order.
 
 use std::collections::BTreeMap;
 
@@ -40,7 +40,8 @@ impl Definition {
         let mut total = Amount::default();
         total.add_encoded(self, current, 1);
         total.add_change(self, change);
-        (total.count() != 0).then(|| total.encode(1))
+        // Out of order, the count may pass through zero while the sums do not.
+        (!total.is_nothing()).then(|| total.encode(1))
     }
 
     /// One key's changes, as at most one for each place, in order of place.
@@ -123,8 +124,11 @@ impl Amount {
         if self.count() < 0 {
             return Some(Change { place, old: Some(self.encode(-1)), new: None });
         }
-        let something = self.numbers.iter().any(|&number| number != 0);
-        something.then(|| Change { place, old: None, new: Some(self.encode(1)) })
+        (!self.is_nothing()).then(|| Change { place, old: None, new: Some(self.encode(1)) })
+    }
+
+    fn is_nothing(&self) -> bool {
+        self.numbers.iter().all(|&number| number == 0)
     }
 
     fn count(&self) -> i128 {
@@ -175,5 +179,32 @@ fn integer(value: &Value) -> i128 {
         Value::Int(int) => (*int).into(),
         Value::Numeric(numeric) => numeric.to_string().parse().unwrap_or(0),
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_value::Expr;
+
+    use super::*;
+    use crate::{Input, SourceKind, TableId};
+
+    #[test]
+    fn a_tallys_changes_commute_where_its_count_passes_through_zero() {
+        let tally = Definition {
+            base: Input::Table { table: TableId(1), width: 1 },
+            attachments: Vec::new(),
+            filter: None,
+            key: Vec::new(),
+            order: Vec::new(),
+            columns: Vec::new(),
+            tally: Some(vec![Expr::Column(0)]),
+            kind: SourceKind::Summary,
+        };
+        let one_row = |sum| Some(Bytes::from(row::encode(&[Value::Int(1), Value::Int(sum)])));
+        let insert = Change { place: Bytes::new(), old: None, new: one_row(7) };
+        let apply = |total: Option<Bytes>, change| tally.apply(total.as_deref(), &change);
+        let total = [insert.inverse(), insert].into_iter().fold(one_row(1000), apply);
+        assert_eq!(total, one_row(1000));
     }
 }

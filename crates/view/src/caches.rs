@@ -2,7 +2,7 @@
 //!
 //! Invariant: a cache has a handle only while all of its sources are published.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -47,21 +47,15 @@ impl Caches {
         Some(handle.clone())
     }
 
-    /// Forgets the caches that `catalog` lacks, and their counts.
+    /// Forgets the caches that were dropped by the time of `catalog`, and their counts.
     pub fn forget_dropped(&self, catalog: &Catalog) {
         let caches = self.published.pin();
-        for (id, cache) in caches.iter().filter(|(id, _)| !catalog.caches.contains_key(*id)) {
+        for (id, cache) in caches.iter().filter(|(id, _)| was_dropped(**id, catalog)) {
             for (name, _, counter) in counters(cache) {
                 self.host.metrics().retire(name, counter);
             }
             caches.remove(id);
         }
-    }
-
-    /// The sources of the caches that have been read here.
-    pub fn sources_in_use(&self) -> BTreeSet<SourceId> {
-        let caches = self.published.pin();
-        caches.values().flat_map(|cache| cache.definition.sources.iter().copied()).collect()
     }
 
     /// This node's share.
@@ -88,9 +82,27 @@ impl Caches {
     }
 }
 
+/// A catalog also lacks the caches that were made after it, and those may have been read by now.
+fn was_dropped(id: CacheId, catalog: &Catalog) -> bool {
+    id.0 <= catalog.last_id && !catalog.caches.contains_key(&id)
+}
+
 /// Each with its name and help among the metrics.
 fn counters(cache: &Published) -> [(MetricName, &'static str, &Counter); 2] {
     [(HITS, &cache.hits), (MISSES, &cache.misses)].map(|((family, help), counter)| {
         (MetricName::labelled(family, &[("cache", &cache.definition.name)]), help, counter)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cache_that_is_newer_than_a_catalog_is_not_taken_for_dropped() {
+        let mut catalog = Catalog::default();
+        let (older, newer) = (CacheId(catalog.next_id()), CacheId(catalog.clone().next_id()));
+        assert!(was_dropped(older, &catalog));
+        assert!(!was_dropped(newer, &catalog));
+    }
 }

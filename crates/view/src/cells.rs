@@ -4,6 +4,9 @@
 //! first change makes a cell, which from then on overrides the copies in all pages. A change
 //! therefore costs the same however many pages show it.
 //!
+//! A cell is found by its source and its key's hash, and made only if some page shows that pair. So
+//! it hears of all that happens to its source. Whoever uses it compares its whole key.
+//!
 //! Invariant: if a key has no cell, or its cell has no row yet at some epoch, then every readable
 //! page's copy is exact at that epoch.
 
@@ -14,12 +17,15 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
-use tributary_schema::KeyHash;
+use tributary_schema::{KeyHash, SourceId};
 
 use crate::history::{History, Step, Version};
 
+/// Of two keys with one of these, only one can have a cell.
+pub type CellId = (SourceId, KeyHash);
+
 pub struct Cells {
-    cells: papaya::HashMap<KeyHash, Cell, FxBuildHasher>,
+    cells: papaya::HashMap<CellId, Cell, FxBuildHasher>,
     /// For each bucket of hashes, the end of the last step that changed one of its cells.
     changed: Box<[AtomicU64]>,
 }
@@ -75,30 +81,30 @@ impl Cells {
         self.cells.guard()
     }
 
-    pub fn get<'a>(&self, hash: KeyHash, guard: &'a papaya::LocalGuard) -> Option<&'a Cell> {
-        self.cells.get(&hash, guard)
+    pub fn get<'a>(&self, id: CellId, guard: &'a papaya::LocalGuard) -> Option<&'a Cell> {
+        self.cells.get(&id, guard)
     }
 
     /// Sets a key's row from `step` on. Returns the new version, and by how much the cell grew.
     pub fn set(
         &self,
-        hash: KeyHash,
+        id: CellId,
         key: &[u8],
         step: Step,
         row: Option<&[u8]>,
     ) -> (Arc<Version<Content>>, isize) {
         let guard = self.guard();
-        let before = self.get(hash, &guard).map_or(0, Cell::size);
+        let before = self.get(id, &guard).map_or(0, Cell::size);
         let new =
             || Cell { key: key.into(), history: History::new(Step::default(), Content::AsCopied) };
-        let cell = self.cells.get_or_insert_with(hash, new, &guard);
+        let cell = self.cells.get_or_insert_with(id, new, &guard);
         let version = cell.history.push(step, Content::Row(row.map(Bytes::copy_from_slice)));
-        self.bucket(hash).store(step.end.0, Release);
+        self.bucket(id.1).store(step.end.0, Release);
         (version, cell.size() as isize - before as isize)
     }
 
     /// Returns the bytes freed. No readable page may still show the key.
-    pub fn remove(&self, hash: KeyHash) -> usize {
-        self.cells.remove(&hash, &self.guard()).map_or(0, Cell::size)
+    pub fn remove(&self, id: CellId) -> usize {
+        self.cells.remove(&id, &self.guard()).map_or(0, Cell::size)
     }
 }

@@ -12,7 +12,7 @@ use crate::Request;
 use crate::dataflow::{Page, is_computed, key_of, unmatched};
 
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
-/// row. The key has to be checked, since a slot names only a hash.
+/// row. The key has to be checked, since a slot names only a source and a hash.
 pub type Overrides<'a> = SmallVec<[(usize, &'a [u8], Option<Bytes>); 4]>;
 
 /// A few stored values can be shown many times over. A reply that would pass one of these is left

@@ -26,10 +26,12 @@ use crate::{At, CacheHandle, Formats, Request, Served};
 /// A result that is read this often keeps its reply, ready to copy.
 pub const HOT: u8 = 24;
 
-/// The arguments of a cache, encoded, and their hash, which is the same on every node.
+/// A cache and its arguments, encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Key {
+    /// The same on every node, so anyone can make two keys share it. It only says where to look.
     pub hash: u64,
+    cache: CacheId,
     pub args: row::Short,
 }
 
@@ -38,10 +40,10 @@ impl Key {
         Self::of(cache.definition.id, args)
     }
 
-    fn of(cache: CacheId, args: &[Value]) -> Self {
+    pub fn of(cache: CacheId, args: &[Value]) -> Self {
         // XXH3 merely adds a seed to a short input, so small seeds would cancel small arguments.
         let (args, seed) = (row::encode_short(args), xxh3_64(&cache.0.to_le_bytes()));
-        Self { hash: xxh3_64_with_seed(&args, seed), args }
+        Self { hash: xxh3_64_with_seed(&args, seed), cache, args }
     }
 }
 
@@ -167,7 +169,8 @@ impl Residents {
     }
 
     pub fn parked(&self, key: &Key) -> Option<Arc<Resident>> {
-        self.table.pin().get(&key.hash).filter(|resident| resident.parking.is_parked()).cloned()
+        let table = self.table.pin();
+        table.get(&key.hash).filter(|it| it.key == *key && it.parking.is_parked()).cloned()
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -189,9 +192,7 @@ impl Residents {
         let done = self.done();
         let table = self.table.pin();
         let resident = table.get(&key.hash).filter(|_| floor <= done)?;
-        let is_ours =
-            resident.key == *key && resident.cache.definition.id == request.cache.definition.id;
-        if !is_ours || resident.parking.is_parked() {
+        if resident.key != *key || resident.parking.is_parked() {
             return None;
         }
         let reads = resident.reads.record(self.now());
@@ -251,8 +252,8 @@ impl Residents {
         }
         let guard = self.cells.guard();
         let (mut overrides, mut changed) = (Overrides::new(), Epoch(0));
-        for (slot, hash) in slots.iter().enumerate() {
-            let Some(cell) = self.cells.get(*hash, &guard) else { continue };
+        for (slot, id) in shown.page.cells(&request.cache.definition.plan).enumerate() {
+            let Some(cell) = self.cells.get(id, &guard) else { continue };
             let version = cell.history.at(at);
             changed = changed.max(version.step.end);
             if let Content::Row(row) = &version.value {

@@ -199,9 +199,8 @@ impl Lookup<'_> {
             Box::pin(prober.probe_pod((source, mirror), epoch, ranges, class, &mut probed)).await;
         }
         let Probed { mut windows, elsewhen: mut stale, open } = probed;
-        // The frames after a source was dropped are silent about it, whatever changed.
-        if !stale.is_empty() && !fetcher.cluster.schema().sources.contains_key(&source) {
-            return Err(ReadError::Gone);
+        if !stale.is_empty() {
+            self.check_heard(source)?;
         }
         stale.retain(|(slot, label)| self.may_differ(source, &ranges[*slot], *label));
         if !stale.is_empty() && Box::pin(self.roll(&stale, ranges, &mut windows)).await.is_err() {
@@ -214,6 +213,12 @@ impl Lookup<'_> {
             }
         }
         Ok(Some(windows))
+    }
+
+    /// The frames after a source was dropped are silent about it, whatever changed. This proves that
+    /// no frame so far is one of those, since the schema is always at least as new.
+    fn check_heard(&self, source: SourceId) -> Result<(), ReadError> {
+        self.cluster().schema().sources.contains_key(&source).then_some(()).ok_or(ReadError::Gone)
     }
 
     /// Whether a key may have changed between `label` and the epoch. Nearly always, it has not.
@@ -395,6 +400,7 @@ impl Lookup<'_> {
             return Ok(());
         };
         reach(self.cluster(), label).await?;
+        self.check_heard(*source)?;
         let hash = KeyHash::of(*source, key);
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
         let (first, mut positions) = (rolls.len(), FxHashMap::default());

@@ -1,6 +1,7 @@
 //! Whole clusters in memory: seeded runs under faults, and scripts for the traps of partial state.
 
 mod cells;
+mod collisions;
 mod costs;
 mod crowds;
 mod growth;
@@ -11,6 +12,7 @@ mod majorities;
 mod mirrors;
 mod outages;
 mod panics;
+mod rolls;
 mod seeds;
 mod snapshots;
 mod stage;

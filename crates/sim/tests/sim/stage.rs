@@ -43,9 +43,13 @@ impl Stage {
     }
 
     pub async fn with(layout: Layout) -> Stage {
-        let stage = Stage { fleet: Fleet::start(1, layout).await.unwrap(), epoch: Cell::default() };
+        let stage = Stage::without_tables(layout).await;
         stage.run(TABLES).await;
         stage
+    }
+
+    pub async fn without_tables(layout: Layout) -> Stage {
+        Stage { fleet: Fleet::start(1, layout).await.unwrap(), epoch: Cell::default() }
     }
 
     /// Statements with semicolons between them, in one session. Returns the last one's rows, with

@@ -11,7 +11,7 @@
 use futures::future::FutureExt;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Blob, KeyHash, Plan, Scan};
+use tributary_schema::{Blob, KeyHash, Plan, Scan, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState, Value, meter};
 
 use super::computed::{Computer, is_computed};
@@ -135,6 +135,12 @@ impl Circuit {
 }
 
 impl Page {
+    /// The source and the hash of the key in each slot.
+    pub fn cells(&self, plan: &Plan) -> impl Iterator<Item = (SourceId, KeyHash)> {
+        let sources = plan.decorations.iter().map(|scan| scan.source.id);
+        sources.cycle().zip(self.slots.iter().copied())
+    }
+
     /// Whether each reader has to work out some output, because that was too much to store.
     pub fn leaves_outputs(&self, plan: &Plan) -> bool {
         self.computed.is_empty() && plan.outputs.iter().any(super::is_computed)

@@ -7,21 +7,24 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
-use tributary_schema::{Catalog, Change, Definition, Entry, KeyHash, SourceId};
+use tributary_schema::{Catalog, Change, Definition, Entry, SourceId};
 
-use super::changes::{Changes, Upqueries};
+use super::changes::{Changes, Dated, Upqueries};
 use super::inventory::Inventory;
+use crate::cells::CellId;
 use crate::dataflow::first_entry;
 use crate::history::Step;
 
 /// A key and its new first entry, or `None` if that could not be learned.
-type CellUpdate = (KeyHash, Option<(Bytes, Option<Entry>)>);
+type CellUpdate = (CellId, Option<(Bytes, Option<Entry>)>);
 
 #[derive(Default)]
 pub struct CellSteps {
     known: Vec<CellUpdate>,
-    to_look_up: BTreeMap<SourceId, Vec<(KeyHash, Bytes)>>,
+    to_look_up: BTreeMap<SourceId, Vec<(CellId, Bytes)>>,
 }
 
 /// What changes made of a key's first entry.
@@ -58,21 +61,21 @@ impl CellSteps {
     pub fn new(inventory: &Inventory, step: Step, changes: &Changes, catalog: &Catalog) -> Self {
         let (mut steps, cells) = (Self::default(), inventory.cells());
         let guard = cells.guard();
-        for (hash, all) in changes.by_hash.iter().filter(|(hash, _)| inventory.is_watched(**hash)) {
-            let (source, key, cell) = (all[0].1.source, &all[0].1.key, cells.get(*hash, &guard));
-            let is_one_key = all.iter().all(|(_, it)| it.source == source && it.key == key)
+        for (id @ (source, _), all) in watched(inventory, changes) {
+            let (key, cell) = (&all[0].1.key, cells.get(id, &guard));
+            let is_one_key = all.iter().all(|(_, it)| it.key == key)
                 && cell.is_none_or(|cell| *cell.key == **key);
             let Some(definition) = catalog.sources.get(&source).filter(|_| is_one_key) else {
-                steps.known.push((*hash, None));
+                steps.known.push((id, None));
                 continue;
             };
             let definition = &definition.definition;
             let first = match cell {
                 Some(cell) => {
-                    let new = changes.since(*hash, step.start).flat_map(|(_, it)| &it.changes);
-                    let place = inventory.place_of_cell(*hash);
+                    let new = all.iter().filter(|(epoch, _)| *epoch > step.start);
+                    let place = inventory.place_of_cell(id);
                     let first = cell.row().map(|row| Entry { place, row: row.into() });
-                    First::after(first, new, definition)
+                    First::after(first, new.flat_map(|(_, it)| &it.changes), definition)
                 }
                 // A change to a key's only row carries it whole, unless it is an amount.
                 None if definition.tally.is_none() && definition.order.is_empty() => {
@@ -83,9 +86,9 @@ impl CellSteps {
             };
             match first {
                 First::Untouched => {}
-                First::Became(first) => steps.known.push((*hash, Some((key.clone(), first)))),
+                First::Became(first) => steps.known.push((id, Some((key.clone(), first)))),
                 First::Unknown => {
-                    steps.to_look_up.entry(source).or_default().push((*hash, key.clone()))
+                    steps.to_look_up.entry(source).or_default().push((id, key.clone()))
                 }
             }
         }
@@ -98,17 +101,31 @@ impl CellSteps {
         upqueries: &Upqueries,
         deadline: Instant,
     ) -> Vec<CellUpdate> {
-        let look_up = async |(source, keys): (SourceId, Vec<(KeyHash, Bytes)>)| {
+        let look_up = async |(source, keys): (SourceId, Vec<(CellId, Bytes)>)| {
             let source = &catalog.sources[&source];
             let ranges: Vec<_> =
                 keys.iter().map(|it| first_entry(source, (&it.1).into())).collect();
             let found = timeout_at(deadline, upqueries.lookup(source, &ranges)).await;
             let mut windows = found.ok().and_then(Result::ok).into_iter().flatten();
             let mut first = || windows.next().map(|window| window.entries.into_iter().next());
-            let updates = keys.into_iter().map(|(hash, key)| (hash, first().map(|it| (key, it))));
+            let updates = keys.into_iter().map(|(id, key)| (id, first().map(|it| (key, it))));
             updates.collect::<Vec<_>>()
         };
         let lookups: Vec<_> = self.to_look_up.into_iter().map(look_up).collect();
         self.known.into_iter().chain(join_all(lookups).await.into_iter().flatten()).collect()
     }
+}
+
+/// The changes, oldest first, for each cell that some page may show.
+fn watched<'a>(
+    inventory: &Inventory,
+    changes: &'a Changes,
+) -> FxHashMap<CellId, SmallVec<[&'a Dated; 1]>> {
+    let mut watched = FxHashMap::<_, SmallVec<_>>::default();
+    for (hash, all) in &changes.by_hash {
+        for dated in all.iter().filter(|(_, it)| inventory.is_watched((it.source, *hash))) {
+            watched.entry((dated.1.source, *hash)).or_default().push(dated);
+        }
+    }
+    watched
 }

@@ -27,12 +27,12 @@ pub struct Changes {
     /// Oldest first.
     pub by_hash: FxHashMap<KeyHash, SmallVec<[Dated; 1]>>,
     /// Keys, and whole sources, that changed in ways that could not be learned in time.
-    pub lost_keys: FxHashSet<KeyHash>,
+    pub lost_keys: FxHashSet<(SourceId, KeyHash)>,
     pub lost_sources: FxHashSet<SourceId>,
 }
 
 pub trait Interest: Sync {
-    fn wants_key(&self, hash: KeyHash, epoch: Epoch) -> bool;
+    fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool;
     fn wants_source(&self, source: SourceId) -> bool;
 }
 
@@ -54,7 +54,9 @@ impl<'a> Pull<'a> {
                     sources.extend(interest.wants_source(*source).then_some(*source))
                 }
                 Notice::Key { source, hash } | Notice::Inline { source, hash } => {
-                    keys.extend(interest.wants_key(*hash, epoch).then_some((*source, *hash)));
+                    keys.extend(
+                        interest.wants_key(*source, *hash, epoch).then_some((*source, *hash)),
+                    );
                 }
             }
         }
@@ -85,7 +87,9 @@ impl Changes {
     ) -> Self {
         let (mut heard, mut pulls) = (Vec::new(), Vec::new());
         for (epoch, advances) in frames.iter().map(|frame| (frame.epoch, &frame.advances)) {
-            let may_want = |it: &Notice| it.hash().is_none_or(|it| interest.wants_key(it, epoch));
+            let may_want = |it: &Notice| {
+                it.hash().is_none_or(|hash| interest.wants_key(it.source(), hash, epoch))
+            };
             for advance in advances {
                 match advance.notices.riders(may_want) {
                     Some(riders) => heard.extend(riders.into_iter().map(|it| Some((epoch, it)))),
@@ -124,12 +128,12 @@ impl Changes {
         interest: &impl Interest,
     ) {
         let Some(answer) = answer else {
-            self.lost_keys.extend(pull.keys.iter().map(|(_, hash)| *hash));
+            self.lost_keys.extend(&pull.keys);
             return self.lost_sources.extend(&pull.sources);
         };
         for changes in answer {
             let hash = KeyHash::of(changes.source, &changes.key);
-            if interest.wants_key(hash, pull.epoch) {
+            if interest.wants_key(changes.source, hash, pull.epoch) {
                 self.add(hash, pull.epoch, changes);
             }
         }
@@ -153,28 +157,35 @@ impl Changes {
     }
 }
 
-/// The changes that one result has yet to apply, in order for each key.
+/// The changes that one result has yet to apply. They come from its routes, its crowds and its fill,
+/// in no one order, so each keeps its epoch. Those of one key and epoch are in order.
 #[derive(Default)]
 pub struct Backlog {
-    changes: Vec<(KeyHash, Arc<KeyChanges>)>,
+    changes: Vec<(KeyHash, Dated)>,
     rows: usize,
     bytes: usize,
 }
 
 impl Backlog {
-    pub fn push(&mut self, hash: KeyHash, changes: &Arc<KeyChanges>) {
+    pub fn push(&mut self, hash: KeyHash, dated @ (_, changes): &Dated) {
         self.rows += changes.changes.len();
         // The rows are shared with the other readers of the key, unless there are none.
         self.bytes += size_of_changes(changes) / 2;
-        self.changes.push((hash, changes.clone()));
+        self.changes.push((hash, dated.clone()));
     }
 
-    pub fn append(&mut self, later: Backlog) {
+    pub fn append(&mut self, more: Backlog) {
         match self.is_empty() {
-            true => self.changes = later.changes,
-            false => self.changes.extend(later.changes),
+            true => self.changes = more.changes,
+            false => self.changes.extend(more.changes),
         }
-        (self.rows, self.bytes) = (self.rows + later.rows, self.bytes + later.bytes);
+        (self.rows, self.bytes) = (self.rows + more.rows, self.bytes + more.bytes);
+    }
+
+    /// By hash, and then oldest first.
+    fn into_sorted(mut self) -> Vec<(KeyHash, Dated)> {
+        self.changes.sort_by_key(|(hash, (epoch, _))| (*hash, *epoch));
+        self.changes
     }
 
     /// One for each key and epoch.
@@ -247,16 +258,15 @@ impl Upqueries {
 
 /// A step as one result sees it.
 pub struct Since<'a> {
-    /// Sorted by hash.
-    backlog: Vec<(KeyHash, Arc<KeyChanges>)>,
+    /// By hash, and then oldest first.
+    backlog: Vec<(KeyHash, Dated)>,
     changed: Vec<KeyHash>,
     upqueries: &'a Upqueries,
 }
 
 impl<'a> Since<'a> {
     pub fn new(backlog: Backlog, upqueries: &'a Upqueries) -> Self {
-        let mut backlog = backlog.changes;
-        backlog.sort_by_key(|(hash, _)| *hash);
+        let backlog = backlog.into_sorted();
         let mut changed: Vec<_> = backlog.iter().map(|(hash, _)| *hash).collect();
         changed.dedup();
         Self { backlog, changed, upqueries }
@@ -264,7 +274,7 @@ impl<'a> Since<'a> {
 
     fn of(&self, hash: KeyHash) -> impl Iterator<Item = &KeyChanges> {
         let from = &self.backlog[self.backlog.partition_point(|(other, _)| *other < hash)..];
-        from.iter().take_while(move |(other, _)| *other == hash).map(|(_, changes)| &**changes)
+        from.iter().take_while(move |(other, _)| *other == hash).map(|(_, (_, changes))| &**changes)
     }
 }
 
@@ -286,5 +296,23 @@ impl Sources for Since<'_> {
 
     fn changed(&self) -> &[KeyHash] {
         &self.changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_is_applied_oldest_first_however_it_was_put_together() {
+        let (source, key) = (SourceId(1), Default::default());
+        let changes = Arc::new(KeyChanges { source, key, changes: Vec::new() });
+        let mut all = Backlog::default();
+        for epoch in [3, 1, 2] {
+            let mut part = Backlog::default();
+            part.push(KeyHash(7), &(Epoch(epoch), changes.clone()));
+            all.append(part);
+        }
+        assert!(all.into_sorted().iter().map(|(_, (epoch, _))| epoch.0).eq([1, 2, 3]));
     }
 }

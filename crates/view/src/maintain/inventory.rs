@@ -2,23 +2,26 @@
 //! keys lead to them, and what all of it weighs.
 //!
 //! Invariants: a result is [routed](super::routes) from each source key that its circuit reads. A key is watched,
-//! and may have a cell, for as long as any readable version of any page shows it.
+//! and may have a cell, for as long as any readable version of any page shows it. A source is in use
+//! for as long as a cache that reads it has such a version.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry::Occupied;
+use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tributary_epoch::Epoch;
-use tributary_schema::{Blob, Entry, KeyHash, SourceId};
+use tributary_schema::{Blob, CacheId, Entry, KeyHash, SourceId};
 
 use super::changes::Backlog;
 use super::job::Update;
 use super::routes::Routes;
 use super::{Candidate, RESULT_OVERHEAD, Resting, least_size};
-use crate::cells::{Cells, Content};
+use crate::CacheHandle;
+use crate::cells::{CellId, Cells, Content};
 use crate::dataflow::{Page, Reroutes, Sorted};
 use crate::history::{History, Step, Version};
 use crate::parking::Parking;
@@ -28,9 +31,9 @@ use crate::resident::{HOT, Resident, Residents, Shown};
 /// A route in a B-tree that is two thirds full, and the result's own copy of the hash.
 const ROUTE_SIZE: usize = 32;
 /// An entry of a hash table that is half full.
-const WATCH_SIZE: usize = 32;
+const WATCH_SIZE: usize = 48;
 /// The same for a larger entry.
-const PLACE_SIZE: usize = 96;
+const PLACE_SIZE: usize = 112;
 /// A guess at what a cell's superseded version takes until it is forgotten.
 const OLD_CELL_SIZE: usize = 112;
 /// About this many changed rows cost a step as much as all else that it does.
@@ -48,9 +51,12 @@ pub struct Inventory {
     by_hash: FxHashMap<u64, Slot>,
     pub routes: Routes,
     /// How many slots of pages show each key.
-    watched: FxHashMap<KeyHash, u32>,
+    watched: FxHashMap<CellId, u32>,
+    /// How many readable versions of pages each cache has, and how many of those caches read each source.
+    pages: FxHashMap<CacheId, u32>,
+    sources: FxHashMap<SourceId, u32>,
     /// Where each cell's row is among its key's, if that may have several.
-    places: FxHashMap<KeyHash, Blob>,
+    places: FxHashMap<CellId, Blob>,
     /// Versions whose predecessors are still readable, oldest first.
     superseding: VecDeque<Superseding>,
     bytes: usize,
@@ -79,7 +85,7 @@ pub struct Held {
 }
 
 enum Superseding {
-    Page(Arc<Version<Shown>>),
+    Page(CacheHandle, Arc<Version<Shown>>),
     Cell(Arc<Version<Content>>),
 }
 
@@ -146,8 +152,9 @@ impl Held {
         self.resident.cache.definition.sources.contains(&source)
     }
 
-    pub fn shows_any(&self, is_wanted: impl Fn(&KeyHash) -> bool) -> bool {
-        self.resident.history.latest().value.page.slots.iter().any(is_wanted)
+    pub fn shows_any(&self, is_wanted: impl Fn(CellId) -> bool) -> bool {
+        let Resident { history, cache, .. } = &*self.resident;
+        history.latest().value.page.cells(&cache.definition.plan).any(is_wanted)
     }
 }
 
@@ -175,6 +182,8 @@ impl Inventory {
             by_hash,
             routes,
             watched,
+            pages: FxHashMap::default(),
+            sources: FxHashMap::default(),
             places,
             superseding,
             bytes: 0,
@@ -196,8 +205,9 @@ impl Inventory {
         self.superseded_bytes
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.results.is_empty() && self.watched.is_empty()
+    /// Whether anything here may depend on a source.
+    pub fn uses(&self, source: SourceId) -> bool {
+        self.sources.contains_key(&source)
     }
 
     pub fn results(&self) -> &Slab<Held> {
@@ -239,9 +249,9 @@ impl Inventory {
             let Some(logged) = self.routes.logged(*hash, held.resident.parking.heard()) else {
                 return false;
             };
-            for (epoch, changes) in logged {
+            for dated @ (epoch, _) in logged {
                 exact_at = exact_at.min(Epoch(epoch.0 - 1));
-                backlog.push(*hash, changes);
+                backlog.push(*hash, dated);
             }
         }
         if !backlog.is_empty() {
@@ -269,8 +279,8 @@ impl Inventory {
         held.resident.cache.upkeep.record(spent, price);
     }
 
-    pub fn is_watched(&self, hash: KeyHash) -> bool {
-        self.watched.contains_key(&hash)
+    pub fn is_watched(&self, id: CellId) -> bool {
+        self.watched.contains_key(&id)
     }
 
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
@@ -285,7 +295,7 @@ impl Inventory {
             "a result that no hash leads to could never be evicted by its key"
         );
         let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot)).collect();
-        self.watch(&page);
+        self.watch(&cache, &page);
         self.bytes += size;
         cache.bytes.fetch_add(size, Relaxed);
         cache.keys.fetch_add(1, Relaxed);
@@ -315,11 +325,11 @@ impl Inventory {
     pub fn update(&mut self, slot: Slot, step: Step, update: Update) -> Vec<KeyHash> {
         let resident = self.results[slot].resident.clone();
         if let Some(page) = update.page {
-            self.watch(&page);
+            self.watch(&resident.cache, &page);
             self.results[slot].slots = page.slots.len() as u32;
             self.superseded_bytes += least_size(&resident.history.latest().value.page);
             let version = resident.history.push(step, Shown::new(page));
-            self.superseding.push_back(Superseding::Page(version));
+            self.superseding.push_back(Superseding::Page(resident.cache.clone(), version));
         }
         let new = self.reroute(slot, update.reroutes);
         let held = &mut self.results[slot];
@@ -367,16 +377,16 @@ impl Inventory {
         &self.residents.cells
     }
 
-    pub fn place_of_cell(&self, hash: KeyHash) -> Blob {
-        self.places.get(&hash).cloned().unwrap_or_default()
+    pub fn place_of_cell(&self, id: CellId) -> Blob {
+        self.places.get(&id).cloned().unwrap_or_default()
     }
 
-    pub fn set_cell(&mut self, hash: KeyHash, key: &[u8], step: Step, first: Option<Entry>) {
-        if self.is_watched(hash) {
+    pub fn set_cell(&mut self, id: CellId, key: &[u8], step: Step, first: Option<Entry>) {
+        if self.is_watched(id) {
             let placed = first.as_ref().filter(|first| !first.place.is_empty());
-            self.places.extend(placed.map(|first| (hash, Blob::copy(&first.place))));
+            self.places.extend(placed.map(|first| (id, Blob::copy(&first.place))));
             let row = first.as_ref().map(|first| &*first.row);
-            let (version, growth) = self.residents.cells.set(hash, key, step, row);
+            let (version, growth) = self.residents.cells.set(id, key, step, row);
             self.bytes = self.bytes.wrapping_add_signed(growth) + OLD_CELL_SIZE;
             self.superseding.push_back(Superseding::Cell(version));
         }
@@ -390,7 +400,7 @@ impl Inventory {
         distinct(keys.iter()).for_each(|hash| _ = self.routes.remove(hash, slot));
         resident.parking.set_evicted();
         // Its earlier versions keep their cells until they are forgotten in their turn.
-        self.release(&resident.history.latest().value);
+        self.release(&resident.cache, &resident.history.latest().value);
         self.bytes -= size;
         resident.cache.bytes.fetch_sub(size, Relaxed);
         resident.cache.keys.fetch_sub(1, Relaxed);
@@ -401,14 +411,14 @@ impl Inventory {
     pub fn forget_before(&mut self, epoch: Epoch) {
         assert!(epoch <= self.residents.done(), "readers still need the versions at `done`");
         let is_due = |superseding: &mut Superseding| match superseding {
-            Superseding::Page(version) => version.step.end <= epoch,
+            Superseding::Page(_, version) => version.step.end <= epoch,
             Superseding::Cell(version) => version.step.end <= epoch,
         };
         while let Some(superseding) = self.superseding.pop_front_if(is_due) {
             match superseding {
-                Superseding::Page(version) => {
+                Superseding::Page(cache, version) => {
                     let earlier = version.forget_earlier().expect("it superseded one");
-                    self.release(&earlier.value);
+                    self.release(&cache, &earlier.value);
                     self.superseded_bytes -= least_size(&earlier.value.page);
                 }
                 Superseding::Cell(version) => {
@@ -429,23 +439,41 @@ impl Inventory {
         }
     }
 
-    fn watch(&mut self, page: &Page) {
-        page.slots.iter().for_each(|hash| *self.watched.entry(*hash).or_default() += 1);
+    fn watch(&mut self, cache: &CacheHandle, page: &Page) {
+        let cache = &cache.definition;
+        page.cells(&cache.plan).for_each(|id| *self.watched.entry(id).or_default() += 1);
+        let pages = self.pages.entry(cache.id).or_default();
+        if *pages == 0 {
+            cache.sources.iter().for_each(|source| *self.sources.entry(*source).or_default() += 1);
+        }
+        *pages += 1;
     }
 
-    fn release(&mut self, shown: &Shown) {
+    fn release(&mut self, cache: &CacheHandle, shown: &Shown) {
+        let cache = &cache.definition;
         shown.retire();
         shown.drop_reply();
-        for hash in &shown.page.slots {
-            let Occupied(mut watchers) = self.watched.entry(*hash) else {
-                unreachable!("a page's keys are watched until it is released");
-            };
-            *watchers.get_mut() -= 1;
-            if *watchers.get() == 0 {
-                watchers.remove();
-                self.places.remove(hash);
-                self.bytes -= self.residents.cells.remove(*hash);
+        for id in shown.page.cells(&cache.plan) {
+            if count_down(&mut self.watched, id) {
+                self.places.remove(&id);
+                self.bytes -= self.residents.cells.remove(id);
             }
         }
+        if count_down(&mut self.pages, cache.id) {
+            cache.sources.iter().for_each(|source| _ = count_down(&mut self.sources, *source));
+        }
     }
+}
+
+/// Returns whether that was the last.
+fn count_down<K: Hash + Eq>(counts: &mut FxHashMap<K, u32>, key: K) -> bool {
+    let Occupied(mut count) = counts.entry(key) else {
+        unreachable!("a page is counted until it is released");
+    };
+    *count.get_mut() -= 1;
+    let was_last = *count.get() == 0;
+    if was_last {
+        count.remove();
+    }
+    was_last
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
 use tributary_epoch::Epoch;
-use tributary_schema::{Catalog, KeyHash};
+use tributary_schema::{CacheId, Catalog, KeyHash};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Value, key, row};
 
@@ -54,6 +54,12 @@ struct Writer {
 }
 
 impl Writer {
+    fn new() -> Self {
+        let residents = Arc::new(Residents::new(1 << 20, Epoch(2)));
+        let inventory = Inventory::new(residents.clone(), Routes::new(0));
+        Self { cache: cache(), residents, inventory }
+    }
+
     fn fields(&self, n: u64) -> Vec<Value> {
         let outputs = &self.cache.definition.plan.outputs;
         let field = |at| if outputs.contains(&Expr::Column(at)) { n as i64 } else { 1 };
@@ -104,7 +110,8 @@ impl Writer {
         key::write_all(&mut key, &ARGS);
         let row = row::encode(&self.fields(n)[body..]).into();
         let entry = tributary_schema::Entry { place: Default::default(), row };
-        self.inventory.set_cell(CELL, &key, step, Some(entry));
+        let source = self.cache.definition.plan.decorations[0].source.id;
+        self.inventory.set_cell((source, CELL), &key, step, Some(entry));
         self.residents.set_done(step.end);
         self.inventory.forget_before(step.end);
 
@@ -141,10 +148,37 @@ fn read_until(is_over: &AtomicBool, cache: &CacheHandle, residents: &Residents) 
 }
 
 #[test]
+fn a_key_is_not_given_the_result_of_another_with_its_hash() {
+    let mut writer = Writer::new();
+    let slot = writer.admit(1);
+    writer.inventory.park(slot, Epoch(2), Backlog::default());
+    let (id, own) = (writer.cache.definition.id, Key::new(&writer.cache, &ARGS));
+    assert!(writer.residents.parked(&own).is_some());
+    for mut twin in [Key::of(id, &[Value::Int(2)]), Key::of(CacheId(id.0 + 1), &ARGS)] {
+        twin.hash = own.hash;
+        assert_ne!(twin, own, "they would share a fill");
+        assert!(writer.residents.parked(&twin).is_none() && !writer.residents.contains(&twin));
+    }
+}
+
+/// Whether or not its cache still has a handle.
+#[test]
+fn a_source_is_heard_while_any_version_of_a_page_may_be_read() {
+    let mut writer = Writer::new();
+    let slot = writer.admit(1);
+    let sources = writer.cache.definition.sources.clone();
+    writer.update(slot, 3, 3);
+    writer.inventory.remove(slot);
+    assert!(sources.iter().all(|source| writer.inventory.uses(*source)));
+    writer.residents.set_done(Epoch(3));
+    writer.inventory.forget_before(Epoch(3));
+    assert!(!sources.iter().any(|source| writer.inventory.uses(*source)));
+}
+
+#[test]
 fn a_hit_that_maintenance_overtakes_is_still_exact_at_its_label() {
-    let (cache, residents) = (cache(), Arc::new(Residents::new(1 << 20, Epoch(2))));
-    let inventory = Inventory::new(residents.clone(), Routes::new(0));
-    let mut writer = Writer { cache: cache.clone(), residents: residents.clone(), inventory };
+    let mut writer = Writer::new();
+    let (cache, residents) = (writer.cache.clone(), writer.residents.clone());
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let read = || scope.spawn(|| read_until(&is_over, &cache, &residents));

@@ -135,7 +135,7 @@ impl Routes {
             }
             self.bytes -= crowd.trim(LONGEST_LOG);
         }
-        for hash in &changes.lost_keys {
+        for (_, hash) in &changes.lost_keys {
             let Some(crowd) = self.crowds.get_mut(hash) else { continue };
             self.bytes -= crowd.trim(0);
             crowd.complete_after = end;

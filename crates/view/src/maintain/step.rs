@@ -75,9 +75,9 @@ impl Work {
         Self { start, is_blurred: false, is_wanted: false, backlog: Backlog::default() }
     }
 
-    fn add(&mut self, hash: KeyHash, (epoch, changes): &Dated, step: Step) {
-        self.is_blurred |= *epoch < step.end;
-        self.backlog.push(hash, changes);
+    fn add(&mut self, hash: KeyHash, dated: &Dated, step: Step) {
+        self.is_blurred |= dated.0 < step.end;
+        self.backlog.push(hash, dated);
     }
 }
 
@@ -85,19 +85,18 @@ struct Wanted<'a> {
     inventory: &'a Inventory,
     arrivals: &'a Arrivals,
     start: Epoch,
-    sources: &'a BTreeSet<SourceId>,
 }
 
 impl Interest for Wanted<'_> {
-    fn wants_key(&self, hash: KeyHash, epoch: Epoch) -> bool {
+    fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool {
         if epoch <= self.start {
             return self.arrivals.keys.get(&hash).is_some_and(|filled| epoch > *filled);
         }
-        self.inventory.is_watched(hash) || self.inventory.routes.is_read(hash)
+        self.inventory.is_watched((source, hash)) || self.inventory.routes.is_read(hash)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
-        self.sources.contains(&source)
+        self.inventory.uses(source)
     }
 }
 
@@ -111,10 +110,7 @@ impl Maintainer {
         arrivals: &mut Arrivals,
         catalog: &Catalog,
     ) -> bool {
-        let sources =
-            if self.inventory.is_empty() { BTreeSet::new() } else { self.caches.sources_in_use() };
-        let wanted =
-            Wanted { inventory: &self.inventory, arrivals, start: step.start, sources: &sources };
+        let wanted = Wanted { inventory: &self.inventory, arrivals, start: step.start };
         let shards = self.keeping.shards.clone();
         let mut changes =
             Changes::gather(&shards, frames, &wanted, Instant::now() + PATIENCE).await;
@@ -135,14 +131,14 @@ impl Maintainer {
         let work = self.work_for(step, &changes, arrivals);
         let (cells, ()) =
             futures::join!(cells, self.schedule(work, step.end, &upqueries, arrivals));
-        for (hash, update) in cells {
+        for (id, update) in cells {
             match update {
-                Some((key, first)) => self.inventory.set_cell(hash, &key, step, first),
-                None => _ = lost.insert(hash),
+                Some((key, first)) => self.inventory.set_cell(id, &key, step, first),
+                None => _ = lost.insert(id),
             }
         }
-        if lost.iter().any(|hash| self.inventory.is_watched(*hash)) {
-            self.evict_where(|held| held.shows_any(|hash| lost.contains(hash)));
+        if lost.iter().any(|id| self.inventory.is_watched(*id)) {
+            self.evict_where(|held| held.shows_any(|id| lost.contains(&id)));
         }
         raise(signals);
         !lost.is_empty() || !changes.lost_sources.is_empty()
@@ -150,7 +146,8 @@ impl Maintainer {
 
     /// The results that lack a change to a `lost` key. A crowd tells its own members, but only of
     /// epochs after the step's start, and an arrival may have needed an earlier one.
-    fn bereft(&self, lost: &FxHashSet<KeyHash>, arrivals: &Arrivals) -> BTreeSet<Slot> {
+    fn bereft(&self, lost: &FxHashSet<(SourceId, KeyHash)>, arrivals: &Arrivals) -> BTreeSet<Slot> {
+        let lost: FxHashSet<_> = lost.iter().map(|(_, hash)| *hash).collect();
         let reads_lost = |slot: &Slot| {
             let held = self.inventory.results().get(*slot).filter(|_| !lost.is_empty());
             held.is_some_and(|held| held.keys().any(|hash| lost.contains(hash)))

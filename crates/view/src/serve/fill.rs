@@ -285,7 +285,7 @@ impl Filler {
         epoch: Epoch,
         purpose: Purpose,
     ) -> SqlResult<Evaluated> {
-        cache.oversized.check(|| Key::new(cache, args).hash)?;
+        cache.oversized.check(|| Key::new(cache, args))?;
         if epoch > self.keeping.cluster.newest() {
             self.keeping.cluster.wait_epoch(epoch).await;
         }
@@ -321,7 +321,7 @@ impl Filler {
         let (opened, took) = timed(pin!(self.budget.run(opening))).await;
         cache.fill_cost.record_time(took);
         let (circuit, page) = opened.inspect_err(|error| {
-            cache.oversized.record(Key::new(cache, args).hash, error, took.price().time());
+            cache.oversized.record(Key::new(cache, args), error, took.price().time());
         })?;
         let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {

@@ -15,37 +15,45 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use crate::resident::Key;
+
 /// A key may have shrunk, so it is tried again after this many times as long as its fill took.
 const PAUSE: u32 = 64;
 /// Each costs about a second to find, so few are ever paused at once.
 const MOST_KEYS: usize = 256;
+/// Of all their arguments.
+const MOST_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Oversized {
     /// Spares other fills the lock.
     has_any: AtomicBool,
-    /// Each key's hash, when to try it again, and its error.
-    keys: Mutex<VecDeque<(u64, Instant, SqlError)>>,
+    /// Each key, when to try it again, and its error.
+    keys: Mutex<VecDeque<(Key, Instant, SqlError)>>,
 }
 
 impl Oversized {
     /// Fails as the key's last fill did, if that was too large.
-    pub fn check(&self, hash: impl FnOnce() -> u64) -> SqlResult<()> {
+    pub fn check(&self, key: impl FnOnce() -> Key) -> SqlResult<()> {
         if !self.has_any.load(Relaxed) {
             return Ok(());
         }
-        let (hash, now, mut keys) = (hash(), Instant::now(), self.keys.lock());
+        let (key, now, mut keys) = (key(), Instant::now(), self.keys.lock());
         keys.retain(|(_, until, _)| *until > now);
         self.has_any.store(!keys.is_empty(), Relaxed);
-        keys.iter().find(|it| it.0 == hash).map_or(Ok(()), |it| Err(it.2.clone()))
+        keys.iter().find(|it| it.0 == key).map_or(Ok(()), |it| Err(it.2.clone()))
     }
 
     /// Takes note of a fill that failed after working for so long.
-    pub fn record(&self, hash: u64, error: &SqlError, took: Duration) {
+    pub fn record(&self, key: Key, error: &SqlError, took: Duration) {
         if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED {
             let mut keys = self.keys.lock();
-            keys.truncate(MOST_KEYS - 1);
-            keys.push_front((hash, Instant::now() + took * PAUSE, error.clone()));
+            keys.push_front((key, Instant::now() + took * PAUSE, error.clone()));
+            while keys.len() > MOST_KEYS
+                || keys.iter().map(|it| it.0.args.len()).sum::<usize>() > MOST_BYTES
+            {
+                keys.pop_back();
+            }
             self.has_any.store(true, Relaxed);
         }
     }
@@ -53,15 +61,29 @@ impl Oversized {
 
 #[cfg(test)]
 mod tests {
+    use tributary_schema::CacheId;
+    use tributary_value::Value;
+
     use super::*;
+
+    /// They all have one hash.
+    fn key(arg: i64) -> Key {
+        let mut key = Key::of(CacheId(1), &[Value::Int(arg)]);
+        key.hash = 0;
+        key
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_key_that_was_too_large_is_paused_and_not_for_good() {
         let (oversized, took) = (Oversized::default(), Duration::from_secs(1));
-        oversized.record(1, &SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too large"), took);
-        oversized.record(2, &SqlError::refused("no shard answers"), took);
-        assert_eq!([1, 2, 3].map(|hash| oversized.check(|| hash).is_ok()), [false, true, true]);
+        oversized.record(
+            key(1),
+            &SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too large"),
+            took,
+        );
+        oversized.record(key(2), &SqlError::refused("no shard answers"), took);
+        assert_eq!([1, 2, 3].map(|arg| oversized.check(|| key(arg)).is_ok()), [false, true, true]);
         tokio::time::advance(took * PAUSE).await;
-        assert!(oversized.check(|| 1).is_ok());
+        assert!(oversized.check(|| key(1)).is_ok());
     }
 }
