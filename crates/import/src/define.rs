@@ -3,6 +3,7 @@
 //! Invariant: a definition is reported as left out only if the cluster refused it for what it is.
 //! A cluster in trouble ends the import instead.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -50,6 +51,24 @@ impl Definer<'_> {
         let Some(why) = self.refusal(sql).await? else { return Ok(true) };
         self.report.omit(what, format!("left out; {why}"));
         Ok(false)
+    }
+
+    /// Returns the names of those that were made. They come before the tables, so that no identity's
+    /// sequence takes one of those names.
+    pub async fn create_sequences(&mut self, sequences: &[Sequence]) -> Result<BTreeSet<String>> {
+        let mut made = BTreeSet::new();
+        for Sequence { name, options, is_bounded, is_identity, .. } in sequences {
+            let what = format!("sequence {name}");
+            if *is_bounded {
+                self.report.omit(&what, "its MAXVALUE and CYCLE are left out");
+            }
+            if !is_identity
+                && self.offer(what, &format!("CREATE SEQUENCE {name} {options}")).await?
+            {
+                made.insert(name.clone());
+            }
+        }
+        Ok(made)
     }
 
     /// Returns those that were made. They have no constraint yet that would slow a load.
@@ -130,29 +149,42 @@ impl Definer<'_> {
         Ok(kept)
     }
 
-    /// Adds sequences and defaults.
+    /// Whether the cluster, which names an identity's sequence itself, chose the source's name.
+    async fn has_its_name(&self, Sequence { name, owner, .. }: &Sequence) -> bool {
+        let Some((table, column)) = owner else { return false };
+        let (sql, column) = ("SELECT pg_get_serial_sequence($1, $2)", column.trim_matches('"'));
+        let chosen = self.target.query_one(sql, &[table, &column]).await.ok();
+        let chosen = chosen.and_then(|row| row.try_get::<_, String>(0).ok());
+        chosen.is_some_and(|chosen| chosen.strip_prefix("public.") == Some(name))
+    }
+
+    /// Adds the owners of sequences, and defaults. `made` is from [`Definer::create_sequences`].
     pub async fn complete_columns(
         &mut self,
         tables: &[Table],
         sequences: &[Sequence],
+        mut made: BTreeSet<String>,
     ) -> Result<()> {
-        for Sequence { name, options, is_bounded, owner, is_identity } in sequences {
-            let what = format!("sequence {name}");
-            if *is_bounded {
-                self.report.omit(&what, "its MAXVALUE and CYCLE are left out");
-            }
-            let create = format!("CREATE SEQUENCE {name} {options}");
-            if !is_identity
-                && self.offer(what, &create).await?
-                && let Some((table, column)) = owner
-            {
+        for sequence @ Sequence { name, owner, is_identity, .. } in sequences {
+            if *is_identity && self.has_its_name(sequence).await {
+                made.insert(name.clone());
+            } else if let Some((table, column)) = owner.as_ref().filter(|_| made.contains(name)) {
                 let own = format!("ALTER SEQUENCE {name} OWNED BY {table}.{column}");
                 self.offer(format!("owner of sequence {name}"), &own).await?;
             }
         }
         for Table { name: table, columns, .. } in tables {
-            for Column { name, ty, default, .. } in columns.iter().filter(|it| !it.is_generated) {
-                let Some(default) = default else { continue };
+            for column @ Column { name, ty, default, .. } in columns {
+                let Some(default) = default.as_ref().filter(|_| !column.is_generated) else {
+                    continue;
+                };
+                // The name may be another sequence's here, whose values would be in use.
+                if let Some(missing) = column.sequences.iter().find(|it| !made.contains(*it)) {
+                    let why =
+                        format!("left out; the sequence {missing} was not taken under that name");
+                    self.report.omit(format!("default of {table}.{name}"), why);
+                    continue;
+                }
                 // A literal needs no cast, least of all to a type that has become text.
                 let literal = default.strip_suffix(&format!("::{ty}"));
                 let default = literal.filter(|it| it.starts_with('\'')).unwrap_or(default);

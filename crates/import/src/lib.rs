@@ -67,10 +67,11 @@ pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -
     for (name, create) in source::enums(source, schema).await? {
         definer.offer(format!("type {name}"), &create).await?;
     }
+    let made = definer.create_sequences(&sequences).await?;
     let tables = definer.create_tables(tables, &sequences).await?;
     let counts = rows::copy(lanes, &tables, progress).await;
     let tables = definer.keep_copied(tables, counts).await?;
-    definer.complete_columns(&tables, &sequences).await?;
+    definer.complete_columns(&tables, &sequences, made).await?;
     definer.add(source::definitions(source, schema).await?).await?;
     definer.report.omissions.extend(source::unportable(source, schema).await?);
     Ok(definer.report)

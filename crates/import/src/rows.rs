@@ -23,18 +23,36 @@ pub struct Progress {
     pub estimated_rows: u64,
 }
 
-/// The queries that between them give each row once. The last has no upper end.
+/// What to `COPY`, so that each row is given once. The last of a part has no upper end. A query is
+/// planned, and that can run a stranger's functions, where copying a table by its name cannot.
 fn pieces(table: &Table) -> impl Iterator<Item = String> {
     let columns: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
-    let select = format!("SELECT {} FROM {}", columns.join(", "), table.from);
-    let last = table.blocks / PIECE_BLOCKS;
-    (0..=last).map(move |piece| {
-        let (start, end) = (piece * PIECE_BLOCKS, (piece + 1) * PIECE_BLOCKS);
-        match piece {
-            _ if last == 0 => select.clone(),
-            _ if piece == last => format!("{select} WHERE ctid >= '({start},0)'"),
-            _ => format!("{select} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'"),
-        }
+    let columns = columns.join(", ");
+    table.parts.iter().flat_map(move |part| {
+        let only = if part.is_partitioned { "" } else { "ONLY " };
+        let select = format!("SELECT {columns} FROM {only}{}", part.path);
+        let whole = match part.needs_query {
+            true => format!("({select})"),
+            false if columns.is_empty() => part.path.clone(),
+            false => format!("{} ({columns})", part.path),
+        };
+        let last = if part.stranger.is_some() { 0 } else { part.blocks / PIECE_BLOCKS };
+        (0..=last).map(move |piece| {
+            let (start, end) = (piece * PIECE_BLOCKS, (piece + 1) * PIECE_BLOCKS);
+            match piece {
+                _ if last == 0 => whole.clone(),
+                _ if piece == last => format!("({select} WHERE ctid >= '({start},0)')"),
+                _ => format!("({select} WHERE ctid >= '({start},0)' AND ctid < '({end},0)')"),
+            }
+        })
+    })
+}
+
+/// No rows yet, or why they cannot be read at all.
+fn check_readable(table: &Table) -> Result<u64, String> {
+    let mut queried = table.parts.iter().filter(|part| part.needs_query);
+    queried.find_map(|part| part.stranger.as_ref()).map_or(Ok(0), |role| {
+        Err(format!("reading it could run functions of the role {role}; import it as that role"))
     })
 }
 
@@ -45,7 +63,8 @@ pub async fn copy(
     progress: impl Fn(Progress),
 ) -> Vec<Result<u64, String>> {
     let estimated_rows = tables.iter().map(|table| table.estimated_rows as u64).sum();
-    let (rows, counts) = (Cell::new(0), RefCell::new(vec![Ok(0); tables.len()]));
+    let (rows, counts) =
+        (Cell::new(0), RefCell::new(Vec::from_iter(tables.iter().map(check_readable))));
     let sent = |more: u64| {
         rows.set(rows.get() + more);
         progress(Progress { rows: rows.get(), estimated_rows });
@@ -54,8 +73,8 @@ pub async fn copy(
     let work = RefCell::new(numbered.flat_map(|(at, it)| pieces(it).map(move |piece| (at, piece))));
     let next = || work.borrow_mut().find(|(at, _)| counts.borrow()[*at].is_ok());
     let run = async |lane: &Lane| {
-        while let Some((at, select)) = next() {
-            let copied = match pipe(lane, &select, &tables[at].name, &sent).await {
+        while let Some((at, piece)) = next() {
+            let copied = match pipe(lane, &piece, &tables[at].name, &sent).await {
                 Ok((sent, taken)) if sent == taken => Ok(taken),
                 Ok((sent, taken)) => Err(format!("{sent} rows were sent, but {taken} were taken")),
                 Err(error) => {
@@ -75,12 +94,12 @@ pub async fn copy(
 /// Returns how many rows were sent, and how many were taken.
 async fn pipe(
     Lane { source, target }: &Lane,
-    select: &str,
+    piece: &str,
     table: &str,
     progress: impl Fn(u64),
 ) -> Result<(u64, u64), tokio_postgres::Error> {
     source.batch_execute("SAVEPOINT piece").await?;
-    let mut lines = pin!(source.copy_out(&format!("COPY ({select}) TO STDOUT")).await?);
+    let mut lines = pin!(source.copy_out(&format!("COPY {piece} TO STDOUT")).await?);
     let mut sink = pin!(target.copy_in::<_, Bytes>(&format!("COPY {table} FROM STDIN")).await?);
     let (mut message, mut sent, mut reported) = (BytesMut::new(), 0, 0);
     // PostgreSQL sends each row in a message of its own.

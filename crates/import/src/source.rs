@@ -1,4 +1,7 @@
 //! What PostgreSQL's catalog says of a schema. Every name here is quoted, ready to be used in SQL.
+//!
+//! Invariant: nothing that a user of the source has defined is run. The importer is often a superuser.
+//! So every statement is parsed with only `pg_catalog` on its search path.
 
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::{Client, Row};
@@ -6,29 +9,58 @@ use tokio_postgres::{Client, Row};
 use crate::{Lane, Omission};
 
 /// Values are printed as Tributary reads them. A policy that would hide rows is an error instead.
-const BEGIN: &str = "
+/// So is a view that has taken the place of a table or a sequence, on servers that can refuse one.
+const SETTINGS: &str = "
+    SET search_path = pg_catalog; SET constraint_exclusion = off;
     SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
-    BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    SELECT set_config(name, 'view', false) FROM pg_settings
+    WHERE name = 'restrict_nonsystem_relation_kind'";
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
-/// The schema `$1`, and its tables. Partitions are read through their parents.
+/// The schema `$1`, and its tables. Partitions are merged into an ancestor, if that is in the schema.
 const WITH_TABLES: &str = "
     WITH space AS (SELECT oid FROM pg_namespace WHERE nspname = $1),
     tables AS (
-        SELECT c.*, quote_ident(relname) AS name FROM pg_class c
-        WHERE relnamespace = (TABLE space) AND relkind IN ('r', 'p') AND NOT relispartition)";
+        SELECT c.*, quote_ident(relname) AS name, format('%I.%I', $1, relname) AS path FROM pg_class c
+        WHERE relnamespace = (TABLE space) AND relkind IN ('r', 'p') AND NOT EXISTS (
+            SELECT FROM pg_partition_ancestors(c.oid) JOIN pg_class a ON a.oid = relid
+            WHERE a.oid <> c.oid AND a.relnamespace = c.relnamespace))";
+
+/// The strangers' tables that may be read by queries, for being large or having a generated column,
+/// if we can keep their indexes as they are.
+const QUERIED: &str = "
+    SELECT string_agg(path, ', ' ORDER BY name) FROM tables t
+    WHERE NOT pg_is_in_recovery() AND has_table_privilege(oid, 'UPDATE') AND EXISTS (
+        SELECT FROM pg_class c
+        WHERE oid IN (SELECT t.oid UNION SELECT relid FROM pg_partition_tree(t.oid))
+            AND NOT pg_has_role(relowner, current_user, 'MEMBER')
+            AND (pg_relation_size(oid) > 1 << 20
+                OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')))";
 
 pub struct Table {
     pub name: String,
-    /// What to select its rows from.
-    pub from: String,
+    /// The table itself, or its partitions.
+    pub parts: Vec<Part>,
     pub columns: Vec<Column>,
     /// As a clause of `CREATE TABLE`.
     pub primary_key: Option<String>,
+    pub estimated_rows: i64,
+}
+
+/// A relation that holds rows.
+pub struct Part {
+    /// With its schema.
+    pub path: String,
     /// How many blocks it has, if a range of them can be read cheaply.
     pub blocks: i64,
-    pub estimated_rows: i64,
+    /// Whether only a query can read it whole: it is foreign or partitioned, or has a generated column.
+    pub needs_query: bool,
+    /// A role whose functions PostgreSQL could run while it plans such a query, as it does those
+    /// with constant arguments in an index. Roles that have all our rights do not count.
+    pub stranger: Option<String>,
+    pub is_partitioned: bool,
 }
 
 pub struct Column {
@@ -38,6 +70,8 @@ pub struct Column {
     pub domain: Option<String>,
     pub not_null: bool,
     pub default: Option<String>,
+    /// The sequences that the default draws from.
+    pub sequences: Vec<String>,
     pub is_generated: bool,
     /// `ALWAYS` or `BY DEFAULT`.
     pub identity: Option<String>,
@@ -65,15 +99,43 @@ async fn query(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> 
     rows.context("cannot read the source's catalog")
 }
 
+/// As [`query`], for one that prints definitions. They must name the schema's objects without the
+/// schema, so that has to be on the search path, but only once the query is parsed and planned.
+async fn print(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
+    let rows = async {
+        client
+            .execute(&format!("DECLARE printed CURSOR FOR {WITH_TABLES} {select}"), &[&schema])
+            .await?;
+        client
+            .execute("SELECT set_config('search_path', quote_ident($1), true)", &[&schema])
+            .await?;
+        let rows = client.query("FETCH ALL printed", &[]).await?;
+        client
+            .batch_execute("SET LOCAL search_path = pg_catalog; CLOSE printed")
+            .await
+            .map(|()| rows)
+    };
+    rows.await.context("cannot read the source's catalog")
+}
+
 /// Puts every lane in one snapshot.
 pub async fn share_snapshot(lanes: &[Lane], schema: &str) -> Result<()> {
+    for lane in lanes {
+        lane.source.batch_execute(SETTINGS).await?;
+    }
     let first = &lanes[0].source;
-    let spaces = query(first, schema, "SELECT quote_ident($1::text) FROM space").await?;
-    let space: &str = spaces.first().context("the source has no such schema")?.get(0);
-    let begin = format!("SET search_path = {space}; {BEGIN}");
-    let list = "SELECT string_agg(name, ', ' ORDER BY name) FROM tables";
+    ensure!(
+        !query(first, schema, "TABLE space").await?.is_empty(),
+        "the source has no such schema"
+    );
+    let list = "SELECT string_agg(path, ', ' ORDER BY name) FROM tables";
     let names: Option<String> = query(first, schema, list).await?[0].get(0);
-    first.batch_execute(&begin).await?;
+    let queried: Option<String> = query(first, schema, QUERIED).await?[0].get(0);
+    first.batch_execute(BEGIN).await?;
+    // Or an index could be made between our looking for a stranger's functions and the planning.
+    if let Some(queried) = queried {
+        first.batch_execute(&format!("LOCK {queried} IN SHARE UPDATE EXCLUSIVE MODE")).await?;
+    }
     // A TRUNCATE or a rewrite would empty a table even for an older snapshot. So lock them first.
     if let Some(names) = &names {
         first.batch_execute(&format!("LOCK {names} IN ACCESS SHARE MODE")).await?;
@@ -82,7 +144,7 @@ pub async fn share_snapshot(lanes: &[Lane], schema: &str) -> Result<()> {
     let locked: Option<String> = query(first, schema, list).await?[0].get(0);
     ensure!(locked == names, "the source's tables are being changed; try again");
     for lane in &lanes[1..] {
-        lane.source.batch_execute(&begin).await?;
+        lane.source.batch_execute(BEGIN).await?;
         lane.source.batch_execute(&format!("SET TRANSACTION SNAPSHOT '{snapshot}'")).await?;
         // Waiting behind DDL that waits for the first lane would never end.
         if let Some(names) = &names {
@@ -105,38 +167,79 @@ pub async fn enums(client: &Client, schema: &str) -> Result<Vec<(String, String)
 
 pub async fn tables(client: &Client, schema: &str) -> Result<Vec<Table>> {
     let select = "
-        SELECT name, CASE relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || name,
+        SELECT name,
             (SELECT format('CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid))
              FROM pg_constraint k WHERE conrelid = t.oid AND contype = 'p'),
-            CASE WHEN current_setting('server_version_num')::int < 140000 THEN 0
-                 ELSE pg_relation_size(oid) / current_setting('block_size')::int END,
             greatest(reltuples, 0)::bigint, oid
         FROM tables t ORDER BY name";
     let mut tables = Vec::new();
-    for row in query(client, schema, select).await? {
+    for row in print(client, schema, select).await? {
         tables.push(Table {
             name: row.get(0),
-            from: row.get(1),
-            primary_key: row.get(2),
-            blocks: row.get(3),
-            estimated_rows: row.get(4),
-            columns: columns(client, row.get(5)).await?,
+            primary_key: row.get(1),
+            estimated_rows: row.get(2),
+            parts: parts(client, row.get(3)).await?,
+            columns: columns(client, schema, row.get(3)).await?,
         });
     }
     Ok(tables)
 }
 
-async fn columns(client: &Client, table: u32) -> Result<Vec<Column>> {
+async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
     let select = "
-        SELECT quote_ident(attname),
+        SELECT format('%s.%I', relnamespace::regnamespace, relname),
+            CASE WHEN current_setting('server_version_num')::int < 140000 THEN 0
+                 ELSE pg_relation_size(oid) / current_setting('block_size')::int END,
+            relkind = 'f' OR EXISTS (
+                SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped),
+            (SELECT min(owner::regrole::text) FROM (
+                SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = c.oid
+                UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = c.oid
+                UNION ALL SELECT c.tableoid, partrelid FROM pg_partitioned_table
+                WHERE partrelid = c.oid AND partexprs IS NOT NULL
+             ) planned (classid, objid) JOIN pg_depend USING (classid, objid), LATERAL (
+                SELECT proowner FROM pg_proc p WHERE (p.tableoid, p.oid) = (refclassid, refobjid)
+                UNION ALL SELECT proowner FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode
+                WHERE (o.tableoid, o.oid) = (refclassid, refobjid)
+                UNION ALL SELECT typowner FROM pg_type t
+                WHERE (t.tableoid, t.oid) = (refclassid, refobjid) AND typtype <> 'e'
+             ) used (owner) WHERE NOT pg_has_role(owner, current_user, 'MEMBER')),
+            relkind = 'p', has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid)
+        FROM pg_class c
+        WHERE oid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid))
+        ORDER BY oid <> $1::oid, oid";
+    let part = |row: &Row| Part {
+        path: row.get(0),
+        blocks: row.get(1),
+        needs_query: row.get(2),
+        stranger: row.get(3),
+        is_partitioned: row.get(4),
+    };
+    let rows = client.query(select, &[&table]).await?;
+    let mut parts: Vec<_> = rows.iter().map(part).collect();
+    if parts.len() > 1 && !rows.iter().all(|row| row.get(5)) {
+        // The importer's rights may be on the parent alone.
+        let stranger = parts.iter().find_map(|part| part.stranger.clone());
+        return Ok(vec![Part { needs_query: true, stranger, ..parts.swap_remove(0) }]);
+    }
+    parts.retain(|part| !part.is_partitioned);
+    Ok(parts)
+}
+
+async fn columns(client: &Client, schema: &str, table: u32) -> Result<Vec<Column>> {
+    let select = format!(
+        "SELECT quote_ident(attname),
             CASE typtype WHEN 'd' THEN format_type(typbasetype, typtypmod)
                          ELSE format_type(atttypid, atttypmod) END,
             CASE typtype WHEN 'd' THEN typname::text END,
             attnotnull, pg_get_expr(adbin, adrelid), attgenerated <> '',
-            CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END
+            CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END,
+            ARRAY(SELECT seqrelid::regclass::text FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid
+                  WHERE (classid, objid, refclassid) = (d.tableoid, d.oid, 'pg_class'::regclass))
         FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-        LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-        WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+        LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+        WHERE attrelid = {table} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
+    );
     let column = |row: &Row| Column {
         name: row.get(0),
         ty: row.get(1),
@@ -145,8 +248,9 @@ async fn columns(client: &Client, table: u32) -> Result<Vec<Column>> {
         default: row.get(4),
         is_generated: row.get(5),
         identity: row.get(6),
+        sequences: row.get(7),
     };
-    Ok(client.query(select, &[&table]).await?.iter().map(column).collect())
+    Ok(print(client, schema, &select).await?.iter().map(column).collect())
 }
 
 /// Sequences are outside every snapshot, so each is at or past all its values in ours.
@@ -154,7 +258,7 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let select = "
         SELECT quote_ident(c.relname), seqincrement,
             seqcycle OR seqmax NOT IN (-1, 32767, 2147483647, 9223372036854775807),
-            t.name, quote_ident(attname), coalesce(deptype = 'i', false)
+            t.name, quote_ident(attname), coalesce(deptype = 'i', false), format('%I.%I', $1, c.relname)
         FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
         LEFT JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, c.oid)
             AND deptype IN ('a', 'i')
@@ -164,8 +268,8 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let mut sequences = Vec::new();
     for row in query(client, schema, select).await? {
         let (name, increment): (String, i64) = (row.get(0), row.get(1));
-        let state =
-            client.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[]).await?;
+        let state = format!("SELECT last_value, is_called FROM {}", row.get::<_, &str>(6));
+        let state = client.query_one(&state, &[]).await?;
         let next = state.get::<_, i64>(0).saturating_add(if state.get(1) { increment } else { 0 });
         sequences.push(Sequence {
             name,
@@ -185,7 +289,8 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
             format('ALTER TABLE %s ADD CONSTRAINT %I %s', name, conname, pg_get_constraintdef(k.oid)),
             contype = 'f', CASE contype WHEN 'f' THEN 2 ELSE 0 END AS turn, k.oid
         FROM pg_constraint k JOIN tables t ON t.oid = conrelid
-        WHERE contype IN ('c', 'u', 'f', 'x') AND conparentid = 0
+        WHERE contype IN ('c', 'u', 'f', 'x') AND NOT EXISTS (
+            SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = t.oid)
         UNION ALL
         SELECT format('index %s', indexrelid::regclass),
             replace(pg_get_indexdef(indexrelid, 0, true), ' ON ONLY ', ' ON '), false, 1, indexrelid
@@ -199,7 +304,7 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
         ORDER BY turn, oid";
     let definition =
         |row: &Row| Definition { what: row.get(0), sql: row.get(1), is_foreign_key: row.get(2) };
-    Ok(query(client, schema, select).await?.iter().map(definition).collect())
+    Ok(print(client, schema, select).await?.iter().map(definition).collect())
 }
 
 /// What there is no use in offering.
@@ -215,6 +320,15 @@ pub async fn unportable(client: &Client, schema: &str) -> Result<Vec<Omission>> 
         UNION ALL
         SELECT format('inheritance of %s', name), 'its parent no longer shows its rows'
         FROM tables t WHERE t.oid IN (SELECT inhrelid FROM pg_inherits)
+        UNION ALL
+        SELECT format('rows of %s', name), format('those in %s are left out', CASE count(*)
+            WHEN 1 THEN 'its child ' || min(c.oid::regclass::text)
+            ELSE format('%s children in other schemas', count(*)) END)
+        FROM tables t JOIN pg_inherits ON inhparent = t.oid JOIN pg_class c ON c.oid = inhrelid
+        WHERE t.relkind = 'r' AND c.relnamespace <> t.relnamespace GROUP BY name
+        UNION ALL
+        SELECT format('%s large object(s)', count(*)), 'left out; a column holds only their oids'
+        FROM pg_largeobject_metadata HAVING count(*) > 0
         UNION ALL
         SELECT format('trigger %I of %s', tgname, name), 'left out'
         FROM pg_trigger JOIN tables t ON t.oid = tgrelid WHERE NOT tgisinternal
@@ -243,5 +357,5 @@ pub async fn unportable(client: &Client, schema: &str) -> Result<Vec<Omission>> 
             WHERE attrelid IN (SELECT oid FROM tables)) collations
         WHERE name !~ '^(C|POSIX|default)($|[.])'";
     let omission = |row: &Row| Omission { what: row.get(0), why: row.get(1) };
-    Ok(query(client, schema, select).await?.iter().map(omission).collect())
+    Ok(print(client, schema, select).await?.iter().map(omission).collect())
 }
