@@ -93,6 +93,14 @@ pub(crate) fn answer_operators(node: &Arc<Node>) {
 
 async fn start(node: Arc<Node>, server: Server) -> SqlResult<Vec<String>> {
     let mut advice = check(&server, &slot_name(node.cluster.id())).await?;
+    let old = node.cluster.catalog().upstream.as_ref().map(|upstream| upstream.server.clone());
+    if let Some(Server { host, port, .. }) = old.filter(|old| !old.is_at(&server)) {
+        let name = slot_name(node.cluster.id());
+        advice.push(format!(
+            "If {host}:{port} is another server, run this there, or it will keep its log for ever:\n    \
+             SELECT pg_drop_replication_slot('{name}');"
+        ));
+    }
     let begin = |catalog: &Catalog| {
         let mut next = catalog.clone();
         match next.upstream.as_mut().map(Arc::make_mut) {

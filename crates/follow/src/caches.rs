@@ -3,14 +3,19 @@
 //! Any node records what is wanted in the catalog. The follower sees that, and does the rest.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use tributary_schema::{Catalog, Query, Rel, Wanted};
-use tributary_upstream::{Connection, literal};
+use tributary_upstream::{Connection, identifier, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::messages::{Progress, Report, Status, TableStatus};
 use crate::survey::Surveyor;
 use crate::{Follow, catalog, exact, follower_of, slot_name, upstream_mut, upstream_of};
+
+/// For the follower, and then for a table's lock. PostgreSQL takes a second to stop an autovacuum.
+const UNPUBLISH_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A query that could be a cache's, as PostgreSQL's tables are now.
 pub struct Candidate {
@@ -68,10 +73,7 @@ impl Follow {
 
     /// A catalog with every table upstream that `text` may name, whether it is followed or not.
     pub async fn scratch(&self, text: &str) -> SqlResult<Catalog> {
-        self.scratch_on(&mut self.connect().await?, text).await
-    }
-
-    async fn scratch_on(&self, surveyor: &mut Surveyor, text: &str) -> SqlResult<Catalog> {
+        let mut surveyor = self.connect().await?;
         let named = format!(
             "SELECT relname FROM pg_class WHERE relkind <> 'i' AND relnamespace = to_regnamespace('public')
              AND strpos({}, translate(lower(relname), '\"', '')) > 0",
@@ -82,13 +84,14 @@ impl Follow {
         catalog::scratch(&self.0.cluster.catalog(), &survey)
     }
 
-    /// Checks a cache's query against PostgreSQL's own reading of it, whose errors come first.
-    pub async fn examine(&self, sql: &str) -> SqlResult<Candidate> {
-        let mut surveyor = self.connect().await?;
-        let scratch = self.scratch_on(&mut surveyor, sql).await?;
-        surveyor.connection.query("SET search_path = public; SET lock_timeout = '2s'").await?;
-        let described = surveyor.connection.describe(sql).await;
-        // A migration's lock, or a schema that we may not use, is no fault of the query.
+    /// Checks a cache's query against PostgreSQL's own reading of it, whose errors come first. That
+    /// has to be `described` on the caller's connection, since parsing can run the caller's functions.
+    pub async fn examine(
+        &self,
+        sql: &str,
+        described: SqlResult<Vec<(String, u32)>>,
+    ) -> SqlResult<Candidate> {
+        // A migration's lock, or a schema that the caller may not use, is no fault of the query.
         let is_faulty = |error: &SqlError| {
             error.state.as_str().starts_with("42")
                 && error.state != SqlState::INSUFFICIENT_PRIVILEGE
@@ -96,6 +99,7 @@ impl Follow {
         if let Some(error) = described.as_ref().err().filter(|error| is_faulty(error)) {
             return Err(error.clone());
         }
+        let scratch = self.scratch(sql).await?;
         let candidate = Candidate::of(sql, &scratch).map_err(|error| SqlError {
             state: SqlState::NOT_SUPPORTED,
             message: format!("this query cannot be cached: {}", error.message),
@@ -141,6 +145,42 @@ impl Follow {
             Ok(next)
         };
         self.0.alter(remove).await
+    }
+
+    /// Takes those of `tables` that no cache needs out of the publication, whoever owns them, so that
+    /// the app's next statement finds them gone. The follower would see to its own in time.
+    pub async fn unpublish(&self, tables: &BTreeSet<String>) -> SqlResult<()> {
+        let cluster = &self.0.cluster;
+        let unwanted = tables - &catalog::wanted_tables(upstream_of(&cluster.catalog())?);
+        if unwanted.is_empty() {
+            return Ok(());
+        }
+        // A follower that has not heard of the change would publish them again.
+        let is_let_go = |catalog: &Catalog| {
+            catalog.upstream.iter().flat_map(|it| it.tables.keys()).all(|it| !unwanted.contains(it))
+        };
+        let mut schema = cluster.watch_schema();
+        _ = timeout(UNPUBLISH_PATIENCE, schema.wait_for(|it| is_let_go(&it.catalog))).await;
+        let mut connection = Connection::open(&upstream_of(&cluster.catalog())?.server).await?;
+        let (slot, patience) = (slot_name(cluster.id()), UNPUBLISH_PATIENCE.as_millis());
+        connection.query(&format!("SET lock_timeout = {patience}")).await?;
+        for table in &unwanted - &catalog::wanted_tables(upstream_of(&cluster.catalog())?) {
+            let is_published = format!(
+                "SELECT FROM pg_publication_tables
+                 WHERE (pubname, schemaname, tablename) = ('{slot}', 'public', {})",
+                literal(&table)
+            );
+            let name = identifier(&table);
+            let remove = format!("ALTER PUBLICATION {slot} DROP TABLE ONLY public.{name}");
+            // The follower may get there first.
+            if !connection.query(&is_published).await?.is_empty()
+                && let Err(error) = connection.query(&remove).await
+                && !connection.query(&is_published).await?.is_empty()
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// `None` in a cluster with tables of its own.

@@ -251,7 +251,12 @@ fn keeps_its_meaning(attribute: &Attribute, before: &Followed, table: &Table) ->
             let labels_stay = labels.all(|(id, label)| {
                 attribute.labels.as_ref().is_some_and(|labels| labels.get(id) == Some(label))
             });
-            let kind = |it: &Attribute| (it.declared, it.is_generated, stored_type(it));
+            // Plans rely on a modifier to give each value one spelling, and totals one scale. The
+            // length of a `varchar` says nothing of how its values are held.
+            let modifier =
+                |it: &Attribute| (stored_type(it) != Type::Varchar).then_some(it.modifier);
+            let kind =
+                |it: &Attribute| (it.declared, it.is_generated, stored_type(it), modifier(it));
             labels_stay && kind(old) == kind(attribute) && old.missing == attribute.missing
         })
 }

@@ -110,6 +110,11 @@ impl Freshness {
         self.age(moment).is_some_and(|age| age < LEASE)
     }
 
+    /// Whether what PostgreSQL said at `moment` is now older than anything may be that a read relies on.
+    pub fn has_lapsed(&self, moment: LocalTime) -> bool {
+        Duration::from_nanos(self.now().0.saturating_sub(moment.0)) >= LEASE
+    }
+
     /// The caches show every commit that is older than this.
     pub fn lag(&self) -> Duration {
         self.age(&self.0.covered).unwrap_or_else(|| self.0.started.elapsed())
@@ -129,6 +134,13 @@ impl Freshness {
             Standing::Alone
         } else {
             Standing::Late
+        }
+    }
+
+    /// Returns once PostgreSQL is known to be out of reach, which may be never.
+    pub async fn until_alone(&self) {
+        while self.standing() != Standing::Alone {
+            sleep(RETRY).await;
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use tributary_schema::{Collation, Relation};
-use tributary_upstream::{Connection, Lsn, Snapshot, literal};
+use tributary_upstream::{Connection, INCARNATION, Lsn, Snapshot, literal};
 use tributary_value::{SqlError, SqlResult};
 
 /// `$1` holds the names of the tables, and `$2` is the publication's.
@@ -35,7 +35,8 @@ pub struct Survey {
     pub overloaded: BTreeSet<String>,
     /// Those of the schema `public`, by name.
     pub relations: BTreeMap<String, Relation>,
-    /// The tables in the publication that we may take out of it, by oid, with their quoted names.
+    /// The tables in the publication that we could put back, or whose updates PostgreSQL refuses for
+    /// their being there. They go by oid, with their quoted names.
     pub published: BTreeMap<u32, String>,
 }
 
@@ -47,9 +48,10 @@ pub struct Surveyor {
 
 impl Surveyor {
     pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
+        let probe = PROBE.replace("INCARNATION", INCARNATION);
         let prepare = format!(
-            "PREPARE probe (name[], name) AS SELECT {PROBE}, '';
-             PREPARE survey (name[], name) AS SELECT {PROBE}, ({DEFINITIONS})"
+            "PREPARE probe (name[], name) AS SELECT {probe}, '';
+             PREPARE survey (name[], name) AS SELECT {probe}, ({DEFINITIONS})"
         );
         connection.query(&prepare).await?;
         Ok(Surveyor { connection, publication: literal(publication) })

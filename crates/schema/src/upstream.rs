@@ -22,7 +22,8 @@ pub struct Upstream {
     pub term: u64,
     /// Names the server's history and our publication. Copies from another lineage are worthless.
     pub lineage: String,
-    /// Changes with any definition or privilege that matters to a cache.
+    /// Changes with any definition or privilege that matters to a cache. It begins with the
+    /// [incarnation](Upstream::incarnation).
     pub fingerprint: String,
     /// The database's own.
     pub collation: Collation,
@@ -32,6 +33,13 @@ pub struct Upstream {
     /// Why each other table that a cache needs is not followed.
     pub obstacles: BTreeMap<String, String>,
     pub caches: BTreeMap<String, Wanted>,
+}
+
+impl Upstream {
+    /// Names the running server that the follower last read.
+    pub fn incarnation(&self) -> &str {
+        self.fingerprint.split('/').next().unwrap_or_default()
+    }
 }
 
 /// Where PostgreSQL is, and whom the cluster logs in as for its own work.
@@ -44,6 +52,13 @@ pub struct Server {
     pub user: String,
     pub password: Option<Secret>,
     pub tls: Tls,
+}
+
+impl Server {
+    /// Whether both are at one address.
+    pub fn is_at(&self, other: &Server) -> bool {
+        (&self.host, self.port) == (&other.host, other.port)
+    }
 }
 
 /// As libpq's `sslmode`.

@@ -69,6 +69,12 @@ impl Postgres {
         assert!(self.site.serve(self.port), "PostgreSQL did not start: {}", self.log());
     }
 
+    /// Runs a shell command as the server's user, beside its directory `data`.
+    pub fn shell(&self, script: &str) {
+        let output = self.site.command("sh".into()).args(["-c", script]).output();
+        assert!(output.as_ref().is_ok_and(|it| it.status.success()), "{script}: {output:?}");
+    }
+
     pub fn log(&self) -> String {
         std::fs::read_to_string(self.site.dir.join("log")).unwrap_or_default()
     }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: its settings are ours, whatever the role's or the database's are. So values are
 //! printed as Tributary reads them, and no name can resolve to something that a user has defined.
+//! It is never given a client's SQL, nor a query of a user's table: parsing the one and planning the
+//! other can both run that user's functions.
 
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use tributary_schema::Server;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::wire::{garbled, lost};
-use crate::{KEEPALIVE_SETTINGS, Message, Reader, Wire, put_message};
+use crate::{KEEPALIVE_SETTINGS, Message, Wire, put_message};
 
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const SETTINGS: &[(&str, &str)] = &[
@@ -37,6 +39,11 @@ const SETTINGS: &[(&str, &str)] = &[
     ("idle_in_transaction_session_timeout", "0"),
     ("wal_sender_timeout", "20s"),
 ];
+
+/// SQL for a text that tells one run of one server from any other, its own standbys and copies
+/// included. It means the same in any session.
+pub const INCARNATION: &str =
+    "pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), 'hex')";
 
 pub type Rows = Vec<Vec<Option<String>>>;
 
@@ -113,20 +120,16 @@ impl Connection {
         self.query_row(sql).await?.ok_or_else(|| garbled("lack of rows"))
     }
 
-    /// The names of the columns of `sql`, and the oids of their types. Nothing is run.
-    pub async fn describe(&mut self, sql: &str) -> SqlResult<Vec<(String, u32)>> {
-        let mut out = BytesMut::new();
-        put_message(&mut out, b'P', &[b"\0", sql.as_bytes(), b"\0\0\0"]);
-        put_message(&mut out, b'D', &[b"S\0"]);
-        put_message(&mut out, b'S', &[]);
-        self.0.send(&out).await?;
-        let Some(description) = self.collect(b'T').await?.pop() else { return Ok(Vec::new()) };
-        let mut body = Reader(description.body);
-        let field = |body: &mut Reader| {
-            let (name, _origin, ty) = (body.string()?, body.take(6)?, body.u32()?);
-            body.take(8).map(|_| (name, ty))
-        };
-        (0..body.u16()?).map(|_| field(&mut body)).collect()
+    /// As `server_version_num` has it.
+    pub async fn version(&mut self) -> SqlResult<u32> {
+        let [version] = self.query_one("SHOW server_version_num").await?;
+        version.parse().map_err(|_| garbled("version"))
+    }
+
+    /// The value of [`INCARNATION`].
+    pub async fn incarnation(&mut self) -> SqlResult<String> {
+        let [incarnation] = self.query_one(&format!("SELECT {INCARNATION}")).await?;
+        Ok(incarnation)
     }
 
     /// Starts a `COPY ... TO STDOUT`, whose lines [`Connection::next_line`] then gives.

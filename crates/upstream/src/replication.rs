@@ -5,15 +5,29 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use tributary_value::SqlResult;
 
 use crate::wire::{garbled, lost};
-use crate::{Connection, Lsn, Reader};
+use crate::{Connection, Lsn, Reader, put_message};
+
+/// Where a message of the stream says what kind of change it is.
+const KIND_AT: usize = 30;
 
 pub struct Replication {
     connection: Connection,
     layouts: BTreeMap<u32, Arc<Layout>>,
+    /// What is left of a message that is of no use.
+    skipping: usize,
+}
+
+/// Tells a transaction from those of any other history, which may use the same ids and places.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Commit {
+    /// Of its commit record.
+    pub end: Lsn,
+    /// In microseconds, by the server's clock.
+    pub time: u64,
 }
 
 /// The columns that a table had when a row was written. Generated ones are left out.
@@ -58,8 +72,7 @@ pub enum Event {
     },
     Change(Change),
     Truncate(Vec<u32>),
-    /// With the end of its commit record.
-    Commit(Lsn),
+    Commit(Commit),
     /// Outside a transaction, this says that every commit up to here has been sent.
     Keepalive {
         position: Lsn,
@@ -68,30 +81,49 @@ pub enum Event {
 }
 
 impl Replication {
-    /// Streams the transactions that commit after `from`.
+    /// Streams the transactions that commit after `from`. Among them, with no changes, are those
+    /// that have called `pg_logical_emit_message`.
     pub async fn start(mut connection: Connection, name: &str, from: Lsn) -> SqlResult<Self> {
-        let options = format!("proto_version '1', publication_names '{name}'");
+        // Earlier versions lack the option, and send even transactions that are empty.
+        let messages =
+            if connection.version().await? >= 140_000 { ", messages 'true'" } else { "" };
+        let options = format!("proto_version '1', publication_names '{name}'{messages}");
         let start = format!("START_REPLICATION SLOT {name} LOGICAL {from} ({options})");
         connection.send(b'Q', &[start.as_bytes(), b"\0"]).await?;
         loop {
             let message = connection.0.receive().await?;
             match message.tag {
-                b'W' => return Ok(Replication { connection, layouts: BTreeMap::new() }),
+                b'W' => {
+                    return Ok(Replication { connection, layouts: BTreeMap::new(), skipping: 0 });
+                }
                 b'E' => return Err(message.error()),
                 _ => {}
             }
         }
     }
 
-    /// Lets the server forget its log up to `applied`.
-    pub async fn confirm(&mut self, applied: Lsn, wants_reply: bool) -> SqlResult<()> {
-        let (applied, wants_reply) = (&applied.0.to_be_bytes(), &[wants_reply.into()]);
-        self.connection.send(b'd', &[b"r", applied, applied, applied, &[0; 8], wants_reply]).await
+    /// Shows that we are alive. It claims to have flushed nothing, and such a connection is never
+    /// taken for a synchronous standby, whatever `synchronous_standby_names` says.
+    pub async fn report(&mut self, received: Lsn, wants_reply: bool) -> SqlResult<()> {
+        let mut out = BytesMut::new();
+        put_status(&mut out, received, Lsn(0), wants_reply);
+        self.connection.0.send(&out).await
+    }
+
+    /// Lets the server forget its log up to `applied`. If `synchronous_standby_names` matches us, that
+    /// would also acknowledge the commits up to there. The claim is withdrawn in the same packet, so
+    /// it counts for nothing should the setting change later.
+    pub async fn release(&mut self, applied: Lsn) -> SqlResult<()> {
+        let mut out = BytesMut::new();
+        put_status(&mut out, applied, applied, false);
+        put_status(&mut out, applied, Lsn(0), false);
+        self.connection.0.send(&out).await
     }
 
     /// May be dropped at any point, and called again.
     pub async fn next(&mut self) -> SqlResult<Event> {
         loop {
+            self.skip_logical_messages().await?;
             let message = self.connection.0.receive().await?;
             let event = match message.tag {
                 b'd' => self.decode(Reader(message.body))?,
@@ -105,6 +137,28 @@ impl Replication {
         }
     }
 
+    /// Any role may emit one of a gigabyte, so they are dropped as they arrive.
+    async fn skip_logical_messages(&mut self) -> SqlResult<()> {
+        let wire = &mut self.connection.0;
+        loop {
+            let skipped = self.skipping.min(wire.input.len());
+            wire.input.advance(skipped);
+            self.skipping -= skipped;
+            let size = |header: &[u8; 5]| {
+                1 + u32::from_be_bytes([header[1], header[2], header[3], header[4]]) as usize
+            };
+            let input = &wire.input[..];
+            match input.first_chunk().map(size) {
+                Some(size) if size <= KIND_AT => return Ok(()),
+                Some(size) if input.len() > KIND_AT => match (input[0], input[5], input[KIND_AT]) {
+                    (b'd', b'w', b'M') => self.skipping = size,
+                    _ => return Ok(()),
+                },
+                _ => wire.fill().await?,
+            }
+        }
+    }
+
     fn decode(&mut self, mut body: Reader) -> SqlResult<Option<Event>> {
         if body.u8()? == b'k' {
             let (position, _time) = (Lsn(body.u64()?), body.u64()?);
@@ -113,7 +167,10 @@ impl Replication {
         body.take(24)?;
         Ok(Some(match body.u8()? {
             b'B' => body.take(16).and(body.u32()).map(|xid| Event::Begin { xid })?,
-            b'C' => Event::Commit(Lsn(body.take(9).and(body.u64())?)),
+            b'C' => {
+                let end = Lsn(body.take(9).and(body.u64())?);
+                Event::Commit(Commit { end, time: body.u64()? })
+            }
             kind @ (b'I' | b'U' | b'D') => Event::Change(self.change(kind, body)?),
             b'T' => {
                 let (count, _options) = (body.u32()?, body.u8()?);
@@ -124,7 +181,7 @@ impl Replication {
                 self.layouts.insert(layout.table, Arc::new(layout));
                 return Ok(None);
             }
-            b'O' | b'Y' | b'M' => return Ok(None),
+            b'O' | b'Y' => return Ok(None),
             _ => return Err(garbled("kind of change")),
         }))
     }
@@ -142,6 +199,11 @@ impl Replication {
         }
         Ok(change)
     }
+}
+
+fn put_status(out: &mut BytesMut, received: Lsn, flushed: Lsn, wants_reply: bool) {
+    let (received, flushed) = (received.0.to_be_bytes(), flushed.0.to_be_bytes());
+    put_message(out, b'd', &[b"r", &received, &flushed, &[0; 16], &[wants_reply.into()]]);
 }
 
 fn layout(mut body: Reader) -> SqlResult<Layout> {

@@ -121,10 +121,16 @@ impl Wire {
                     return Ok(Message { tag, body: self.input.split_to(length).freeze() });
                 }
             }
-            self.input.reserve(READ_BYTES);
-            if self.stream.read_buf(&mut self.input).await.map_err(lost)? == 0 {
-                return Err(lost("it closed the connection"));
-            }
+            self.fill().await?;
+        }
+    }
+
+    /// Waits for more input. May be dropped at any point.
+    pub(crate) async fn fill(&mut self) -> SqlResult<()> {
+        self.input.reserve(READ_BYTES);
+        match self.stream.read_buf(&mut self.input).await.map_err(lost)? {
+            0 => Err(lost("it closed the connection")),
+            _ => Ok(()),
         }
     }
 }
@@ -174,6 +180,16 @@ impl Message {
             }
         }
         error
+    }
+
+    /// For a `RowDescription`: the names of the columns, and the oids of their types.
+    pub fn columns(&self) -> SqlResult<Vec<(String, u32)>> {
+        let mut body = Reader(self.body.clone());
+        let field = |body: &mut Reader| {
+            let (name, _origin, ty) = (body.string()?, body.take(6)?, body.u32()?);
+            body.take(8).map(|_| (name, ty))
+        };
+        (0..body.u16()?).map(|_| field(&mut body)).collect()
     }
 
     /// For a `DataRow` in the text format.

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use tributary_schema::{Catalog, Followed, Relation, Table, TableId};
+use tributary_schema::{Attribute, Catalog, Followed, Relation, Table, TableId};
 use tributary_shard::{OnDuplicate, Op, Verb, WriteError};
 use tributary_upstream::{Change, Connection, Lsn, Snapshot, copied_fields, identifier};
 use tributary_value::{Row, SqlError, SqlResult, Value};
@@ -40,6 +40,9 @@ const BATCHES_IN_FLIGHT: usize = 8;
 const POLL: Duration = Duration::from_millis(10);
 /// For one that stays open, each look is a query that PostgreSQL has to answer.
 const LONGEST_POLL: Duration = Duration::from_millis(250);
+/// PostgreSQL ends the session of a copy that has stalled for this long, and so frees its locks. It
+/// is longer than a batch may wait for the shards.
+const STALL: &str = "60s";
 
 /// A copy that has not yet caught up with the stream.
 pub struct Copy {
@@ -120,8 +123,7 @@ impl Loader {
     async fn run(&self) -> Result<Loaded, Misfit> {
         let slot = slot_name(self.node.cluster.id());
         let name = format!("public.{}", identifier(&self.table.name));
-        let connection = Connection::open(&upstream_of(&self.catalog)?.server).await?;
-        let mut surveyor = Surveyor::new(connection, &slot).await?;
+        let mut surveyor = Surveyor::new(self.connect(&slot).await?, &slot).await?;
         let mut published = self.look(&mut surveyor).await?.0;
         if published.is_none() {
             // The lock keeps the key there until the table is published.
@@ -135,19 +137,56 @@ impl Loader {
             surveyor.connection.query("COMMIT").await?;
         }
         outlast_transactions(&mut surveyor.connection).await?;
+        if forgets_new_members(surveyor.connection.version().await?) {
+            self.remind_sender(&mut surveyor.connection, &slot, &name).await?;
+        }
         // A rewrite would hide the rows from an older snapshot, so the lock comes first.
         let begin = format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK ONLY {name} IN ACCESS SHARE MODE"
         );
         surveyor.connection.query(&begin).await?;
-        let (membership, snapshot, end) = self.look(&mut surveyor).await?;
+        let (membership, snapshot) = self.look(&mut surveyor).await?;
         let membership = membership.filter(|_| membership == published).ok_or_else(changed)?;
         self.load(&mut surveyor.connection, &name).await?;
-        Ok(Loaded { snapshot, end, membership })
+        // The stream carries this commit. So a history that lacks the snapshot will be found out.
+        surveyor.connection.query("SELECT pg_logical_emit_message(true, 'tributary', '')").await?;
+        let [end] = surveyor.connection.query_one("SELECT pg_current_wal_insert_lsn()").await?;
+        Ok(Loaded { snapshot, end: end.parse()?, membership })
+    }
+
+    async fn connect(&self, slot: &str) -> SqlResult<Connection> {
+        let upstream = upstream_of(&self.catalog)?;
+        let mut connection = Connection::open(&upstream.server).await?;
+        let settings = format!(
+            "SET application_name = '{}'; SET tcp_user_timeout = '{STALL}';
+             SET idle_in_transaction_session_timeout = '{STALL}'",
+            session_name(slot, upstream.term)
+        );
+        connection.query(&settings).await?;
+        if connection.incarnation().await? != upstream.incarnation() {
+            return Err(SqlError::refused("the address no longer leads to the same server"));
+        }
+        Ok(connection)
+    }
+
+    /// For when the transactions that could mislead the WAL sender have ended. It forgets what it
+    /// knows of a table when that joins any publication. It may have skipped the changes of whatever
+    /// committed before that, so the snapshot has to show those.
+    async fn remind_sender(
+        &self,
+        connection: &mut Connection,
+        slot: &str,
+        table: &str,
+    ) -> SqlResult<()> {
+        let name = format!("{slot}_{}", self.table.id.0);
+        let sql =
+            format!("CREATE PUBLICATION {name} FOR TABLE ONLY {table}; DROP PUBLICATION {name}");
+        connection.query(&sql).await?;
+        outlast_transactions(connection).await
     }
 
     /// Fails unless the table is still as the catalog has it. Returns its membership of the publication.
-    async fn look(&self, surveyor: &mut Surveyor) -> Result<(Option<u32>, Snapshot, Lsn), Misfit> {
+    async fn look(&self, surveyor: &mut Surveyor) -> Result<(Option<u32>, Snapshot), Misfit> {
         let (probe, mut survey) = surveyor.survey(&[self.table.name.clone()].into()).await?;
         let found = survey.relations.remove(&self.table.name).ok_or_else(changed)?;
         let mut expected =
@@ -156,7 +195,7 @@ impl Loader {
         if found != expected {
             return Err(changed());
         }
-        Ok((found.membership, probe.snapshot, probe.inserted))
+        Ok((found.membership, probe.snapshot))
     }
 
     async fn load(&self, connection: &mut Connection, name: &str) -> Result<(), Misfit> {
@@ -164,16 +203,14 @@ impl Loader {
         let estimate =
             format!("SELECT greatest(reltuples, 0)::int8 FROM pg_class WHERE oid = {oid}");
         let estimate = connection.query_one::<1>(&estimate).await?[0].parse().unwrap_or(0);
-        let columns = attributes.iter().map(|attribute| match Holding::of(attribute) {
-            Holding::Nothing => "NULL".into(),
-            _ => identifier(&attribute.name),
-        });
+        let is_held = |attribute: &&Attribute| Holding::of(attribute) != Holding::Nothing;
+        let columns = attributes.iter().filter(is_held).map(|it| identifier(&it.name));
         let columns = columns.collect::<Vec<_>>().join(", ");
-        connection
-            .start_copy(&format!("COPY (SELECT {columns} FROM ONLY {name}) TO STDOUT"))
-            .await?;
+        // Planning a query would run the owner's functions that are in the table's indexes.
+        connection.start_copy(&format!("COPY {name} ({columns}) TO STDOUT")).await?;
 
-        let decoders: Vec<_> = attributes.iter().map(|it| (it.number, Decoder::new(it))).collect();
+        let decoder = |it| is_held(&it).then(|| (it.number, Decoder::new(it)));
+        let decoders: Vec<_> = attributes.iter().map(decoder).collect();
         let (mut batches, mut writes) =
             (BTreeMap::<_, (Vec<Op>, usize)>::new(), FuturesUnordered::new());
         let mut rows = 0;
@@ -217,12 +254,27 @@ fn changed() -> Misfit {
     Misfit::Lost("its definition changed while it was being copied".into())
 }
 
-fn decode(line: &[u8], decoders: &[(i16, Decoder)]) -> Result<Row, Misfit> {
-    let values = copied_fields(line).zip(decoders).map(|(field, (number, decoder))| match field {
-        Some(text) => decoder.read(&text).ok_or_else(|| Misfit::of(decoder, *number)),
-        None => Ok(Value::Null),
-    });
-    values.collect()
+/// Tells the connections of one follower's copies from an earlier one's.
+pub fn session_name(slot: &str, term: u64) -> String {
+    format!("{slot} {term:x}")
+}
+
+/// Before the releases of May 2025, a transaction that was open while a table was published could
+/// leave the WAL sender thinking that it is not, after which it sent none of the table's changes.
+fn forgets_new_members(version: u32) -> bool {
+    let fixes = [130_021, 140_018, 150_013, 160_009, 170_005];
+    fixes.iter().any(|fix| version / 10_000 == fix / 10_000 && version < *fix)
+}
+
+/// The line has no field for a column that has no decoder.
+fn decode(line: &[u8], decoders: &[Option<(i16, Decoder)>]) -> Result<Row, Misfit> {
+    let mut fields = copied_fields(line);
+    let value = |decoder: &Option<(i16, Decoder)>| {
+        let Some((number, decoder)) = decoder else { return Ok(Value::Null) };
+        let Some(text) = fields.next().flatten() else { return Ok(Value::Null) };
+        decoder.read(&text).ok_or_else(|| Misfit::of(decoder, *number))
+    };
+    decoders.iter().map(value).collect()
 }
 
 /// Waits for the transactions of this database that have written anything so far.

@@ -8,6 +8,7 @@ mod barriers;
 mod copy;
 mod rounds;
 mod rows;
+mod slot;
 mod start;
 mod stream;
 mod tables;

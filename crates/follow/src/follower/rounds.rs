@@ -15,12 +15,13 @@ use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
 use tributary_schema::{Catalog, Followed, TableId, Upstream};
 use tributary_shard::{Op, WriteError};
-use tributary_upstream::Lsn;
+use tributary_upstream::{Commit, Lsn};
 use tributary_value::{SqlError, SqlResult};
 
 use super::barriers::Barriers;
 use super::copy::{CopyResult, write_visibly};
 use super::rows::{Misfit, Translator};
+use super::slot::Slot;
 use super::start::{Bookmark, WRITE_PATIENCE, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
 use super::superseded;
@@ -50,11 +51,14 @@ pub struct Follower {
     surveyor: Surveyor,
     publication: String,
     stream: Stream,
+    slot: Slot,
     /// As the shards have it.
     position: Bookmark,
     /// How far the stream is applied, and an epoch that shows that and the catalog.
     applied: Lsn,
     epoch: Epoch,
+    /// The last transaction up to `applied`.
+    last: Commit,
     pending: VecDeque<Transaction>,
     barriers: Barriers,
     tables: Tables,
@@ -73,6 +77,7 @@ impl Follower {
         surveyor: Surveyor,
         publication: String,
         stream: Stream,
+        next: Option<Transaction>,
         position: Bookmark,
         epoch: Epoch,
     ) -> SqlResult<Follower> {
@@ -83,7 +88,9 @@ impl Follower {
             transactions: node.host.metrics().counter("tributary_follow_transactions_total", help),
             barriers: Barriers::open(&node.desk),
             applied: position.lsn,
-            pending: VecDeque::new(),
+            last: position.last,
+            pending: next.into_iter().collect(),
+            slot: Slot::new(),
             reconciled: None,
             must_unpublish: false,
             last_probe: None,
@@ -156,6 +163,7 @@ impl Follower {
         let is_news = |it: &mut Transaction| it.changes.is_empty() && it.spoils.is_empty();
         while let Some(news) = self.pending.pop_front_if(is_news) {
             self.applied = self.applied.max(news.end);
+            self.last = news.commit.unwrap_or(self.last);
         }
         self.barriers.answer(self.applied, self.epoch);
     }
@@ -173,14 +181,26 @@ impl Follower {
 
     async fn do_chores(&mut self) -> SqlResult<()> {
         self.next_chores = Instant::now() + CHORES;
-        if self.applied > self.position.lsn {
-            self.write(&self.node.cluster.catalog(), Vec::new(), self.applied).await?;
+        if self.store_position().await? {
+            let connection = &mut self.surveyor.connection;
+            let released = self.slot.release(&self.node, connection, &self.stream, self.applied);
+            if let Some(stream) = released.await? {
+                self.stream = stream;
+                self.pending.clear();
+            }
         }
         let slot = slot_name(self.node.cluster.id());
         let bytes = promptly(slot_bytes(&mut self.surveyor.connection, &slot)).await?;
         self.node.desk.report.lock().slot_bytes = bytes;
         self.reconciled.take_if(|_| self.tables.end_setbacks() || self.must_unpublish);
         Ok(())
+    }
+
+    /// Returns whether the shards now know how far the stream is applied.
+    async fn store_position(&mut self) -> SqlResult<bool> {
+        let catalog = self.node.cluster.catalog();
+        Ok(self.applied == self.position.lsn
+            || self.write(&catalog, Vec::new(), self.applied, self.last).await?)
     }
 }
 
@@ -296,8 +316,14 @@ impl Follower {
 
     /// Applies the backlog of each copy whose snapshot the stream has passed.
     async fn finish_copies(&mut self) -> SqlResult<()> {
+        let caught_up: Vec<_> = self.tables.caught_up(self.applied).collect();
+        // What a copy holds made no write. Once the catalog calls it finished, a follower that
+        // resumed from an earlier position would apply those transactions to it again.
+        if caught_up.is_empty() || !self.store_position().await? {
+            return Ok(());
+        }
         let catalog = self.node.cluster.catalog();
-        for (id, membership) in self.tables.caught_up(self.applied).collect::<Vec<_>>() {
+        for (id, membership) in caught_up {
             let Some(copy) = self.tables.copies.remove(&id) else { continue };
             let mut translator = Translator::new(&catalog, &self.tables.earlier)?;
             let backlog: Vec<_> = copy.lacking().collect();
@@ -350,10 +376,11 @@ impl Follower {
             }
         };
         let end = end.max(self.applied);
-        if !ops.is_empty() && !self.write(catalog, ops, end).await? {
+        let last = self.pending.range(..length).rev().find_map(|it| it.commit).unwrap_or(self.last);
+        if !ops.is_empty() && !self.write(catalog, ops, end, last).await? {
             return Ok(());
         }
-        self.applied = end;
+        (self.applied, self.last) = (end, last);
         self.set_aside(length, upstream_of(catalog)?);
         Ok(())
     }
@@ -389,8 +416,14 @@ impl Follower {
     }
 
     /// Returns whether the ops were applied, and the position moved to `end`. If not, nothing was.
-    async fn write(&mut self, catalog: &Catalog, mut ops: Vec<Op>, end: Lsn) -> SqlResult<bool> {
-        ops.insert(0, self.position.swap(end));
+    async fn write(
+        &mut self,
+        catalog: &Catalog,
+        mut ops: Vec<Op>,
+        end: Lsn,
+        last: Commit,
+    ) -> SqlResult<bool> {
+        ops.splice(..0, self.position.swap(end, last));
         let tables: Vec<_> = ops.iter().map(|op| op.table).collect();
         let shards = &self.node.shards;
         let write = async {
@@ -401,11 +434,10 @@ impl Follower {
         match self.barriers.aim_during(write, &mut self.surveyor.connection).await? {
             Ok(epoch) => {
                 self.epoch = self.epoch.max(epoch);
-                self.position.lsn = end;
-                self.stream.confirm(end);
+                (self.position.lsn, self.position.last) = (end, last);
                 return Ok(true);
             }
-            Err(WriteError::Conflict { op: 0 }) => return Err(superseded()),
+            Err(WriteError::Conflict { op: 0 | 1 }) => return Err(superseded()),
             Err(WriteError::Conflict { op } | WriteError::Failed { op, .. }) => {
                 let blamed = tables.get(op).or(tables.last());
                 let mut followed = upstream_of(catalog)?.tables.values();

@@ -2,19 +2,26 @@
 //!
 //! Invariant: the stream resumes exactly where the shards' position says, or no copy is kept. The
 //! slot is never confirmed beyond that position, so one that is beyond it is not the one we left.
+//!
+//! A slot that is behind the position proves nothing, since a copy of PostgreSQL's disk has one too,
+//! with the same system id and timeline. So the stream is *retraced* from the slot to the position,
+//! and must end in the very commit that we last applied, or have none if that is older than the slot.
+//! Had the histories parted, it would be after the slot's place, and either history's commits since
+//! would show. A table's copy adds a commit of its own, so that it is covered too.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_schema::{Catalog, Table, Upsert};
+use tributary_schema::{Catalog, Server, Table, Upsert};
 use tributary_shard::{OnDuplicate, Op, Verb};
-use tributary_upstream::{Connection, Lsn, Replication};
+use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
+use super::copy::session_name;
 use super::rounds::Follower;
-use super::stream::Stream;
+use super::stream::{Stream, Transaction};
 use super::superseded;
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
@@ -25,45 +32,60 @@ pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 const QUERY_PATIENCE: Duration = Duration::from_secs(10);
 /// An earlier follower's connection lets go of the slot a moment after it is ended.
 const SLOT_POLL: Duration = Duration::from_millis(20);
+/// Part of the lineage, so that copies which were kept under earlier rules are made again.
+const RULES: u32 = 2;
 
-/// The row that says who follows, and how far the stream has been applied.
+/// The two rows that say who follows, how far the stream has been applied, and to which commit.
 pub struct Bookmark {
     table: Arc<Table>,
     pub term: u64,
     pub lsn: Lsn,
+    pub last: Commit,
 }
 
 impl Bookmark {
-    fn row(&self, lsn: Lsn) -> Row {
-        [0, self.term, lsn.0].map(|number| Value::Int(number as i64)).into()
+    fn rows(&self, lsn: Lsn, last: Commit) -> [Row; 2] {
+        let rows = [[0, self.term, lsn.0], [1, last.time, last.end.0]];
+        rows.map(|row| row.map(|number| Value::Int(number as i64)).into())
     }
 
-    /// Fails the write that it is part of, unless the row is as we left it.
-    pub fn swap(&self, lsn: Lsn) -> Op {
-        let (old, new) = (Some(self.row(self.lsn)), Some(self.row(lsn)));
-        Op::new(&self.table, Verb::Swap { key: vec![Value::Int(0)], old, new })
+    /// The first fails the write that it is part of, unless the row is as we left it.
+    pub fn swap(&self, lsn: Lsn, last: Commit) -> [Op; 2] {
+        let (old, new) = (self.rows(self.lsn, self.last), self.rows(lsn, last));
+        [0, 1].map(|at| {
+            let key = vec![Value::Int(at as i64)];
+            let (old, new) = (Some(old[at].clone()), Some(new[at].clone()));
+            Op::new(&self.table, Verb::Swap { key, old, new })
+        })
     }
 
     /// Puts our term in the row, after which no earlier follower can write.
     async fn take(node: &Node, term: u64) -> SqlResult<(Bookmark, Epoch)> {
         let catalog = node.cluster.catalog();
         let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
-        let mut position = Bookmark { table, term, lsn: Lsn(0) };
-        let set = vec![(1, Expr::Const(Value::Int(term as i64)))];
-        let on_duplicate = OnDuplicate::Update(Box::new(Upsert { set, condition: None }));
-        let insert = Verb::Insert { row: position.row(Lsn(0)), on_duplicate };
-        let op = Op { returning: true, ..Op::new(&position.table, insert) };
-        let (rows, epoch) = write_one(node, op).await?;
-        let lsn = rows.first().and_then(|row| row.get(2)?.as_int());
-        position.lsn = Lsn(lsn.ok_or_else(|| SqlError::internal("there is no position"))? as u64);
-        Ok((position, epoch))
+        let blank = Bookmark { table, term, lsn: Lsn(0), last: Commit::default() };
+        let upsert = |row, second: Expr| {
+            let upsert = Upsert { set: vec![(1, second)], condition: None };
+            let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Update(Box::new(upsert)) };
+            Op { returning: true, ..Op::new(&blank.table, insert) }
+        };
+        let [position, last] = blank.rows(blank.lsn, blank.last);
+        let term = Expr::Const(Value::Int(term as i64));
+        let (rows, epoch) =
+            write(node, [upsert(position, term), upsert(last, Expr::Column(1))]).await?;
+        let number = |row: usize, column: usize| {
+            let number = rows.get(row).and_then(|row| row.get(column)?.as_int());
+            number.map(|it| it as u64).ok_or_else(|| SqlError::internal("there is no position"))
+        };
+        let last = Commit { time: number(1, 1)?, end: Lsn(number(1, 2)?) };
+        Ok((Bookmark { lsn: Lsn(number(0, 2)?), last, ..blank }, epoch))
     }
 }
 
-async fn write_one(node: &Node, op: Op) -> SqlResult<(Vec<Row>, Epoch)> {
+async fn write(node: &Node, ops: [Op; 2]) -> SqlResult<(Vec<Row>, Epoch)> {
     let deadline = Instant::now() + WRITE_PATIENCE;
-    let written = node.shards.write(&node.cluster.catalog(), vec![op], deadline).await;
-    let rows = written.result?.pop().unwrap_or_default().rows;
+    let written = node.shards.write(&node.cluster.catalog(), ops.into(), deadline).await;
+    let rows = written.result?.into_iter().flat_map(|outcome| outcome.rows).collect();
     Ok((rows, node.shards.visible(written.commit.ok_or_else(superseded)?).await))
 }
 
@@ -79,7 +101,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let mut connection = Connection::open(&upstream.server).await?;
     node.desk.report.lock().is_stranded = false;
     node.desk.report.lock().slot_bytes = promptly(slot_bytes(&mut connection, &name)).await?;
-    let mut replication = Connection::open_for_replication(&upstream.server).await?;
+    let mut replication = open_beside(&mut connection, &upstream.server).await?;
     let [system, timeline, end, _] = promptly(replication.query_one("IDENTIFY_SYSTEM")).await?;
 
     let term = node.host.random() | 1;
@@ -92,42 +114,89 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     };
     node.alter(claim).await?;
     let (mut position, mut epoch) = Bookmark::take(node, term).await?;
+    promptly(end_earlier_copies(&mut connection, &name, term)).await?;
 
     let mut surveyor = promptly(Surveyor::new(connection, &name)).await?;
     let publication = promptly(publish(&mut surveyor, &name)).await?;
-    let lineage = format!("{system}/{timeline}/{publication}");
+    let lineage = format!("{system}/{timeline}/{publication}/{RULES}");
     let confirmed = promptly(free_slot(&mut surveyor.connection, &name)).await?;
-    let is_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage
-        && confirmed.is_some_and(|confirmed| confirmed <= position.lsn)
+    let may_be_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage
         // An earlier follower may have gone on since the server told us where its log ends.
         && (position.lsn <= end.parse()?
             || position.lsn <= promptly(surveyor.probe(&Default::default())).await?.inserted);
-    if !is_continuous {
-        tracing::info!(slot = name, "making a new slot; all tables will be copied");
-        // The lineage is blank until the position belongs to the new slot.
-        let restart = async |lineage: &str| {
-            let emptied = |catalog: &Catalog| {
-                let mut next = catalog::emptied(catalog)?;
-                let current = upstream_mut(&mut next)?;
-                current.lineage = lineage.into();
-                if current.term == term { Ok(next) } else { Err(superseded()) }
-            };
-            node.alter(emptied).await
-        };
-        restart("").await?;
-        promptly(drop_slot(&mut surveyor.connection, &name)).await?;
-        node.desk.report.lock().trouble = Some("the new slot waits for older transactions".into());
-        let create = format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput NOEXPORT_SNAPSHOT");
-        let [_, start, _, _] = replication.query_one(&create).await?;
-        epoch = write_one(node, position.swap(start.parse()?)).await?.1;
-        position.lsn = start.parse()?;
-        restart(&lineage).await?;
-    }
-    let replication = promptly(Replication::start(replication, &name, position.lsn)).await?;
+    let from = match confirmed.filter(|it| may_be_continuous && *it <= position.lsn) {
+        Some(confirmed) => confirmed,
+        None => {
+            tracing::info!(slot = name, "making a new slot; all tables will be copied");
+            // The lineage is blank until the position belongs to the new slot.
+            begin_lineage(node, term, "").await?;
+            promptly(drop_slot(&mut surveyor.connection, &name)).await?;
+            let waiting = "the new slot waits for older transactions";
+            node.desk.report.lock().trouble = Some(waiting.into());
+            let create =
+                format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+            let [_, start, _, _] = replication.query_one(&create).await?;
+            let (start, last) = (start.parse()?, Commit::default());
+            epoch = write(node, position.swap(start, last)).await?.1;
+            (position.lsn, position.last) = (start, last);
+            begin_lineage(node, term, &lineage).await?;
+            start
+        }
+    };
+    let replication = promptly(Replication::start(replication, &name, from)).await?;
+    let mut stream = Stream::start(&node.host, replication);
+    let next = verify_history(node, &mut stream, from, &position).await?;
     tracing::info!(slot = name, from = %position.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;
-    let stream = Stream::start(&node.host, replication, position.lsn);
-    Follower::new(node.clone(), surveyor, publication, stream, position, epoch)
+    Follower::new(node.clone(), surveyor, publication, stream, next, position, epoch)
+}
+
+/// A connection for replication, to the very server that `connection` is to.
+pub async fn open_beside(connection: &mut Connection, server: &Server) -> SqlResult<Connection> {
+    let mut replication = Connection::open_for_replication(server).await?;
+    if promptly(replication.incarnation()).await? != promptly(connection.incarnation()).await? {
+        return Err(SqlError::refused("PostgreSQL's address leads to more than one server"));
+    }
+    Ok(replication)
+}
+
+/// Lets go of every copy.
+async fn begin_lineage(node: &Node, term: u64, lineage: &str) -> SqlResult<()> {
+    let emptied = |catalog: &Catalog| {
+        let mut next = catalog::emptied(catalog)?;
+        let current = upstream_mut(&mut next)?;
+        current.lineage = lineage.into();
+        if current.term == term { Ok(next) } else { Err(superseded()) }
+    };
+    node.alter(emptied).await
+}
+
+/// Retraces a stream that begins at `from`. Returns what it has read beyond the position.
+async fn verify_history(
+    node: &Node,
+    stream: &mut Stream,
+    from: Lsn,
+    position: &Bookmark,
+) -> SqlResult<Option<Transaction>> {
+    if from == position.lsn {
+        return Ok(None);
+    }
+    let (last, next) = stream.retrace(position.lsn).await?;
+    if last != Some(position.last).filter(|last| last.end > from) {
+        begin_lineage(node, position.term, "").await?;
+        return Err(SqlError::refused("PostgreSQL's history is not the one that was followed"));
+    }
+    Ok(next)
+}
+
+/// A follower that is paused would otherwise keep the locks of its copies, and hold up migrations.
+async fn end_earlier_copies(connection: &mut Connection, slot: &str, term: u64) -> SqlResult<()> {
+    let sql = format!(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = session_user
+         AND starts_with(application_name, '{slot}') AND application_name <> '{}'",
+        session_name(slot, term)
+    );
+    connection.query(&sql).await.map(drop)
 }
 
 /// Makes the publication, unless there is one that publishes every change. Returns its identity.
@@ -153,7 +222,7 @@ pub async fn slot_bytes(connection: &mut Connection, name: &str) -> SqlResult<Op
 
 /// Ends any connection that is using the slot, such as that of a follower that is paused. Returns
 /// how far the slot is confirmed, if it exists and can still be read.
-async fn free_slot(connection: &mut Connection, name: &str) -> SqlResult<Option<Lsn>> {
+pub async fn free_slot(connection: &mut Connection, name: &str) -> SqlResult<Option<Lsn>> {
     let sql = format!(
         "SELECT pg_terminate_backend(active_pid), CASE WHEN wal_status <> 'lost' THEN confirmed_flush_lsn END
          FROM pg_replication_slots WHERE slot_name = '{name}'"

@@ -6,13 +6,12 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use tributary_host::Host;
-use tributary_upstream::{Change, Event, Lsn, Replication};
+use tributary_upstream::{Change, Commit, Event, Lsn, Replication};
 use tributary_value::{SqlError, SqlResult};
 
 use super::Task;
@@ -24,8 +23,8 @@ const MAX_CHANGES: usize = 100_000;
 const MAX_BYTES: usize = 64 << 20;
 /// Room for the largest transaction to arrive while another waits. Then PostgreSQL has to wait.
 const QUEUE_BYTES: usize = 2 * MAX_BYTES;
-/// How often PostgreSQL is told what it may discard, which also shows it that we are alive.
-const CONFIRM_PERIOD: Duration = Duration::from_millis(500);
+/// How often PostgreSQL is shown that we are alive, and asked to show that it is.
+const REPORT_PERIOD: Duration = Duration::from_millis(500);
 /// Half as much again as `wal_sender_timeout`.
 const SILENCE: Duration = Duration::from_secs(30);
 
@@ -34,6 +33,7 @@ const SILENCE: Duration = Duration::from_secs(30);
 pub struct Transaction {
     pub xid: Option<u32>,
     pub end: Lsn,
+    pub commit: Option<Commit>,
     pub changes: Vec<Change>,
     /// The tables whose changes are not among `changes`.
     pub spoils: BTreeSet<u32>,
@@ -54,45 +54,74 @@ impl Transaction {
 
 pub struct Stream {
     pub transactions: mpsc::UnboundedReceiver<SqlResult<Transaction>>,
-    applied: Arc<AtomicU64>,
-    _task: Task,
+    released: watch::Sender<Lsn>,
+    task: Task,
 }
 
 impl Stream {
-    pub fn start(host: &Host, replication: Replication, from: Lsn) -> Stream {
+    pub fn start(host: &Host, replication: Replication) -> Stream {
         let (sender, transactions) = mpsc::unbounded_channel();
-        let applied = Arc::new(AtomicU64::new(from.0));
-        let reader = Reader { replication, applied: applied.clone(), sender: sender.clone() };
+        let released = watch::Sender::new(Lsn(0));
+        let reader = Reader { replication, released: released.subscribe(), sender: sender.clone() };
         let task = host.spawn(async move {
             let Err(error) = reader.run().await;
             _ = sender.send(Err(error));
         });
-        Stream { transactions, applied, _task: Task(task) }
+        Stream { transactions, released, task: Task(task) }
     }
 
-    /// Only for a position that the shards hold.
-    pub fn confirm(&self, applied: Lsn) {
-        self.applied.store(applied.0, Relaxed);
+    /// As [`Replication::release`]. Only for a position that the shards hold.
+    pub fn release(&self, position: Lsn) {
+        self.released.send_if_modified(|known| std::mem::replace(known, position) != position);
+    }
+
+    /// Closes the connection, which frees the slot.
+    pub fn stop(&self) {
+        self.task.0.abort();
+    }
+
+    /// Reads up to `position`. Returns the last commit on the way, and whatever was read beyond.
+    pub async fn retrace(
+        &mut self,
+        position: Lsn,
+    ) -> SqlResult<(Option<Commit>, Option<Transaction>)> {
+        let mut last = None;
+        loop {
+            let ended = || SqlError::refused("the stream has ended");
+            let transaction = self.transactions.recv().await.ok_or_else(ended)??;
+            if transaction.end > position {
+                return Ok((last, Some(transaction)));
+            }
+            last = transaction.commit.or(last);
+            if transaction.end == position {
+                return Ok((last, None));
+            }
+        }
     }
 }
 
 struct Reader {
     replication: Replication,
-    applied: Arc<AtomicU64>,
+    released: watch::Receiver<Lsn>,
     sender: mpsc::UnboundedSender<SqlResult<Transaction>>,
 }
 
 impl Reader {
     async fn run(mut self) -> SqlResult<Infallible> {
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
-        let mut confirmation = interval(CONFIRM_PERIOD);
-        confirmation.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut reports = interval(REPORT_PERIOD);
+        reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut open, mut heard) = (Transaction::default(), Instant::now());
         loop {
             let event = tokio::select! {
                 biased;
-                _ = confirmation.tick() => {
-                    self.confirm().await?;
+                Ok(()) = self.released.changed() => {
+                    let released = *self.released.borrow();
+                    self.replication.release(released).await?;
+                    continue;
+                }
+                _ = reports.tick() => {
+                    self.report(true).await?;
                     if heard.elapsed() > SILENCE {
                         return Err(SqlError::refused("PostgreSQL's stream has gone silent"));
                     }
@@ -110,7 +139,7 @@ impl Reader {
                 tokio::select! {
                     biased;
                     room = room.clone().acquire_many_owned(size) => break room.ok(),
-                    _ = confirmation.tick() => self.confirm().await?,
+                    _ = reports.tick() => self.report(true).await?,
                 }
                 heard = Instant::now();
             };
@@ -118,8 +147,9 @@ impl Reader {
         }
     }
 
-    async fn confirm(&mut self) -> SqlResult<()> {
-        self.replication.confirm(Lsn(self.applied.load(Relaxed)), true).await
+    async fn report(&mut self, wants_reply: bool) -> SqlResult<()> {
+        let released = *self.released.borrow();
+        self.replication.report(released, wants_reply).await
     }
 
     /// Returns the transaction that `event` completes.
@@ -133,10 +163,13 @@ impl Reader {
             Event::Change(change) if open.spoils.contains(&change.layout.table) => {}
             Event::Change(change) => open.add(change),
             Event::Truncate(tables) => open.spoils.extend(tables),
-            Event::Commit(end) => return Ok(Some(Transaction { end, ..std::mem::take(open) })),
+            Event::Commit(commit) => {
+                (open.end, open.commit) = (commit.end, Some(commit));
+                return Ok(Some(std::mem::take(open)));
+            }
             Event::Keepalive { position, wants_reply } => {
                 if wants_reply {
-                    self.replication.confirm(Lsn(self.applied.load(Relaxed)), false).await?;
+                    self.report(false).await?;
                 }
                 let news = Transaction { end: position, ..Transaction::default() };
                 return Ok(open.xid.is_none().then_some(news));

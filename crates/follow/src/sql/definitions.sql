@@ -3,6 +3,11 @@ WITH RECURSIVE
 members AS (
     SELECT r.oid, prrelid, to_jsonb(r) ->> 'prqual' IS NOT NULL OR to_jsonb(r) ->> 'prattrs' IS NOT NULL AS is_partial
     FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $2),
+-- From version 18, PostgreSQL refuses to update a published table whose replica identity has one.
+identified_by_generated (oid) AS NOT MATERIALIZED (
+    SELECT c.oid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+    WHERE attgenerated <> '' AND NOT attisdropped AND relreplident = 'f'
+        AND current_setting('server_version_num')::int >= 180000),
 tables AS (
     SELECT c.*, m.oid AS membership, is_partial,
         (SELECT (indkey::int2[])[0:indnkeyatts - 1] FROM pg_index
@@ -85,7 +90,11 @@ SELECT json_build_object(
         ) AS own (name)),
     'published', (
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
-        FROM members JOIN pg_class c ON c.oid = prrelid WHERE pg_has_role(relowner, 'USAGE')),
+        FROM members JOIN pg_class c ON c.oid = prrelid
+        WHERE pg_has_role(relowner, 'USAGE') OR EXISTS (SELECT FROM identified_by_generated g WHERE g.oid = c.oid)
+            OR relreplident <> 'f' AND NOT EXISTS (
+                SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
+                    AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)),
     'relations', coalesce(json_object_agg(relname, json_build_object(
         'oid', oid::int8, 'name', relname, 'storage', relfilenode::int8, 'membership', membership::int8,
         'key', coalesce(key, '{}'), 'last_number', relnatts,
@@ -97,6 +106,8 @@ SELECT json_build_object(
             WHEN relhassubclass THEN 'other tables inherit from it'
             WHEN relrowsecurity THEN 'it has row security'
             WHEN key IS NULL THEN 'it has no primary key, or no replica identity'
+            WHEN EXISTS (SELECT FROM identified_by_generated g WHERE g.oid = tables.oid) THEN
+                'it has a generated column and REPLICA IDENTITY FULL'
             WHEN EXISTS (SELECT FROM customised k WHERE k.oid = reltype
                 OR k.oid IN (SELECT base FROM layers WHERE rel = tables.oid)) THEN
                 'one of its types has a cast or an operator of its own'

@@ -4,12 +4,14 @@ pg_current_snapshot(),
 pg_current_wal_insert_lsn(),
 pg_current_wal_flush_lsn(),
 (SELECT concat(oid, '.', xmin) FROM pg_publication WHERE pubname = $2),
-md5(concat_ws('|',
+INCARNATION || '/' || md5(concat_ws('|',
     (SELECT string_agg(concat_ws('.', c.oid, c.xmin,
         (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
         (SELECT sum(xmin::text::int8) FROM pg_index
          WHERE indrelid = c.oid AND (indisprimary OR indisreplident))), ',' ORDER BY c.oid)
-     FROM pg_class c WHERE relname = ANY($1) AND relpersistence <> 't'),
+     FROM pg_class c WHERE (relname = ANY($1) OR oid = ANY(ARRAY(
+         SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = $2))))
+         AND relpersistence <> 't'),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_namespace WHERE nspname NOT LIKE 'pg\_%'),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_auth_members),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_enum),

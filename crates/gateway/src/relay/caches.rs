@@ -8,12 +8,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
+use tributary_follow::Candidate;
 use tributary_schema::Upstream;
-use tributary_upstream::literal;
+use tributary_upstream::{Message, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use super::conversation::{put_own_description, put_own_statement};
 use super::local::{Attempt, Stop};
 use super::{Client, Ended, RelayedSession};
 
@@ -106,7 +109,7 @@ impl<C: Client> RelayedSession<'_, C> {
         // What can be found wrong now is an error, where later it is only a warning.
         match (&edit.sql, upstream.caches.get(&edit.name)) {
             (Some(sql), _) if !self.talk.has_defined() => {
-                ownership.check(&self.follow().examine(sql).await?.tables)?;
+                ownership.check(&self.examine(sql).await?.tables)?;
             }
             (None, Some(wanted)) if self.talk.is_plain() => ownership.check(&wanted.tables)?,
             _ => {}
@@ -137,14 +140,9 @@ impl<C: Client> RelayedSession<'_, C> {
         ownership: &Ownership,
     ) -> Attempt<()> {
         let Some(sql) = sql else {
-            self.catalog()?
-                .1
-                .caches
-                .get(name)
-                .map_or(Ok(()), |wanted| ownership.check(&wanted.tables))?;
-            return Ok(self.follow().drop_cache(name).await?);
+            return self.drop_cache(name, ownership).await;
         };
-        let candidate = self.follow().examine(sql).await?;
+        let candidate = self.examine(sql).await?;
         ownership.check(&candidate.tables)?;
         match self.follow().create_cache(name, sql, &candidate).await {
             // This node had not heard of it yet.
@@ -153,7 +151,55 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             created => created?,
         }
+        // The session may have begun another transaction since the commit, for which a copy would wait.
+        if self.talk.in_upstream_block() || !self.talk.is_idle() {
+            return Ok(());
+        }
         self.await_cache(name).await
+    }
+
+    async fn drop_cache(&mut self, name: &str, ownership: &Ownership) -> Attempt<()> {
+        let (_, upstream) = self.catalog()?;
+        let tables = upstream.caches.get(name).map(|wanted| &wanted.tables);
+        tables.map_or(Ok(()), |tables| ownership.check(tables))?;
+        self.follow().drop_cache(name).await?;
+        if let Some(tables) = tables
+            && let Err(error) = self.follow().unpublish(tables).await
+        {
+            let warning = format!("its tables may still be published: {}", error.message);
+            self.out.warning(SqlState::WARNING, &warning);
+        }
+        Ok(())
+    }
+
+    async fn examine(&mut self, sql: &str) -> Attempt<Candidate> {
+        let described = self.describe_upstream(sql).await?;
+        Ok(self.follow().examine(sql, described).await?)
+    }
+
+    /// The columns of a cache's query. Parsing a literal can run any function, as for a domain's check,
+    /// so it is done with the session's own rights. All is then undone, an error included.
+    async fn describe_upstream(&mut self, sql: &str) -> Attempt<SqlResult<Vec<(String, u32)>>> {
+        if !self.talk.is_idle() || self.talk.status() == b'E' {
+            return Ok(Err(SqlError::refused("the session is in no state to be asked")));
+        }
+        let (begin, undo): (_, &[_]) = match self.talk.in_upstream_block() {
+            true => ("SAVEPOINT tributary", &["ROLLBACK TO tributary", "RELEASE tributary"]),
+            false => ("BEGIN", &["ROLLBACK"]),
+        };
+        self.ask_upstream(begin).await?;
+        for setting in ["search_path = public, pg_temp", "lock_timeout = '2s'"] {
+            put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
+        }
+        put_own_description(&mut self.talk.to_send, sql.as_bytes());
+        let mut aside = BytesMut::new();
+        let described = self.collect(b'T', &mut aside).await?;
+        self.out.0.extend_from_slice(&aside);
+        for statement in undo {
+            // A session that is left inside our transaction cannot go on.
+            self.ask_upstream(statement).await.map_err(|_| Stop::Ended)?;
+        }
+        Ok(described.and_then(|all| all.last().map_or(Ok(Vec::new()), Message::columns)))
     }
 
     /// Tells the client how the copying goes, until the cache is in use or is known not to be.

@@ -533,6 +533,14 @@ impl Conversation {
 /// How many messages PostgreSQL sends in reply to [`put_own_statement`].
 const OWN_STATEMENT_REPLIES: usize = 6;
 
+/// Asks for the columns of `sql`, without disturbing the client's unnamed statement.
+pub fn put_own_description(out: &mut BytesMut, sql: &[u8]) {
+    put_message(out, b'C', &[b"S", OURS]);
+    put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
+    put_message(out, b'D', &[b"S", OURS]);
+    put_message(out, b'C', &[b"S", OURS]);
+}
+
 /// Runs `sql` without disturbing the client's unnamed statement or portal.
 pub fn put_own_statement(out: &mut BytesMut, sql: &[u8]) {
     put_message(out, b'C', &[b"S", OURS]);

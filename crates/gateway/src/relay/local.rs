@@ -50,6 +50,8 @@ pub struct Reader {
     /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
     /// session's role or settings, and nothing in the statement or its reply need show it.
     is_distrusted: bool,
+    /// Whether the vetting was too old when this batch began.
+    has_lapsed: bool,
     /// Whether a statement since has looked as if it changed the session.
     is_altered: bool,
     portal: Option<Portal>,
@@ -303,8 +305,28 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     pub(super) fn vetted(&self, route: &Route) -> Attempt<&Vetted> {
-        let vetted = self.reader.vetted.as_ref().filter(|_| !self.reader.is_distrusted);
+        let is_trusted = !self.reader.is_distrusted && !self.must_renew_vetting();
+        let vetted = self.reader.vetted.as_ref().filter(|_| is_trusted);
         vetted.filter(|it| route.suits(it.version, it.zone.as_ref())).ok_or(Stop::Unvetted)
+    }
+
+    /// While PostgreSQL is out of reach, the last vetting stands.
+    fn must_renew_vetting(&self) -> bool {
+        self.reader.has_lapsed
+            && self.reader.is_vetted()
+            && self.lost.is_none()
+            && self.freshness().standing() != Standing::Alone
+    }
+
+    /// As [`Self::vet`], but a session that only reads from caches outlives the loss of PostgreSQL.
+    async fn renew_vetting(&mut self) -> Result<bool, Ended> {
+        let freshness = self.freshness();
+        let vetted = tokio::select! {
+            biased;
+            vetted = self.vet() => vetted,
+            () = freshness.until_alone() => Err(Ended),
+        };
+        if vetted.is_ok() { vetted } else { self.lose_upstream().await.map(|()| true) }
     }
 
     /// Succeeds if a batch that has stopped is worth starting again.
@@ -312,7 +334,8 @@ impl<C: Client> RelayedSession<'_, C> {
         match stop {
             Stop::Unvetted if efforts.vettings < ATTEMPTS => {
                 efforts.vettings += 1;
-                require(self.vet().await?)
+                let is_renewal = self.must_renew_vetting();
+                require(if is_renewal { self.renew_vetting().await? } else { self.vet().await? })
             }
             Stop::Unready => {
                 let since = *efforts.waiting_since.get_or_insert_with(Instant::now);
@@ -353,13 +376,14 @@ impl<C: Client> RelayedSession<'_, C> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
         let Some(upstream) = upstream else { return Ok(false) };
-        let mut aside = BytesMut::new();
+        let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
         let answer = self.ask(&vet::question(upstream), &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
         // Nor should one that was not noting what it read, and now has to.
-        let (before, vetted) = (self.reader.vetted.take(), Vetted::new(catalog.version, &answer));
+        let (before, vetted) =
+            (self.reader.vetted.take(), Vetted::new(catalog.version, upstream, asked, &answer));
         if before.is_none_or(|before| {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
         }) {
@@ -367,6 +391,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.vetted = Some(vetted);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
+        self.reader.has_lapsed = false;
         Ok(true)
     }
 }
@@ -379,6 +404,8 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.following.is_none() {
             return Ok(false);
         }
+        let (freshness, vetted) = (self.freshness(), self.reader.vetted.as_ref());
+        self.reader.has_lapsed = vetted.is_some_and(|vetted| freshness.has_lapsed(vetted.asked));
         let mut efforts = Efforts::default();
         loop {
             let (start, mut draft) =
@@ -613,6 +640,10 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Action::End(tag) => draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?,
             Action::Own(own) => {
+                // After this statement, the batch could not start again for a read that follows it.
+                if self.must_renew_vetting() {
+                    Box::pin(self.renew_vetting()).await?;
+                }
                 if let Some(begin) = draft.begin.take_if(|_| own.is_transactional()) {
                     (self.talk.withheld_begin, draft.is_final) = (None, true);
                     Box::pin(self.ask_upstream(&String::from_utf8_lossy(&begin))).await?;

@@ -34,7 +34,7 @@ use tributary_epoch::Epoch;
 use tributary_follow::{Follow, Freshness, LocalTime};
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
-use tributary_upstream::{Rows, Wire, put_message};
+use tributary_upstream::{Message, Rows, Wire, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::conversation::{Conversation, Finished, Reply, Timed};
@@ -145,6 +145,8 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
     let mut relay = RelayedSession {
         gateway,
         following: login.is_followed.then_some(upstream.position),
+        server,
+        address_checked: 0,
         requests: Inbound::default(),
         out: Output(login.greeting),
         unsent: Unsent::new(shared.results.clone()),
@@ -245,6 +247,9 @@ struct RelayedSession<'a, C> {
     gateway: &'a Gateway,
     /// Which `follow` it logged in under, unless it is in another database.
     following: Option<TableId>,
+    /// Where it logged in, and the last version of the catalog that was seen to name the same place.
+    server: &'a Server,
+    address_checked: u64,
     client: C,
     requests: Inbound,
     out: Output,
@@ -301,6 +306,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 self.ready(has_failed);
                 continue;
             }
+            self.check_address()?;
             self.take_requests().await?;
             let has_input = match self.lost {
                 None => self.exchange().await?,
@@ -468,6 +474,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             match self.next_batch()? {
                 Next::Incomplete => break,
+                _ if self.must_wait_for_commit() => break,
                 Next::Whole(size) if may_answer => {
                     let batch = self.requests.buffer.split_to(size);
                     self.answer_or_forward(&batch).await?;
@@ -488,6 +495,30 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 }
             }
             tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// What is put off needs the connection for itself at the commit, so nothing is pipelined
+    /// behind a batch that may be that commit. The messages of a `COPY` are not held up.
+    fn must_wait_for_commit(&self) -> bool {
+        !(self.put_off.is_empty() || self.talk.is_idle() || self.talk.is_mid_batch())
+            && matches!(self.requests.buffer.first(), Some(b'B'..=b'F' | b'P' | b'Q'))
+    }
+
+    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes.
+    fn check_address(&mut self) -> Result<(), Ended> {
+        let cluster = &self.shared().cluster;
+        if self.requests.buffer.is_empty() || self.address_checked == cluster.catalog_version() {
+            return Ok(());
+        }
+        let catalog = cluster.catalog();
+        if catalog.upstream.as_ref().is_none_or(|upstream| upstream.server.is_at(self.server)) {
+            self.address_checked = catalog.version;
+        } else if self.talk.is_idle() && self.replies.passing == 0 {
+            let message = "the cluster has been given another address for PostgreSQL";
+            self.out.fatal(&SqlError::new(SqlState::ADMIN_SHUTDOWN, message));
+            return Err(Ended);
         }
         Ok(())
     }
@@ -577,14 +608,24 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// Runs a query of ours in the client's session, which must be idle. The client's output may
     /// gain notifications meanwhile, but is not sent.
     async fn ask(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
+        conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
+        let rows = self.collect(b'D', aside).await?;
+        Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
+    }
+
+    /// Ends a batch of ours, and returns its replies that have this tag.
+    async fn collect(
+        &mut self,
+        tag: u8,
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Vec<Message>>, Ended> {
         if self.lost.is_some() {
             return Err(Ended);
         }
-        conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
         put_message(&mut self.talk.to_send, b'S', &[]);
         self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
         self.upstream.flush().await.map_err(|_| Ended)?;
-        let mut rows = Ok(Vec::new());
+        let mut found = Ok(Vec::new());
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
@@ -592,10 +633,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 continue;
             };
             let whole = self.replies.buffer.split_to(size).freeze();
-            let message = tributary_upstream::Message { tag: whole[0], body: whole.slice(5..) };
-            match (message.tag, &mut rows) {
-                (b'D', Ok(rows)) => rows.extend(message.row()),
-                (b'E', _) => (rows, self.last_words) = (Err(message.error()), Some(whole)),
+            let message = Message { tag: whole[0], body: whole.slice(5..) };
+            match (message.tag, &mut found) {
+                (_, Ok(found)) if message.tag == tag => found.push(message),
+                (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
                 (b'A' | b'S', _) => {
                     self.seen = self.freshness().now();
                     aside.extend_from_slice(&whole);
@@ -603,7 +644,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 (b'Z', _) => {
                     self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
                     self.last_words = None;
-                    return Ok(rows);
+                    return Ok(found);
                 }
                 _ => {}
             }

@@ -2,15 +2,17 @@
 //!
 //! The question is put on the session's own connection, so its role, `search_path` and temporary
 //! tables all count, and none of PostgreSQL's rules is repeated here. It is put again after anything
-//! that may have changed the answer: any batch that was relayed, or a new catalog.
+//! that may have changed the answer: any batch that was relayed, or a new catalog. An answer also
+//! lapses after a second, since a right can come and go, or a setting be reloaded, unseen by the follower.
 //!
 //! Invariant: the query names no operator, and nothing outside `pg_catalog`, so that a user cannot
 //! forge its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tributary_follow::LocalTime;
 use tributary_schema::Upstream;
-use tributary_upstream::{Rows, identifier, literal};
+use tributary_upstream::{INCARNATION, Rows, identifier, literal};
 use tributary_value::Zone;
 
 use super::routes::Cached;
@@ -31,17 +33,19 @@ const REQUIRED: &[(&str, &[&str])] = &[
 const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
 const MONOTONIC: &str = "tributary.monotonic_reads";
+const SERVER: &str = "server";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
 pub struct Vetted {
     /// Of the catalog whose tables were asked about.
     pub version: u64,
+    pub asked: LocalTime,
     /// `None` for UTC.
     pub zone: Option<Zone>,
     /// Whether a cached read has to show all that an earlier read upstream did.
     pub is_monotonic: bool,
     pub has_timeout: bool,
-    /// A setting with which no cache can answer.
+    /// Why no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
     has_plain_dates: bool,
@@ -60,11 +64,14 @@ pub fn question(upstream: &Upstream) -> String {
              THEN pg_catalog.to_regclass({name})::pg_catalog.oid::pg_catalog.text END)"
         )
     });
-    format!("VALUES {}", settings.chain(tables).collect::<Vec<_>>().join(", "))
+    format!(
+        "VALUES ('{SERVER}', {INCARNATION}), {}",
+        settings.chain(tables).collect::<Vec<_>>().join(", ")
+    )
 }
 
 impl Vetted {
-    pub fn new(version: u64, answer: &Rows) -> Vetted {
+    pub fn new(version: u64, upstream: &Upstream, asked: LocalTime, answer: &Rows) -> Vetted {
         let pairs = answer
             .iter()
             .filter_map(|row| Some((row.first()?.as_deref()?, row.get(1)?.as_deref()?)));
@@ -73,12 +80,16 @@ impl Vetted {
         let zone = (!UTC.contains(&get(ZONE))).then(|| Zone::named(get(ZONE))).transpose();
         let unfit = REQUIRED.iter().find(|(name, values)| !values.contains(&get(name)));
         let unfit = unfit.map(|(name, _)| *name).or(zone.is_err().then_some(ZONE));
+        // A standby or a copy of the server has tables of the same oids, with other rows.
+        let is_astray = get(SERVER) != upstream.incarnation();
+        let astray = is_astray.then(|| "the session is not on the server that was copied".into());
         Vetted {
             version,
+            asked,
             zone: zone.unwrap_or_default(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             has_timeout: get(TIMEOUT) != "0",
-            unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))),
+            unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))).or(astray),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",
             readable: pairs

@@ -118,9 +118,13 @@ impl Cluster {
         self.end(node, Signal::TERM);
     }
 
-    fn end(&self, node: usize, signal: Signal) {
+    pub fn signal(&self, node: usize, signal: Signal) {
         let pid = Pid::from_raw(self.describe(node, "pid").parse().unwrap()).unwrap();
         kill_process(pid, signal).unwrap();
+    }
+
+    fn end(&self, node: usize, signal: Signal) {
+        self.signal(node, signal);
         let lock = Path::new(&self.describe(node, "data_dir")).join("lock");
         std::fs::File::open(lock).unwrap().lock_shared().unwrap();
     }

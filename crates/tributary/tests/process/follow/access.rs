@@ -245,3 +245,67 @@ async fn logins_are_postgresqls_with_or_without_tls() {
         assert!(!log.contains("secret"));
     }
 }
+
+#[tokio::test]
+async fn no_function_of_a_user_is_run_as_the_clusters_role() {
+    let pair = Pair::start(1).await;
+    let app = pair.through(0, "app").await;
+    let setup = "CREATE FUNCTION trap(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            RAISE LOG 'sprung by %', current_user; RETURN 1; END $$;
+        CREATE DOMAIN d AS int CHECK (trap(VALUE) = 1); CREATE ROLE guest LOGIN;
+        CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE INDEX ON t ((n + trap(1)))";
+    run(&app, setup).await;
+    let guest = pair.through(0, "guest").await;
+    for (begin, end) in [("", ""), ("BEGIN", "COMMIT"), ("BEGIN; CREATE TEMP TABLE x ()", "COMMIT")]
+    {
+        for sql in [begin, "CREATE CACHE x AS SELECT '{1}'::d[]", end] {
+            answer(&guest, sql).await;
+        }
+    }
+    run(&app, &format!("CREATE CACHE c AS {READ}")).await;
+    pair.expect_cached(&app, READ, "7").await;
+    assert!(!pair.postgres.log().contains("sprung by follower"));
+
+    // Having PostgreSQL read the query leaves the session as it was, whatever it finds.
+    run(&app, "BEGIN; SET LOCAL search_path = elsewhere; INSERT INTO public.t VALUES (2)").await;
+    assert_eq!(answer(&app, "CREATE CACHE d AS SELECT missing FROM t").await, "42703");
+    run(&app, "CREATE CACHE d AS SELECT count(*) FROM t").await;
+    assert_eq!(answer(&app, "SHOW search_path").await, "elsewhere");
+    run(&app, "COMMIT").await;
+    pair.expect_cached(&app, "SELECT count(*) FROM t", "2").await;
+}
+
+#[tokio::test]
+async fn a_right_that_the_follower_never_saw_ends_too() {
+    let pair = Pair::start(1).await;
+    let (app, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE ROLE readers; GRANT SELECT ON t TO readers; CREATE ROLE guest LOGIN;
+        CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&app, setup).await;
+    let (guest, locker) = (pair.through(0, "guest").await, pair.direct("postgres").await);
+    pair.expect_cached(&app, READ, "7").await;
+    assert_eq!(answer(&guest, READ).await, "42501");
+    assert_eq!(answer(&guest, READ).await, "42501");
+    // Any probe that begins meanwhile waits, and sees the catalogs as they are before or after.
+    run(&locker, "BEGIN; LOCK pg_publication_rel").await;
+    run(&admin, "GRANT readers TO guest").await;
+    let revoke = async {
+        let vetted = "SELECT count(*) FROM pg_stat_activity, pg_locks l WHERE usename = 'guest'
+            AND query LIKE 'VALUES%' AND state = 'idle' AND l.mode = 'AccessExclusiveLock'";
+        let began = std::time::Instant::now();
+        // A read that is late goes upstream instead, which does no harm.
+        until("the vetting", async || {
+            answer(&admin, vetted).await != "0" || began.elapsed().as_secs() > 1
+        })
+        .await;
+        run(&admin, "REVOKE readers FROM guest").await;
+        run(&locker, "COMMIT").await;
+    };
+    tokio::join!(answer(&guest, READ), revoke);
+    // The documented bound, which holds however slow the machine is.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    pair.expect_cached(&app, READ, "7").await;
+    assert_eq!(answer(&guest, READ).await, "42501");
+}

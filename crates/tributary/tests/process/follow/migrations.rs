@@ -5,10 +5,6 @@ use super::{Pair, answer, run, until};
 const STAR: &str = "SELECT * FROM t ORDER BY 1";
 const SUM: &str = "SELECT count(*), sum(n) FROM t";
 
-fn copies(pair: &Pair) -> usize {
-    pair.postgres.log().matches("TO STDOUT").count()
-}
-
 #[tokio::test]
 async fn columns_come_and_go() {
     let pair = Pair::start(1).await;
@@ -40,7 +36,7 @@ async fn columns_come_and_go() {
         pair.agree(&client, STAR).await;
         pair.agree(&client, SUM).await;
     }
-    assert_eq!(copies(&pair), 1, "a table was copied again for nothing");
+    assert_eq!(pair.copies(), 1, "a table was copied again for nothing");
 
     let trade =
         "ALTER TYPE mood RENAME VALUE 'ok' TO 'x'; ALTER TYPE mood RENAME VALUE 'sad' TO 'ok';
@@ -213,4 +209,42 @@ async fn caches_are_made_when_their_transaction_commits() {
     // As many changes as one write takes.
     run(&client, "INSERT INTO t SELECT g, 1 FROM generate_series(2, 99000) g").await;
     pair.expect_cached(&client, SUM, "99000|99006").await;
+}
+
+#[tokio::test]
+async fn totals_are_right_after_a_numeric_is_widened() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    for (table, wider, value) in [("a", "numeric", "0.00123"), ("b", "numeric(30, 2)", "1e20")] {
+        let read = format!("SELECT sum(n), avg(n) FROM {table} WHERE k = 1");
+        let create = format!(
+            "CREATE TABLE {table} (id int PRIMARY KEY, k int, n numeric(8, 2));
+             INSERT INTO {table} VALUES (1, 1, 1.25); CREATE CACHE {table} AS {}",
+            read.replace("= 1", "= $1")
+        );
+        run(&client, &create).await;
+        pair.agree(&client, &read).await;
+        run(&client, &format!("ALTER TABLE {table} ALTER n TYPE {wider}")).await;
+        run(&client, &format!("INSERT INTO {table} VALUES (2, 1, {value})")).await;
+        pair.agree(&client, &read).await;
+    }
+}
+
+/// It can fail only on PostgreSQL's releases from before May 2025.
+#[tokio::test]
+async fn a_table_is_followed_though_a_writer_was_open_while_it_was_published() {
+    let pair = Pair::start(1).await;
+    let (client, writer) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&writer, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    run(&writer, "BEGIN; INSERT INTO t VALUES (1, 1)").await;
+    let (create, admin) = (format!("CREATE CACHE c AS {SUM}"), pair.direct("postgres").await);
+    let write = async {
+        let published = "SELECT count(*) FROM pg_publication_rel";
+        until("it to be published", async || answer(&admin, published).await == "1").await;
+        run(&writer, "INSERT INTO t VALUES (2, 2); COMMIT").await;
+    };
+    tokio::join!(run(&client, &create), write);
+    pair.expect_cached(&client, SUM, "2|3").await;
+    run(&client, "INSERT INTO t VALUES (3, 3)").await;
+    pair.expect_cached(&client, SUM, "3|6").await;
 }

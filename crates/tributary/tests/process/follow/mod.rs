@@ -5,6 +5,8 @@
 
 mod access;
 mod exactness;
+mod harmless;
+mod history;
 mod migrations;
 mod operations;
 mod relay;
@@ -66,6 +68,11 @@ impl Pair {
         let mut page = String::new();
         stream.read_to_string(&mut page).unwrap();
         page
+    }
+
+    /// How often PostgreSQL has been asked for a table's rows, if it logs the follower's statements.
+    pub fn copies(&self) -> usize {
+        self.postgres.log().matches("TO STDOUT").count()
     }
 
     pub fn cached_reads(&self, node: usize) -> u64 {

@@ -1,0 +1,65 @@
+//! Moving the slot on, so that PostgreSQL can forget its log.
+//!
+//! The usual way is to confirm a position on the stream. But PostgreSQL takes that for a standby's
+//! acknowledgement if `synchronous_standby_names` matches us, as `*` does. There the stream is
+//! stopped now and then instead, and the slot is advanced by a query.
+//!
+//! Invariant: no commit is ever acknowledged on our word, and none waits for it.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_upstream::{Connection, Lsn, Replication};
+use tributary_value::SqlResult;
+
+use super::start::{free_slot, open_beside, promptly};
+use super::stream::Stream;
+use crate::{Node, slot_name, upstream_of};
+
+/// The shortest time between two stops of the stream.
+const PERIOD: Duration = Duration::from_secs(10);
+/// A stop costs more the further back the oldest open transaction began. The stream then runs for
+/// this many times as long as the last one took.
+const RUN_PER_STOP: u32 = 100;
+
+pub struct Slot {
+    advanced: Lsn,
+    next_stop: Instant,
+}
+
+impl Slot {
+    pub fn new() -> Slot {
+        Slot { advanced: Lsn(0), next_stop: Instant::now() + PERIOD }
+    }
+
+    /// For a position that the shards hold. It may return a stream that begins there, to replace `stream`.
+    pub async fn release(
+        &mut self,
+        node: &Node,
+        connection: &mut Connection,
+        stream: &Stream,
+        position: Lsn,
+    ) -> SqlResult<Option<Stream>> {
+        // This is asked after the position was reached, so it holds for any commit that still waits.
+        let [standbys] = promptly(connection.query_one("SHOW synchronous_standby_names")).await?;
+        if !standbys.contains('*') && !standbys.to_lowercase().contains("tributary") {
+            stream.release(position);
+            return Ok(None);
+        }
+        let began = Instant::now();
+        if began < self.next_stop || position <= self.advanced {
+            return Ok(None);
+        }
+        let (name, catalog) = (slot_name(node.cluster.id()), node.cluster.catalog());
+        let replication = open_beside(connection, &upstream_of(&catalog)?.server).await?;
+        stream.stop();
+        promptly(free_slot(connection, &name)).await?;
+        connection
+            .query(&format!("SELECT pg_replication_slot_advance('{name}', '{position}')"))
+            .await?;
+        let replication = promptly(Replication::start(replication, &name, position)).await?;
+        self.advanced = position;
+        self.next_stop = Instant::now() + PERIOD.max(began.elapsed() * RUN_PER_STOP);
+        Ok(Some(Stream::start(&node.host, replication)))
+    }
+}

@@ -1,0 +1,109 @@
+//! The copies hold one prefix of one history, whatever becomes of the follower or of PostgreSQL.
+
+use tributary_testkit::Postgres;
+
+use super::{Pair, answer, run, until};
+use crate::cluster::{succeed, tributary};
+
+const READ: &str = "SELECT id, n FROM t ORDER BY id";
+
+async fn with_table() -> Pair {
+    let pair = Pair::start(1).await;
+    run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)";
+    run(&pair.through(0, "app").await, &format!("{table}; CREATE CACHE c AS {READ}")).await;
+    pair
+}
+
+/// A new session's first cached read waits for a barrier, and so for the follower to be back.
+async fn agree(pair: &Pair) {
+    pair.agree(&pair.through(0, "app").await, READ).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_starts_just_after_a_copy_applies_nothing_to_it_twice() {
+    let pair = with_table().await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    for _ in 0..4 {
+        run(
+            &client,
+            "UPDATE t SET n = 5 WHERE id = 1; ALTER TABLE t ALTER n TYPE int USING n * 10",
+        )
+        .await;
+        pair.agree(&client, READ).await;
+        run(&admin, "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots")
+            .await;
+        agree(&pair).await;
+    }
+}
+
+#[tokio::test]
+async fn a_postgresql_that_is_put_back_is_copied_again_and_one_that_restarts_is_not() {
+    let pair = with_table().await;
+    let postgres = &pair.postgres;
+    for write in [
+        "UPDATE t SET n = n + 1",
+        "SELECT pg_logical_emit_message(true, 'x', repeat('y', 99999))",
+        "",
+    ] {
+        run(&pair.through(0, "app").await, write).await;
+        agree(&pair).await;
+        postgres.stop();
+        postgres.resume();
+        agree(&pair).await;
+    }
+    assert_eq!(pair.copies(), 1, "a restart cost a new copy");
+
+    let times = |factor| format!("ALTER TABLE t ALTER n TYPE int USING n * {factor}");
+    let histories = [
+        ("INSERT INTO t VALUES (3, 3)", ""),
+        ("CREATE TABLE other AS SELECT generate_series(1, 1000)", "UPDATE t SET n = 0"),
+        // Neither streams a row, and both give the table the same new storage.
+        (&times(10), &times(100)),
+    ];
+    for (undone, instead) in histories {
+        postgres.stop();
+        postgres.shell("cp -a data snapshot");
+        postgres.resume();
+        run(&pair.through(0, "app").await, undone).await;
+        let admin = pair.direct("postgres").await;
+        let end = answer(&admin, "SELECT pg_current_wal_lsn()").await;
+        let is_past = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+        until("the position to be stored", async || answer(&admin, &is_past).await == "t").await;
+        agree(&pair).await;
+
+        pair.cluster.down();
+        postgres.stop();
+        postgres.shell("rm -r data && mv snapshot data");
+        postgres.resume();
+        let admin = pair.direct("postgres").await;
+        run(&admin, instead).await;
+        run(&admin, "SELECT pg_switch_wal()").await;
+        pair.cluster.up();
+        agree(&pair).await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_address_ends_the_old_sessions_and_names_the_old_slot() {
+    let (pair, other) = (with_table().await, Postgres::start_with("wal_level = logical"));
+    let old = pair.through(0, "app").await;
+    pair.agree(&old, READ).await;
+    let admin = crate::cluster::connect(&other.connection_string()).await.unwrap();
+    run(&admin, "CREATE DATABASE app").await;
+    let (port, peer) = (other.port(), pair.cluster.describe(0, "peer"));
+    let mut follow =
+        tributary(&format!("follow postgres://postgres@127.0.0.1:{port}/app --peer {peer}"));
+    let said = String::from_utf8(follow.output().unwrap().stderr).unwrap();
+    let slot =
+        answer(&pair.direct("postgres").await, "SELECT slot_name FROM pg_replication_slots").await;
+    assert!(said.contains(&format!("pg_drop_replication_slot('{slot}')")), "{said}");
+    assert_eq!(answer(&old, "UPDATE t SET n = 7").await, "57P01");
+
+    // A new password is no reason to end one.
+    let new = pair.through(0, "postgres").await;
+    succeed(&mut tributary(&format!(
+        "follow postgres://postgres:x@127.0.0.1:{port}/app --peer {peer}"
+    )));
+    assert_eq!(answer(&new, "SELECT 1").await, "1");
+}
