@@ -92,6 +92,7 @@ impl Entrance {
         let reply = ask(host, &peers, &request).await?;
         on_reply((reply.answer == Answer::Unnamed).then_some(&reply.leader));
         let Answer::Done(epoch) = reply.answer else { return None };
+        host.set_admitted(epoch.0);
         peers.insert(0, reply.leader.clone());
         let donated = async { fetch::donated_state(host, reply.donor.as_ref()?, epoch).await };
         let state = match donated.await {

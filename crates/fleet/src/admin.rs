@@ -75,6 +75,8 @@ type Verdict = Result<Status, Unfinished>;
 impl Message for Operation {
     const NAME: &str = "epoch.admin";
     const LANE: Lane = Lane::Data;
+    /// A node passes on only `init`, before any that it has found knows of a cluster.
+    const IS_GREETING: bool = true;
 }
 
 impl Request for Operation {

@@ -1,8 +1,8 @@
 //! What a node must know to find the sequencer, how it keeps that, and how it hears of it.
 //!
-//! Invariants: a node's cluster id never changes once it has one, and is on disk before the node
-//! takes part in any group. A charter is only a hint about where the sequencer is: a node serves
-//! nothing until a live leader has admitted it.
+//! Invariants: a node's cluster id never changes once it has one, and is in both its store and its
+//! log before the node takes part in any group. A charter is only a hint about where the sequencer
+//! is: a node serves nothing until a live leader has admitted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tributary_epoch::steering::HEARTBEAT;
 use tributary_epoch::steering::SEQUENCER_REQUEST;
 use tributary_epoch::{Epoch, Refusal};
 use tributary_host::{Address, Host, Lane, Message, Request};
-use tributary_replica::GroupId;
+use tributary_replica::{GroupId, Replicas};
 use tributary_store::{Batch, Store};
 
 use crate::solo::Solos;
@@ -88,6 +88,7 @@ pub(crate) enum Standing {
 impl Message for Hello {
     const NAME: &str = "epoch.hello";
     const LANE: Lane = Lane::Control;
+    const IS_GREETING: bool = true;
 }
 
 impl Request for Hello {
@@ -112,6 +113,7 @@ struct Known {
 pub(crate) struct Registry {
     host: Host,
     store: Arc<dyn Store>,
+    replicas: Replicas,
     zone: String,
     seeds: Vec<Address>,
     known: Mutex<Known>,
@@ -125,13 +127,23 @@ impl Registry {
         store: Arc<dyn Store>,
         zone: String,
         seeds: Vec<Address>,
-        accepts_loss: bool,
+        replicas: Replicas,
     ) -> Result<Arc<Registry>, Refusal> {
         let rival = store.get(&LOCAL.key(b"rival")).map_err(|error| unreadable(&error))?;
-        if let Some(rival) = rival.filter(|_| !accepts_loss) {
+        if let Some(rival) = rival.filter(|_| !replicas.accepts_loss()) {
             return Err(second_history(&String::from_utf8_lossy(&rival)));
         }
         let charter = load(&*store, host.address())?;
+        match &charter {
+            Some(charter) => check_log(&replicas, charter.cluster)?,
+            None if replicas.cluster().is_none() && !replicas.stored().is_empty() => {
+                return Err(foreign_log("does not say which cluster it is of, and has no store"));
+            }
+            None => {}
+        }
+        if charter.is_some() || replicas.cluster().is_some() {
+            host.take_only_greetings();
+        }
         let standing = if charter.is_some() { Standing::Unchecked } else { Standing::Checked };
         let known = Known {
             is_unconfirmed: charter.as_ref().is_some_and(|it| it.is_only(host.address())),
@@ -145,6 +157,7 @@ impl Registry {
         let registry = Arc::new(Registry {
             host: host.clone(),
             store,
+            replicas,
             zone,
             seeds,
             saved: tokio::sync::Mutex::new(known.charter.clone()),
@@ -303,6 +316,7 @@ impl Registry {
             Some(own) => {
                 own.solos.add(self.host.random());
                 known.is_solo = true;
+                self.host.outstay_successors();
                 self.seclude();
             }
             None => known.is_unconfirmed = false,
@@ -357,15 +371,41 @@ impl Registry {
     pub async fn save(&self) -> Result<Option<Charter>, Refusal> {
         let mut saved = self.saved.lock().await;
         let Some(charter) = self.charter() else { return Ok(None) };
+        check_log(&self.replicas, charter.cluster)?;
         if saved.as_ref() != Some(&charter) {
             let value = postcard::to_stdvec(&(FORMAT, self.host.address(), &charter));
             let value = value.expect("a charter can be encoded");
             record(&self.host, self.store.clone(), b"charter", value).await?;
             *saved = Some(charter.clone());
         }
+        // A log without an id is empty, or from an earlier version and beside the store that it had.
+        if self.replicas.cluster().is_none() {
+            self.replicas.set_cluster(charter.cluster).await.map_err(unrecorded)?;
+        }
         self.host.set_cluster_id(charter.cluster);
         Ok(Some(charter))
     }
+}
+
+/// Two clusters' logs have different entries under the same terms, which Raft would take for the same.
+fn check_log(replicas: &Replicas, cluster: u64) -> Result<(), Refusal> {
+    match replicas.cluster().filter(|id| *id != cluster) {
+        Some(id) => {
+            Err(foreign_log(&format!("belongs to another cluster ({id:x}, not {cluster:x})")))
+        }
+        None => Ok(()),
+    }
+}
+
+fn foreign_log(why: &str) -> Refusal {
+    Refusal(format!(
+        "the log in the data directory's `raft` {why}; put back the `raft` and `store` that belong \
+         together, or move both away, and the node catches up from the others"
+    ))
+}
+
+fn unrecorded(error: tributary_store::Error) -> Refusal {
+    Refusal(format!("cannot record the cluster: {error}"))
 }
 
 async fn record(
@@ -377,7 +417,7 @@ async fn record(
     let mut batch = Batch::new();
     batch.put(LOCAL.key(name), value);
     let written = host.blocking(move || store.write(&batch).and_then(|()| store.flush())).await;
-    written.map_err(|error| Refusal(format!("cannot record the cluster: {error}")))
+    written.map_err(unrecorded)
 }
 
 fn second_history(rival: &str) -> Refusal {

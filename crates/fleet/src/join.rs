@@ -78,8 +78,7 @@ impl Fleet {
         config: Config,
     ) -> Result<Joining, Refusal> {
         let (zone, seeds) = (config.zone.clone(), config.join.clone());
-        let registry =
-            Registry::start(host.clone(), store.clone(), zone, seeds, replicas.accepts_loss())?;
+        let registry = Registry::start(host.clone(), store.clone(), zone, seeds, replicas.clone())?;
         let rules = Rules { registry: registry.clone(), config: config.clone() };
         let entrance =
             Entrance::start(host.clone(), store, replicas.clone(), rules, config.epochs.clone());

@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod boots;
 pub mod flights;
 mod link;
 pub mod memory;
@@ -77,6 +78,7 @@ struct Inner {
     address: Address,
     transport: Box<dyn Transport>,
     peers: peers::Peers,
+    boots: boots::Boots,
     metrics: Metrics,
     bug: OnceLock<Bug>,
 }
@@ -86,6 +88,7 @@ impl Host {
         let metrics = Metrics::default();
         let (peers, deliver_to_self) = peers::Peers::new(&metrics);
         let host = Host(Arc::new(Inner {
+            boots: boots::Boots::new(address.clone()),
             address,
             transport: Box::new(transport),
             peers,

@@ -36,6 +36,9 @@ pub(crate) enum Kind {
     Abandoned,
     /// A request that [goes by way of a third node](crate::onward).
     Onward,
+    /// [Who the sender is](crate::boots::Tidings). An empty one says nothing, and serves to wake
+    /// the connection's writer.
+    Tidings,
 }
 
 #[derive(Clone)]
@@ -49,13 +52,14 @@ pub(crate) struct Packet {
 impl Packet {
     /// Takes the first packet off `input`, if it is all there.
     pub fn take(input: &mut BytesMut) -> std::io::Result<Option<Packet>> {
-        const KINDS: [Kind; 6] = [
+        const KINDS: [Kind; 7] = [
             Kind::Message,
             Kind::Request,
             Kind::Response,
             Kind::Refused,
             Kind::Abandoned,
             Kind::Onward,
+            Kind::Tidings,
         ];
         let Some(mut header) = input.get(..HEADER_BYTES) else { return Ok(None) };
         let length = header.get_u32_le() as usize;
@@ -104,20 +108,32 @@ impl State {
         if self.closed || self.queue.len() > MAX_QUEUED_BYTES {
             return false;
         }
-        let start = self.queue.len();
-        self.queue.extend_from_slice(&[0, 0, 0, 0, kind as u8]);
-        self.queue.extend_from_slice(&tag.to_le_bytes());
-        self.queue.extend_from_slice(&id.to_le_bytes());
-        body(&mut self.queue);
-        let length = self.queue.len() - start - HEADER_BYTES;
-        if length > MAX_FRAME_BYTES {
-            self.queue.truncate(start);
-            return false;
-        }
-        self.queue[start..start + 4].copy_from_slice(&(length as u32).to_le_bytes());
-        self.used = true;
-        true
+        let fits = frame(&mut self.queue, kind, tag, id, body);
+        self.used |= fits;
+        fits
     }
+}
+
+/// Appends a packet to `out`, unless it is too long.
+pub(crate) fn frame(
+    out: &mut Vec<u8>,
+    kind: Kind,
+    tag: u32,
+    id: u64,
+    body: impl FnOnce(&mut Vec<u8>),
+) -> bool {
+    let start = out.len();
+    out.extend_from_slice(&[0, 0, 0, 0, kind as u8]);
+    out.extend_from_slice(&tag.to_le_bytes());
+    out.extend_from_slice(&id.to_le_bytes());
+    body(out);
+    let length = out.len() - start - HEADER_BYTES;
+    if length > MAX_FRAME_BYTES {
+        out.truncate(start);
+        return false;
+    }
+    out[start..start + 4].copy_from_slice(&(length as u32).to_le_bytes());
+    true
 }
 
 impl Link {

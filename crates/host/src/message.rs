@@ -78,6 +78,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const NAME: &'static str;
     /// Which of the connections to a peer it travels on.
     const LANE: Lane;
+    /// Whether it is right for any node to take, whatever its name and its cluster turn out to be.
+    const IS_GREETING: bool = false;
 
     /// The lane of this message, for a type that travels on several.
     fn lane(&self) -> Lane {

@@ -38,6 +38,7 @@ type Delivery = Box<dyn FnOnce() + Send>;
 
 struct Handler {
     name: &'static str,
+    is_greeting: bool,
     received: Counter,
     received_bytes: Counter,
     on_frame: OnFrame,
@@ -55,6 +56,8 @@ pub(crate) struct Peers {
     screen: OnceLock<Screen>,
     to_self: mpsc::Sender<Delivery>,
     cluster: AtomicU64,
+    /// See [`Host::take_only_greetings`].
+    is_wary: AtomicBool,
     stopped: AtomicBool,
     sent: Counter,
     dropped: Counter,
@@ -74,6 +77,7 @@ impl Peers {
             dials: metrics.counter("tributary_peer_dials_total", "Connections opened to peers."),
             to_self,
             cluster: AtomicU64::new(0),
+            is_wary: AtomicBool::new(false),
             stopped: AtomicBool::new(false),
             sent: metrics.counter("tributary_peer_messages_total", "Messages and calls to peers."),
             reply_bytes: metrics
@@ -110,6 +114,7 @@ impl Peers {
         };
         let handler = Arc::new(Handler {
             name: M::NAME,
+            is_greeting: M::IS_GREETING,
             received: counter("received", "Messages and calls from peers."),
             received_bytes: counter("received_bytes", "Their bytes."),
             on_frame,
@@ -131,7 +136,11 @@ impl Peers {
     pub fn handle(&self, from: &Address, link: &Arc<Link>, packet: Packet) {
         let (request, id) = (packet.kind == Kind::Request, packet.id);
         let handler = self.handlers.read().get(&(packet.tag, request)).cloned();
-        let passes = |it: &Arc<Handler>| self.screen.get().is_none_or(|test| test(from, it.name));
+        let is_wary = self.is_wary.load(Ordering::Relaxed) && self.cluster() == 0;
+        let passes = |it: &Arc<Handler>| {
+            (!is_wary || it.is_greeting || !from.is_a_node())
+                && self.screen.get().is_none_or(|test| test(from, it.name))
+        };
         if let Some(handler) = handler.filter(passes) {
             handler.received.increment();
             handler.received_bytes.add(packet.body.len() as u64);
@@ -141,6 +150,13 @@ impl Peers {
         if request {
             link.send(Kind::Refused, 0, id, &());
         }
+    }
+
+    /// Whether a packet is a [greeting](Message::IS_GREETING).
+    pub fn is_greeting(&self, packet: &Packet) -> bool {
+        let handlers = self.handlers.read();
+        let handler = handlers.get(&(packet.tag, packet.kind == Kind::Request));
+        handler.is_some_and(|handler| handler.is_greeting)
     }
 
     /// Sends on a link that the peer opened, unless there is a better one. A connection that carries
@@ -205,12 +221,21 @@ impl Host {
             Kind::Abandoned => link.complete(packet.id, Err(CallError::Lost)),
             Kind::Request | Kind::Message => self.0.peers.handle(&link.peer, link, packet),
             Kind::Onward => self.take_onward(link, packet),
+            // They concern the connection, whose own task has read them.
+            Kind::Tidings => {}
         }
     }
 
     /// From now on, refuses peers that belong to a cluster with another id. Must not be zero.
     pub fn set_cluster_id(&self, id: u64) {
         self.0.peers.cluster.store(id, Ordering::Relaxed);
+        self.0.boots.set_cluster(id);
+    }
+
+    /// For a node whose disk may be another cluster's: until it [has an id](Self::set_cluster_id), it
+    /// takes only [greetings](Message::IS_GREETING) from other nodes, and so answers nothing from it.
+    pub fn take_only_greetings(&self) {
+        self.0.peers.is_wary.store(true, Ordering::Relaxed);
     }
 
     /// From now on, a peer's message or call is refused unless `passes` its sender and its name.

@@ -5,6 +5,10 @@
 //! backoff, so traffic resumes within a fraction of a second of a cut healing. The handshake and
 //! everything after it need only a byte stream. On a secure node that is mutual TLS, and nothing is
 //! read from a peer before it has shown its certificate.
+//!
+//! Invariant: a packet is acted on only if its sender was of this node's cluster, or of none, when it
+//! sent it, and is not known to have been [replaced](crate::boots). A node that answers under another
+//! name than was dialled is sent nothing but greetings.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -16,6 +20,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -25,12 +30,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
-use crate::link::{Link, Packet};
+use crate::boots::Tidings;
+use crate::link::{Kind, Link, Packet, encode, frame};
 use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
 /// Names the protocol and its version.
-const MAGIC: [u8; 8] = *b"tribut\x00\x04";
+const MAGIC: [u8; 8] = *b"tribut\x00\x05";
 /// How an alert and a handshake begin.
 const TLS_RECORDS: [u8; 2] = [0x15, 0x16];
 /// Allows for one lost `SYN`, which the kernel repeats after a second.
@@ -47,6 +53,7 @@ const DIAL_BURST: u32 = 128;
 /// Ample for TLS on a busy machine, and a stranger who says nothing holds a socket no longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to say who they are. More wait in the kernel, and take no descriptor.
+/// They get an eighth of the descriptors at most, since a node that cannot open a file has to stop.
 const MAX_HANDSHAKES: usize = 1024;
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -115,8 +122,13 @@ pub async fn cluster_of(
     tls: Option<&PeerClient>,
 ) -> io::Result<Option<u64>> {
     let stream = timeout(CONNECT_TIMEOUT, connect(peer, None)).await??;
-    let (_, hello) = greet(host, Lane::Control, stream, tls).await?;
+    let (_, hello) = greet(host, (peer, Lane::Control), stream, tls).await?;
     Ok(Some(hello.cluster).filter(|cluster| *cluster != 0))
+}
+
+/// How many files and sockets this process may have open.
+pub fn descriptors() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -193,16 +205,19 @@ impl Transport for Tcp {
 #[derive(Serialize, Deserialize)]
 struct Hello {
     from: Address,
+    /// The name that was dialled, or in an answer the caller's.
+    to: Address,
     lane: Lane,
     cluster: u64,
 }
 
 async fn send_hello(
     host: &Host,
-    lane: Lane,
+    (to, lane): (&Address, Lane),
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let hello = Hello { from: host.address().clone(), lane, cluster: host.0.peers.cluster() };
+    let (from, cluster) = (host.address().clone(), host.0.peers.cluster());
+    let hello = Hello { from, to: to.clone(), lane, cluster };
     let body = postcard::to_stdvec(&hello).map_err(io::Error::other)?;
     stream.write_all(&[&MAGIC[..], &(body.len() as u16).to_be_bytes(), &body].concat()).await?;
     stream.flush().await
@@ -229,8 +244,8 @@ fn invalid(reason: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
 }
 
-fn check_cluster(host: &Host, hello: &Hello) -> io::Result<()> {
-    let ours = host.0.peers.may_talk_to(hello.cluster);
+fn check_cluster(host: &Host, cluster: u64) -> io::Result<()> {
+    let ours = host.0.peers.may_talk_to(cluster);
     if ours { Ok(()) } else { Err(invalid("the peer belongs to another cluster")) }
 }
 
@@ -244,7 +259,7 @@ fn configure(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
 }
 
 async fn accept(host: Host, listener: TcpListener, tls: Option<TlsServer>) {
-    let strangers = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let strangers = Arc::new(Semaphore::new(MAX_HANDSHAKES.min(descriptors() / 8)));
     while let Ok(stranger) = strangers.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, remote)) => {
@@ -279,10 +294,13 @@ async fn answer(
     };
     let (mut stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     drop(stranger);
-    send_hello(host, hello.lane, &mut stream).await?;
-    check_cluster(host, &hello)?;
+    send_hello(host, (&hello.from, hello.lane), &mut stream).await?;
+    check_cluster(host, hello.cluster)?;
     let link = Arc::new(Link::accepted(hello.from.clone(), hello.lane));
-    host.0.peers.adopt(host.address(), &link);
+    // Otherwise the caller would take what we send for another node's.
+    if hello.to == *host.address() {
+        host.0.peers.adopt(host.address(), &link);
+    }
     let (reader, writer) = tokio::io::split(stream);
     // Only the end that dialled closes an idle link. This one stops sending on it well before.
     let give_up = async {
@@ -303,7 +321,7 @@ async fn answer(
 /// The calling end's half of the handshake.
 async fn greet(
     host: &Host,
-    lane: Lane,
+    to: (&Address, Lane),
     stream: TcpStream,
     tls: Option<&PeerClient>,
 ) -> io::Result<(Box<dyn Stream>, Hello)> {
@@ -313,7 +331,7 @@ async fn greet(
             Some(tls) => Box::new(Box::pin(tls.connect(stream)).await?),
             None => stream,
         };
-        send_hello(host, lane, &mut stream).await?;
+        send_hello(host, to, &mut stream).await?;
         read_hello(&mut stream).await.map(|hello| (stream, hello))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -332,8 +350,8 @@ async fn dial(
             sleep_until(turn).await;
         }
         let stream = timeout(CONNECT_TIMEOUT, connect(&link.peer, source)).await??;
-        let (stream, hello) = greet(&host, link.lane, stream, tls.as_ref()).await?;
-        check_cluster(&host, &hello)?;
+        let (stream, hello) = greet(&host, (&link.peer, link.lane), stream, tls.as_ref()).await?;
+        check_cluster(&host, hello.cluster)?;
         connected = true;
         link.establish();
         let (reader, writer) = tokio::io::split(stream);
@@ -430,7 +448,7 @@ async fn carry(
         biased;
         // In this order, a reply that a handler gave at once does not take a turn to be noticed.
         result = read_frames(host, link, hello, reader) => result,
-        result = tokio::task::coop::unconstrained(write_frames(host, link, writer)) => result,
+        result = tokio::task::coop::unconstrained(write_frames(host, link, hello, writer)) => result,
     }
 }
 
@@ -441,6 +459,7 @@ async fn read_frames(
     mut reader: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
     let (mut input, mut room) = (BytesMut::new(), LEAST_READ_BYTES);
+    let mut sender = Sender::new(hello);
     loop {
         if input.capacity() - input.len() < room / 8 {
             input.reserve(room.max(input.len()));
@@ -452,22 +471,82 @@ async fn read_frames(
             }
         }
         link.note_use();
-        // This node may have joined a cluster since the handshake.
-        check_cluster(host, hello)?;
         while let Some(packet) = Packet::take(&mut input)? {
-            host.receive(link, packet);
+            if packet.kind == Kind::Tidings && !packet.body.is_empty() {
+                sender.hear(host, &packet.body)?;
+            }
+            let is_answer = matches!(packet.kind, Kind::Response | Kind::Refused | Kind::Abandoned);
+            if sender.is_heeded(host, link)? || is_answer || host.0.peers.is_greeting(&packet) {
+                host.receive(link, packet);
+            } else if matches!(packet.kind, Kind::Request | Kind::Onward) {
+                link.send(Kind::Refused, 0, packet.id, &());
+            }
         }
     }
+}
+
+/// Who is at the other end of a connection, as of the last packet that was read.
+struct Sender<'a> {
+    name: &'a Address,
+    tidings: Tidings,
+    /// The version of this node's knowledge by which it was last judged, or zero.
+    judged: u64,
+    is_outranked: bool,
+}
+
+impl Sender<'_> {
+    fn new(hello: &Hello) -> Sender<'_> {
+        Sender { name: &hello.from, tidings: Tidings::default(), judged: 0, is_outranked: false }
+    }
+
+    fn hear(&mut self, host: &Host, body: &[u8]) -> io::Result<()> {
+        self.tidings = postcard::from_bytes(body).map_err(|_| invalid("malformed tidings"))?;
+        check_cluster(host, self.tidings.cluster)?;
+        host.0.boots.hear(&mut self.tidings);
+        self.judged = 0;
+        Ok(())
+    }
+
+    /// Either end may have joined a cluster since the handshake, and the peer may have been replaced.
+    fn is_heeded(&mut self, host: &Host, link: &Arc<Link>) -> io::Result<bool> {
+        let version = host.0.boots.version();
+        if std::mem::replace(&mut self.judged, version) != version {
+            check_cluster(host, self.tidings.cluster)?;
+            self.is_outranked = host.0.boots.is_outranked(self.name, &self.tidings);
+            if self.is_outranked {
+                // The link stays open to tell it so. One that is still joining then raises its rank.
+                host.0.peers.forget(link);
+                link.send(Kind::Tidings, 0, 0, &());
+            }
+        }
+        Ok(!self.is_outranked)
+    }
+}
+
+/// Fails if a name has led to another node, and `packets` are not all greetings. A `--join` list may
+/// well have other names for its nodes, and an operator may too.
+fn check_name(host: &Host, link: &Link, hello: &Hello, packets: &[u8]) -> io::Result<()> {
+    if hello.from == link.peer || !host.address().is_a_node() {
+        return Ok(());
+    }
+    let mut packets = BytesMut::from(packets);
+    while let Some(packet) = Packet::take(&mut packets)? {
+        if packet.kind != Kind::Tidings && !host.0.peers.is_greeting(&packet) {
+            return Err(invalid(&format!("the name leads to another node, {}", hello.from)));
+        }
+    }
+    Ok(())
 }
 
 async fn write_frames(
     host: &Host,
     link: &Link,
+    hello: &Hello,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let sent = host.metrics().counter("tributary_peer_sent_bytes_total", "Bytes sent to peers.");
     let writes = host.metrics().counter("tributary_peer_writes_total", "Writes to peers' sockets.");
-    let (mut buffer, mut usual) = (Vec::new(), 0);
+    let (mut buffer, mut usual, mut told) = (Vec::new(), 0, 0);
     loop {
         link.queued().await;
         if link.lane != Lane::Control {
@@ -475,6 +554,13 @@ async fn write_frames(
             tokio::task::yield_now().await;
         }
         link.take_queue(&mut buffer);
+        check_name(host, link, hello, &buffer)?;
+        // After the queue was taken, so that they are no older than anything in it.
+        if let Some(tidings) = host.0.boots.tell(&mut told) {
+            let mut packet = Vec::new();
+            frame(&mut packet, Kind::Tidings, 0, 0, |out| encode(&tidings, out));
+            writer.write_all(&packet).await?;
+        }
         writer.write_all(&buffer).await?;
         writer.flush().await?;
         sent.add(buffer.len() as u64);

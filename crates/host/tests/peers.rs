@@ -175,6 +175,97 @@ async fn tcp_turns_away_strangers() {
     assert_eq!(tcp::client(None).call(b.address(), echo(1), PATIENCE).await, Ok(echo(1)));
 }
 
+#[tokio::test]
+async fn a_link_from_before_its_ends_had_clusters_carries_nothing_between_two() {
+    let network = Network::new(1);
+    let simulated = [network.start("a:1"), network.start("b:1")];
+    for pair in [simulated, [listen("127.0.0.1").await, listen("127.0.0.1").await]] {
+        let [a, b] = pair.map(echoing);
+        assert_eq!(a.call(b.address(), echo(1), PATIENCE).await, Ok(echo(1)));
+        a.set_cluster_id(1);
+        assert_eq!(a.call(b.address(), echo(2), PATIENCE).await, Ok(echo(2)));
+        b.set_cluster_id(2);
+        assert!(a.call(b.address(), echo(3), PATIENCE).await.is_err());
+        assert!(b.call(a.address(), echo(4), PATIENCE).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn tcp_sends_a_node_nothing_that_was_meant_for_another_name() {
+    let (a, b) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
+    let other_name = Address::new(b.address().as_str().replace("127.0.0.1", "localhost"));
+    assert!(a.call(&other_name, echo(1), PATIENCE).await.is_err());
+    assert_eq!(b.call(a.address(), echo(2), PATIENCE).await, Ok(echo(2)));
+    assert_eq!(tcp::client(None).call(&other_name, echo(3), PATIENCE).await, Ok(echo(3)));
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Hail;
+
+impl Message for Hail {
+    const NAME: &str = "test.hail";
+    const LANE: Lane = Lane::Reads;
+    const IS_GREETING: bool = true;
+}
+
+impl Request for Hail {
+    type Response = ();
+}
+
+#[tokio::test]
+async fn a_greeting_is_taken_under_any_name_and_by_a_node_that_takes_nothing_else() {
+    let (a, b) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
+    [&a, &b].iter().for_each(|host| host.on_request(|_, Hail, responder| responder.reply(())));
+    b.take_only_greetings();
+    let other_name = Address::new(b.address().as_str().replace("127.0.0.1", "localhost"));
+    assert_eq!(a.call(&other_name, Hail, PATIENCE).await, Ok(()));
+    assert_eq!(a.call(b.address(), echo(1), PATIENCE).await, Err(CallError::NotDelivered));
+    b.set_cluster_id(1);
+    assert_eq!(a.call(b.address(), echo(1), PATIENCE).await, Ok(echo(1)));
+}
+
+/// A machine of cluster 1 that goes by `name`, wherever that leads.
+async fn boot_as(name: &str) -> Host {
+    let host = tcp::serve(TcpListener::bind("127.0.0.1:0").await.unwrap(), name.into()).unwrap();
+    host.set_cluster_id(1);
+    host
+}
+
+#[tokio::test]
+async fn an_earlier_boot_is_shut_out_by_whoever_has_heard_from_one_who_met_a_later() {
+    let (a, c) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
+    [&a, &c].iter().for_each(|host| host.set_cluster_id(1));
+    let old = boot_as("b:1").await;
+    old.set_admitted(5);
+    for peer in [&a, &c] {
+        assert_eq!(old.call(peer.address(), echo(1), PATIENCE).await, Ok(echo(1)));
+    }
+
+    // It is refused once, learns whom it follows, and is heard even before it is admitted.
+    let new = boot_as("b:1").await;
+    assert_eq!(new.call(a.address(), echo(2), PATIENCE).await, Err(CallError::NotDelivered));
+    assert_eq!(new.call(a.address(), echo(3), PATIENCE).await, Ok(echo(3)));
+    assert_eq!(a.call(c.address(), echo(4), PATIENCE).await, Ok(echo(4)));
+    assert_eq!(old.call(c.address(), echo(5), PATIENCE).await, Err(CallError::NotDelivered));
+    tokio::time::timeout(PATIENCE, old.superseded()).await.unwrap();
+}
+
+#[tokio::test]
+async fn late_word_of_a_boot_that_never_joined_does_not_stop_its_successor() {
+    let (a, c) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
+    [&a, &c].iter().for_each(|host| host.set_cluster_id(1));
+    let (first, second, third) = (boot_as("b:1").await, boot_as("b:1").await, boot_as("b:1").await);
+    first.set_admitted(5);
+    for boot in [&first, &second, &second] {
+        _ = boot.call(a.address(), echo(1), PATIENCE).await;
+    }
+    third.set_admitted(6);
+    for (from, to) in [(&third, &c), (&a, &c), (&third, &c), (&third, &a)] {
+        assert_eq!(from.call(to.address(), echo(2), PATIENCE).await, Ok(echo(2)));
+    }
+    assert!(tokio::time::timeout(Duration::ZERO, third.superseded()).await.is_err());
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn tcp_connections_leave_from_the_listening_ip() {

@@ -18,7 +18,7 @@ use crate::rounds::{Company, Presence};
 use crate::shared::{Departure, Node, ProposalResult, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
-use crate::{Evidence, Haste, Log, Machine, Obstacle, driver};
+use crate::{EntryName, Evidence, Haste, Log, Machine, Obstacle, driver};
 
 /// Names a group across the cluster, and is never reused. `u32::MAX` is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -101,9 +101,9 @@ pub struct Options {
     /// An operator's override: a group goes on from the best log that is left, whatever the
     /// [`Evidence`] that it is not all there.
     pub accepts_loss: bool,
-    /// An operator's override: the entries at these indexes are applied as if they were empty.
+    /// An operator's override: these entries are applied as if they were empty.
     /// Replicas diverge unless all are told the same, and none has applied the entry.
-    pub skipped: Vec<(GroupId, u64)>,
+    pub skipped: Vec<EntryName>,
 }
 
 impl Default for Options {
@@ -193,6 +193,17 @@ impl Replicas {
     /// From now on, pauses of this node that are so much longer do not make it hand over what it leads.
     pub fn tolerate_pauses(&self, leeway: Duration) {
         *self.node.leeway.lock() = leeway;
+    }
+
+    /// The id of the cluster whose log this node has, once that has been [set](Self::set_cluster).
+    pub fn cluster(&self) -> Option<u64> {
+        self.node.log.cluster()
+    }
+
+    /// Stamps the log, durably. No group may be open yet.
+    pub async fn set_cluster(&self, id: u64) -> tributary_store::Result<()> {
+        let log = self.node.log.clone();
+        self.node.host.blocking(move || log.set_cluster(id)).await
     }
 
     /// The groups with a log on this disk, open or not.

@@ -32,6 +32,7 @@ mod storage;
 mod tests;
 mod wire;
 
+pub use apply::replay::EntryName;
 pub use handle::{Goal, Group, GroupId, Options, Proposal, ProposeError, Replicas, Status};
 pub use log::{DiskLog, Log, LogWrite, MemoryLog};
 pub use machine::{EntryId, Haste, Machine};

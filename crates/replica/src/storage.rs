@@ -129,7 +129,10 @@ impl Storage {
         if storage.state.term < applied.term {
             (storage.state.term, storage.state.vote) = (applied.term, raft::INVALID_ID);
         }
-        let write = LogWrite { clear: mismatched, ..storage.state_write() };
+        // A log on disk forgets that it discarded entries, and may have brought back some that end
+        // before the base. The next entry would not follow them.
+        let discard_through = Some(storage.state.base.index).filter(|base| *base > 0);
+        let write = LogWrite { clear: mismatched, discard_through, ..storage.state_write() };
         Ok((storage, write))
     }
 

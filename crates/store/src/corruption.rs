@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crate::waiting::unless_refused;
-use crate::{Error, Result};
+use crate::{Error, Result, durable};
 
 const NOTE: &str = "CORRUPT";
 
@@ -52,7 +52,7 @@ pub fn noting<T>(dir: &Path, result: std::result::Result<T, impl Into<Error>>) -
     // A read that was refused says nothing of the disk, however it failed.
     unless_refused(result.map_err(Into::into)).inspect_err(|error| {
         if let Error::Corrupt(reason) = error {
-            _ = std::fs::write(dir.join(NOTE), reason);
+            _ = std::fs::write(dir.join(NOTE), reason).and_then(|()| durable::sync(dir));
         }
     })
 }

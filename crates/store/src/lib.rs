@@ -11,6 +11,7 @@
 mod batch;
 mod buckets;
 pub mod corruption;
+pub mod durable;
 mod memory;
 mod range;
 mod rocks;

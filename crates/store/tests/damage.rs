@@ -37,3 +37,25 @@ fn damage_under_a_deleted_range_is_found_at_opening() {
     damage_largest_file(dir.path());
     assert!(matches!(RocksStore::open(dir.path(), MEMORY), Err(Error::Corrupt(_))));
 }
+
+#[test]
+fn a_store_that_has_lost_its_list_of_files_is_corrupt_and_keeps_them() {
+    let harms: [fn(&Path, &str); 4] = [
+        |dir, manifest| fs::remove_file(dir.join(manifest)).unwrap(),
+        |dir, _| fs::write(dir.join("CURRENT"), "MANIFEST-900005\n").unwrap(),
+        |dir, _| fs::write(dir.join("CURRENT"), [0xff; 16]).unwrap(),
+        |dir, _| fs::remove_file(dir.join("CURRENT")).unwrap(),
+    ];
+    for (number, harm) in harms.into_iter().enumerate() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, mut batch) = (RocksStore::open(dir.path(), 1 << 20).unwrap(), Batch::new());
+        batch.put(key(1), "row");
+        store.write(&batch).and_then(|()| store.flush()).unwrap();
+        drop(store);
+        harm(dir.path(), fs::read_to_string(dir.path().join("CURRENT")).unwrap().trim());
+        let opened = RocksStore::open(dir.path(), 1 << 20).map(drop);
+        assert!(matches!(opened, Err(Error::Corrupt(_))), "harm {number}: {opened:?}");
+        let mut files = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        assert!(files.any(|path| path.extension() == Some("sst".as_ref())));
+    }
+}

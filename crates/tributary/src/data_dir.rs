@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_replica::DiskLog;
-use tributary_store::{Error, RocksStore, corruption};
+use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
 const FORMAT: u32 = 3;
@@ -35,7 +35,8 @@ pub struct DataDir {
 impl DataDir {
     pub fn open(path: &Path, peer: &Address) -> Result<DataDir> {
         let open = || {
-            fs::create_dir_all(path)?;
+            // One that is there may serve other purposes too. The store and the log are always private.
+            if path.exists() { durable::dir(path) } else { durable::private_dir(path) }?;
             let mut lock = File::options().create(true).append(true).open(path.join(LOCK))?;
             match lock.try_lock() {
                 Err(TryLockError::WouldBlock) => bail!("it is locked by another running node"),
@@ -86,11 +87,12 @@ impl DataDir {
             "earlier copies take more room than is left: replace the disk, or remove damaged-*"
         );
         let aside = name(copies.len() + 1);
-        fs::create_dir(&aside)?;
+        durable::private_dir(&aside)?;
         for part in [LOG, STORE].into_iter().filter(|part| self.path.join(part).exists()) {
             fs::rename(self.path.join(part), aside.join(part))?;
         }
-        File::open(&self.path)?.sync_all()?;
+        durable::sync(&aside)?;
+        durable::sync(&self.path)?;
         Ok(aside)
     }
 }
@@ -145,8 +147,6 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
 }
 
 fn write_label(path: &Path, peer: &Address) -> Result<()> {
-    let mut file = File::create(path.join(LABEL))?;
-    file.write_all(&serde_json::to_vec(&Nameplate { format: FORMAT, peer: peer.clone() })?)?;
-    file.sync_all()?;
-    Ok(File::open(path)?.sync_all()?)
+    let label = serde_json::to_vec(&Nameplate { format: FORMAT, peer: peer.clone() })?;
+    Ok(durable::replace(&path.join(LABEL), &label)?)
 }

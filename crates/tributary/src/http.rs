@@ -3,15 +3,21 @@
 //!
 //! Invariant: a new connection is always served at once. If there are too many, the oldest makes
 //! way, so that idle sockets can neither block a probe nor use up the descriptors.
+//!
+//! A node that is protected only by listening on loopback answers only to loopback's names. A web page
+//! could otherwise have its own name lead here, and read the dashboard.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -20,16 +26,20 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
-use tributary_host::Host;
+use tributary_host::{Host, tcp};
 use tributary_node::Node;
 use tributary_security::NodeSecrets;
 
 /// The browser is to load nothing from elsewhere.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
+/// Or a sixteenth of the descriptors, if that is fewer.
 const MAX_CONNECTIONS: usize = 256;
 /// For a handshake, and for each request to arrive.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+
+/// They tell nothing, and anyone may ask.
+pub const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 
 /// A running process, which becomes a node once it has joined its cluster.
 pub struct Process {
@@ -45,7 +55,7 @@ impl Process {
     }
 }
 
-pub async fn serve(listener: TcpListener, process: Arc<Process>) {
+pub async fn serve(listener: TcpListener, process: Arc<Process>, is_insecure: bool) {
     let files = tributary_dashboard::FILES.into_iter();
     let routes = files
         .fold(Router::new(), |routes, (path, kind, content)| {
@@ -60,7 +70,31 @@ pub async fn serve(listener: TcpListener, process: Arc<Process>) {
     if let Some(secrets) = process.secrets.clone() {
         return crate::https::serve(listener, routes, process, secrets).await;
     }
+    let guard = from_fn_with_state(process.clone(), only_by_local_names);
+    let routes = if is_insecure { routes } else { routes.layer(guard) };
     accept(&process.host, listener, |stream| converse(stream, routes.clone())).await;
+}
+
+/// A browser always says by what name it came. The node's own is one that its operator chose.
+async fn only_by_local_names(
+    State(process): State<Arc<Process>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let own = process.host.address().as_str().parse::<Authority>().ok();
+    let is_local = |authority: Authority| {
+        let name = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();
+        name.parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
+            || name.trim_end_matches('.').rsplit('.').next() == Some("localhost")
+            || own.as_ref().is_some_and(|own| own.host().eq_ignore_ascii_case(&name))
+    };
+    let mut names = request.headers().get_all(header::HOST).iter();
+    let is_local = names.all(|name| Authority::try_from(name.as_bytes()).is_ok_and(is_local));
+    if is_local || PROBES.contains(&request.uri().path()) {
+        return next.run(request).await;
+    }
+    let advice = "use localhost, or start the node with --certs-dir or --insecure\n";
+    (StatusCode::FORBIDDEN, advice).into_response()
 }
 
 pub async fn accept<F>(host: &Host, listener: TcpListener, serve: impl Fn(TcpStream) -> F)
@@ -69,6 +103,7 @@ where
 {
     // Dropping a seat ends its connection.
     let mut seats = VecDeque::<oneshot::Sender<()>>::new();
+    let most = MAX_CONNECTIONS.min(tcp::descriptors() / 16);
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(PATIENCE / 100).await;
@@ -76,7 +111,7 @@ where
         };
         _ = stream.set_nodelay(true);
         seats.retain(|seat| !seat.is_closed());
-        if seats.len() == MAX_CONNECTIONS {
+        if seats.len() >= most {
             seats.pop_front();
         }
         let ((seat, unseated), serving) = (oneshot::channel(), serve(stream));

@@ -17,9 +17,8 @@ use tokio::time::timeout;
 use tributary_host::Counter;
 use tributary_security::NodeSecrets;
 
-use crate::http::{PATIENCE, Process, accept, converse};
+use crate::http::{PATIENCE, PROBES, Process, accept, converse};
 
-const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 /// The first byte of TLS, which starts no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 

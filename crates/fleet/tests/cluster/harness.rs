@@ -32,6 +32,10 @@ impl Disk {
         self.1.set_latency(latency);
     }
 
+    pub fn with_log_of(self, other: Disk) -> Disk {
+        Disk(self.0, other.1)
+    }
+
     pub fn crash_image(&self) -> Disk {
         Disk(self.0.crash_image(), self.1.crash_image())
     }

@@ -167,3 +167,43 @@ async fn all_nodes_restart_before_slow_disks_have_saved_that_a_replica_left() {
     }
     assert!(staged);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_of_another_cluster_is_refused_beside_any_store() {
+    let foreign = Harness::up(2, 3, Config::default()).await.kill(3);
+    let harness = Harness::up(1, 3, Config::default()).await;
+    let own = harness.kill(3);
+    for store in [Disk::default(), own.crash_image()] {
+        harness.start(3, store.with_log_of(foreign.crash_image()));
+        until(2000, "it is refused", || harness.joined(3).is_some()).await;
+        assert!(harness.joined(3).unwrap().is_err_and(|it| it.0.contains("another cluster")));
+        harness.kill(3);
+    }
+    harness.start(3, Disk::default().with_log_of(own));
+    harness.all_up().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_of_another_cluster_does_no_harm_when_all_start_together() {
+    let earlier = Harness::up(2, 3, Config::default()).await;
+    // Its logs are longer than the others', and of later terms.
+    for _ in 0..3 {
+        let disks = [1, 2, 3].map(|node| (node, earlier.kill(node)));
+        disks.into_iter().for_each(|(node, disk)| earlier.start(node, disk));
+        earlier.all_up().await;
+    }
+    let foreign = earlier.kill(1);
+    drop(earlier);
+
+    let mut harness = Harness::up(1, 3, Config::default()).await;
+    let written = harness.write(1, 1, 1).await;
+    let [own, second, third] = [1, 2, 3].map(|node| harness.kill(node));
+    harness.config.join = (1..=3).map(address).collect();
+    (1..).zip([foreign, second, third]).for_each(|(node, disk)| harness.start(node, disk));
+    sleep(millis(5000)).await;
+    assert!(harness.joined(1).is_none_or(|joined| joined.is_err()));
+    harness.kill(1);
+    harness.start(1, own);
+    harness.all_up().await;
+    assert!(within(5000, harness.write(1, 1, 2)).await > written);
+}

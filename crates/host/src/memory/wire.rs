@@ -94,9 +94,15 @@ impl End {
     }
 
     async fn receive(&self) {
-        while let Some(packet) = self.inbox.next().await {
+        while let Some(packet) = self.inbox.next().await.filter(|_| !self.is_foreign()) {
             self.host.receive(&self.link, packet);
         }
+    }
+
+    /// Either end may have joined a cluster since the connection was made.
+    fn is_foreign(&self) -> bool {
+        let peer = self.network.host_at(&self.link.peer);
+        peer.is_some_and(|peer| !self.host.0.peers.may_talk_to(peer.0.peers.cluster()))
     }
 
     /// Returns when the peer turns out to be gone.

@@ -9,7 +9,7 @@
 //! the rows that they need are not all in memory, a pass first has the disk start on all of them.
 
 pub mod own_keys;
-mod replay;
+pub mod replay;
 mod slot;
 
 use std::collections::BTreeMap;

@@ -135,7 +135,7 @@ impl Slot {
             && !self.is_copying()
             && let Some(Job::Apply(job)) = jobs.next()
         {
-            if !self.replay.skips(job.entry.index) {
+            if !self.replay.skips(job.entry.index, &job.commands) {
                 self.machine.read_ahead(&job.commands);
             }
             bytes += job.cost;

@@ -1,6 +1,7 @@
 //! The log on `raft-engine`: shared, checksummed, append-only files.
 //!
-//! A torn last write is dropped on opening. Damage anywhere else is an error.
+//! A torn last write is dropped on opening. Damage anywhere else is an error. `files` tells the two
+//! apart, since the engine would take all of its newest file for the last write.
 
 use std::fs::File;
 use std::ops::Range;
@@ -8,14 +9,20 @@ use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use raft::eraftpb::Entry;
-use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
-use tributary_store::{Error, Result, corruption};
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+use tributary_store::{Error, Result, corruption, durable};
 
+use super::files::{Files, Seal};
 use super::{Log, LogWrite, Writing};
 use crate::GroupId;
 
 const STATE_KEY: &[u8] = b"state";
+/// No group has this id, so it can hold what is true of the whole log.
+const WHOLE_LOG: u64 = u32::MAX as u64;
+const CLUSTER_KEY: &[u8] = b"cluster";
+const SEAL_KEY: &[u8] = b"s";
 /// For each group in turn, the index that it is applying or 0, in eight bytes.
 const APPLYING_FILE: &str = "applying";
 
@@ -24,6 +31,9 @@ pub struct DiskLog {
     engine: Engine,
     dir: PathBuf,
     applying: File,
+    seal: Seal,
+    /// Held while the engine moves entries.
+    files: Mutex<Files>,
 }
 
 struct Entries;
@@ -39,8 +49,9 @@ impl MessageExt for Entries {
 impl DiskLog {
     /// Opens or creates a log, in a directory of its own.
     pub fn open(dir: &Path) -> Result<Self> {
-        std::fs::create_dir_all(dir).map_err(io)?;
+        durable::private_dir(dir).map_err(io)?;
         corruption::check(dir)?;
+        let mut files = Files::mend(dir)?;
         let mut options = File::options();
         let applying = options.read(true).write(true).create(true).open(dir.join(APPLYING_FILE));
         let applying = applying.map_err(io)?;
@@ -51,10 +62,13 @@ impl DiskLog {
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize::mb(32),
             purge_threshold: ReadableSize::mb(256),
+            recovery_mode: RecoveryMode::AbsoluteConsistency,
             ..Config::default()
         };
-        let log =
-            Self { engine: Engine::open(config).map_err(convert)?, dir: dir.into(), applying };
+        let engine = Engine::open(config).map_err(convert)?;
+        files.sync()?;
+        let (seal, files) = (files.seal(), Mutex::new(files));
+        let log = Self { engine, dir: dir.into(), applying, seal, files };
         log.verify()?;
         Ok(log)
     }
@@ -93,11 +107,27 @@ impl DiskLog {
                 batch.put(group, STATE_KEY.to_vec(), state)?;
             }
         }
+        self.commit(batch)
+    }
+
+    /// Every batch ends with the seal, and is synced before the next is begun.
+    fn commit(&self, mut batch: LogBatch) -> raft_engine::Result<()> {
+        batch.put(WHOLE_LOG, SEAL_KEY.to_vec(), self.seal.to_vec())?;
         self.engine.write(&mut batch, true).map(drop)
     }
 }
 
 impl Log for DiskLog {
+    fn cluster(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.engine.get(WHOLE_LOG, CLUSTER_KEY)?.try_into().ok()?))
+    }
+
+    fn set_cluster(&self, id: u64) -> Result<()> {
+        let mut batch = LogBatch::default();
+        batch.put(WHOLE_LOG, CLUSTER_KEY.to_vec(), id.to_le_bytes().to_vec()).map_err(convert)?;
+        self.commit(batch).map_err(convert)
+    }
+
     fn groups(&self) -> Vec<GroupId> {
         let mut groups: Vec<_> =
             self.engine.raft_groups().into_iter().map(|id| GroupId(id as u32)).collect();
@@ -137,7 +167,9 @@ impl Log for DiskLog {
     }
 
     fn reclaim(&self) -> Result<()> {
-        self.checked(self.engine.purge_expired_files()).map(drop)
+        let Some(mut files) = self.files.try_lock() else { return Ok(()) };
+        self.checked(self.engine.purge_expired_files())?;
+        files.note_progress()
     }
 
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {
@@ -152,14 +184,17 @@ impl Log for DiskLog {
     }
 }
 
-fn io(error: std::io::Error) -> Error {
+pub(super) fn io(error: std::io::Error) -> Error {
     Error::Io(error.to_string())
 }
 
 fn convert(error: raft_engine::Error) -> Error {
-    use raft_engine::Error::{Codec, Corruption, Protobuf};
+    use raft_engine::Error::{Codec, Corruption, EntryCompacted, EntryNotFound, Protobuf};
     match error {
         Corruption(_) | Codec(_) | Protobuf(_) => Error::Corrupt(error.to_string()),
+        // Only entries that were written, and not discarded, are ever asked for. The engine
+        // ignores all files before one that is missing.
+        EntryCompacted | EntryNotFound => Error::Corrupt("the log lacks an entry".into()),
         _ => Error::Io(error.to_string()),
     }
 }

@@ -20,6 +20,7 @@ pub struct MemoryLog(Arc<Mutex<Disk>>);
 
 #[derive(Default)]
 struct Disk {
+    cluster: Option<u64>,
     groups: BTreeMap<GroupId, GroupLog>,
     fault: Option<Error>,
     latency: Duration,
@@ -42,7 +43,7 @@ impl MemoryLog {
     /// Restart on it to simulate a crash, or keep it for later as an old disk.
     pub fn crash_image(&self) -> Self {
         let disk = self.0.lock();
-        let image = Disk { groups: disk.groups.clone(), fault: None, latency: disk.latency };
+        let image = Disk { groups: disk.groups.clone(), fault: None, ..*disk };
         Self(Arc::new(Mutex::new(image)))
     }
 
@@ -80,6 +81,17 @@ impl GroupLog {
 }
 
 impl Log for MemoryLog {
+    fn cluster(&self) -> Option<u64> {
+        self.0.lock().cluster
+    }
+
+    fn set_cluster(&self, id: u64) -> Result<()> {
+        let mut disk = self.0.lock();
+        disk.fault.clone().map_or(Ok(()), Err)?;
+        disk.cluster = Some(id);
+        Ok(())
+    }
+
     fn groups(&self) -> Vec<GroupId> {
         let disk = self.0.lock();
         disk.groups.iter().filter(|(_, log)| log.state.is_some()).map(|(&id, _)| id).collect()

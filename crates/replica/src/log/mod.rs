@@ -3,6 +3,7 @@
 //! For each group it holds a gapless run of entries and one small record of state.
 
 mod disk;
+mod files;
 mod memory;
 
 use std::ops::Range;
@@ -20,6 +21,12 @@ pub type Writing<'a> = Pin<Box<dyn Future<Output = Result<()>> + Send + 'a>>;
 
 /// Where a node keeps its groups' Raft logs. It is the only thing that is synced for a write.
 pub trait Log: Send + Sync + 'static {
+    /// The id of the cluster that these logs are of, once that has been set.
+    fn cluster(&self) -> Option<u64>;
+
+    /// Records that durably, while nothing else is being written. It may block.
+    fn set_cluster(&self, id: u64) -> Result<()>;
+
     /// The groups that have a state record, in order.
     fn groups(&self) -> Vec<GroupId>;
 

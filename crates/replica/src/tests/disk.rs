@@ -13,7 +13,7 @@ use super::cluster::{Cluster, SECOND, simulate};
 use super::history::{Recorder, stored_commands};
 use crate::{DiskLog, GroupId, Log, LogWrite, MemoryLog, Replicas};
 
-fn append(group: GroupId, term: u64, indexes: std::ops::Range<u64>) -> LogWrite {
+pub fn append(group: GroupId, term: u64, indexes: std::ops::Range<u64>) -> LogWrite {
     let entry = |index| Entry { term, index, data: vec![0xab; 100].into(), ..Entry::default() };
     let (entries, state) = (indexes.map(entry).collect(), Some(term.to_be_bytes().to_vec()));
     LogWrite { group, clear: false, discard_through: None, entries, state }

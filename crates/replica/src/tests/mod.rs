@@ -1,6 +1,7 @@
 //! Whole groups on a simulated network and simulated disks, checked against one shared history.
 
 mod cluster;
+mod damage;
 mod disk;
 mod faults;
 mod history;

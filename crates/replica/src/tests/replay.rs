@@ -7,12 +7,12 @@ use tributary_host::memory::Network;
 use tributary_store::{Batch, Error, KeyRange, Result};
 
 use super::cluster::{Disk, SECOND, simulate};
-use crate::{EntryId, Goal, Group, GroupId, Log, Machine, Options, Replicas};
+use crate::{EntryId, EntryName, Goal, Group, GroupId, Log, Machine, Options, Replicas};
 
 const GROUP: GroupId = GroupId(3);
 
 /// A command says whether it is fatal.
-struct Fragile;
+pub struct Fragile;
 
 impl Machine for Fragile {
     type Command = bool;
@@ -36,7 +36,7 @@ impl Machine for Fragile {
     fn unload(&mut self) {}
 }
 
-async fn start(disk: &Disk, skipped: Vec<(GroupId, u64)>) -> (Network, Group<Fragile>) {
+async fn start(disk: &Disk, skipped: Vec<EntryName>) -> (Network, Group<Fragile>) {
     let (network, address) = (Network::new(1), "a:1".into());
     let (store, log) = (Arc::new(disk.store.clone()), Arc::new(disk.log.clone()));
     let options = Options { skipped, ..Options::default() };
@@ -62,9 +62,27 @@ fn an_entry_that_is_fatal_twice_is_named_and_can_be_skipped() {
         assert_eq!(network.failures().len(), 1);
         assert_eq!(disk.log.applying(GROUP), Ok(Some(fatal)));
 
+        let commands = &disk.log.read(GROUP, fatal..fatal + 1, 0).unwrap()[0].data;
+        let name = EntryName::new(None, GROUP, fatal, commands).to_string();
         let disk = disk.image();
-        let (_network, group) = start(&disk, vec![(GROUP, fatal)]).await;
+        let (_network, group) = start(&disk, vec![name.parse().unwrap()]).await;
         assert!(group.propose(&false).await.is_ok());
         assert_eq!(disk.log.applying(GROUP), Ok(None));
+    });
+}
+
+#[test]
+fn only_the_very_entry_that_was_named_is_skipped() {
+    simulate(async {
+        let disk = Disk::empty();
+        let (_network, group) = start(&disk, Vec::new()).await;
+        let index = group.propose(&false).await.unwrap();
+        let commands = &disk.log.read(GROUP, index..index + 1, 0).unwrap()[0].data;
+        let of_another_cluster = EntryName::new(Some(7), GROUP, index, commands);
+        let another_in_its_place = EntryName::new(None, GROUP, index, b"other");
+        let (_network, group) =
+            start(&Disk::empty(), vec![of_another_cluster, another_in_its_place]).await;
+        assert_eq!(group.propose(&false).await, Ok(index));
+        assert!(format!("{}:{index}", GROUP.0).parse::<EntryName>().is_err());
     });
 }

@@ -22,7 +22,7 @@ use super::buffer::Buffer;
 use super::cursors::{Borrowed, Bounded, Iterators};
 use super::pace::{self, Hurry, Pace};
 use crate::corruption::{self, Inspection, noting};
-use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result};
+use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result, durable};
 
 /// As RocksDB divides their sum, so that it starts no more of its own.
 const FLUSH_THREADS: i32 = 1;
@@ -64,8 +64,9 @@ pub struct Disk {
 
 impl Disk {
     pub fn open(dir: &Path, cache_bytes: usize, hurry: &Hurry) -> Result<Self> {
-        std::fs::create_dir_all(dir).map_err(io)?;
+        durable::private_dir(dir).map_err(io)?;
         corruption::check(dir)?;
+        check_manifest(dir)?;
         let cache = Cache::new_hyper_clock_cache(cache_bytes, 0);
         let mut options = options(&cache)?;
         let for_files = options.clone();
@@ -225,6 +226,23 @@ impl Disk {
     pub fn snapshot(&self) -> DiskSnapshot {
         DiskSnapshot::new(self.db.clone(), |db| db.snapshot())
     }
+}
+
+/// RocksDB takes a manifest that it cannot find for a passing error of the disk. Without the file that
+/// names the manifest, it would start a new store and delete the old one's files.
+fn check_manifest(dir: &Path) -> Result<()> {
+    let entries = std::fs::read_dir(dir).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+    let names: Vec<_> = entries.map_err(io)?.iter().map(|entry| entry.file_name()).collect();
+    let mut names = names.iter().map(|name| name.as_encoded_bytes());
+    let is_whole = match std::fs::read(dir.join("CURRENT")) {
+        Ok(current) => names.any(|name| name == current.trim_ascii_end()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+            !names.any(|name| name.ends_with(b".sst"))
+        }
+        Err(error) => return Err(io(error)),
+    };
+    let lost = || Error::Corrupt("the store's CURRENT or MANIFEST is missing or damaged".into());
+    is_whole.then_some(()).ok_or_else(lost)
 }
 
 /// RocksDB drops a file that it writes for us from the kernel's cache, though it holds the hottest keys.

@@ -10,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tributary_host::tcp;
 use tributary_host::workers::{Socket, Workers, go_last};
 use tributary_value::{SqlError, SqlState};
 
@@ -38,8 +39,7 @@ pub async fn accept(
     process: Arc<Process>,
     max_connections: usize,
 ) {
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize;
-    let sockets = max_connections.saturating_add(STARTING_CLIENTS).min(descriptors / 2);
+    let sockets = max_connections.saturating_add(STARTING_CLIENTS).min(tcp::descriptors() / 2);
     let sockets = Arc::new(Semaphore::new(sockets));
     while let Ok(socket) = sockets.clone().acquire_owned().await {
         // A dead node's clients all come at once, and hits must not wait for the whole crowd.

@@ -46,6 +46,15 @@ const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
 const SCRUB_TURN: Duration = Duration::from_micros(400);
 const SCRUB_PAUSE: Duration = Duration::from_millis(250);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
+/// So that a supervisor can leave the node off. Started again, it would replace its successor.
+const SUPERSEDED_STATUS: i32 = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "another machine has since joined as {0}, and the cluster now ignores this one; leave it off, or \
+     stop the other before starting it again"
+)]
+struct Superseded(Address);
 
 pub fn run(options: Options) -> Result<()> {
     options.check()?;
@@ -88,7 +97,10 @@ fn exit(result: Result<()>) -> ! {
     }
     #[cfg(records_profile)]
     __llvm_profile_write_file();
-    signal_hook::low_level::exit(result.is_err().into())
+    signal_hook::low_level::exit(match result {
+        Err(error) if error.is::<Superseded>() => SUPERSEDED_STATUS,
+        result => result.is_err().into(),
+    })
 }
 
 // SAFETY: a build for `scripts/train` has this function, which an ordinary exit would call.
@@ -137,7 +149,7 @@ async fn serve(
     let help = "Bugs that a statement met, which ended only its connection.";
     host.metrics().enlist("tributary_statement_panics_total", help, &CONTAINED_PANICS);
     let process = Arc::new(Process::new(host.clone(), secrets.clone()));
-    host.spawn(http::serve(probes, process.clone()));
+    host.spawn(http::serve(probes, process.clone(), options.insecure));
     let accepting =
         host.spawn(clients::accept(sql, workers, process.clone(), options.max_connections));
 
@@ -161,6 +173,7 @@ async fn serve(
         biased;
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
+        () = host.superseded() => return Err(Superseded(host.address().clone()).into()),
         failure = run => return failure,
     }
     tracing::info!("stopping");

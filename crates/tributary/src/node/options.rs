@@ -8,11 +8,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tributary_fleet::Splitting;
 use tributary_host::{Address, Bug};
 use tributary_node::Config;
-use tributary_replica::GroupId;
+use tributary_replica::EntryName;
 use tributary_security::NodeSecrets;
 
 use crate::size::Size;
@@ -62,8 +62,13 @@ pub struct Options {
     #[arg(long, env = "TRIBUTARY_ACCEPT_DATA_LOSS")]
     accept_data_loss: bool,
     /// Leave out a log entry that every replica dies of. Read the runbook first
-    #[arg(long, value_name = "GROUP:INDEX", value_delimiter = ',', value_parser = entry, env = "TRIBUTARY_SKIP_ENTRY")]
-    skip_entry: Vec<(GroupId, u64)>,
+    #[arg(
+        long,
+        value_name = "GROUP:INDEX:CHECKSUM",
+        value_delimiter = ',',
+        env = "TRIBUTARY_SKIP_ENTRY"
+    )]
+    skip_entry: Vec<EntryName>,
     /// The least time between epochs under load. More saves CPU, and makes writes wait longer
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epochs.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
     epoch_spacing: u16,
@@ -98,7 +103,7 @@ pub struct Options {
     pub(super) certs_dir: Option<PathBuf>,
     /// Listen on other addresses than loopback, with no encryption and no passwords
     #[arg(long, env = "TRIBUTARY_INSECURE")]
-    insecure: bool,
+    pub(super) insecure: bool,
     /// Log one JSON object to a line. TRIBUTARY_LOG=debug logs more
     #[arg(long, env = "TRIBUTARY_LOG_JSON")]
     pub(super) log_json: bool,
@@ -112,12 +117,6 @@ pub fn host_and_port(text: &str) -> Result<Address, &'static str> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err("expected a host and a port, such as 127.0.0.1:7401"),
     }
-}
-
-fn entry(text: &str) -> Result<(GroupId, u64)> {
-    let (group, index) =
-        text.split_once(':').context("write it as the log does, such as 7:1234")?;
-    Ok((GroupId(group.parse()?), index.parse()?))
 }
 
 impl Options {

@@ -1,0 +1,173 @@
+//! Which boot of each node is the latest, so that two machines never act under one name.
+//!
+//! A machine that was replaced may come back, and a cloned one was never away. Both would vote. So a
+//! boot has a *rank*. While it is joining, it raises that above any that it hears of for its name.
+//! Once admitted, it takes the epoch of its admission, which is above the rank of every boot that
+//! ended before, and never raises it again. No clock is involved, and nothing on a disk.
+//!
+//! Invariants:
+//! - Whatever a node sends is preceded, on the same connection, by every rank that it knew then.
+//! - Only greetings and answers are taken from a boot that is known to be outranked.
+//!
+//! A new boot votes only after a majority has taken an entry that was made since it was heard from,
+//! or every member has answered it. By the first rule those all know its rank, and by the second the
+//! earlier boot then has no majority. To Raft it has crashed, which recovery allows for.
+//!
+//! A simulated network has one boot at each address, and needs none of this.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::{Address, Host};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Rank {
+    epoch: u64,
+    raises: u64,
+    /// Random, and the same for all of one boot's ranks.
+    boot: u64,
+}
+
+/// Who the sender is from here on, and the ranks that it has learnt since it last said.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Tidings {
+    /// Zero until the sender has joined one.
+    pub cluster: u64,
+    own: Rank,
+    ranks: Vec<(Address, Rank)>,
+}
+
+pub(crate) struct Boots {
+    me: Address,
+    /// Rises with every change of the state, so that a connection seldom has to lock that.
+    version: AtomicU64,
+    state: Mutex<State>,
+    superseded: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    cluster: u64,
+    /// The version at which that became known. No rank was passed on before.
+    joined: u64,
+    own: Rank,
+    is_admitted: bool,
+    /// See [`Host::outstay_successors`].
+    outstays: bool,
+    /// The highest rank of each name, and the version that brought it. A node hears of ranks before
+    /// it knows its cluster, so they are kept apart by cluster.
+    latest: BTreeMap<(u64, Address), (Rank, u64)>,
+}
+
+impl State {
+    fn outranks(&self, name: &Address, rank: Rank) -> Option<Rank> {
+        let (latest, _) = self.latest.get(&(self.cluster, name.clone()))?;
+        Some(*latest).filter(|latest| latest.boot != rank.boot && *latest > rank)
+    }
+
+    fn learn(&mut self, key: (u64, Address), rank: Rank, version: u64) -> bool {
+        let is_news = self.latest.get(&key).is_none_or(|(known, _)| *known < rank);
+        if is_news {
+            self.latest.insert(key, (rank, version));
+        }
+        is_news
+    }
+}
+
+impl Boots {
+    pub fn new(me: Address) -> Boots {
+        let own = Rank { boot: rand::random(), ..Rank::default() };
+        let state = Mutex::new(State { own, ..State::default() });
+        Boots { me, version: AtomicU64::new(1), state, superseded: Notify::new() }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
+
+    /// Makes a change, which says whether it was one, and then settles this boot's own rank.
+    fn change(&self, change: impl FnOnce(&mut State, u64) -> bool) {
+        let state = &mut *self.state.lock();
+        let version = self.version() + 1;
+        if !change(state, version) {
+            return;
+        }
+        match state.outranks(&self.me, state.own) {
+            Some(_) if state.is_admitted && state.outstays => {}
+            Some(_) if state.is_admitted => self.superseded.notify_one(),
+            Some(rival) => {
+                state.own = Rank { raises: rival.raises + 1, boot: state.own.boot, ..rival };
+            }
+            None => {}
+        }
+        if state.cluster != 0 {
+            state.learn((state.cluster, self.me.clone()), state.own, version);
+        }
+        self.version.store(version, Ordering::Release);
+    }
+
+    pub fn set_cluster(&self, cluster: u64) {
+        self.change(|state, version| {
+            let is_news = state.cluster != cluster;
+            if is_news {
+                (state.cluster, state.joined) = (cluster, version);
+            }
+            is_news
+        });
+    }
+
+    /// What a peer that was `told` all up to some version has yet to hear, if anything.
+    pub fn tell(&self, told: &mut u64) -> Option<Tidings> {
+        if *told == self.version() {
+            return None;
+        }
+        let state = self.state.lock();
+        let since = std::mem::replace(told, self.version());
+        let news = state.latest.iter().filter(|((cluster, _), (_, version))| {
+            *cluster == state.cluster && (*version > since || since < state.joined)
+        });
+        let ranks = news.map(|((_, name), (rank, _))| (name.clone(), *rank)).collect();
+        Some(Tidings { cluster: state.cluster, own: state.own, ranks })
+    }
+
+    /// Takes the ranks out of `tidings`, and leaves what they say of their sender.
+    pub fn hear(&self, tidings: &mut Tidings) {
+        let (cluster, ranks) = (tidings.cluster, std::mem::take(&mut tidings.ranks));
+        self.change(|state, version| {
+            let news =
+                ranks.into_iter().map(|(name, it)| state.learn((cluster, name), it, version));
+            news.fold(false, |any, is_news| any | is_news)
+        });
+    }
+
+    /// Whether a later boot has the name of the peer who last sent these. One without a cluster has no
+    /// replica open, and promises nothing.
+    pub fn is_outranked(&self, peer: &Address, tidings: &Tidings) -> bool {
+        tidings.cluster != 0 && self.state.lock().outranks(peer, tidings.own).is_some()
+    }
+}
+
+impl Host {
+    /// Notes that the cluster has admitted this boot at `epoch`, which is later for each admission.
+    pub fn set_admitted(&self, epoch: u64) {
+        self.0.boots.change(|state, _| {
+            state.own = state.own.max(Rank { epoch, raises: 0, ..state.own });
+            state.is_admitted = true;
+            true
+        });
+    }
+
+    /// For a node that has its own way to stop on meeting its cluster, and must get as far as that.
+    pub fn outstay_successors(&self) {
+        self.0.boots.state.lock().outstays = true;
+    }
+
+    /// Returns, to one caller, once a later boot has this node's name. Its peers then ignore it.
+    pub async fn superseded(&self) {
+        self.0.boots.superseded.notified().await;
+    }
+}

@@ -1,0 +1,249 @@
+//! The ends of the log's files: dropping what a power cut tore, and nothing that had been synced.
+//!
+//! The engine has two queues of files, and syncs each file before it begins the next. So only the
+//! newest of each can be torn, and the engine is told to tolerate nothing once these are mended.
+//!
+//! - In the *append* queue, each batch is synced before the next is written. So a bad batch had been
+//!   synced if there is a later one. That must end with this log's secret *seal*, or a row that looks
+//!   like a batch could turn a power cut into the loss of every disk.
+//! - Entries that outlive their file are moved to the *rewrite* queue, many batches to a sync, of
+//!   which a power cut may keep any. A note beside the files says how far that queue is synced.
+//!
+//! Invariant: a file is cut only where nothing shows that it had been synced. Damage to the very last
+//! batch cannot be told from a torn write.
+
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tributary_store::{Error, Result, durable};
+
+use super::disk::io;
+use crate::format;
+
+const APPEND: &str = "raftlog";
+const REWRITE: &str = "rewrite";
+const NOTE: &str = "synced";
+/// The engine's magic, its version 2, and no alignment.
+const FILE_HEADER: &[u8] =
+    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
+/// A batch's length and compression, and where its footer begins.
+const BATCH_HEADER_BYTES: usize = 16;
+
+pub type Seal = [u8; 8];
+
+/// What is known to be on the disk. Files are numbered from 1.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Note {
+    seal: Seal,
+    append_file: u64,
+    rewrite_file: u64,
+    rewrite_bytes: usize,
+}
+
+/// The directory of a log, and its note.
+pub struct Files {
+    dir: PathBuf,
+    note: Note,
+}
+
+impl Files {
+    /// Drops the torn ends, if that is all that is wrong with the newest files.
+    pub fn mend(dir: &Path) -> Result<Files> {
+        // An earlier version left none, and then any later batch has to count as proof.
+        let note = read_note(dir)?;
+        if let Some(file) = LogFile::newest(dir, APPEND, note.map_or(0, |it| it.append_file))? {
+            file.mend_synced_singly(note.map(|note| note.seal))?;
+        }
+        match (LogFile::newest(dir, REWRITE, note.map_or(0, |it| it.rewrite_file))?, note) {
+            (Some(file), Some(note)) => file.mend_synced_to(note.rewritten_in(&file))?,
+            (Some(file), None) => file.mend_synced_singly(None)?,
+            (None, _) => {}
+        }
+        let seal = RandomState::new().hash_one(dir).to_le_bytes();
+        Ok(Files { dir: dir.into(), note: note.unwrap_or(Note { seal, ..Note::default() }) })
+    }
+
+    pub fn seal(&self) -> Seal {
+        self.note.seal
+    }
+
+    /// For once the engine is open. It does not sync the files that it has just made, nor their
+    /// names, nor what a killed process had written.
+    pub fn sync(&mut self) -> Result<()> {
+        for queue in [APPEND, REWRITE] {
+            if let Some(file) = LogFile::newest(&self.dir, queue, 0)? {
+                durable::sync(&file.path).map_err(io)?;
+            }
+        }
+        durable::sync(&self.dir).map_err(io)?;
+        self.note_progress()
+    }
+
+    /// For when no move is under way, so that all of the rewrite queue is synced.
+    pub fn note_progress(&mut self) -> Result<()> {
+        let mut note = self.note;
+        note.append_file = LogFile::newest(&self.dir, APPEND, 0)?.map_or(0, |file| file.number);
+        if let Some(file) = LogFile::newest(&self.dir, REWRITE, 0)? {
+            let known = note.rewritten_in(&file).max(FILE_HEADER.len());
+            let rest = file.read_from(known)?;
+            let moved: usize = file.batches(&rest, 0).map(|batch| batch.len).sum();
+            (note.rewrite_file, note.rewrite_bytes) = (file.number, known + moved);
+        }
+        if note != self.note {
+            // The name of a file that the engine has only just begun must not be lost after all.
+            durable::sync(&self.dir).map_err(io)?;
+            let mut bytes = format::encode(&note);
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            durable::replace(&self.dir.join(NOTE), &bytes).map_err(io)?;
+            self.note = note;
+        }
+        Ok(())
+    }
+}
+
+impl Note {
+    fn rewritten_in(&self, file: &LogFile) -> usize {
+        if file.number == self.rewrite_file { self.rewrite_bytes } else { 0 }
+    }
+}
+
+/// A note that is damaged is as good as none.
+fn read_note(dir: &Path) -> Result<Option<Note>> {
+    match fs::read(dir.join(NOTE)) {
+        Ok(bytes) => Ok(checked(&bytes, 0).and_then(|bytes| format::decode(bytes).ok())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(io(error)),
+    }
+}
+
+/// The bytes before a checksum, if it is theirs.
+fn checked(bytes: &[u8], signature: u32) -> Option<&[u8]> {
+    let (bytes, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(bytes) ^ signature == u32::from_le_bytes(*checksum)).then_some(bytes)
+}
+
+/// Bytes that are laid out as a batch. Entries and footer each end with a checksum.
+struct Batch<'a> {
+    start: usize,
+    len: usize,
+    entries: &'a [u8],
+    footer: &'a [u8],
+}
+
+impl Batch<'_> {
+    fn at(bytes: &[u8], start: usize) -> Option<Batch<'_>> {
+        let number =
+            |at: usize| Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
+        // The last byte names the compression, which is off.
+        let len = number(start).filter(|word| word & 0xff == 0)? >> 8;
+        let (head, footer) = bytes[start..].get(..len)?.split_at_checked(number(start + 8)?)?;
+        let entries = head.get(BATCH_HEADER_BYTES..).filter(|_| footer.len() > 4)?;
+        Some(Batch { start, len, entries, footer })
+    }
+
+    fn has_whole_entries(&self) -> bool {
+        self.entries.is_empty() || checked(self.entries, 0).is_some()
+    }
+
+    fn has_seal(&self, seal: Seal) -> bool {
+        self.footer[..self.footer.len() - 4].ends_with(&seal)
+    }
+}
+
+struct LogFile {
+    path: PathBuf,
+    number: u64,
+}
+
+impl LogFile {
+    /// Of one queue, which is known to have reached the file numbered `at_least`.
+    fn newest(dir: &Path, queue: &str, at_least: u64) -> Result<Option<LogFile>> {
+        let mut newest = None;
+        for entry in fs::read_dir(dir).map_err(io)? {
+            let path = entry.map_err(io)?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
+            let number = number.filter(|_| path.extension().is_some_and(|it| it == queue));
+            newest = newest.max(number.map(|number| (number, path)));
+        }
+        if newest.as_ref().map_or(0, |(number, _)| *number) < at_least {
+            return Err(Error::Corrupt(format!(
+                "the log's file {at_least:016}.{queue} is missing"
+            )));
+        }
+        Ok(newest.map(|(number, path)| LogFile { path, number }))
+    }
+
+    fn read_from(&self, offset: usize) -> Result<Vec<u8>> {
+        let (mut file, mut bytes) = (File::open(&self.path).map_err(io)?, Vec::new());
+        file.seek(SeekFrom::Start(offset as u64)).map_err(io)?;
+        file.read_to_end(&mut bytes).map_err(io)?;
+        Ok(bytes)
+    }
+
+    /// A footer is signed with its file's number, since a recycled file still holds older batches.
+    fn has_written(&self, batch: &Batch) -> bool {
+        checked(batch.footer, self.number as u32).is_some()
+    }
+
+    /// Those that follow each other from `start` on.
+    fn batches<'a>(&self, bytes: &'a [u8], start: usize) -> impl Iterator<Item = Batch<'a>> {
+        let at = move |start| Batch::at(bytes, start).filter(|batch| self.has_written(batch));
+        std::iter::successors(at(start), move |batch| at(batch.start + batch.len))
+    }
+
+    /// Where the sound part ends. Entries before `doubtful` are checked only in the last batch, as
+    /// the engine does: others may have been discarded, and are checked when they are read.
+    fn sound_bytes(&self, bytes: &[u8], doubtful: usize) -> usize {
+        if !bytes.starts_with(FILE_HEADER) {
+            return 0;
+        }
+        let mut end = FILE_HEADER.len();
+        let mut batches = self.batches(bytes, end).peekable();
+        while let Some(batch) = batches.next() {
+            if (batch.start >= doubtful || batches.peek().is_none()) && !batch.has_whole_entries() {
+                break;
+            }
+            end += batch.len;
+        }
+        end
+    }
+
+    fn mend_synced_singly(&self, seal: Option<Seal>) -> Result<()> {
+        let bytes = self.read_from(0)?;
+        let end = self.sound_bytes(&bytes, usize::MAX);
+        let mut later = (end + 1..bytes.len()).filter_map(|start| Batch::at(&bytes, start));
+        if later.any(|it| seal.is_none_or(|seal| it.has_seal(seal)) && self.has_written(&it)) {
+            return Err(self.damaged(end));
+        }
+        self.cut(end, bytes.len())
+    }
+
+    fn mend_synced_to(&self, synced: usize) -> Result<()> {
+        let bytes = self.read_from(0)?;
+        let end = self.sound_bytes(&bytes, synced);
+        if end < synced { Err(self.damaged(end)) } else { self.cut(end, bytes.len()) }
+    }
+
+    fn damaged(&self, at: usize) -> Error {
+        Error::Corrupt(format!(
+            "{} is damaged at byte {at}, which had been synced",
+            self.path.display()
+        ))
+    }
+
+    fn cut(&self, end: usize, len: usize) -> Result<()> {
+        if end == len && end > 0 {
+            return Ok(());
+        }
+        let file = File::options().write(true).open(&self.path).map_err(io)?;
+        file.set_len(end as u64).map_err(io)?;
+        if end == 0 {
+            file.write_all_at(FILE_HEADER, 0).map_err(io)?;
+        }
+        file.sync_all().map_err(io)
+    }
+}

@@ -1,0 +1,203 @@
+//! The log's files, as a power cut leaves them and as a bad disk does.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use raft::eraftpb::Entry;
+use tokio::time::sleep;
+use tributary_host::memory::Network;
+use tributary_store::{Error, MemoryStore, Result};
+
+use super::cluster::{SECOND, simulate};
+use super::disk::append;
+use super::replay::Fragile;
+use crate::storage::LogState;
+use crate::{DiskLog, EntryId, Goal, GroupId, Log, LogWrite, Options, Replicas, format};
+
+const QUIET: GroupId = GroupId(1);
+const BUSY: GroupId = GroupId(2);
+
+fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|it| it.extension() == Some(extension.as_ref())).collect();
+    paths.sort();
+    paths
+}
+
+fn newest(dir: &Path, extension: &str) -> (PathBuf, Vec<u8>) {
+    let path = files(dir, extension).pop().unwrap();
+    let bytes = std::fs::read(&path).unwrap();
+    (path, bytes)
+}
+
+/// Writes each entry of the quiet group as a batch, and returns where in the file each begins.
+async fn write_singly(dir: &Path, indexes: std::ops::Range<u64>) -> Vec<usize> {
+    let mut starts = Vec::new();
+    for index in indexes {
+        drop(DiskLog::open(dir).unwrap());
+        starts.push(newest(dir, "raftlog").1.len());
+        DiskLog::open(dir).unwrap().write(vec![append(QUIET, 1, index..index + 1)]).await.unwrap();
+    }
+    starts
+}
+
+fn quiet_entries(dir: &Path) -> Result<usize> {
+    let log = DiskLog::open(dir)?;
+    let Some(last) = log.last_index(QUIET) else { return Ok(0) };
+    Ok(log.read(QUIET, 1..last + 1, usize::MAX)?.len())
+}
+
+fn holding(group: GroupId, index: u64, data: Vec<u8>) -> LogWrite {
+    let entries = vec![Entry { term: 1, index, data: data.into(), ..Entry::default() }];
+    LogWrite { entries, ..append(group, 1, 0..0) }
+}
+
+/// Fills files with entries that are discarded, so that others are moved out of the oldest.
+async fn churn(log: &DiskLog) {
+    let first = log.last_index(BUSY).unwrap_or(0) + 1;
+    for index in first..first + 12 {
+        let write = holding(BUSY, index, vec![7; 32 << 20]);
+        log.write(vec![LogWrite { discard_through: Some(index - 1), ..write }]).await.unwrap();
+        log.reclaim().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn damage_before_the_last_batch_is_an_error_and_cuts_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let starts = write_singly(dir.path(), 1..4).await;
+    let (path, whole) = newest(dir.path(), "raftlog");
+    for at in 0..starts[2] {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 4;
+        std::fs::write(&path, &damaged).unwrap();
+        let found = quiet_entries(dir.path());
+        assert!(matches!(found, Ok(3) | Err(Error::Corrupt(_))), "byte {at}: {found:?}");
+        assert!(std::fs::read(&path).unwrap() == damaged, "byte {at}: the file has changed");
+        _ = std::fs::remove_file(dir.path().join("CORRUPT"));
+    }
+}
+
+#[tokio::test]
+async fn a_torn_last_batch_is_dropped_whichever_part_of_it_is_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    let start = write_singly(dir.path(), 1..4).await[2];
+    let (path, whole) = newest(dir.path(), "raftlog");
+    for at in (start + 8..whole.len()).step_by(12) {
+        let zeroed = |range: std::ops::Range<usize>| {
+            let mut bytes = whole.clone();
+            bytes[range].fill(0);
+            [bytes, vec![0; 4096]].concat()
+        };
+        for torn in [whole[..at].to_vec(), zeroed(start..at), zeroed(at..whole.len())] {
+            let is_whole = torn.starts_with(&whole);
+            std::fs::write(&path, torn).unwrap();
+            assert_eq!(quiet_entries(dir.path()), Ok(2 + usize::from(is_whole)), "byte {at}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_new_file_may_be_torn_too() {
+    let dir = tempfile::tempdir().unwrap();
+    write_singly(dir.path(), 1..4).await;
+    // Empty, without its header, and still holding what it did before it was recycled.
+    for bytes in [Vec::new(), vec![0; 4096], newest(dir.path(), "raftlog").1] {
+        std::fs::write(dir.path().join("0000000000000002.raftlog"), bytes).unwrap();
+        assert_eq!(quiet_entries(dir.path()), Ok(3));
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_looks_like_a_batch_proves_nothing() {
+    let [other, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    write_singly(other.path(), 1..3).await;
+    write_singly(dir.path(), 1..3).await;
+    let start = newest(dir.path(), "raftlog").1.len();
+    let forged = holding(QUIET, 3, newest(other.path(), "raftlog").1);
+    DiskLog::open(dir.path()).unwrap().write(vec![forged]).await.unwrap();
+    let (path, mut torn) = newest(dir.path(), "raftlog");
+    torn[start..start + 16].fill(0);
+    std::fs::write(path, torn).unwrap();
+    assert_eq!(quiet_entries(dir.path()), Ok(2));
+}
+
+#[tokio::test]
+async fn entries_that_were_moved_are_checked_and_a_move_that_was_cut_short_is_dropped() {
+    let dir = tempfile::tempdir().unwrap();
+    write_singly(dir.path(), 1..4).await;
+    let empty = newest(dir.path(), "rewrite").1.len();
+    churn(&DiskLog::open(dir.path()).unwrap()).await;
+    let (path, whole) = newest(dir.path(), "rewrite");
+    assert!(whole.len() > empty + 300, "the entries have been moved");
+
+    // Moves are not synced one by one, so a power cut can keep a later one alone.
+    std::fs::write(&path, [&whole, &[0; 4096][..], &whole[empty..]].concat()).unwrap();
+    assert_eq!(quiet_entries(dir.path()), Ok(3));
+
+    for at in [0, empty + 9, empty + 50, whole.len() - 5] {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 4;
+        std::fs::write(&path, damaged).unwrap();
+        assert!(matches!(quiet_entries(dir.path()), Err(Error::Corrupt(_))), "byte {at}");
+        _ = std::fs::remove_file(dir.path().join("CORRUPT"));
+    }
+}
+
+#[tokio::test]
+async fn damage_at_the_end_of_an_older_file_and_a_missing_file_are_corruption() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap();
+    for index in 1..4 {
+        log.write(vec![holding(QUIET, index, vec![7; 32 << 20])]).await.unwrap();
+    }
+    drop(log);
+    let middle = files(dir.path(), "raftlog").remove(1);
+    let mut damaged = std::fs::read(&middle).unwrap();
+    damaged[1000] ^= 4;
+    std::fs::write(&middle, &damaged).unwrap();
+    assert!(matches!(quiet_entries(dir.path()), Err(Error::Corrupt(_))));
+    assert!(std::fs::read(&middle).unwrap() == damaged, "the file has changed");
+
+    _ = std::fs::remove_file(dir.path().join("CORRUPT"));
+    std::fs::remove_file(middle).unwrap();
+    assert!(matches!(quiet_entries(dir.path()), Err(Error::Corrupt(_))));
+    assert!(matches!(DiskLog::open(dir.path()), Err(Error::Corrupt(_))), "it is remembered");
+}
+
+/// Runs the quiet group alone, and returns the index of an entry that it commits.
+async fn commit_one(store: &MemoryStore, log: &Arc<DiskLog>) -> u64 {
+    let (network, address) = (Network::new(1), "a:1".into());
+    let (host, store) = (network.start(&address), Arc::new(store.clone()));
+    let replicas = Replicas::start(host, store, log.clone(), Options::default());
+    let group = replicas.open(QUIET, &[address], Fragile);
+    group.steer(Goal::default());
+    sleep(5 * SECOND).await;
+    assert_eq!(network.failures(), []);
+    let index = group.propose(&false).await.unwrap();
+    network.shut_down();
+    index
+}
+
+#[test]
+fn entries_that_come_back_after_they_were_discarded_leave_no_hole() {
+    let (dir, store) = (tempfile::tempdir().unwrap(), MemoryStore::new());
+    simulate(async {
+        let log = Arc::new(DiskLog::open(dir.path()).unwrap());
+        commit_one(&store, &log).await;
+        churn(&log).await;
+        let index = commit_one(&store, &log).await;
+        let mut state = LogState::read(&*log, QUIET).unwrap();
+        state.base = EntryId { term: state.term, index };
+        let (state, discard_through) = (Some(format::encode(&state)), Some(index));
+        let discard = LogWrite { discard_through, state, ..append(QUIET, 0, 0..0) };
+        log.write(vec![discard]).await.unwrap();
+        churn(&log).await;
+    });
+    simulate(async {
+        let log = Arc::new(DiskLog::open(dir.path()).unwrap());
+        let base = LogState::read(&*log, QUIET).unwrap().base.index;
+        assert!(log.last_index(QUIET).is_some_and(|last| last < base), "some have come back");
+        assert!(commit_one(&store, &log).await > base);
+    });
+}
