@@ -34,6 +34,10 @@ const LEAF_DAYS: u32 = 824;
 pub fn make(dir: &Path, hosts: &[String]) -> Result<Vec<String>> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| format!("cannot make {}", dir.display()))?;
+    // Its own name is in a directory that we may not be allowed to read, and then did not make it in.
+    if let Ok(parent) = File::open(dir.join("..")) {
+        _ = parent.sync_all();
+    }
     let mut maker = Maker { dir, made: Vec::new() };
     ensure!(
         hosts.is_empty() || !maker.has_pair("node"),
@@ -111,7 +115,9 @@ impl Maker<'_> {
             let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
             writeln!(file, "{}", text.trim_end())?;
             file.sync_all()?;
-            fs::rename(&draft, &path)
+            fs::rename(&draft, &path)?;
+            // One by one, so that a power cut never leaves a certificate without its key.
+            File::open(self.dir)?.sync_all()
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
         self.made.push(name.into());
@@ -127,8 +133,13 @@ impl Maker<'_> {
             "{} has certificates but no {CA_CERTIFICATE}; restore it, or use an empty directory",
             self.dir.display()
         );
-        let key = new_key()?;
-        self.write(CA_KEY, &key.serialize_pem())?;
+        // A key is here by itself if an earlier run was cut short, or if it is being kept apart.
+        if !self.has(CA_KEY) {
+            self.write(CA_KEY, &new_key()?.serialize_pem())?;
+        }
+        let key = KeyPair::from_pem(&read(self.dir, CA_KEY)?);
+        let key =
+            key.with_context(|| format!("cannot use the {CA_KEY} in {}", self.dir.display()))?;
         self.write(CA_CERTIFICATE, &authority_params()?.self_signed(&key)?.pem())
     }
 

@@ -2,6 +2,9 @@
 //!
 //! `cluster.json` lists the nodes. Whether one is running is judged by the lock on its data
 //! directory, never by a recorded process id alone, which may since have been given to another.
+//!
+//! Invariant: every path follows from `--dir`. Those on record may be of the directory that this one
+//! was copied or moved from.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -19,6 +22,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_security::certs;
+use tributary_store::durable;
 
 use crate::admin::{Layout, Peer};
 use crate::size::Size;
@@ -55,13 +59,17 @@ impl Manifest {
             return Ok(None);
         }
         let manifest = serde_json::from_slice(&fs::read(&path)?);
-        manifest.map(Some).with_context(|| format!("cannot read {}", path.display()))
+        let mut manifest: Manifest =
+            manifest.with_context(|| format!("cannot read {}", path.display()))?;
+        for (node, index) in manifest.nodes.iter_mut().zip(0..) {
+            node.data_dir = LocalNode::data_dir(dir, index);
+        }
+        Ok(Some(manifest))
     }
 
     fn write(&self, dir: &Path) -> Result<()> {
-        let draft = dir.join(MANIFEST).with_extension("new");
-        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")?;
-        Ok(fs::rename(draft, dir.join(MANIFEST))?)
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        Ok(durable::replace(&dir.join(MANIFEST), text.as_bytes())?)
     }
 }
 
@@ -124,8 +132,7 @@ impl Cpus {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let upstream = self.follow.as_deref().map(follow::server).transpose()?;
-        fs::create_dir_all(&self.dir)
-            .with_context(|| format!("cannot make {}", self.dir.display()))?;
+        durable::dir(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
         let dir = &self.dir.canonicalize()?;
         let mut manifest = self.plan(dir)?;
         // A cluster of one admits only nodes that its --join names, so it needs the new list.
@@ -248,7 +255,10 @@ impl Up {
         command.extend([std::env::current_exe()?.display().to_string(), "node".into()]);
         let threads = self.threads.map(NonZeroUsize::get).or(cpus.map(<[u16]>::len));
         let share = (std::thread::available_parallelism()?.get() / nodes).max(2);
-        let certs_dir = node.data_dir.parent().and_then(|dir| self.certs_dir(dir));
+        // A node that was secure stays so, even if its certificates have gone.
+        let certs_dir = node.data_dir.parent().and_then(|dir| {
+            self.certs_dir(dir).or(as_before("--certs-dir").map(|_| dir.join(CERTS)))
+        });
         let flags = [
             ("--data-dir", Some(node.data_dir.display().to_string())),
             ("--peer", Some(node.peer.to_string())),
@@ -340,9 +350,13 @@ impl LocalNode {
             peer,
             sql,
             http,
-            data_dir: dir.join(format!("node{id}")),
+            data_dir: LocalNode::data_dir(dir, index),
             command: Vec::new(),
         }
+    }
+
+    fn data_dir(dir: &Path, index: u16) -> PathBuf {
+        dir.join(format!("node{}", u32::from(index) + 1))
     }
 
     fn log(&self) -> PathBuf {

@@ -1,6 +1,7 @@
 //! Starts a local Tributary cluster, through the `cluster` command of this build or another, and
 //! crashes its nodes. Nodes are numbered as in `cluster.json`, from 0.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -38,12 +39,22 @@ impl Local {
         command.args(["cluster", verb, "--dir"]).arg(&self.dir);
         command
     }
+
+    /// A node holds a lock in its directory for as long as it runs.
+    fn is_running(&self) -> bool {
+        let entries = std::fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        let mut locks = entries.flat_map(|entry| File::open(entry.path().join("lock")));
+        locks.any(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
 }
 
 pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> Result<()> {
     let program = resources.program.clone().map_or_else(std::env::current_exe, Ok)?;
     let cluster = Local { program, dir: dir.into() };
-    servers.on_exit(resources, &cluster.command("down"))?;
+    // One that we did not start is not ours to stop.
+    if !cluster.is_running() {
+        servers.on_exit(resources, &cluster.command("down"))?;
+    }
     let flags = [
         ("--nodes", Some(resources.nodes.to_string())),
         ("--base-port", Some(resources.base_port.to_string())),

@@ -186,3 +186,11 @@ fn a_crash_beside_an_archive_gives_no_wrong_answer() {
 fn a_miss_on_a_large_count_is_one_lookup() {
     play("miss-cost --votes 20000 --misses 10", &["key lookups for each miss"]);
 }
+
+#[tokio::test]
+async fn a_cluster_that_was_already_running_is_left_running() {
+    let (cluster, other) = (Cluster::start(1), Ports::claim());
+    let flags = format!("--base-port {} --dir {} {SMALL}", other.base, cluster.dir().display());
+    assert!(!tributary(&format!("bench {flags} {SHORT}")).output().unwrap().status.success());
+    cluster.connect(0).await.batch_execute("SELECT 1").await.unwrap();
+}

@@ -5,6 +5,7 @@ mod bench;
 mod budgets;
 mod cluster;
 mod commands;
+mod directories;
 mod drivers;
 mod follow;
 mod hostile;
