@@ -28,7 +28,8 @@ of slots, and no difference between shared and exclusive locks: a false conflict
 evaluation. The price is that "update a hot row, then read something else" now takes turns on that
 row, where it used to commute.
 
-**What is left.** Under `READ COMMITTED`, a row that plain writes change and change back looks untouched.
+**What was left.** Under `READ COMMITTED`, a row that plain writes change and change back looked untouched. So the stamps have
+[since given way](bugs/t6-row-locks-miss-their-holders.md) to the leader's memory, which is described below.
 
 ## `REPEATABLE READ`
 

@@ -302,6 +302,15 @@ impl Cluster {
         }
     }
 
+    /// An epoch that shows every write that was visible anywhere when this was called, however far
+    /// behind this node is. The sequencer confirms it. Returns once it is here, and has settled.
+    pub async fn confirmed(&self) -> Result<Epoch, Unreachable> {
+        let epoch = self.node().confirmations.next().await?;
+        self.wait_epoch(epoch).await;
+        self.wait_settled(epoch).await;
+        Ok(epoch)
+    }
+
     /// The node from which this one gets its frames, unless it leads the sequencer.
     pub fn relay_parent(&self) -> Option<NodeId> {
         self.node().parent()

@@ -20,6 +20,7 @@
 
 mod cluster;
 mod config;
+mod confirm;
 mod entrance;
 mod error;
 mod fetch;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
 use tributary_host::{Address, Counter, Histogram, Host};
 
+use crate::confirm::{self, Confirmations};
 use crate::grid::Grid;
 use crate::relay::messages::{Down, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
@@ -144,6 +145,7 @@ pub(crate) struct Node {
     floor: AtomicU64,
     pub is_trailing: AtomicBool,
     pub questions: Questions,
+    pub confirmations: Confirmations,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
     pub membership: Shared<Membership>,
@@ -195,6 +197,7 @@ impl Node {
             floor: AtomicU64::new(epoch.0),
             is_trailing: AtomicBool::new(relay_trails),
             questions: Questions::default(),
+            confirmations: Confirmations::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
@@ -232,6 +235,7 @@ impl Node {
         host.spawn(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
         host.spawn(trailing::run(node.clone()));
+        host.spawn(confirm::run(node.clone()));
         node.sequencer.attach(&node);
         let (this, grid) = (Arc::downgrade(&node), Grid::new(id, node.config.fully_connected));
         host.route_casual_calls(move |to| {

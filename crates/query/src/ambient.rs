@@ -2,11 +2,15 @@
 //!
 //! A statement may be evaluated more than once: after a conflict, or because a sequence ran dry,
 //! which evaluation cannot wait for. So its answers go on a [`Tape`], and are given again.
+//!
+//! Invariant: `currval` and `lastval` follow from the session as the statement found it, and from the
+//! numbers that this evaluation has been given. So they are never taped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -21,6 +25,7 @@ use tributary_value::{
 };
 
 use crate::budget::{Budget, STATEMENT_BYTES};
+use crate::engine::serialization_failure;
 use crate::exec::{Statement, timed_out};
 use crate::{Context, Engine, system};
 
@@ -52,9 +57,15 @@ pub trait Environment: Send + Sync {
 /// What one connection's statements leave behind for its later ones, such as `currval`.
 #[derive(Debug, Default)]
 pub struct SessionState {
-    drawn: BTreeMap<String, Value>,
-    last_drawn: Option<Value>,
+    pub(crate) drawn: Arc<Drawn>,
     restarts: BTreeMap<String, i64>,
+}
+
+/// What `currval` and `lastval` answer.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Drawn {
+    by_sequence: BTreeMap<String, Value>,
+    last: Option<Value>,
 }
 
 impl SessionState {
@@ -65,9 +76,10 @@ impl SessionState {
     }
 
     fn note_drawn(&mut self, sequence: &Sequence, value: &Value) {
-        match self.drawn.get_mut(&sequence.name) {
+        let by_sequence = &mut Arc::make_mut(&mut self.drawn).by_sequence;
+        match by_sequence.get_mut(&sequence.name) {
             Some(drawn) => *drawn = value.clone(),
-            None => _ = self.drawn.insert(sequence.name.clone(), value.clone()),
+            None => _ = by_sequence.insert(sequence.name.clone(), value.clone()),
         }
     }
 
@@ -77,9 +89,6 @@ impl SessionState {
         };
         let next = next.checked_add(i64::from(*is_called) * sequence.increment);
         self.restarts.insert(sequence.name.clone(), next.ok_or_else(|| exhausted(sequence))?);
-        if *is_called {
-            self.note_drawn(sequence, value);
-        }
         Ok(value.clone())
     }
 }
@@ -91,13 +100,49 @@ pub(crate) trait World: Sync {
 }
 
 /// The numbers that a node has taken from sequences and not yet used.
-pub(crate) type Reserves = Mutex<BTreeMap<SequenceId, VecDeque<Range<u64>>>>;
+pub(crate) type Reserves = Mutex<BTreeMap<SequenceId, Reserve>>;
+
+/// Those of one sequence. They only rise, which clients rely on to match ids to rows.
+#[derive(Default)]
+pub(crate) struct Reserve {
+    blocks: VecDeque<Range<u64>>,
+    /// Of the highest block that it has had.
+    end: u64,
+}
+
+impl Reserve {
+    /// Sessions that ran dry together may bring their blocks in any order. One that comes behind a
+    /// later one is left as a gap.
+    fn add(&mut self, block: Range<u64>) {
+        if block.start >= self.end {
+            self.end = block.end;
+            self.blocks.push_back(block);
+        }
+    }
+
+    fn take(&mut self) -> Option<u64> {
+        loop {
+            if let Some(number) = self.blocks.front_mut()?.next() {
+                return Some(number);
+            }
+            self.blocks.pop_front();
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Tape {
     tracks: FxHashMap<(AmbientCall, Row), Track>,
     length: usize,
     started: Option<Value>,
+    /// The session as the first evaluation found it.
+    before: Option<Arc<Drawn>>,
+    /// Whether that has been asked about.
+    reads_session: bool,
+    /// Whether an answer was given that is not on it.
+    has_gaps: bool,
+    /// See [`Tape::seal`].
+    is_sealed: bool,
 }
 
 #[derive(Default)]
@@ -173,12 +218,16 @@ impl<'a> Ambience<'a> {
     }
 
     pub fn into_tape(self) -> Tape {
-        self.state.into_inner().tape
+        let mut tape = self.state.into_inner().tape;
+        tape.before.take_if(|_| !tape.reads_session);
+        tape
     }
 
     /// Starts an evaluation, from the beginning of the tape.
     pub fn statement(&self) -> Statement<'_> {
-        self.state.lock().tape.tracks.values_mut().for_each(|track| track.played = 0);
+        let State { session, tape, .. } = &mut *self.state.lock();
+        tape.tracks.values_mut().for_each(|track| track.played = 0);
+        session.drawn = tape.before.get_or_insert_with(|| session.drawn.clone()).clone();
         let budget = Budget::new(STATEMENT_BYTES, Some(self.engine.budget()));
         Statement::new(self.catalog, self, budget, Some(self.deadline))
     }
@@ -264,7 +313,7 @@ impl<'a> Ambience<'a> {
         let mut reserves = self.engine.reserves().lock();
         reserves
             .retain(|id, _| id.0 > self.catalog.last_id || self.catalog.sequences.contains_key(id));
-        reserves.entry(sequence).or_default().push_back(numbers);
+        reserves.entry(sequence).or_default().add(numbers);
         Ok(())
     }
 
@@ -281,14 +330,14 @@ impl<'a> Ambience<'a> {
             }
             AmbientCall::CurrVal => {
                 let Sequence { name, .. } = sequence_of(self.catalog, args)?;
-                state.session.drawn.get(name).cloned().ok_or_else(|| {
+                state.session.drawn.by_sequence.get(name).cloned().ok_or_else(|| {
                     let message = format!(
                         "currval of sequence \"{name}\" is not yet defined in this session"
                     );
                     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 })
             }
-            AmbientCall::LastVal => state.session.last_drawn.clone().ok_or_else(|| {
+            AmbientCall::LastVal => state.session.drawn.last.clone().ok_or_else(|| {
                 SqlError::new(
                     SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "lastval is not yet defined in this session",
@@ -304,16 +353,8 @@ impl<'a> Ambience<'a> {
 
     fn next_value(&self, state: &mut State, sequence: &Sequence) -> SqlResult<Value> {
         self.environment.check_may_move_sequences()?;
-        let mut reserves = self.engine.reserves().lock();
-        let ranges = reserves.entry(sequence.id).or_default();
-        while let Some(range) = ranges.front_mut() {
-            if let Some(n) = range.next() {
-                let value = nth_value(sequence, n)?;
-                state.session.note_drawn(sequence, &value);
-                state.session.last_drawn = Some(value.clone());
-                return Ok(value);
-            }
-            ranges.pop_front();
+        if let Some(n) = self.engine.reserves().lock().entry(sequence.id).or_default().take() {
+            return nth_value(sequence, n);
         }
         state.wanted = Some(Want::Numbers(sequence.id));
         Err(SqlError::refused("a sequence has no numbers at hand"))
@@ -341,7 +382,17 @@ impl World for Ambience<'_> {
         let mut tape = std::mem::take(&mut state.tape);
         let answer = tape.play(call, args, || self.draw(&mut state, call, args));
         state.tape = tape;
-        answer
+        let answer = answer?;
+        // Also for an answer from the tape.
+        if let (AmbientCall::NextVal, _) | (AmbientCall::SetVal, [.., Value::Bool(true)]) =
+            (call, args)
+        {
+            state.session.note_drawn(sequence_of(self.catalog, args)?, &answer);
+        }
+        if call == AmbientCall::NextVal {
+            Arc::make_mut(&mut state.session.drawn).last = Some(answer.clone());
+        }
+        Ok(answer)
     }
 
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {
@@ -359,7 +410,31 @@ impl World for Ambience<'_> {
 
 impl Tape {
     pub fn bytes(&self) -> usize {
-        self.length * size_of::<Value>()
+        let sequences = self.before.as_ref().map_or(0, |drawn| drawn.by_sequence.len());
+        (self.length + 2 * sequences) * size_of::<Value>()
+    }
+
+    /// For a statement that is to run again after its client has had its answer, and may have asked
+    /// for its ids, or changed a setting. It must then use exactly the numbers that it had, and learns
+    /// nothing new from the session.
+    pub fn seal(&mut self) {
+        self.is_sealed = true;
+    }
+
+    /// Whether the last evaluation was bound to repeat an earlier one, and may not have.
+    pub fn is_broken(&self) -> bool {
+        let is_unused = |((call, _), track): (&(AmbientCall, Row), &Track)| {
+            *call == AmbientCall::NextVal && track.played != track.answers.len()
+        };
+        self.is_sealed && (self.has_gaps || self.tracks.iter().any(is_unused))
+    }
+
+    /// For a statement that is to run again after others, when its client has been told nothing. They
+    /// may use more numbers or fewer, and its own must follow theirs.
+    pub fn forget_numbers(&mut self) {
+        self.tracks.retain(|(call, _), _| *call != AmbientCall::NextVal);
+        self.length = self.tracks.values().map(|track| track.answers.len()).sum();
+        self.before = None;
     }
 
     /// The next answer to this call, which is drawn if there is none.
@@ -369,14 +444,24 @@ impl Tape {
         args: &[Value],
         draw: impl FnOnce() -> SqlResult<Value>,
     ) -> SqlResult<Value> {
-        // Only a setting's name or value can be long, and the session answers the same each time.
-        if args.iter().any(|arg| arg.weight() > 256) {
+        use AmbientCall::{ClockTimestamp, CurrVal, LastVal, Random, RandomUuid};
+        let is_recalled = matches!(call, CurrVal | LastVal);
+        let may_draw = !self.is_sealed
+            || matches!(call, ClockTimestamp | Random | RandomUuid)
+            || is_recalled && self.reads_session;
+        let draw = || if may_draw { draw() } else { Err(serialization_failure()) };
+        if is_recalled {
+            self.reads_session |= may_draw;
             return draw();
         }
-        let (key, full) = ((call, args.to_vec()), self.length >= MAX_TAPED);
-        if full && !self.tracks.contains_key(&key) {
+        // Only a setting's name or value can be long, and until the statement ends, the session
+        // answers the same each time.
+        let full = self.length >= MAX_TAPED;
+        let key = args.iter().all(|arg| arg.weight() <= 256).then(|| (call, args.to_vec()));
+        let Some(key) = key.filter(|key| !full || self.tracks.contains_key(key)) else {
+            self.has_gaps = true;
             return draw();
-        }
+        };
         let track = self.tracks.entry(key).or_default();
         let answer = track.answers.get(track.played).cloned().map_or_else(draw, Ok)?;
         if !full && track.played == track.answers.len() {
@@ -384,6 +469,24 @@ impl Tape {
             self.length += 1;
         }
         track.played += 1;
+        self.has_gaps |= track.played > track.answers.len();
         Ok(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sequence_never_goes_back_when_its_blocks_arrive_out_of_order() {
+        let mut reserve = Reserve::default();
+        reserve.add(10..12);
+        assert_eq!(reserve.take(), Some(10));
+        reserve.add(0..10);
+        reserve.add(20..21);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| reserve.take())), [11, 20]);
+        reserve.add(12..20);
+        assert_eq!(reserve.take(), None);
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tributary_schema::Catalog;
-use tributary_shard::{Expect, Op, Verb, WriteError, Written};
+use tributary_shard::{Op, Verb, WriteError, Written};
 
 use crate::Engine;
 use crate::write::Size;
@@ -99,9 +99,7 @@ impl Engine {
     /// For a small write that spans shards: the hashes of which it has pinned nothing, so that it
     /// is likely to succeed after another write to them.
     fn shareable_hashes(&self, catalog: &Catalog, ops: &[Op]) -> Option<BTreeSet<u32>> {
-        // A convoy is one write, so its members would not count as having rewritten each other's rows.
-        let must_be_first = |op: &Op| matches!(op.expect, Some(Expect::Unwritten { .. }));
-        if ops.len() < 2 || !Size::of(ops).is_small() || ops.iter().any(must_be_first) {
+        if ops.len() < 2 || !Size::of(ops).is_small() {
             return None;
         }
         let (mut all, mut pinned) = (BTreeSet::new(), BTreeSet::new());
@@ -157,7 +155,9 @@ impl Engine {
         Some((ticket, ticket))
     }
 
-    async fn depart(&self, members: Vec<Member>) {
+    async fn depart(&self, mut members: Vec<Member>) {
+        let catalog = self.cluster().catalog();
+        leave_out_rivals(&mut members, &catalog);
         let Some(deadline) = members.iter().map(|member| member.deadline).min() else { return };
         let (mut ops, mut shares) = (Vec::new(), Vec::new());
         for member in members {
@@ -165,8 +165,7 @@ impl Engine {
             shares.push((member.ops.len(), Pledge(Some(member.reply))));
             ops.extend(member.ops);
         }
-        let Written { mut result, commit } =
-            self.send(&self.cluster().catalog(), ops, deadline).await;
+        let Written { mut result, commit } = self.send(&catalog, ops, deadline).await;
         let alone = shares.len() == 1;
         for (count, pledge) in shares {
             let result = match &mut result {
@@ -176,6 +175,26 @@ impl Engine {
             pledge.keep(result.map(|result| Written { result, commit }));
         }
     }
+}
+
+/// A convoy is one write, so no shard would hold what one member does to a row against another. One
+/// that watches a row which an earlier one may disturb goes alone instead.
+fn leave_out_rivals(members: &mut Vec<Member>, catalog: &Catalog) {
+    let rows = |op: &Op| (op.table, catalog.tables.get(&op.table).and_then(|it| op.shard_hash(it)));
+    let mut gravest = BTreeMap::new();
+    members.retain(|Member { ops, .. }| {
+        let is_disturbed = |op: &Op| {
+            op.watch().is_some_and(|(_, by)| gravest.get(&rows(op)).is_some_and(|it| *it >= by))
+        };
+        if ops.iter().any(is_disturbed) {
+            return false;
+        }
+        for (op, done) in ops.iter().filter_map(|op| Some((op, op.disturbance(true)?))) {
+            let known = gravest.entry(rows(op)).or_insert(done);
+            *known = done.max(*known);
+        }
+        true
+    });
 }
 
 /// The answer that is owed to a member whose ops have been sent. Unless told, it does not know.

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a write is sent again only after a shard has said that it had no effect.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
@@ -15,6 +15,8 @@ use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use crate::ambient::{Ambience, Reserves, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
+use crate::digest::Digester;
+use crate::locks::{Cut, forbid_moves};
 use crate::tables::{Overlaid, Overlay, Stored, Tables};
 use crate::write::{Assurance, Draft, Size};
 use crate::{
@@ -36,6 +38,7 @@ struct EngineParts {
     holdings: Holdings,
     reserves: Reserves,
     convoys: Convoys,
+    digester: OnceLock<Digester>,
     retries: Counter,
 }
 
@@ -103,6 +106,7 @@ impl Engine {
             holdings: Holdings::default(),
             reserves,
             convoys: Convoys::default(),
+            digester: OnceLock::new(),
             retries,
         }))
     }
@@ -204,10 +208,13 @@ impl Engine {
             };
             let stored = self.stored(catalog, epoch);
             let draft = ambience.draft(write, params, (&stored, &nothing), assurance).await;
-            let Draft { ops, counted, affected, .. } = match draft {
+            let Draft { mut ops, counted, affected, .. } = match draft {
                 Ok(draft) => draft,
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
+            if let Some(table) = write.searched_table() {
+                forbid_moves(&mut ops, table, &mut Cut::new(self.cluster(), epoch));
+            }
             let Written { result, commit } = self.send(catalog, ops, deadline).await;
             let result = match result {
                 Ok(_) if assurance == Assurance::Guarded => Ok(affected),
@@ -279,7 +286,7 @@ impl Engine {
         }
         let result = match ops.is_empty() {
             false => return self.shards().write(catalog, ops, deadline).await,
-            // There may be rows to write that this node has not heard of.
+            // Nothing rests on this: a search that found no rows was made at a confirmed epoch.
             true if self.cluster().is_cut_off() => Err(WriteError::Refused("this node is cut off")),
             true => Ok(Vec::new()),
         };
@@ -323,6 +330,10 @@ impl Engine {
 
     pub(crate) fn convoys(&self) -> &Convoys {
         &self.0.convoys
+    }
+
+    pub(crate) fn digester(&self) -> &Digester {
+        self.0.digester.get_or_init(|| Digester::new(self.host()))
     }
 
     pub(crate) fn reserves(&self) -> &Reserves {

@@ -15,6 +15,7 @@ mod backfill;
 mod budget;
 mod convoy;
 mod copy;
+mod digest;
 mod engine;
 mod exec;
 mod locks;

@@ -1,175 +1,194 @@
 //! What stands in for PostgreSQL's row locks.
 //!
-//! Programs use a row as a mutex: they select it `FOR UPDATE` or update it, and then read and write
-//! other rows. That works because whatever they read after taking the lock includes all that its
-//! earlier holders wrote. Nobody waits here, so the commit checks instead that no other holder has
-//! committed since that read.
+//! Programs use a row as a mutex: they select it `FOR UPDATE`, update it or insert it, and then read
+//! and write other rows. That works because whatever they read after taking the lock includes all
+//! that its earlier holders wrote. Nobody waits here, so the commit checks instead that no other holder
+//! has committed since the statement that took the lock. Values cannot show that, since a holder may
+//! leave the row as it was. The row's shard remembers every [`Disturbance`], and decides.
 //!
-//! A holder that changed the row shows in the row. One that may have left it as it was writes a new
-//! random *stamp* into the row's slot of a hidden table. Rows share slots, which bounds that table.
-//! A conflict over a shared slot only makes the transaction's statements run again.
-//!
-//! Invariant: a transaction's guards hold only if each row that it had locked when it read other
-//! rows, and that row's stamp, are as they were at the epoch of that read.
+//! Invariant: once a lock is relied on, the transaction's ops succeed only if nobody else has held it
+//! since the epoch of the statement that took it. So that row is exactly as the transaction has it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tributary_epoch::{Cluster, Epoch};
-use tributary_schema::{Catalog, TableId, Upsert};
-use tributary_shard::{Expect, OnDuplicate, Op, Verb};
-use tributary_value::{Expr, SqlResult, Value, key};
+use tributary_epoch::{Cluster, Epoch, Membership, Position, ShardId};
+use tributary_schema::{Catalog, Table, TableId};
+use tributary_shard::{Disturbance, Expect, OnDuplicate, Op, Since, Verb};
+use tributary_value::{Row, SqlResult, Value, key};
 
-use crate::engine::serialization_failure;
-use crate::exec::fetch;
-use crate::tables::{Tables, table_of};
+use crate::tables::{Overlay, encoded_key, table_of};
 use crate::write::Draft;
-
-/// Few enough that the table of stamps stays small, and enough that open transactions seldom share
-/// one.
-const SLOTS: u32 = 1 << 14;
 
 /// Why a row counts as locked.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cause {
-    /// `FOR UPDATE` or `FOR SHARE`, which have guards of their own on the row.
+    /// `FOR UPDATE` or `FOR SHARE`, which have no op that would tell the shard.
     Selected,
-    Changed,
-    /// By an update that left it as it was.
-    Touched,
+    /// An update, a delete or an upsert found it.
+    Written,
+    /// Its key was free. Another holder either still has that key, or has removed it.
+    Inserted,
+}
+
+struct Lock {
+    table: Arc<Table>,
+    key: Vec<u8>,
+    cause: Cause,
+}
+
+impl Lock {
+    fn values(&self) -> Row {
+        key::decode(&self.key).expect("the draft encoded it")
+    }
+
+    fn read(&self, expect: Expect) -> Op {
+        let read = Op::new(&self.table, Verb::Read { key: self.values(), filter: None });
+        Op { expect: Some(expect), ..read }
+    }
 }
 
 /// The rows that one statement locked.
 #[derive(Default)]
 pub(crate) struct RowLocks {
-    rows: Vec<(TableId, Vec<u8>, Cause)>,
+    rows: Vec<Lock>,
+    /// When each of them was read, once the statement has been [dated](RowLocks::date).
+    taken: Vec<Since>,
     /// Whether a later statement has read other rows.
     is_relied_on: bool,
     /// On the stored tables, so they go before any of the transaction's writes.
     pub guards: Vec<Op>,
 }
 
-fn slot(table: TableId, key: &[u8]) -> u32 {
-    key::shard_hash(&Value::Bytes(key.into())).wrapping_add(table.0) % SLOTS
+/// Where one epoch is in the shards' logs.
+pub(crate) struct Cut<'a> {
+    cluster: &'a Cluster,
+    membership: Arc<Membership>,
+    epoch: Epoch,
+    known: BTreeMap<ShardId, Since>,
+}
+
+impl<'a> Cut<'a> {
+    pub fn new(cluster: &'a Cluster, epoch: Epoch) -> Self {
+        let membership = Arc::clone(&cluster.membership());
+        Self { cluster, membership, epoch, known: BTreeMap::new() }
+    }
+
+    /// For the shard that has this hash. If that is younger than the epoch, or this node has
+    /// forgotten the epoch, it is the start of the log, since which everything has happened.
+    fn at(&mut self, hash: u32) -> Since {
+        let (shard, epoch) = (self.membership.shard_of(hash), self.epoch);
+        *self.known.entry(shard).or_insert_with(|| match self.cluster.moment(shard, epoch) {
+            Ok(moment) => Since { shard, position: moment.position, epoch },
+            Err(_) => Since { shard, position: Position(0), epoch: Epoch(0) },
+        })
+    }
+
+    fn of_key(&mut self, key: &[Value]) -> Since {
+        self.at(key.first().map_or(0, key::shard_hash))
+    }
 }
 
 impl RowLocks {
-    pub fn take(&mut self, table: TableId, key: Vec<u8>, cause: Cause) {
-        self.rows.push((table, key, cause));
+    pub fn take(&mut self, table: &Arc<Table>, key: Vec<u8>, cause: Cause) {
+        self.rows.push(Lock { table: table.clone(), key, cause });
     }
 
     /// Takes the rows that `guards` pin.
-    pub fn take_pinned(&mut self, guards: &[Op]) {
+    pub fn take_pinned(
+        &mut self,
+        guards: &[Op],
+        (overlay, catalog): (&Overlay, &Catalog),
+    ) -> SqlResult<()> {
         for Op { table, verb, expect, .. } in guards {
             if let (Verb::Read { key, .. }, Some(Expect::Count(1))) = (verb, expect) {
-                self.take(*table, key::encode(key), Cause::Selected);
+                // An op has to describe its table as the shards have it.
+                let table = overlay.held(*table).map_or_else(|| table_of(catalog, *table), Ok)?;
+                self.take(table, key::encode(key), Cause::Selected);
             }
         }
+        Ok(())
     }
 
-    /// For the tables that are locked as a whole.
+    /// For the tables that are locked as a whole. Others can still select their rows `FOR UPDATE`.
     pub fn forget(&mut self, is_held: impl Fn(TableId) -> bool) {
-        self.rows.retain(|(table, ..)| !is_held(*table));
+        self.rows.retain(|lock| lock.cause == Cause::Selected || !is_held(lock.table.id));
+    }
+
+    /// Notes when its rows were read. By the time that it is relied on, the node may not know.
+    pub fn date(&mut self, cut: &mut Cut) {
+        let since = |lock: &Lock| cut.at(key::shard_hash_encoded(&lock.key));
+        self.taken = self.rows.iter().map(since).collect();
     }
 
     pub fn is_relied_on(&self) -> bool {
         self.is_relied_on
     }
 
-    /// Notes that other rows were read under these locks, in a state that the commit checks anyway.
-    pub fn rely(&mut self) {
+    /// Notes that other rows were read under these locks, and guards those that are dated, unless
+    /// they are `guarded` already. The guard of an inserted key is its own op, among `ops`.
+    pub fn rely(&mut self, ops: &mut [Op], guarded: &mut BTreeSet<(TableId, Vec<u8>)>) {
         self.is_relied_on = true;
-    }
-
-    /// Notes that other rows were read from `stored` under these locks, and guards them there. Only
-    /// the first such read needs that, since later ones see no less.
-    pub async fn guard(
-        mut all: Vec<&mut RowLocks>,
-        stored: &dyn Tables,
-        catalog: &Catalog,
-    ) -> SqlResult<()> {
-        let mut wanted = BTreeMap::<TableId, BTreeSet<Vec<u8>>>::new();
-        for (table, key) in all.iter().flat_map(|locks| locks.witnesses()) {
-            wanted.entry(table).or_default().insert(key);
-        }
-        let mut guards = BTreeMap::new();
-        for (id, keys) in wanted {
-            // Nobody can write to a table that is gone.
-            let Some(table) = catalog.tables.get(&id) else { continue };
-            let keys = Vec::from_iter(keys);
-            let rows = fetch(stored, table, &keys).await?;
-            for (key, row) in keys.into_iter().zip(rows) {
-                let read = Op::new(table, Verb::Read { key: key::decode(&key)?, filter: None });
-                let expect = Some(Expect::Rows(Vec::from_iter(row)));
-                guards.insert((id, key), Op { expect, ..read });
+        let mut inserted = BTreeMap::<TableId, (&Table, BTreeMap<&[u8], Since>)>::new();
+        for (lock, since) in self.rows.iter().zip(std::mem::take(&mut self.taken)) {
+            let Lock { table, key, cause } = lock;
+            if *cause == Cause::Inserted {
+                inserted.entry(table.id).or_insert((table, BTreeMap::new())).1.insert(key, since);
+            } else if guarded.insert((table.id, key.clone())) {
+                self.guards.push(lock.read(undisturbed(since, Disturbance::Lock)));
             }
         }
-        // A guard goes to the first statement that needs it, which is the last to be rolled back.
-        for locks in &mut all {
-            let own: Vec<Op> = locks.witnesses().filter_map(|row| guards.remove(&row)).collect();
-            locks.guards.extend(own);
-            locks.rely();
+        for Op { table, verb, expect, .. } in ops {
+            // Of a statement's ops for one key, the first inserts it.
+            if let Verb::Insert { row, on_duplicate } = verb
+                && let Some((table, keys)) = inserted.get_mut(table)
+                && let Some(since) = keys.remove(&encoded_key(table, row)[..])
+            {
+                *on_duplicate = OnDuplicate::Fail;
+                *expect = Some(undisturbed(since, Disturbance::Removal));
+            }
         }
-        Ok(())
     }
 
-    /// The rows in which another holder's commit would show.
-    fn witnesses(&self) -> impl Iterator<Item = (TableId, Vec<u8>)> {
-        self.rows.iter().flat_map(|(table, key, cause)| {
-            let stamp = (TableId::LOCKS, key::encode([&Value::Int(slot(*table, key).into())]));
-            [stamp].into_iter().chain((*cause != Cause::Selected).then(|| (*table, key.clone())))
-        })
+    /// The ops that tell other holders of this commit. A row's own write tells them itself.
+    pub fn marks<'a>(all: impl Iterator<Item = &'a RowLocks>) -> Vec<Op> {
+        let mut seen = BTreeSet::new();
+        let selected = all.flat_map(|locks| &locks.rows).filter(|it| it.cause == Cause::Selected);
+        let distinct = selected.filter(|lock| seen.insert((lock.table.id, &lock.key)));
+        distinct.map(|lock| lock.read(Expect::Locking)).collect()
     }
+}
 
-    /// The ops that tell other holders of this commit. A row that it changes tells them itself. But
-    /// a mutex is often changed back and forth, so a row that was used as one is stamped as well.
-    pub fn stamps<'a>(
-        all: impl Iterator<Item = &'a RowLocks>,
-        stamp: impl FnOnce() -> i64,
-        catalog: &Catalog,
-    ) -> SqlResult<Vec<Op>> {
-        let slots = all.flat_map(|locks| {
-            let rows = locks.rows.iter();
-            let stamped = rows.filter(|(.., cause)| locks.is_relied_on || *cause != Cause::Changed);
-            stamped.map(|(table, key, _)| slot(*table, key))
-        });
-        let slots: BTreeSet<u32> = slots.collect();
-        if slots.is_empty() {
-            return Ok(Vec::new());
+fn undisturbed(since: Since, by: Disturbance) -> Expect {
+    Expect::Undisturbed { since, by, must_count: false }
+}
+
+/// For a write that found its rows in `table` by searching: makes `ops` fail if one of those has
+/// moved to another key since the `cut`. The op would find no row there, or another, and PostgreSQL
+/// follows a row to its new key.
+pub(crate) fn forbid_moves(ops: &mut [Op], table: TableId, cut: &mut Cut) {
+    for Op { verb, expect, .. } in ops.iter_mut().filter(|op| op.table == table) {
+        if let Verb::Update { key, .. } | Verb::Delete { key, .. } | Verb::Swap { key, .. } = verb {
+            let (since, must_count) = (cut.of_key(key), expect.is_some());
+            *expect = Some(Expect::Undisturbed { since, by: Disturbance::Move, must_count });
         }
-        let (table, stamp) = (table_of(catalog, TableId::LOCKS)?, Value::Int(stamp()));
-        let write = |slot: u32| {
-            let upsert = Upsert { set: vec![(1, Expr::Const(stamp.clone()))], condition: None };
-            let row = vec![Value::Int(slot.into()), stamp.clone()];
-            Op::new(table, Verb::Insert { row, on_duplicate: OnDuplicate::Update(upsert.into()) })
-        };
-        Ok(slots.into_iter().map(write).collect())
     }
 }
 
 /// For `REPEATABLE READ`: makes `draft` fail if anyone has written one of the rows that it changes
-/// or locks since `snapshot`, even to what it was. Comparing values is not enough there, because
+/// or locks since the `cut`, even to what it was. Comparing values is not enough there, because
 /// the transaction's searches are not checked, and so may have missed what that writer added.
-pub(crate) fn forbid_rewrites(
-    draft: &mut Draft,
-    snapshot: Epoch,
-    (cluster, catalog): (&Cluster, &Catalog),
-) -> SqlResult<()> {
-    let membership = cluster.membership();
-    let unwritten = |key: &[Value]| {
-        let shard = membership.shard_of(key.first().map_or(0, key::shard_hash));
-        let moment = cluster.moment(shard, snapshot).map_err(|_| serialization_failure())?;
-        SqlResult::Ok(Some(Expect::Unwritten { shard, position: moment.position, epoch: snapshot }))
+pub(crate) fn forbid_rewrites(draft: &mut Draft, cut: &mut Cut) {
+    let mut unwritten = |key: &[Value]| {
+        let Since { shard, position, epoch } = cut.of_key(key);
+        Expect::Unwritten { shard, position, epoch }
     };
     for Op { verb, expect, .. } in &mut draft.ops {
         if let Verb::Swap { key, old: Some(_), .. } = verb {
-            *expect = unwritten(key)?;
+            *expect = Some(unwritten(key));
         }
     }
     let RowLocks { rows, guards, .. } = &mut draft.locks;
-    for (table, key, _) in rows.iter().filter(|(.., cause)| *cause == Cause::Selected) {
-        let (table, key) = (table_of(catalog, *table)?, key::decode(key)?);
-        let expect = unwritten(&key)?;
-        guards.push(Op { expect, ..Op::new(table, Verb::Read { key, filter: None }) });
-    }
-    Ok(())
+    let selected = rows.iter().filter(|lock| lock.cause == Cause::Selected);
+    guards.extend(selected.map(|lock| lock.read(unwritten(&lock.values()))));
 }

@@ -9,21 +9,22 @@
 //! writes only rows that nobody has written since its snapshot. `SERIALIZABLE` checks all that it read.
 
 mod hold;
+mod repeat;
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use hold::Amended;
+use repeat::{Repeatable, Work};
 use tributary_epoch::Epoch;
-use tributary_schema::{Cache, Catalog, Query, Rel};
+use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
 use tributary_shard::{Op, WriteError, Written};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::Hold;
 use crate::engine::{Attempts, failed_op, is_outdated, serialization_failure};
-use crate::exec::timed_out;
-use crate::locks::{RowLocks, forbid_rewrites};
+use crate::locks::{Cut, RowLocks, forbid_moves, forbid_rewrites};
 use crate::scalar::row_size;
 use crate::tables::{
     Evidence, Frozen, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
@@ -98,28 +99,20 @@ pub struct Transaction {
 struct Drafted {
     /// `None` for a `SELECT` that cannot be run again.
     statement: Option<Repeatable>,
-    /// A `SELECT`'s ops are its guards on the transaction's own writes, and its count is a digest of
+    /// A `SELECT`'s ops are its guards on the transaction's own writes, and its one row is a digest of
     /// its rows.
     draft: Draft,
     /// Of this step and all before it.
     total: Size,
 }
 
-/// All that it takes to draft a statement again.
-struct Repeatable {
-    work: Work,
-    params: Vec<Value>,
-    tape: Tape,
-}
-
-enum Work {
-    Write(Arc<PreparedWrite>),
-    Select { rel: Rel, locks: bool },
-}
-
 impl Drafted {
     fn is_write(&self) -> bool {
         matches!(self.statement, Some(Repeatable { work: Work::Write(_), .. }))
+    }
+
+    fn is_undone(&self) -> bool {
+        matches!(self.statement, Some(Repeatable { work: Work::Undone(_), .. }))
     }
 }
 
@@ -212,7 +205,7 @@ impl Transaction {
         args: &[Value],
         now: Epoch,
     ) -> Option<Epoch> {
-        if !self.steps.is_empty() {
+        if !self.steps.is_empty() || !self.read_only && picks_any_rows(&cache.query.rel) {
             return None;
         }
         let is_noted = |(known, key): &(Arc<Cache>, Row)| known.id == cache.id && key == args;
@@ -243,6 +236,12 @@ impl Transaction {
     /// What `now()` is.
     pub fn started(&self) -> Value {
         self.started.clone()
+    }
+
+    /// Whether it may go on to search for rows to write at a snapshot that it has yet to take, with
+    /// nothing at its commit to notice rows that the snapshot lacked.
+    pub fn will_trust_snapshot(&self) -> bool {
+        self.isolation == Isolation::RepeatableRead && !self.read_only && self.snapshot.is_none()
     }
 
     fn has_snapshot(&self) -> bool {
@@ -286,8 +285,6 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
         let epoch = self.epoch(context.epoch);
-        // The epoch will be too old for this afterwards.
-        self.rely_on_locks(epoch, context).await?;
         let frozen = match self.has_snapshot() {
             true => self.frozen(context),
             false => Arc::new(Frozen::new(&self.engine, epoch, query.rel.tables())),
@@ -344,12 +341,18 @@ impl Transaction {
         let rows = ambience.query_into(rel, params, &tables, outlet).await;
         let (mut draft, reach) = (Draft::of_guards(tables.take_guards()), tables.reach());
         let tape = ambience.into_tape();
-        draft.locks.take_pinned(locked.guards().unwrap_or_default());
+        draft
+            .locks
+            .take_pinned(locked.guards().unwrap_or_default(), (&self.overlay, context.catalog))?;
         self.locked.absorb(locked);
+        if rows.is_err() && reach != Reach::Nothing && !self.steps.is_empty() {
+            self.note_unguarded_answer();
+            self.room_for_queries = None;
+        }
         let rows = rows?;
-        self.forbid_rewrites(&mut draft, epoch, context.catalog)?;
+        self.watch_rows(&mut draft, None, epoch);
         if reach == Reach::OtherRows {
-            self.rely_on_locks(epoch, context).await?;
+            self.rely_on_locks();
         }
         if reach == Reach::Nothing || !locks && self.steps.is_empty() {
             return Ok(rows);
@@ -358,7 +361,7 @@ impl Transaction {
             self.room_for_queries = None;
         }
         let statement = self.keep(rel, params).map(|rel| {
-            draft.affected.count = BuildHasherDefault::<DefaultHasher>::new().hash_one(&rows);
+            draft.affected.rows = vec![vec![self.engine.digester().of_list(&rows)]];
             Repeatable { work: Work::Select { rel, locks }, params: params.to_vec(), tape }
         });
         if statement.is_some() || locks || !draft.ops.is_empty() {
@@ -382,20 +385,24 @@ impl Transaction {
         Some(rel.clone())
     }
 
-    /// After a read, at `epoch`, of rows that the locks taken so far may be meant to protect.
-    async fn rely_on_locks(&mut self, epoch: Epoch, context: &Context<'_>) -> SqlResult<()> {
+    /// For a read of rows that the locks taken so far may be meant to protect.
+    fn rely_on_locks(&mut self) {
         let first = self.steps.partition_point(|step| step.draft.locks.is_relied_on());
-        let locks = self.steps[first..].iter_mut().map(|step| &mut step.draft.locks);
-        if self.isolation != Isolation::ReadCommitted {
-            locks.for_each(RowLocks::rely);
-            return Ok(());
+        let mut guarded = BTreeSet::new();
+        for Drafted { draft, .. } in &mut self.steps[first..] {
+            draft.locks.rely(&mut draft.ops, &mut guarded);
+            // The other levels have no guards on their locks: they check what they read anyway.
+            if self.isolation == Isolation::ReadCommitted {
+                self.overlay.make_exact(&mut draft.edits);
+            }
         }
-        let stored = self.engine.stored(context.catalog, epoch);
-        // A guard has to describe its row as the shards have it.
-        let committed = self.overlay.holds_any().then(|| self.engine.cluster().catalog());
-        let catalog = committed.as_deref().unwrap_or(context.catalog);
-        let guarded = RowLocks::guard(locks.collect(), &stored, catalog);
-        tokio::time::timeout_at(context.deadline, guarded).await.map_err(|_| timed_out())?
+    }
+
+    /// The client has been told something for which no op is left, by a statement that failed or was
+    /// rolled back. It may rest on any row that the transaction has written, or on any of its locks.
+    fn note_unguarded_answer(&mut self) {
+        self.read.absorb(std::mem::take(&mut self.implied));
+        self.rely_on_locks();
     }
 
     /// Buffers a statement. It reads at the context's epoch or earlier, and an error changes nothing.
@@ -407,60 +414,67 @@ impl Transaction {
     ) -> SqlResult<Affected> {
         self.check_writable(write.command())?;
         let epoch = self.epoch(context.epoch);
-        self.draft(write.clone(), params.to_vec(), Tape::default(), epoch, context).await.cloned()
+        self.draft_told(write.clone(), params.to_vec(), Tape::default(), epoch, context).await
     }
 
+    /// What a write does, when it follows the steps so far.
     async fn draft(
         &mut self,
-        write: Arc<PreparedWrite>,
-        params: Vec<Value>,
-        tape: Tape,
+        (write, params): (&PreparedWrite, &[Value]),
+        tape: &mut Tape,
         epoch: Epoch,
         context: &mut Context<'_>,
-    ) -> SqlResult<&Affected> {
+    ) -> SqlResult<Draft> {
         self.revisions.check_overlay(&self.overlay, context.catalog)?;
         let (searches, locks) = (!write.is_self_contained(), write.locks_what_it_reads());
         if searches {
-            self.rely_on_locks(epoch, context).await?;
+            self.rely_on_locks();
         }
         let (is_witnessed, assurance) = match self.isolation {
             Isolation::ReadCommitted => (locks, Assurance::Guarded),
             Isolation::RepeatableRead => (searches, Assurance::Exact),
             Isolation::Serializable => (true, Assurance::Guarded),
         };
-        let stored = self.engine.stored(context.catalog, epoch);
-        let ambience = Ambience::new(&self.engine, context, self.started.clone(), tape);
+        let (catalog, stored) = (context.catalog, self.engine.stored(context.catalog, epoch));
+        let ambience =
+            Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape));
         let mut evidence = Evidence::default();
         let phantoms = self.isolation == Isolation::Serializable;
         let witness =
             Witness::new(&stored, Scrutiny { whole_rows: locks, phantoms }, &mut evidence);
         let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
-        let mut draft = ambience.draft(&write, &params, (base, &self.overlay), assurance).await;
+        let mut draft = ambience.draft(write, params, (base, &self.overlay), assurance).await;
+        *tape = ambience.into_tape();
         if locks && let Ok(draft) = &mut draft {
             let guards = evidence.guards().ok_or_else(read_too_much)?;
-            draft.locks.take_pinned(guards);
+            draft.locks.take_pinned(guards, (&self.overlay, catalog))?;
             draft.locks.guards = guards.to_vec();
         }
         if self.isolation != Isolation::ReadCommitted {
             if searches { &mut self.read } else { &mut self.implied }.absorb(evidence);
         }
-        if draft.is_err() {
-            self.read.absorb(std::mem::take(&mut self.implied));
+        if tape.is_broken() {
+            return Err(serialization_failure());
         }
-        let tape = ambience.into_tape();
         write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
         let mut draft = draft?;
         self.settle(&mut draft);
-        self.forbid_rewrites(&mut draft, epoch, context.catalog)?;
-        self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)
+        self.watch_rows(&mut draft, write.searched_table(), epoch);
+        Ok(draft)
     }
 
-    fn forbid_rewrites(&self, draft: &mut Draft, epoch: Epoch, catalog: &Catalog) -> SqlResult<()> {
+    /// Has the shards watch the rows that `draft` read at `epoch`, as far as the level needs. It found
+    /// those of the `searched` table by searching.
+    fn watch_rows(&self, draft: &mut Draft, searched: Option<TableId>, epoch: Epoch) {
+        let cut = &mut Cut::new(self.engine.cluster(), epoch);
         match self.isolation {
-            Isolation::RepeatableRead => {
-                forbid_rewrites(draft, epoch, (self.engine.cluster(), catalog))
+            Isolation::ReadCommitted => {
+                draft.locks.date(cut);
+                searched.into_iter().for_each(|table| forbid_moves(&mut draft.ops, table, cut));
             }
-            Isolation::ReadCommitted | Isolation::Serializable => Ok(()),
+            Isolation::RepeatableRead => forbid_rewrites(draft, cut),
+            // It checks its searches.
+            Isolation::Serializable => {}
         }
     }
 
@@ -489,23 +503,17 @@ impl Transaction {
     /// Forgets the writes since `savepoint`, and with them any later savepoints.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.release(savepoint);
-        if savepoint.steps >= self.steps.len() {
+        // What was rolled back to here before stays as it is, or it would nest without end.
+        let later = self.steps.iter().skip(savepoint.steps);
+        let kept = savepoint.steps + later.take_while(|step| step.is_undone()).count();
+        let undone = self.steps.split_off(kept.min(self.steps.len()));
+        if undone.is_empty() {
             return;
         }
-        let undone = self.steps.split_off(savepoint.steps);
-        self.read.absorb(std::mem::take(&mut self.implied));
         self.overlay = Overlay::default();
         self.steps.iter().for_each(|step| self.overlay.apply(&step.draft.edits));
-        // The client still knows the rows that it was shown since, which may rest on what remains.
-        let showed = |step: &&Drafted| !step.is_write() || !step.draft.affected.rows.is_empty();
-        let Some(last) = self.steps.last_mut() else { return };
-        for step in undone.iter().filter(showed) {
-            self.room_for_queries = None;
-            for (guard, edit) in step.draft.ops.iter().filter_map(|op| self.overlay.fix(op)) {
-                last.draft.ops.push(guard);
-                last.draft.edits.push(edit);
-            }
-        }
+        self.note_unguarded_answer();
+        self.keep_undone(undone);
     }
 
     /// Costs nothing if nothing was written or locked.
@@ -552,7 +560,7 @@ impl Transaction {
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
             let told = self.answers();
-            if self.draft_again(epoch, context).await.is_err() || self.answers() != told {
+            if self.repeat_as_told(epoch, context).await.is_err() || self.answers() != told {
                 return Outcome::at(epoch, Err(serialization_failure()));
             }
         }
@@ -565,18 +573,15 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
         let mut this = engine.begin(Isolation::ReadCommitted, false);
-        for (write, params) in batch.iter().cloned() {
-            let statement =
-                Some(Repeatable { work: Work::Write(write), params, tape: Tape::default() });
-            this.steps.push(Drafted { statement, draft: Draft::default(), total: Size::default() });
-        }
+        let drawn = context.session.drawn.clone();
         let mut attempts = Attempts::new(engine, context.epoch, context.deadline);
         loop {
             let (epoch, last) = match attempts.epoch_under(context.catalog.version) {
                 Ok(epoch) => (epoch, batch.len() - 1),
                 Err(error) => return (Outcome::at(context.epoch, Err(error)), 0),
             };
-            if let Err(error) = this.draft_again(epoch, context).await {
+            context.session.drawn = drawn.clone();
+            if let Err(error) = this.draft_batch(batch, epoch, context).await {
                 return (Outcome::at(epoch, Err(error)), this.steps.len());
             }
             let ops = match this.ops(context.catalog) {
@@ -600,36 +605,21 @@ impl Transaction {
         }
     }
 
-    /// Drafts every statement at `epoch`. After an error, only the steps before it remain.
-    async fn draft_again(&mut self, epoch: Epoch, context: &mut Context<'_>) -> SqlResult<()> {
-        (self.overlay, self.room_for_queries) = (Overlay::default(), Some(MAX_KEPT_QUERY_BYTES));
-        for step in std::mem::take(&mut self.steps) {
-            let Repeatable { work, params, tape } =
-                step.statement.ok_or_else(serialization_failure)?;
-            match work {
-                Work::Write(write) => _ = self.draft(write, params, tape, epoch, context).await?,
-                Work::Select { rel, locks } => {
-                    self.query((&rel, locks), &params, tape, epoch, None, context).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// The guards on the steps' locks, then the steps' own ops, and then the stamps of the locks.
+    /// The guards on the steps' locks, then the steps' own ops, and then the marks of the locks.
     fn ops(&self, catalog: &Catalog) -> SqlResult<Vec<Op>> {
         let locks = self.steps.iter().map(|step| &step.draft.locks);
         let own = self.steps.iter().flat_map(|step| &step.draft.ops);
-        let mut ops = locks.clone().flat_map(|locks| &locks.guards).chain(own).cloned().collect();
-        self.revisions.revise(&mut ops, catalog)?;
+        let guards = locks.clone().flat_map(|locks| &locks.guards);
+        let mut ops: Vec<Op> = guards.chain(own).cloned().collect();
         // A lock matters to others only for what else was written under it.
         let protects = match &self.steps[..] {
             [only] => !only.draft.locks.guards.is_empty() && only.is_write(),
             steps => steps.iter().any(Drafted::is_write),
         };
         if protects {
-            ops.extend(RowLocks::stamps(locks, || self.engine.host().random() as i64, catalog)?);
+            ops.extend(RowLocks::marks(locks));
         }
+        self.revisions.revise(&mut ops, catalog)?;
         Ok(ops)
     }
 
@@ -664,6 +654,18 @@ impl Transaction {
         self.revisions.revise(&mut guards, catalog)?;
         Ok(guards)
     }
+}
+
+/// Whether a `LIMIT` or an `OFFSET` cuts rows that are in no order. The tables may then give other
+/// rows than a cache did, so reading them again would not show what its answer rests on.
+fn picks_any_rows(rel: &Rel) -> bool {
+    fn is_sorted(rel: &Rel) -> bool {
+        match rel {
+            Rel::Project { input, .. } | Rel::Subquery { input, .. } => is_sorted(input),
+            other => matches!(other, Rel::Sort { .. }),
+        }
+    }
+    rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
 }
 
 fn read_too_much() -> SqlError {

@@ -24,7 +24,7 @@ macro_rules! ids {
 ids!(TableId, SourceId, CacheId, SequenceId);
 
 impl TableId {
-    /// The hidden table that every catalog has, in which transactions leave word of their row locks.
+    /// A hidden table that every catalog has. Only the logs of older versions write to it.
     pub const LOCKS: TableId = TableId(1 << 31);
 }
 

@@ -90,8 +90,41 @@ pub enum Expect {
         position: Position,
         epoch: Epoch,
     },
-    /// What the leader logs in place of an `Unwritten` that does not hold.
+    /// What the leader logs in place of an `Unwritten` or an `Undisturbed` that does not hold.
     Never,
+    /// For an op on one row: nobody has disturbed it `since` then, `by` that or anything graver. The
+    /// shard's leader decides that. If it `must_count`, the op must also count its row.
+    Undisturbed {
+        since: Since,
+        by: Disturbance,
+        must_count: bool,
+    },
+    /// For a read of one row. It expects nothing, and is a [`Disturbance::Lock`] of that row.
+    Locking,
+}
+
+/// An epoch, and where that is in one shard's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Since {
+    pub shard: ShardId,
+    pub position: Position,
+    pub epoch: Epoch,
+}
+
+/// What a write may do to a row that exists, even if it leaves no trace. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Disturbance {
+    /// PostgreSQL would have locked it.
+    Lock,
+    /// It is updated, if only to what it was.
+    Write,
+    Removal,
+    /// It is removed, and may live on under another key.
+    Move,
+}
+
+impl Disturbance {
+    pub const ALL: [Self; 4] = [Self::Lock, Self::Write, Self::Removal, Self::Move];
 }
 
 impl Op {
@@ -106,6 +139,35 @@ impl Op {
         matches!(&self.verb, Verb::Delete { key, filter: None } if key.is_empty())
             && !self.returning
             && self.expect.is_none()
+    }
+
+    /// What it does to the rows that it names, if it `counts` any and if not.
+    pub fn disturbance(&self, counts: bool) -> Option<Disturbance> {
+        match &self.verb {
+            Verb::Read { .. } => {
+                (self.expect == Some(Expect::Locking)).then_some(Disturbance::Lock)
+            }
+            Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. } => {
+                Some(if counts { Disturbance::Write } else { Disturbance::Lock })
+            }
+            Verb::Insert { .. } => None,
+            Verb::Update { .. } => counts.then_some(Disturbance::Write),
+            Verb::Delete { .. } => (counts || self.is_truncation()).then_some(Disturbance::Removal),
+            Verb::Swap { new: row, .. } | Verb::Put { row, .. } => {
+                Some(if row.is_some() { Disturbance::Write } else { Disturbance::Move })
+            }
+        }
+    }
+
+    /// The least disturbance of its row that makes it fail, and since when.
+    pub fn watch(&self) -> Option<(Since, Disturbance)> {
+        match self.expect {
+            Some(Expect::Unwritten { shard, position, epoch }) => {
+                Some((Since { shard, position, epoch }, Disturbance::Write))
+            }
+            Some(Expect::Undisturbed { since, by, .. }) => Some((since, by)),
+            _ => None,
+        }
     }
 
     /// The hash that places this op and that it locks, or `None` if it is for every shard.

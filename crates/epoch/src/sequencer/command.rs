@@ -70,6 +70,8 @@ pub(crate) enum Request {
         count: u64,
     },
     Census,
+    /// Changes nothing. Its answer is the newest epoch.
+    Newest,
 }
 
 /// A change of the catalog that rests on a transaction. That aborts unless the catalog's version is

@@ -283,6 +283,7 @@ impl Ledger {
                 Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
                 return Answer::Allocated(first);
             }
+            Request::Newest => true,
             Request::Census => {
                 let drawn = self.sequences.clone();
                 return Answer::Census(Census { epoch: self.state.epoch, drawn });

@@ -26,6 +26,8 @@ pub struct Block {
     /// The cluster's catalog at its snapshot, once it has one.
     pub pinned: Option<Arc<Catalog>>,
     pub migration: Option<Box<Migration>>,
+    /// Whether the sequencer was out of reach when it was about to take its snapshot.
+    pub is_unconfirmed: bool,
     explicit: bool,
     failed: bool,
     kept_bytes: usize,
@@ -124,6 +126,7 @@ impl Blocks {
                 transaction,
                 pinned: None,
                 migration: None,
+                is_unconfirmed: false,
                 explicit: false,
                 failed: false,
                 kept_bytes: 0,

@@ -99,6 +99,15 @@ impl Caller {
         self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)
     }
 
+    /// Raises the session past every write that any node has acknowledged as visible. This node cannot
+    /// tell that by itself: it may have been cut off a moment ago.
+    pub async fn confirm(&mut self, deadline: Instant) -> SqlResult<()> {
+        let confirmed = self.interrupts.guard(deadline, Box::pin(self.cluster.confirmed())).await?;
+        let refused = |_| SqlError::refused("this node cannot reach the sequencer");
+        self.progress.raise(confirmed.map_err(refused)?);
+        Ok(())
+    }
+
     /// Releases the result of a write once all that it reveals is settled, be it an error.
     pub async fn acknowledge<T>(&mut self, outcome: Outcome<T>) -> SqlResult<T> {
         let Outcome { result, epoch, commit } = outcome;

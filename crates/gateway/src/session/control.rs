@@ -3,6 +3,7 @@
 //! Invariant: however a block ends, its cursors and its local settings end with it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_query::Transaction;
@@ -15,6 +16,9 @@ use super::caller::Caller;
 use super::cursors::Cursors;
 use crate::Shared;
 use crate::codec::{Output, Tag};
+
+/// How long the reads of a transaction are put off for the sake of writes that it may never make.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Begins and ends a session's transaction blocks.
 pub struct Controller<'a> {
@@ -87,8 +91,14 @@ impl Controller<'_> {
         }
         let settings = &mut self.caller.locals.settings;
         Ok(Tag::plain(match control {
-            Control::Begin(modes) => self.begin(modes).map(|()| "BEGIN")?,
-            Control::Set(modes) => self.blocks.set_modes(modes, settings).map(|()| "SET")?,
+            Control::Begin(modes) => {
+                self.begin(modes)?;
+                self.confirm_snapshot().await.map(|()| "BEGIN")?
+            }
+            Control::Set(modes) => {
+                self.blocks.set_modes(modes, settings)?;
+                self.confirm_snapshot().await.map(|()| "SET")?
+            }
             Control::SetDefault(modes) => {
                 self.blocks.set_default_modes(modes, settings).map(|()| "SET")?
             }
@@ -111,6 +121,18 @@ impl Controller<'_> {
                 "ROLLBACK"
             }
         }))
+    }
+
+    /// A cached read may take the snapshot, and that cannot wait for the sequencer. So this does. If
+    /// it fails, the transaction can still do all but search for rows to write.
+    async fn confirm_snapshot(&mut self) -> SqlResult<()> {
+        let block = self.blocks.open.as_mut().filter(|it| it.transaction.will_trust_snapshot());
+        let Some(block) = block else { return Ok(()) };
+        let deadline = self.caller.locals.deadline.min(Instant::now() + SNAPSHOT_PATIENCE);
+        let confirmed = self.caller.confirm(deadline).await;
+        block.is_unconfirmed = confirmed.is_err();
+        confirmed
+            .or_else(|error| if error.state == SqlState::REFUSED { Ok(()) } else { Err(error) })
     }
 
     fn begin(&mut self, modes: &Modes) -> SqlResult<()> {

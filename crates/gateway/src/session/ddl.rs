@@ -24,8 +24,7 @@ use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, check_connected, contended, fence,
-    swap,
+    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, contended, fence, leave_as_it_is, swap,
 };
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -106,7 +105,9 @@ impl Definer<'_> {
                 drop(turn);
                 self.caller.await_unlocked(Instant::now() + NO_TIMEOUT, is_locked).await?;
             } else if delta.is_empty() {
-                return check_connected(self.caller).map(|()| extra);
+                if leave_as_it_is(self.caller, &current).await? {
+                    return Ok(extra);
+                }
             } else if swap(self.caller, &current, next).await? {
                 return Ok(extra);
             }

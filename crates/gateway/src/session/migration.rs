@@ -19,7 +19,9 @@ use tributary_schema::{Catalog, Delta, Lease, Role, Table, TableId};
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
-use super::swap::{MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published, contended, swap};
+use super::swap::{
+    MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published, contended, leave_as_it_is, swap,
+};
 use crate::codec::Output;
 use crate::leases::Tenancy;
 
@@ -236,7 +238,9 @@ impl Migration {
                     await_everywhere(caller, epoch).await.map(|()| true)?
                 }
                 Amended::Overtaken => false,
-                Amended::Needless if Delta::between(current, &next).is_empty() => true,
+                Amended::Needless if Delta::between(current, &next).is_empty() => {
+                    leave_as_it_is(caller, current).await?
+                }
                 Amended::Needless => swap(caller, current, next).await?,
             };
             if committed {

@@ -21,11 +21,17 @@ pub fn contended() -> SqlError {
     SqlError::refused("the catalog keeps being changed by others")
 }
 
-pub fn check_connected(caller: &Caller) -> SqlResult<()> {
+fn check_connected(caller: &Caller) -> SqlResult<()> {
     match caller.cluster.is_cut_off() {
         true => Err(SqlError::refused("this node cannot reach the sequencer")),
         false => Ok(()),
     }
+}
+
+/// For DDL that found nothing to do in `current`. Says false if that was no longer the catalog.
+pub async fn leave_as_it_is(caller: &mut Caller, current: &Catalog) -> SqlResult<bool> {
+    caller.confirm(Instant::now() + PATIENCE).await?;
+    Ok(caller.cluster.catalog_version() == current.version)
 }
 
 /// Says false if the catalog's version was no longer `current`'s.

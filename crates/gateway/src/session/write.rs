@@ -198,7 +198,15 @@ impl Writer<'_> {
     }
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
-        self.blocks.begin_implicitly(self.caller.settings());
+        let block = self.blocks.begin_implicitly(self.caller.settings());
+        if analysed(prepared).searches() {
+            if block.is_unconfirmed && block.pinned.is_some() {
+                let message = "the transaction began while this node could not reach the sequencer";
+                return Err(SqlError::refused(message));
+            }
+            self.caller.confirm(self.caller.locals.deadline).await?;
+            block.is_unconfirmed = false;
+        }
         let mut rebound = None;
         let epoch = loop {
             let prepared = rebound.as_deref().unwrap_or(prepared);
@@ -267,7 +275,11 @@ impl Writer<'_> {
 
     /// With an error, also returns the position of the write that caused it.
     async fn send_writes(&mut self, deferred: &mut Deferred) -> (SqlResult<Vec<Affected>>, usize) {
+        let mut confirms = deferred.writes.iter().any(|(write, _)| write.searches());
         loop {
+            if confirms && let Err(error) = self.caller.confirm(self.caller.locals.deadline).await {
+                return (Err(error), 0);
+            }
             let catalog = match self.prepare_to_send(deferred).await {
                 Ok(catalog) => catalog,
                 Err(error) => return (Err(error), 0),
@@ -276,6 +288,14 @@ impl Writer<'_> {
             let mut context = self.caller.locals.context(&catalog, epoch);
             let (outcome, culprit) =
                 self.shared.engine.write_batch(&deferred.writes, &mut context).await;
+            // A constraint that no shard has found broken may be so only in this node's past.
+            let is_hearsay =
+                |it: &SqlError| outcome.commit.is_none() && it.state.0.starts_with(b"23");
+            if outcome.result.as_ref().is_err_and(is_hearsay)
+                && !std::mem::replace(&mut confirms, true)
+            {
+                continue;
+            }
             // A shard refuses a write that was planned before its table was altered.
             let refused =
                 outcome.result.as_ref().is_err_and(|error| error.state == SqlState::REFUSED);

@@ -11,6 +11,7 @@ mod anomalies;
 mod common;
 mod history;
 mod stories;
+mod told;
 mod wire;
 mod workload;
 

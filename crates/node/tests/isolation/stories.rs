@@ -16,7 +16,7 @@ const SETUP: [&str; 5] = [
 ];
 
 /// Each line is a client, a statement, and after `=>` its rows or SQLSTATE. `|` continues a pipeline.
-async fn tell(story: &str) {
+pub async fn tell(story: &str) {
     let (_network, nodes) = wire::start(0).await;
     let mut clients = [Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await];
     for sql in SETUP {

@@ -76,17 +76,17 @@ impl Overlay {
         }
     }
 
-    /// If `guard` reads a provisional row, makes that row exact. Returns the guard that sees to it,
-    /// and the edit that it has applied.
-    pub fn fix(&mut self, guard: &Op) -> Option<(Op, Edit)> {
-        let Verb::Read { key: values, .. } = &guard.verb else { return None };
-        let key = key::encode(values);
-        let version = self.tables.get_mut(&guard.table)?.rows.get_mut(&key)?;
-        let row = std::mem::take(&mut version.provisional).then(|| version.row.clone())?;
-        let verb = Verb::Read { key: values.clone(), filter: None };
-        let expect = Some(Expect::Rows(Vec::from_iter(row.clone())));
-        let edit = Edit::Row { table: guard.table, key, row, provisional: false };
-        Some((Op { verb, expect, ..guard.clone() }, edit))
+    /// Makes the rows of `edits` exact, in both places, once something else checks them.
+    pub fn make_exact(&mut self, edits: &mut [Edit]) {
+        for edit in edits {
+            if let Edit::Row { table, key, provisional, .. } = edit
+                && std::mem::take(provisional)
+                && let Some(version) =
+                    self.tables.get_mut(table).and_then(|it| it.rows.get_mut(key))
+            {
+                version.provisional = false;
+            }
+        }
     }
 
     pub fn held(&self, table: TableId) -> Option<&Arc<Table>> {
@@ -163,6 +163,16 @@ impl<'a> Overlaid<'a> {
     /// The guards on the provisional rows that have been read since the last call.
     pub fn take_guards(&self) -> Vec<Op> {
         std::mem::take(&mut *self.guards.lock()).ops
+    }
+
+    /// For one of those: a guard that the whole row is as it is here, its key, and the row.
+    pub fn exact(&self, guard: &Op) -> Option<(Op, Vec<u8>, Row)> {
+        let Verb::Read { key: values, .. } = &guard.verb else { return None };
+        let key = key::encode(values);
+        let row = self.overlay.tables.get(&guard.table)?.rows.get(&key)?.row.clone()?;
+        let verb = Verb::Read { key: values.clone(), filter: None };
+        let expect = Some(Expect::Rows(vec![row.clone()]));
+        Some((Op { verb, expect, ..guard.clone() }, key, row))
     }
 
     /// One of the overlay's rows, if it is selected.

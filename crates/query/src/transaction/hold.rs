@@ -8,7 +8,6 @@
 //! Invariant: the overlay has no provisional row of a table that is held.
 
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -16,11 +15,12 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, LEASED, Query, Table, TableId};
 use tributary_shard::{Commit, OnDuplicate, Op, Verb, WriteError, Written};
-use tributary_value::{Row, SqlError, SqlResult, key, row};
+use tributary_value::{Row, SqlError, SqlResult, key};
 
 use super::{Transaction, as_told};
 use crate::ambient::{Ambience, Tape};
 use crate::backfill::{BATCH_ROWS, BATCH_TIME, duplicated};
+use crate::digest::Digester;
 use crate::engine::{is_outdated, serialization_failure};
 use crate::tables::{Edit, Overlaid, Selection, Stored, Tables, encoded_key};
 use crate::write::{Draft, Target, delete_all};
@@ -75,7 +75,8 @@ impl Transaction {
             {
                 let now = Stored { drifting: true, ..self.engine.stored(catalog, epoch) };
                 let then = self.engine.stored(catalog, snapshot);
-                if digest(&then, table).await? != digest(&now, table).await? {
+                let digester = self.engine.digester();
+                if digest(&then, table, digester).await? != digest(&now, table, digester).await? {
                     return Err(serialization_failure());
                 }
             }
@@ -223,13 +224,9 @@ impl Transaction {
 }
 
 /// The same for equal sets of rows.
-async fn digest(tables: &dyn Tables, table: &Arc<Table>) -> SqlResult<u64> {
-    let add = async |sum: u64, rows: Vec<Row>| {
-        Ok(rows.iter().fold(sum, |sum, values| {
-            let mut hasher = DefaultHasher::new();
-            hasher.write(&row::encode(values));
-            sum.wrapping_add(hasher.finish())
-        }))
+async fn digest(tables: &dyn Tables, table: &Arc<Table>, digester: &Digester) -> SqlResult<u128> {
+    let add = async |sum: u128, rows: Vec<Row>| {
+        Ok(rows.iter().fold(sum, |sum, row| sum.wrapping_add(digester.of_member(row))))
     };
     tables.scan(Selection::whole(table)).try_fold(0, add).await
 }

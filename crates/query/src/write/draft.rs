@@ -171,8 +171,23 @@ impl<'a> Writer<'a> {
         // A plain filter goes to the shard with each op, so it needs no guard of its own.
         if self.write.filter.is_none() {
             self.draft.ops.extend(guards);
+        } else if !guards.is_empty() {
+            self.fix_passed_over(&rows, &guards);
         }
         Ok(rows)
+    }
+
+    /// A provisional row that is not among `rows` has no op to check that it still would not be. It is
+    /// made exact, since a guard with the filter would be needed again for each search.
+    fn fix_passed_over(&mut self, rows: &[Row], guards: &[Op]) {
+        let mut seen: BTreeSet<_> = rows.iter().map(|row| encoded_key(self.table(), row)).collect();
+        for (guard, key, row) in guards.iter().filter_map(|guard| self.tables.exact(guard)) {
+            if seen.insert(key.clone()) {
+                let table = guard.table;
+                self.draft.ops.push(guard);
+                self.draft.edits.push(Edit::Row { table, key, row: Some(row), provisional: false });
+            }
+        }
     }
 
     /// Learns which of the arrivals' keys are taken.
@@ -209,10 +224,9 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn lock(&mut self, key: &[u8], is_changed: bool) {
+    fn lock(&mut self, table: &Arc<Table>, row: &[Value], cause: Cause) {
         if self.is_guarded() {
-            let cause = if is_changed { Cause::Changed } else { Cause::Touched };
-            self.draft.locks.take(self.table().id, key.to_vec(), cause);
+            self.draft.locks.take(table, encoded_key(table, row), cause);
         }
     }
 
@@ -269,6 +283,7 @@ impl<'a> Writer<'a> {
                 true => self.count(op, &row)?,
                 false => self.draft.ops.push(op),
             }
+            self.lock(table, &row, Cause::Inserted);
             self.edit(table, encoded_key(table, &row), Some(row), false);
             self.pace().await?;
         }
@@ -342,7 +357,7 @@ impl<'a> Writer<'a> {
         let moves = new.as_ref().is_some_and(|new| pick(new, &table.key) != key);
         let portable = !was_costly && set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
         let filter = filter.filter(|_| !moves && portable && self.assurance != Assurance::Exact);
-        self.lock(&encoded, new.as_ref() != Some(&old));
+        self.lock(table, &old, Cause::Written);
 
         let trade = |(unique, claims)| {
             let after = new.as_ref().and_then(|new| target.claim(unique, new));
@@ -505,8 +520,10 @@ impl<'a> Writer<'a> {
             }
             (Some(_), _) => None,
         };
-        if on_conflict.update.is_some() {
-            self.lock(&encoded_key(self.table(), &row), new.is_some() && new != old);
+        if old.is_none() {
+            self.lock(self.table(), &row, Cause::Inserted);
+        } else if on_conflict.update.is_some() {
+            self.lock(self.table(), &row, Cause::Written);
         }
         let expect = self.is_guarded().then_some(Expect::Count(new.is_some().into()));
         let op = Op { expect, ..Op::new(self.table(), Verb::Insert { row, on_duplicate }) };
@@ -540,8 +557,10 @@ impl<'a> Writer<'a> {
             self.statement.eval(&condition, &old, &Scope::default())? == Value::Bool(true);
         change.filter = Some(condition).filter(Expr::is_deterministic);
         if !applies {
-            self.lock(&encoded_key(table, &old), false);
+            self.lock(table, &old, Cause::Written);
             let key = pick(&old, &table.key);
+            let read = Op::new(table, Verb::Read { key: key.clone(), filter: None });
+            self.draft.ops.push(Op { expect: Some(Expect::Locking), ..read });
             self.draft.ops.extend(change.filter.map(|filter| guard(table, key, Some(filter), 0)));
             return Ok(None);
         }

@@ -237,6 +237,23 @@ impl PreparedWrite {
             || matches!(write.action, Action::Insert { rows: Rel::Values { .. }, .. })
     }
 
+    /// Whether it finds rows by reading. No op can notice a row that it missed, so it has to read at
+    /// an epoch that is [confirmed](tributary_epoch::Cluster::confirmed).
+    pub fn searches(&self) -> bool {
+        let Kind::Rows(write) = &self.0 else { return false };
+        let (Action::Insert { rows, .. }
+        | Action::Update { target: rows, .. }
+        | Action::Delete { target: rows }) = &write.action;
+        write.key.is_none() && rows.any(&|rel| matches!(rel, Rel::Table { .. }))
+    }
+
+    /// The table whose rows it updates or deletes, unless it names the one row by its key.
+    pub(crate) fn searched_table(&self) -> Option<TableId> {
+        let Kind::Rows(write) = &self.0 else { return None };
+        let searches = write.key.is_none() && !matches!(write.action, Action::Insert { .. });
+        searches.then_some(write.target.table.id)
+    }
+
     /// Whether it reads rows `FOR UPDATE` or `FOR SHARE`. Every row that it reads then counts so.
     pub(crate) fn locks_what_it_reads(&self) -> bool {
         matches!(&self.0, Kind::Rows(write) if write.locks) && !self.is_self_contained()

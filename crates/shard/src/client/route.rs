@@ -102,6 +102,8 @@ impl<'a> Route<'a> {
     /// Makes one call, at the likeliest node.
     pub async fn call<R: ForLeader>(&mut self, request: R) -> Result<R::Success, Miss> {
         let target = self.next_target().await.ok_or(Miss::NoLeader)?;
+        let is_direct = || !self.leaders.health.needs_detour(&target);
+        let was_direct = is_direct();
         let response = tokio::select! {
             biased;
             response = self.send(&target, request) => response,
@@ -131,6 +133,10 @@ impl<'a> Route<'a> {
             }
             Err(CallError::TimedOut) => {
                 self.timeout = self.timeout.max(MAX_TIMEOUT.min(2 * self.timeout));
+                // A leader that answered the probe has only queued the call. Another replica might
+                // be paused, and no news would end the wait for that.
+                let is_there = was_direct && is_direct() && self.believed.as_ref() == Some(&target);
+                self.hint = is_there.then_some(target);
                 Miss::Unknown
             }
         })

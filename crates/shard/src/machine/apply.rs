@@ -21,7 +21,7 @@ use super::status::Progress;
 use super::transaction::Rehearsal;
 use super::undo::Undo;
 use super::{State, ops};
-use crate::{Applied, Command, Ingest, Op, Request};
+use crate::{Applied, Command, Ingest, Op, Request, WriteResult};
 
 /// An index that would owe more spans than this stops ingesting until it has repaid some.
 const MAX_DEBTS: usize = 4096;
@@ -152,7 +152,11 @@ impl<'a> Applier<'a> {
         let mut writes = commands.iter().flatten().flat_map(|request| &request.writes);
         self.record.loading |= writes.any(|ops| ops.first().is_some_and(|op| op.loading));
         let edits = edits.finish();
-        if self.keep(edits, Some(&self.shared.undo)) {
+        // A write that leaves its row as it was is still one that earlier snapshots have missed. So
+        // it needs a position of its own, which later ones have.
+        let writes = commands.iter().flatten().flat_map(|request| &request.writes);
+        let mut outcomes = writes.zip(results.iter().flatten().flatten());
+        if self.keep(edits, Some(&self.shared.undo)) || outcomes.any(disturbs_a_row) {
             self.state.status.visible = self.position;
         }
         if !lapsed.is_empty() {
@@ -253,4 +257,9 @@ impl<'a> Applier<'a> {
         (status.log_floor, status.log_bytes) = (through, bytes);
         Ok(())
     }
+}
+
+fn disturbs_a_row((ops, result): (&Vec<Op>, &WriteResult)) -> bool {
+    let mut replies = ops.iter().zip(result.iter().flatten());
+    replies.any(|(op, reply)| op.disturbance(reply.count > 0).is_some())
 }

@@ -1,4 +1,5 @@
-//! Which rows have been updated or deleted lately, and when: what decides [`Expect::Unwritten`].
+//! Which rows have been locked, updated, deleted or moved lately, and when: what decides
+//! [`Expect::Unwritten`] and [`Expect::Undisturbed`].
 //!
 //! Rows have no versions, so the store cannot tell that one was changed and changed back. But every
 //! write passes its shard's leader, which remembers this much in memory. It judges each op as it
@@ -6,26 +7,29 @@
 //! no such memory to agree, and a repeated request is still answered as it was the first time.
 //!
 //! Invariant: an op passes only if no write that its snapshot lacks, and that is earlier in the log,
-//! has rewritten its row. Whatever is unknown or forgotten counts as such a write.
+//! has disturbed its row. Whatever is unknown or forgotten counts as such a write, and so does one
+//! whose key has the same hash.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
 use tributary_epoch::{
     ClusterTime, Epoch, Outcome, Position, ShardId, Transaction, TransactionId, Unresolved,
 };
 use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
-use crate::{Command, Expect, OnDuplicate, Op, Status, Verb, WriteResult};
+use crate::{Command, Disturbance, Expect, Op, Since, Status, Verb, WriteResult};
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
 /// updates, which is as long as a snapshot can be read there anyway.
 const GENERATION: usize = 28_000;
 
-/// The rows of a table whose keys start with some values, by the hash of those.
-type RowRange = (TableId, u64);
+/// The rows of a table whose keys start with some values, by the hash of those, and what was done
+/// to them.
+type RowRange = (TableId, Disturbance, u64);
 
 /// A plain write shows from a position on, and one that spans shards from an epoch on.
 #[derive(Clone, Copy, Default)]
@@ -46,7 +50,8 @@ struct ProposedOp {
     write: usize,
     op: usize,
     rows: RowRange,
-    is_truncation: bool,
+    /// What it does to them instead, if it counts none.
+    otherwise: Option<Disturbance>,
 }
 
 pub(super) struct Rewrites {
@@ -54,7 +59,7 @@ pub(super) struct Rewrites {
     young: FxHashMap<RowRange, ShownFrom>,
     old: FxHashMap<RowRange, ShownFrom>,
     /// The last rewrite of each table that is in neither.
-    forgotten: FxHashMap<TableId, ShownFrom>,
+    forgotten: FxHashMap<(TableId, Disturbance), ShownFrom>,
     /// The last write whose rows this leader never knew.
     unknown: ShownFrom,
     /// For each request whose reply is awaited, oldest first, and how often they name each range.
@@ -65,23 +70,27 @@ pub(super) struct Rewrites {
     prepared: BTreeMap<TransactionId, (ClusterTime, Vec<RowRange>)>,
 }
 
-fn range<'a>(table: TableId, prefix: impl IntoIterator<Item = &'a Value>) -> RowRange {
-    (table, FxBuildHasher.hash_one(key::encode(prefix)))
+fn hash<'a>(prefix: impl IntoIterator<Item = &'a Value>) -> u64 {
+    FxBuildHasher.hash_one(key::encode(prefix))
 }
 
-/// The rows that `op` may update or delete.
-fn rewritten_by(op: &Op, catalog: &Catalog) -> Option<RowRange> {
+/// The start of the key of each row that `op` is for. `None` if the op cannot run.
+fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4]>> {
     match &op.verb {
-        Verb::Insert { row, on_duplicate: OnDuplicate::Update(_) } => {
-            let columns = &catalog.tables.get(&op.table)?.key;
-            Some(range(op.table, columns.iter().filter_map(|&column| row.get(column))))
+        Verb::Insert { row, .. } => {
+            catalog.tables.get(&op.table)?.key.iter().map(|&column| row.get(column)).collect()
         }
-        Verb::Insert { .. } | Verb::Read { .. } => None,
         Verb::Update { key, .. }
         | Verb::Delete { key, .. }
         | Verb::Swap { key, .. }
-        | Verb::Put { key, .. } => Some(range(op.table, key)),
+        | Verb::Put { key, .. }
+        | Verb::Read { key, .. } => Some(key.iter().collect()),
     }
+}
+
+/// The rows that `op` may disturb, and the most that it may do to them.
+fn rewritten_by(op: &Op, catalog: &Catalog) -> Option<RowRange> {
+    Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)))
 }
 
 impl Rewrites {
@@ -99,20 +108,20 @@ impl Rewrites {
             Command::Write(requests) => {
                 let mut proposed = Vec::new();
                 for (write, ops) in requests.iter_mut().flat_map(|it| &mut it.writes).enumerate() {
-                    if !self.judge(ops) {
+                    if !self.judge(ops, catalog) {
                         continue;
                     }
                     for (at, op) in ops.iter().enumerate() {
                         let Some(rows) = rewritten_by(op, catalog) else { continue };
                         *self.in_flight.entry(rows).or_default() += 1;
-                        let is_truncation = op.is_truncation();
-                        proposed.push(ProposedOp { write, op: at, rows, is_truncation });
+                        let otherwise = op.disturbance(false);
+                        proposed.push(ProposedOp { write, op: at, rows, otherwise });
                     }
                 }
                 self.proposed.push_back(proposed);
             }
             Command::Prepare(prepare) => {
-                self.judge(&mut prepare.ops);
+                self.judge(&mut prepare.ops, catalog);
                 let Transaction { id, deadline, .. } = prepare.transaction;
                 let rows = prepare.ops.iter().filter_map(|op| rewritten_by(op, catalog));
                 self.prepared.entry(id).or_insert_with(|| (deadline, rows.collect()));
@@ -124,16 +133,17 @@ impl Rewrites {
     /// The oldest request has these results, which show from `position` on. One that was never
     /// logged has none.
     pub fn replied(&mut self, position: Position, results: &[WriteResult]) {
-        for ProposedOp { write, op, rows, is_truncation } in self.take_oldest() {
+        for ProposedOp { write, op, rows, otherwise } in self.take_oldest() {
             let count = self.in_flight.get_mut(&rows).expect("it was counted when proposed");
             *count -= 1;
             if *count == 0 {
                 self.in_flight.remove(&rows);
             }
-            if let Some(Ok(replies)) = results.get(write)
-                && (is_truncation || replies.get(op).is_none_or(|reply| reply.count > 0))
-            {
-                self.note(rows, ShownFrom { position, epoch: Epoch(0) });
+            let Some(Ok(replies)) = results.get(write) else { continue };
+            let (table, counted, hash) = rows;
+            let counts = replies.get(op).is_none_or(|reply| reply.count > 0);
+            if let Some(done) = if counts { Some(counted) } else { otherwise } {
+                self.note((table, done, hash), ShownFrom { position, epoch: Epoch(0) });
             }
         }
     }
@@ -164,32 +174,34 @@ impl Rewrites {
         self.proposed.pop_front().expect("a reply follows a proposal")
     }
 
-    /// Makes the first op fail whose row has been rewritten since its snapshot. `true` if none has.
-    fn judge(&self, ops: &mut [Op]) -> bool {
-        let outdated = ops.iter_mut().find(|op| self.is_outdated(op));
+    /// Makes the first op fail whose row has been disturbed since its snapshot. `true` if none has.
+    fn judge(&self, ops: &mut [Op], catalog: &Catalog) -> bool {
+        let outdated = ops.iter_mut().find(|op| self.is_outdated(op, catalog));
         outdated.map(|op| op.expect = Some(Expect::Never)).is_none()
     }
 
-    fn is_outdated(&self, op: &Op) -> bool {
-        let Some(Expect::Unwritten { shard, position, epoch }) = op.expect else {
+    fn is_outdated(&self, op: &Op, catalog: &Catalog) -> bool {
+        let Some((Since { shard, position, epoch }, least)) = op.watch() else {
             return op.expect == Some(Expect::Never);
         };
-        let (Verb::Swap { key, .. } | Verb::Read { key, .. }) = &op.verb else { return true };
+        let Some(key) = prefix_of(op, catalog) else { return true };
         let is_later = |shown: &ShownFrom| shown.position > position || shown.epoch > epoch;
         let is_rewritten = |rows| {
             self.in_flight.contains_key(&rows)
                 || [&self.young, &self.old].iter().any(|it| it.get(&rows).is_some_and(is_later))
         };
+        let watched = || Disturbance::ALL.into_iter().filter(|done| *done >= least);
+        let mut hashes = (0..=key.len()).map(|length| hash(key[..length].iter().copied()));
         shard != self.shard
             || is_later(&self.unknown)
-            || self.forgotten.get(&op.table).is_some_and(is_later)
-            || (0..=key.len()).any(|length| is_rewritten(range(op.table, &key[..length])))
+            || watched().any(|done| self.forgotten.get(&(op.table, done)).is_some_and(is_later))
+            || hashes.any(|hash| watched().any(|done| is_rewritten((op.table, done, hash))))
     }
 
     fn note(&mut self, rows: RowRange, shown: ShownFrom) {
         if self.young.len() == GENERATION {
-            for ((table, _), shown) in self.old.drain() {
-                self.forgotten.entry(table).or_default().raise(shown);
+            for ((table, done, _), shown) in self.old.drain() {
+                self.forgotten.entry((table, done)).or_default().raise(shown);
             }
             std::mem::swap(&mut self.young, &mut self.old);
         }
@@ -216,15 +228,15 @@ mod tests {
     #[test]
     fn what_is_forgotten_or_was_never_known_counts_as_rewritten() {
         let mut rewrites = Rewrites::new(ShardId(1), Position(5));
-        assert!(rewrites.is_outdated(&guard(1, -1, 4)));
-        assert!(!rewrites.is_outdated(&guard(1, -1, 5)));
+        assert!(rewrites.is_outdated(&guard(1, -1, 4), &Catalog::default()));
+        assert!(!rewrites.is_outdated(&guard(1, -1, 5), &Catalog::default()));
         for key in 0..=2 * GENERATION as i64 {
             let shown = ShownFrom { position: Position(6), epoch: Epoch(0) };
-            rewrites.note(range(TableId(1), &[Value::Int(key)]), shown);
+            rewrites.note((TableId(1), Disturbance::Write, hash([&Value::Int(key)])), shown);
         }
-        assert!(rewrites.is_outdated(&guard(1, 0, 5)));
-        assert!(!rewrites.is_outdated(&guard(1, 0, 6)));
-        assert!(!rewrites.is_outdated(&guard(2, 0, 5)));
+        assert!(rewrites.is_outdated(&guard(1, 0, 5), &Catalog::default()));
+        assert!(!rewrites.is_outdated(&guard(1, 0, 6), &Catalog::default()));
+        assert!(!rewrites.is_outdated(&guard(2, 0, 5), &Catalog::default()));
     }
 
     #[test]
@@ -232,9 +244,9 @@ mod tests {
         let mut rewrites = Rewrites::new(ShardId(1), Position(5));
         let (transaction, prepare) = (TransactionId(9), Position(5));
         rewrites.resolve(&Unresolved { transaction, prepare, outcome: Outcome::Aborted });
-        assert!(!rewrites.is_outdated(&guard(1, 0, 5)));
+        assert!(!rewrites.is_outdated(&guard(1, 0, 5), &Catalog::default()));
         let outcome = Outcome::Committed(Epoch(2));
         rewrites.resolve(&Unresolved { transaction, prepare, outcome });
-        assert!(rewrites.is_outdated(&guard(1, 0, 5)));
+        assert!(rewrites.is_outdated(&guard(1, 0, 5), &Catalog::default()));
     }
 }

@@ -1,0 +1,333 @@
+//! What a transaction was told must be what its commit checks.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tributary_host::memory::{Conditions, Network};
+use tributary_node::Node;
+
+use crate::stories::tell;
+use crate::wire::{self, Connection};
+
+const SESSIONS: &str = "CREATE TABLE sessions (id int PRIMARY KEY, owner int)";
+
+/// A cluster with [`SESSIONS`], whose first node leads the sequencer.
+async fn sessions() -> (Network, Vec<Node>) {
+    let (network, mut nodes) = wire::start(0).await;
+    Connection::to(&nodes[0]).await.ok(SESSIONS).await;
+    sleep(Duration::from_secs(2)).await;
+    nodes.sort_by_key(|node| node.cluster.relay_parent().is_some());
+    (network, nodes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_just_cut_off_acknowledges_no_write_that_finds_nothing() {
+    for sql in [
+        "DELETE FROM sessions WHERE owner = 7",
+        "UPDATE sessions SET owner = 0; DELETE FROM sessions",
+        "INSERT INTO sessions SELECT id + 1, owner FROM sessions",
+        "BEGIN; DELETE FROM sessions WHERE owner = 7; COMMIT",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; DELETE FROM sessions; COMMIT",
+        "DROP TABLE IF EXISTS late",
+        "BEGIN; DROP TABLE IF EXISTS late; COMMIT",
+    ] {
+        let (network, nodes) = sessions().await;
+        let mut client = Connection::to(&nodes[2]).await;
+        network.isolate(nodes[2].host.address());
+        let answer = client.query(sql).await;
+        assert!(answer.as_ref().is_err_and(|it| it.starts_with("40001")), "{sql}: {answer:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lags_writes_all_the_rows_that_were_acknowledged() {
+    let delete = "DELETE FROM sessions WHERE owner = 7";
+    let again = "INSERT INTO sessions VALUES (0, 8) ON CONFLICT (owner) DO NOTHING";
+    for (theirs, ours, left) in [
+        ("INSERT INTO sessions VALUES (1, 7)", delete.to_owned(), "0"),
+        ("INSERT INTO sessions VALUES (1, 7)", format!("BEGIN; {delete}; COMMIT"), "0"),
+        (
+            "INSERT INTO sessions VALUES (1, 7)",
+            format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; {delete}; COMMIT"),
+            "0",
+        ),
+        // Nor does it fail for a row that is gone.
+        ("DELETE FROM sessions WHERE id = 0", again.to_owned(), "1"),
+    ] {
+        let (network, nodes) = sessions().await;
+        let (mut near, mut far) =
+            (Connection::to(&nodes[0]).await, Connection::to(&nodes[2]).await);
+        near.ok("INSERT INTO sessions VALUES (0, 7)").await;
+        if left == "1" {
+            near.ok("ALTER TABLE sessions ADD UNIQUE (owner)").await;
+        }
+        // Frames are late, but the shards' leaders can still be asked.
+        let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
+        network.set_link_conditions(nodes[0].host.address(), nodes[2].host.address(), late);
+        near.ok(theirs).await;
+        far.ok(&format!("SET statement_timeout = '30s'; {ours}")).await;
+        assert_eq!(far.ok("SELECT count(*) FROM sessions").await, [left], "{ours}");
+    }
+}
+
+/// Runs `ours` 20 times on a table of 2,000 rows, while `theirs` gives another client statements.
+async fn beside(ours: &str, theirs: impl Fn(usize) -> String) -> Vec<String> {
+    let (_network, nodes) = sessions().await;
+    let (mut a, mut b) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    a.ok("INSERT INTO sessions SELECT g, 0 FROM generate_series(1, 2000) g").await;
+    let is_done = Cell::new(false);
+    let ours = async {
+        for _ in 0..20 {
+            a.ok(ours).await;
+        }
+        is_done.set(true);
+    };
+    let theirs = async {
+        for nth in (1..).take_while(|_| !is_done.get()) {
+            b.ok(&theirs(nth)).await;
+        }
+    };
+    tokio::join!(biased; ours, theirs);
+    a.ok("SELECT DISTINCT owner FROM sessions").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_update_follows_a_row_to_its_new_key() {
+    let update = "UPDATE sessions SET owner = owner + 1";
+    let moving = |nth| match nth {
+        ..=40 => format!("UPDATE sessions SET id = -id WHERE id = {nth}"),
+        _ => "INSERT INTO sessions VALUES (2000, 0) ON CONFLICT DO NOTHING".to_owned(),
+    };
+    assert_eq!(beside(update, moving).await, ["20"]);
+    // Rows that are only deleted do not make it start again, or it might never finish.
+    assert_eq!(
+        beside(update, |nth| format!("DELETE FROM sessions WHERE id = {nth}")).await,
+        ["20"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_does_not_mistake_a_new_row_for_the_one_that_had_its_key() {
+    tell(
+        "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE balance > 0
+         b UPDATE accounts SET id = id + 1; INSERT INTO accounts VALUES (1, 100)
+         a COMMIT => 40001",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_is_checked_for_the_own_rows_that_it_passed_over() {
+    let take = "UPDATE accounts SET balance = balance - 50 WHERE id = 1";
+    let close = "DELETE FROM accounts WHERE balance = 0";
+    for index in ["SET application_name = ''", "CREATE INDEX ON accounts (balance)"] {
+        for level in ["READ COMMITTED", "SERIALIZABLE"] {
+            tell(&format!(
+                "a {index}
+                 a BEGIN ISOLATION LEVEL {level}; {take}
+                 b {take}; {close}
+                 a {close}; COMMIT => 40001"
+            ))
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_searches_over_own_rows_stay_a_small_write() {
+    let searches = (0..300).map(|n| format!("DELETE FROM accounts WHERE balance = -{n};"));
+    let searches = String::from_iter(searches);
+    for level in ["READ COMMITTED", "SERIALIZABLE"] {
+        tell(&format!(
+            "a INSERT INTO accounts SELECT g, 1 FROM generate_series(3, 900) g
+             a BEGIN ISOLATION LEVEL {level}; UPDATE accounts SET balance = balance + 1
+             a {searches} COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_transactions_do_not_take_the_job_that_a_cache_offers_to_both() {
+    let (_network, nodes) = sessions().await;
+    let mut clients = [Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await];
+    let next = "SELECT id FROM sessions WHERE owner = 0 LIMIT 1";
+    // More than the first pages of a scan hold.
+    clients[0].ok("INSERT INTO sessions SELECT g, 0 FROM generate_series(1, 20000) g").await;
+    clients[0].ok(&format!("CREATE CACHE next AS {}", next.replace('0', "$1"))).await;
+    for _ in 0..10 {
+        let mut jobs = Vec::new();
+        for client in &mut clients {
+            jobs.extend(client.ok(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {next}")).await);
+        }
+        let mut taken = Vec::new();
+        for (client, job) in clients.iter_mut().zip(&jobs) {
+            let take = format!("UPDATE sessions SET owner = 1 WHERE id = {job}; COMMIT");
+            taken.extend(client.query(&take).await.map(|_| job));
+        }
+        assert!(!taken.is_empty() && taken.first() != taken.get(1), "{taken:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_of_a_rows_lock_is_noticed_even_if_it_left_no_trace() {
+    let ours = [
+        "SELECT FROM accounts WHERE id = 1 FOR UPDATE",
+        "UPDATE accounts SET balance = 5 WHERE id = 1",
+    ];
+    let theirs = [
+        "UPDATE accounts SET balance = 100 WHERE id = 1",
+        "UPDATE accounts SET balance = 0 WHERE id = 1\nb UPDATE accounts SET balance = 100 WHERE id = 1",
+        "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 0 WHERE false",
+    ];
+    for (ours, theirs) in ours.iter().flat_map(|ours| theirs.map(|theirs| (ours, theirs))) {
+        tell(&format!(
+            "a BEGIN; {ours}
+             a SELECT count(*) FROM entries => 0
+             b INSERT INTO entries VALUES (1, 1)
+             b {theirs}
+             a INSERT INTO entries VALUES (1, 2); COMMIT => 40001"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeatable_read_notices_a_write_that_is_alone_in_changing_nothing() {
+    tell(
+        "a BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE accounts SET balance = 5 WHERE id = 1
+         b UPDATE accounts SET balance = 100 WHERE id = 1
+         a COMMIT => 40001
+         a BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE accounts SET balance = 5 WHERE id = 1
+         a COMMIT",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inserted_key_is_a_lock() {
+    // By the primary key, and by a unique value.
+    for (ours, theirs) in [("7", "7"), ("7, 0, 'lock'", "8, 0, 'lock'")] {
+        let seat =
+            |n| format!("INSERT INTO entries SELECT 1, {n} WHERE NOT EXISTS (SELECT FROM entries)");
+        tell(&format!(
+            "a BEGIN; INSERT INTO accounts VALUES ({ours}); {}
+             b BEGIN; INSERT INTO accounts VALUES ({theirs}); {}
+             a DELETE FROM accounts WHERE id = 7; COMMIT
+             b DELETE FROM accounts WHERE id > 2; COMMIT => 40001",
+            seat(1),
+            seat(2)
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_failed_or_undone_statement_showed_under_a_lock_is_checked() {
+    let lock = "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE";
+    for probe in [
+        "INSERT INTO entries VALUES (1, 1) => 23505",
+        "SELECT 1 / (count(*) - 1) FROM entries => 22012",
+        "DELETE FROM entries WHERE account = 1 AND amount = 1",
+    ] {
+        tell(&format!(
+            "a INSERT INTO entries VALUES (1, 1)
+             a {lock}; SAVEPOINT p
+             a {probe}
+             a ROLLBACK TO p; INSERT INTO entries VALUES (2, 2)
+             b {lock}; DELETE FROM entries; COMMIT
+             a COMMIT => 40001"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_fails_as_before_costs_no_retry() {
+    tell(
+        "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1; SAVEPOINT p
+         a INSERT INTO accounts VALUES (2) => 23505
+         a ROLLBACK TO p
+         b UPDATE accounts SET balance = balance + 1 WHERE id = 1
+         a COMMIT; SELECT balance FROM accounts WHERE id = 1 => 102",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_tried_again_stores_the_ids_of_its_last_attempt() {
+    let (_network, nodes) = sessions().await;
+    let (mut a, mut b) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    a.ok("CREATE TABLE sold (id serial PRIMARY KEY, item int)").await;
+    a.ok("CREATE TABLE receipts (id int PRIMARY KEY, before int, last int, current int)").await;
+    let is_done = Cell::new(false);
+    let ours = async {
+        let mut last = a.ok("SELECT nextval('sold_id_seq')").await.remove(0);
+        for nth in 0..60 {
+            a.ok("INSERT INTO sessions VALUES (1), (2) ON CONFLICT DO NOTHING").await;
+            a.ok(&format!(
+                "INSERT INTO receipts VALUES ({nth}, lastval());
+                 INSERT INTO sold (item) SELECT id FROM sessions;
+                 UPDATE receipts SET last = lastval(), current = currval('sold_id_seq') WHERE id = {nth};
+                 DELETE FROM sessions"
+            ))
+            .await;
+            let before =
+                std::mem::replace(&mut last, a.ok("SELECT max(id) FROM sold").await.remove(0));
+            let receipt =
+                format!("SELECT before, last, current, lastval() FROM receipts WHERE id = {nth}");
+            assert_eq!(a.ok(&receipt).await, [format!("{before}|{last}|{last}|{last}")]);
+        }
+        is_done.set(true);
+    };
+    let theirs = async {
+        while !is_done.get() {
+            b.ok("INSERT INTO sessions VALUES (3)").await;
+            b.ok("DELETE FROM sessions WHERE id = 3").await;
+        }
+    };
+    tokio::join!(biased; ours, theirs);
+    assert!(nodes[0].host.metrics().total("tributary_write_retries_total") > 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_never_draws_other_ids_than_the_client_was_told() {
+    let table = "CREATE TABLE parents (id serial PRIMARY KEY, n int UNIQUE)";
+    let lock = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+    let pick = "INSERT INTO parents (n) SELECT g FROM generate_series";
+    let child = "INSERT INTO entries VALUES (currval('parents_id_seq'), 0)";
+    let joined = "SELECT count(*) FROM entries JOIN parents ON id = account AND id = lastval()";
+    for (rows, end) in [(1000, format!("{joined} => 1")), (300_000, "=> 40001".to_owned())] {
+        tell(&format!(
+            "a {table}
+             a BEGIN; {lock}; {pick}(1, {rows}) g ORDER BY random() LIMIT 1; {child}
+             b {lock}
+             a COMMIT; {end}"
+        ))
+        .await;
+    }
+    // The second run would use one number more, and give the last to the row that it stores.
+    tell(&format!(
+        "a {table}; INSERT INTO parents (n) VALUES (1)
+         a BEGIN; {lock}
+         a INSERT INTO parents (n) SELECT id FROM accounts WHERE id > 1 OR email = 'x' ORDER BY id ON CONFLICT DO NOTHING
+         b UPDATE accounts SET email = 'x' WHERE id = 1
+         a COMMIT => 40001"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn chosen_values_do_not_pass_for_the_rows_that_were_read() {
+    // With these, both answers have one 64-bit SipHash under the key of zero.
+    let (first, second) = ("mmbapldboccngkkn", "lpeoolaonammcngi");
+    let take = "UPDATE accounts SET balance = balance - 100 WHERE id = 1";
+    tell(&format!(
+        "a UPDATE accounts SET email = '{first}' WHERE id = 1
+         a BEGIN; {take}; SELECT balance, email FROM accounts WHERE id = 1 => 0|{first}
+         b {take}; UPDATE accounts SET email = '{second}' WHERE id = 1
+         a COMMIT => 40001"
+    ))
+    .await;
+}
