@@ -39,6 +39,18 @@ type Checked<T> = Result<T, String>;
 /// Operators that a query can use without writing them, as by `IN`, `BETWEEN`, `USING` or `LIKE`.
 const IMPLIED: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~"];
 
+/// The binder makes constants of these, from a catalog and a search path that are not PostgreSQL's.
+const BOUND_HERE: &[&str] = &[
+    "acldefault",
+    "col_description",
+    "current_schema",
+    "obj_description",
+    "regclass",
+    "regnamespace",
+    "regtype",
+    "shobj_description",
+];
+
 /// Of the tables that `sql` reads, and of the functions and operators that it may call.
 pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) -> Checked<()> {
     let is_name = |c: char| c.is_alphanumeric() || c == '_';
@@ -50,6 +62,23 @@ pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) ->
     let mut operators = upstream.overloaded.iter().filter(|name| !name.contains(is_name));
     if let Some(symbol) = operators.find(|it| IMPLIED.contains(&it.as_str()) || sql.contains(*it)) {
         return Err(format!("the database has an operator {symbol} of its own"));
+    }
+    if let Some(name) = words.clone().find(|word| BOUND_HERE.contains(word)) {
+        return Err(format!("{name} depends on PostgreSQL's catalogs"));
+    }
+    if sql.contains("u&\"") {
+        return Err("it spells a name with escapes".into());
+    }
+    // The binder drops both, since they change nothing in tables of our own.
+    let has = |word| words.clone().any(|it| it == word);
+    if has("collate") && has("default") {
+        return Err("it asks for the default collation".into());
+    }
+    let followed = tables.iter().filter_map(|name| upstream.tables.get(name));
+    let mut attributes = followed.flat_map(|table| &table.relation.attributes);
+    if let Some(printed) = attributes.find(|it| Holding::of(it) == Holding::Printed && has("json"))
+    {
+        return Err(refusal(printed));
     }
     // Nothing tells who may run these.
     if let Some(name) = words.find(|word| word.starts_with("pg_") && *word != "pg_catalog") {
@@ -259,9 +288,10 @@ impl<'a> Tracer<'a> {
             }
             Expr::Compare(..) | Expr::Any(..) => self.ordered(expr.children()).map(plain),
             Expr::And(_) | Expr::Or(_) | Expr::Not(_) => self.operands(expr.children()).map(plain),
-            Expr::Cast { input, to, .. } => {
+            Expr::Cast { input, from, to, .. } => {
                 let (input, made) = (self.operands([&**input])?, Trace::of_type(*to));
-                Ok(Trace { collation: input.collation.filter(|_| made.is_text), ..made })
+                let is_kept = made.is_text && Trace::of_type(*from).is_text;
+                Ok(Trace { collation: input.collation.filter(|_| is_kept), ..made })
             }
             Expr::Coalesce(_) | Expr::Array(_) | Expr::Case { .. } => {
                 self.operands(expr.children())
@@ -272,7 +302,7 @@ impl<'a> Tracer<'a> {
 
     fn call(&mut self, function: Function, args: &[Expr]) -> Checked<Trace<'a>> {
         use PatternOp::{Like, LikeEscape};
-        use TextOp::{Capitalize, Length, Lower, OctetLength, Position, Upper};
+        use TextOp::{Capitalize, Chr, Encode, Length, Lower, OctetLength, Position, Upper};
         if matches!(function, Function::Greatest | Function::Least) {
             return self.ordered(args);
         }
@@ -290,6 +320,16 @@ impl<'a> Tracer<'a> {
             }
             Function::Enumerate | Function::Text(Length | OctetLength | Position) => {
                 Ok(Trace::default())
+            }
+            Function::Print(ty) if ty.is_string() => Ok(trace),
+            // A collation does not pass through a value of another type, so it may be the default.
+            Function::Json(_)
+            | Function::Print(_)
+            | Function::Template(_)
+            | Function::Inet(_)
+            | Function::Text(Chr | Encode) => {
+                let collation = Some(self.upstream.collation);
+                Ok(trace.with(Trace { column: None, is_text: true, collation }))
             }
             _ => Ok(Trace { is_text: true, ..trace }),
         }

@@ -15,6 +15,7 @@ use tributary_value::{SqlError, SqlResult};
 /// `$1` holds the names of the tables, and `$2` is the publication's.
 const PROBE: &str = include_str!("sql/probe.sql");
 const DEFINITIONS: &str = include_str!("sql/definitions.sql");
+const KNOWN_FUNCTIONS: &str = include_str!("sql/functions.sql");
 
 #[derive(Clone)]
 pub struct Probe {
@@ -49,9 +50,10 @@ pub struct Surveyor {
 impl Surveyor {
     pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
         let probe = PROBE.replace("INCARNATION", INCARNATION);
+        let definitions = DEFINITIONS.replace("KNOWN_FUNCTIONS", KNOWN_FUNCTIONS);
         let prepare = format!(
             "PREPARE probe (name[], name) AS SELECT {probe}, '';
-             PREPARE survey (name[], name) AS SELECT {probe}, ({DEFINITIONS})"
+             PREPARE survey (name[], name) AS SELECT {probe}, ({definitions})"
         );
         connection.query(&prepare).await?;
         Ok(Surveyor { connection, publication: literal(publication) })

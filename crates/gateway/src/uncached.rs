@@ -31,11 +31,15 @@ struct Shape {
     /// The hashes of the arguments seen that start with `thinning` zeros: one in two to that power.
     sample: BTreeSet<u64>,
     thinning: u32,
+    /// In front of a PostgreSQL, the first roles to have sent it, by their logins.
+    senders: BTreeSet<String>,
 }
 
 impl Shape {
     /// Enough to count the keys to within about 6%.
     const MOST_SAMPLED: usize = 512;
+    /// More than share an application's queries.
+    const MOST_SENDERS: usize = 32;
 
     fn record(&mut self, arguments: u64, time: Duration, bytes: usize) {
         self.sample.extend((arguments.leading_zeros() >= self.thinning).then_some(arguments));
@@ -67,6 +71,22 @@ impl Costs {
             }
             shapes.entry(shape.into()).or_default().record(arguments, time, bytes);
         }
+    }
+
+    pub fn note_sender(&self, shape: &str, role: &str) {
+        if let Some(Shape { senders, .. }) = self.0.lock().get_mut(shape)
+            && senders.len() < Shape::MOST_SENDERS
+            && !senders.contains(role)
+        {
+            senders.insert(role.into());
+        }
+    }
+
+    /// Those that any of `roles` has sent, costliest first.
+    pub fn sent_by(&self, roles: &BTreeSet<String>) -> Vec<(String, Cost)> {
+        let shapes = self.0.lock();
+        let is_theirs = |(text, _): &(String, Cost)| !shapes[text].senders.is_disjoint(roles);
+        rank(&shapes).into_iter().filter(is_theirs).collect()
     }
 
     pub fn costliest_first(&self) -> Vec<(String, Cost)> {

@@ -39,13 +39,16 @@ operators AS (
     GROUP BY o.oid, oprname
     HAVING bool_or(is_plain) AND bool_and(is_plain OR EXISTS (
         SELECT FROM pg_cast WHERE castsource < 16384 AND casttarget = t.oid AND castcontext = 'i'))),
+known_functions (name, oids) AS (KNOWN_FUNCTIONS),
 -- Built-in objects whose rows are not the ones that initdb wrote. It alters a few itself, but makes
 -- its text search dictionaries afterwards. A grant also writes a function's row. That is let pass if the
--- function is compiled into the server, which then takes its code from there and not from the row.
+-- function is compiled into the server, which then takes its code from there and not from the row,
+-- and if no name that Tributary gives a meaning to has been given to it or taken from it.
 altered (catalog, object) AS (
     SELECT catalog, object FROM (
         SELECT tableoid, oid, xmin FROM pg_proc WHERE oid < 10000 AND proname !~ '^(pg|lo)_'
-            AND (proacl IS NULL OR prolang <> 12 OR pronamespace <> 11)
+            AND (proacl IS NULL OR prolang <> 12 OR pronamespace <> 11 OR xmin <> 1 AND EXISTS (
+                SELECT FROM known_functions WHERE (proname = name) <> (pg_proc.oid = ANY (oids))))
         UNION ALL SELECT 'pg_proc'::regclass, aggfnoid, xmin FROM pg_aggregate WHERE aggfnoid::oid < 10000
         UNION ALL SELECT tableoid, oid, xmin FROM pg_operator WHERE oid < 10000
         UNION ALL SELECT tableoid, oid, xmin FROM pg_cast WHERE oid < 16384

@@ -24,6 +24,8 @@ use super::{Client, Ended, RelayedSession};
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds what one transaction holds until it commits. No migration has this many caches.
 const MAX_PUT_OFF: usize = 1000;
+/// A setting that holds the number of the last edit. PostgreSQL rolls it back as it would the edit.
+const LAST_PUT_OFF: &str = "tributary.last_put_off";
 
 #[derive(Clone)]
 pub struct Edit {
@@ -50,8 +52,8 @@ impl Edit {
     }
 }
 
-/// With the rights that the session had when it was asked for.
-pub type PutOff = Vec<(Edit, Ownership)>;
+/// With the rights that the session had when it was asked for, and a rising number.
+pub type PutOff = Vec<(Edit, Ownership, u64)>;
 
 /// Which tables a session has the owner's rights to. `None` for all.
 pub struct Ownership(Option<BTreeSet<String>>);
@@ -86,9 +88,10 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Attempt<()> {
-        let earlier = self.put_off.iter().rfind(|(earlier, _)| earlier.name == edit.name);
+        self.forget_undone().await?;
+        let earlier = self.put_off.iter().rfind(|(earlier, ..)| earlier.name == edit.name);
         let exists =
-            earlier.map_or(upstream.caches.contains_key(&edit.name), |(it, _)| it.sql.is_some());
+            earlier.map_or(upstream.caches.contains_key(&edit.name), |(it, ..)| it.sql.is_some());
         match edit.objection(exists) {
             Some(error) if !edit.may_skip => return Err(error.into()),
             Some(error) => {
@@ -114,14 +117,39 @@ impl<C: Client> RelayedSession<'_, C> {
             (None, Some(wanted)) if self.talk.is_plain() => ownership.check(&wanted.tables)?,
             _ => {}
         }
-        self.put_off.push((edit.clone(), ownership));
+        self.last_put_off += 1;
+        self.ask_upstream(&format!("SET {LAST_PUT_OFF} = {}", self.last_put_off)).await?;
+        self.put_off.push((edit.clone(), ownership, self.last_put_off));
+        Ok(())
+    }
+
+    /// Drops the edits that a rollback has undone, be it to a savepoint or followed by a new `BEGIN`.
+    async fn forget_undone(&mut self) -> Attempt<()> {
+        if self.talk.has_rolled_back && !self.put_off.is_empty() {
+            if !self.talk.is_idle() {
+                return Err(SqlError::refused("it may have been rolled back").into());
+            }
+            let last = self.ask_upstream(&format!("SHOW {LAST_PUT_OFF}")).await?;
+            let last = last.into_iter().flatten().flatten().find_map(|last| last.parse().ok());
+            self.put_off.retain(|(.., number)| Some(*number) <= last);
+        }
+        self.talk.has_rolled_back = false;
         Ok(())
     }
 
     /// For a transaction that has just committed.
     pub(super) async fn make_put_off(&mut self) -> Result<(), Ended> {
-        for (edit, ownership) in std::mem::take(&mut self.put_off) {
-            match self.make(&edit, &ownership).await {
+        let doubt = match self.forget_undone().await {
+            Err(Stop::Ended) => return Err(Ended),
+            Err(Stop::Failed(error)) => Some(error),
+            _ => None,
+        };
+        for (edit, ownership, _) in std::mem::take(&mut self.put_off) {
+            let made = match &doubt {
+                Some(error) => Err(error.clone().into()),
+                None => self.make(&edit, &ownership).await,
+            };
+            match made {
                 Err(Stop::Failed(error)) => {
                     let message =
                         format!("{} {} failed at commit: {}", edit.tag(), edit.name, error.message);

@@ -28,8 +28,10 @@ use crate::session::Name;
 
 /// No more statements are remembered while those that are take this much.
 const MAX_STATEMENT_BYTES: usize = 64 << 20;
-/// The name of our own statement and portal upstream.
-const OURS: &[u8] = b"tributary\0";
+/// The name of our own statement and portal upstream, which no client would choose for one of its own.
+const OURS: &[u8] = b"tributary\x01relay\0";
+/// The tags of statements that may have committed by the time that they complete.
+const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];
 const WITNESS: &[u8] = b"SELECT pg_catalog.txid_current_if_assigned()";
 /// A `DataRow` of one null.
 const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
@@ -43,6 +45,8 @@ pub struct Statement {
     pub route: Option<Arc<Route>>,
     /// One whose parameters and columns are known to be those that the client expects.
     pub agreed: Option<Arc<Route>>,
+    /// Whether the time zone or the order of dates has changed since it was prepared.
+    pub predates_settings: bool,
 }
 
 impl Statement {
@@ -50,7 +54,7 @@ impl Statement {
         let traits = Body(definition).name().map_or(Traits::UNKNOWN, Traits::of);
         let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script);
         let definition = if is_needed { Bytes::copy_from_slice(definition) } else { Bytes::new() };
-        Statement { definition, traits, route: None, agreed: None }
+        Statement { definition, traits, route: None, agreed: None, predates_settings: false }
     }
 
     pub fn text(&self) -> Option<&str> {
@@ -101,6 +105,11 @@ pub struct Batch {
     is_skipping: bool,
     has_failed: bool,
     has_said_commit: bool,
+    /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
+    has_early_commit: bool,
+    /// How many `CopyDone`s or `CopyFail`s were sent ahead of PostgreSQL's asking for the data: before
+    /// its `Sync`, and after.
+    early_copy_ends: [usize; 2],
     /// One for each `Describe` of a statement that has not been answered. Ours seek an agreement.
     describes: VecDeque<Option<Agreement>>,
     is_hiding_columns: bool,
@@ -191,6 +200,10 @@ pub struct Conversation {
     hidden_replies: usize,
     batches: VecDeque<Batch>,
     is_copying_in: bool,
+    /// Whether the unnamed portal upstream may have rows left.
+    is_portal_unfinished: bool,
+    /// Set by any rollback, to a savepoint too. It is for its reader to clear.
+    pub has_rolled_back: bool,
     /// Whether PostgreSQL has a transaction open, and whether that has failed.
     in_block: bool,
     block_has_failed: bool,
@@ -217,6 +230,27 @@ impl Conversation {
     pub fn is_plain(&self) -> bool {
         let Effects { writes, alters_session, isolates, .. } = self.block;
         !(self.block_has_failed || writes || alters_session || isolates)
+    }
+
+    /// If so, only PostgreSQL can replace that portal.
+    pub fn has_live_portal(&self) -> bool {
+        self.in_block && self.is_portal_unfinished
+    }
+
+    /// What may have been committed by a batch whose reply has not ended, as after a `Flush`.
+    pub fn take_early_commit(&mut self) -> Option<Effects> {
+        let batch = self.batches.front_mut()?;
+        let mut committed = self.block;
+        committed |=
+            Effects { writes: batch.effects.writes || batch.effects.reads, ..batch.effects };
+        std::mem::take(&mut batch.has_early_commit).then_some(committed)
+    }
+
+    /// For the body of a `ParameterStatus`.
+    pub fn note_setting(&mut self, body: &[u8]) {
+        if body.starts_with(b"TimeZone\0") || body.starts_with(b"DateStyle\0") {
+            self.statements.values_mut().for_each(|statement| statement.predates_settings = true);
+        }
     }
 
     /// Whether the open transaction may have changed definitions.
@@ -334,10 +368,12 @@ impl Conversation {
                 });
             }
             b'B' => {
+                self.is_portal_unfinished |= body.0.starts_with(&[0]);
                 traits =
                     body.name().and(body.name()).map_or(Traits::UNKNOWN, |name| self.uses(name));
                 self.open_batch().ends_in_query = traits.kind == Kind::Select;
             }
+            b'E' if body.0 == [0; 5] => self.is_portal_unfinished = false,
             b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
             b'D' if body.byte() == Ok(b'S') => {
                 _ = body.name().map(|name| self.uses(name));
@@ -346,6 +382,7 @@ impl Conversation {
             b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
                 self.remove(b"");
+                self.is_portal_unfinished = false;
                 let text = body.name();
                 traits = text.as_ref().map_or(Traits::UNKNOWN, |text| Traits::of(text));
                 // PostgreSQL may be skipping to a `Sync` after any other kind of batch.
@@ -362,7 +399,12 @@ impl Conversation {
                 }
             }
             b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
-            b'c' | b'f' => self.is_copying_in = false,
+            b'c' | b'f' if self.is_copying_in => self.is_copying_in = false,
+            b'c' | b'f' => {
+                if let Some(batch) = self.batches.back_mut().filter(|batch| batch.unanswered > 0) {
+                    batch.early_copy_ends[usize::from(batch.end != End::Open)] += 1;
+                }
+            }
             _ => {}
         }
         self.free(&traits.frees);
@@ -452,11 +494,16 @@ impl Conversation {
         if tag == b'Z' {
             return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
         }
+        if tag == b'S' {
+            self.note_setting(&message[5..]);
+        }
+        self.has_rolled_back |= tag == b'C' && message[5..] == *b"ROLLBACK\0";
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
         if batch.hides(message, is_answer) {
             return Reply::Hide;
         }
         batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
+        batch.has_early_commit |= tag == b'C' && COMMITTING.contains(&&message[5..]);
         match tag {
             b'E' => {
                 (batch.has_failed, self.is_copying_in) = (true, false);
@@ -465,12 +512,7 @@ impl Conversation {
                     self.extend_first();
                 }
             }
-            b'G' if batch.unanswered > 0 => {
-                self.is_copying_in = true;
-                if batch.end == End::Sync {
-                    self.extend_first();
-                }
-            }
+            b'G' if batch.unanswered > 0 => self.begin_copy(),
             b'D' => batch.timed.iter_mut().for_each(|timed| timed.bytes += message.len()),
             _ if is_answer => batch.unanswered = batch.unanswered.saturating_sub(1),
             _ => {}
@@ -491,6 +533,18 @@ impl Conversation {
         Reply::Show
     }
 
+    /// For a `COPY` in the extended protocol. PostgreSQL ignores every `Sync` until its data ends,
+    /// which the client may or may not have sent by now.
+    fn begin_copy(&mut self) {
+        while self.batches[0].early_copy_ends[0] == 0 && self.batches[0].end == End::Sync {
+            self.extend_first();
+        }
+        match &mut self.batches[0].early_copy_ends[0] {
+            0 => self.is_copying_in = true,
+            ends => *ends -= 1,
+        }
+    }
+
     fn replaces_unnamed(&mut self) -> bool {
         self.batches.iter().any(|batch| batch.end == End::Query || batch.is_translated)
             || self.pending_parses().any(|parse| parse.name.is_empty())
@@ -504,6 +558,8 @@ impl Conversation {
         first.parses.extend(next.parses);
         first.describes.extend(next.describes);
         first.witness = next.witness;
+        let [before, after] = next.early_copy_ends;
+        first.early_copy_ends = [first.early_copy_ends.iter().sum::<usize>() + before, after];
         (first.end, first.unanswered) = (next.end, first.unanswered + next.unanswered);
     }
 
@@ -520,6 +576,7 @@ impl Conversation {
             }
         }
         self.set_status(status);
+        self.is_portal_unfinished &= self.in_block || !self.is_idle();
         self.block |= Effects { writes: effects.writes || may_have_written, ..effects };
         let committed = match self.in_block {
             false => std::mem::take(&mut self.block),

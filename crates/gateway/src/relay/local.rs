@@ -295,7 +295,7 @@ impl<C: Client> RelayedSession<'_, C> {
             self.reader.missed = Some(route.clone());
             return Err(Stop::RelayedSession);
         };
-        require(self.talk.is_plain())?;
+        require(self.talk.is_plain() && !self.talk.has_live_portal())?;
         // A new session is vetted first, to learn how long it may wait.
         if self.freshness().standing() == Standing::Late && self.reader.vetted.is_some() {
             return Err(Stop::Unready);
@@ -461,7 +461,8 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.forget(b"");
         }
         if last != b'H' {
-            (self.reader.portal, self.reader.is_skipping) = (None, false);
+            self.reader.portal.take_if(|_| last == b'Q' || self.talk.status() == b'I');
+            self.reader.is_skipping = false;
             self.ready(error.is_some());
         }
     }
@@ -483,7 +484,12 @@ impl<C: Client> RelayedSession<'_, C> {
                 b'Q' if message.len() == batch.len() => self.query(body, draft).await?,
                 b'P' => self.parse(body, draft)?,
                 b'D' => self.describe(body, draft)?,
-                b'S' => {}
+                // In a transaction a portal outlives the `Sync`, so PostgreSQL has to have it.
+                b'S' => {
+                    let in_block = self.talk.in_upstream_block() || draft.begin.is_some();
+                    let action = self.reader.portal.as_ref().map(|portal| &portal.action);
+                    require(!in_block || matches!(action, None | Some(Action::Own(_))))?
+                }
                 // What follows a flush would have to be answered here too, whatever it is.
                 b'H' => {
                     require(draft.has_own || batch.len() == 5 || batch.ends_with(b"S\0\0\0\x04"))?
@@ -557,8 +563,9 @@ impl<C: Client> RelayedSession<'_, C> {
         if drafted.is_none()
             && let Some(route) = self.route_statement(name)
         {
-            self.permit(&route)?;
-            require(self.is_agreed(name, &route))?;
+            let has_date_literal = self.permit(&route)?.has_date_literal;
+            let is_outdated = self.talk.statement(name).is_some_and(|it| it.predates_settings);
+            require(self.is_agreed(name, &route) && !(has_date_literal && is_outdated))?;
             return Ok(Action::Read(route));
         }
         let statement =

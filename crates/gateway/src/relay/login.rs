@@ -27,6 +27,7 @@ pub struct Login {
     pub key: u64,
     /// Whether it is an ordinary session of the database that is followed.
     pub is_followed: bool,
+    pub user: String,
 }
 
 pub fn packet(code: i32, body: &[u8]) -> Vec<u8> {
@@ -50,8 +51,9 @@ pub async fn log_in(
         parameter(startup, "database").filter(|it| !it.is_empty()).or(parameter(startup, "user"));
     let is_followed =
         database == Some(server.database.as_bytes()) && parameter(startup, "replication").is_none();
-    let mut login =
-        Login { wire: Wire::open(server).await?, greeting: BytesMut::new(), key: 0, is_followed };
+    let user = String::from_utf8_lossy(parameter(startup, "user").unwrap_or_default()).into_owned();
+    let wire = Wire::open(server).await?;
+    let mut login = Login { wire, greeting: BytesMut::new(), key: 0, is_followed, user };
     login.wire.send(&packet(code, &[KEEPALIVE_SETTINGS, startup].concat())).await?;
     let mut was_asked = false;
     loop {

@@ -38,7 +38,7 @@ use tributary_upstream::{Message, Rows, Wire, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::conversation::{Conversation, Finished, Reply, Timed};
-use self::scan::{Kind, Traits};
+use self::scan::{Effects, Kind, Traits};
 use self::spillway::{Spill, Spillway};
 use crate::codec::{Body, Output, Unsent, messages};
 use crate::sampler::Countdown;
@@ -145,6 +145,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
     let mut relay = RelayedSession {
         gateway,
         following: login.is_followed.then_some(upstream.position),
+        user: login.user,
         server,
         address_checked: 0,
         requests: Inbound::default(),
@@ -161,6 +162,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         owed: None,
         spill: None,
         put_off: Vec::new(),
+        last_put_off: 0,
         committing: None,
         last_words: None,
         lost: None,
@@ -222,6 +224,11 @@ fn size_of_message(bytes: &[u8]) -> Result<Option<usize>, Ended> {
     if length < 4 { Err(Ended) } else { Ok(Some(1 + length as usize)) }
 }
 
+/// For an `ErrorResponse`.
+fn is_fatal(message: &[u8]) -> bool {
+    !message[5..].split(|byte| *byte == 0).any(|field| field == b"VERROR")
+}
+
 /// Sends as much as the stream will take.
 fn poll_drain(
     stream: &mut impl Client,
@@ -247,6 +254,7 @@ struct RelayedSession<'a, C> {
     gateway: &'a Gateway,
     /// Which `follow` it logged in under, unless it is in another database.
     following: Option<TableId>,
+    user: String,
     /// Where it logged in, and the last version of the catalog that was seen to name the same place.
     server: &'a Server,
     address_checked: u64,
@@ -272,6 +280,7 @@ struct RelayedSession<'a, C> {
     /// Held while PostgreSQL answers a read that a cache should have.
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
+    last_put_off: u64,
     /// The end of a reply waits for that to be done. This says whether its batch failed.
     committing: Option<bool>,
     /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
@@ -400,7 +409,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             && let Some(message) = self.replies.take()?
         {
             let tag = message[0];
-            if tag == b'E' && self.talk.is_idle() && self.replies.passing == 0 {
+            if tag == b'E' && self.talk.is_idle() && self.replies.passing == 0 && is_fatal(&message)
+            {
                 self.last_words = Some(message);
                 continue;
             }
@@ -417,7 +427,19 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 }
             }
         }
+        if let Some(committed) = self.talk.take_early_commit() {
+            self.owe(committed);
+        }
         Ok(())
+    }
+
+    /// Holds the output until every node shows what was committed.
+    fn owe(&mut self, committed: Effects) {
+        // Roles are shared by all databases.
+        let matters = committed.defines || (committed.writes && self.following.is_some());
+        if matters && self.has_caches() {
+            self.owed = Some(committed.defines || self.owed == Some(true));
+        }
     }
 
     fn finish(&mut self, finished: Finished) {
@@ -432,15 +454,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.now();
         }
         self.reader.distrust(effects.alters_session);
-        // Roles are shared by all databases.
-        let matters = committed.defines || (committed.writes && self.following.is_some());
-        if matters && self.has_caches() {
-            self.owed = Some(committed.defines || self.owed == Some(true));
-        }
+        self.owe(committed);
         if let Some(Timed { route, sent, arguments, bytes }) =
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)
         {
             shared.uncached.record(&route.shape, arguments, sent.elapsed(), bytes);
+            shared.uncached.note_sender(&route.shape, &self.user);
         }
         if has_said_commit && !self.put_off.is_empty() {
             self.committing = Some(has_failed);
@@ -639,6 +658,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
                 (b'A' | b'S', _) => {
                     self.seen = self.freshness().now();
+                    if message.tag == b'S' {
+                        self.talk.note_setting(&message.body);
+                    }
                     aside.extend_from_slice(&whole);
                 }
                 (b'Z', _) => {

@@ -217,10 +217,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     async fn suggest(&mut self, upstream: &Upstream) -> Attempt<Vec<Row>> {
         let ownership = self.ownership(upstream).await?;
-        let mut shapes = self.gateway.uncached_costs();
+        // A shape may hold literals, so it is shown only to a role that could have sent it.
+        let question =
+            "SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')";
+        let roles = self.ask_upstream(question).await?.into_iter().flatten().flatten();
+        let mut shapes =
+            self.shared().uncached.sent_by(&roles.chain([self.user.clone()]).collect());
         let scratch =
             self.follow().scratch(&String::from_iter(shapes.iter().map(|it| &*it.0))).await?;
-        // A shape may hold literals from another user's queries.
         shapes.retain(|(shape, _)| {
             ownership.is_total()
                 || Candidate::of(shape, &scratch)

@@ -13,7 +13,7 @@ use tributary_follow::{Admitted, tables_of};
 use tributary_schema::{Catalog, Field, Query};
 use tributary_sql::{Parsed, Statement};
 use tributary_value::wire::Format;
-use tributary_value::{Expr, Type, Value, Zone};
+use tributary_value::{Expr, Function, JsonOp, Type, Value, Zone};
 
 use crate::codec::{Body, Output};
 use crate::prepared::Prepared;
@@ -46,6 +46,8 @@ pub struct Cached {
     /// Whether `IntervalStyle`, or the order of `DateStyle`, could change its answer.
     pub prints_intervals: bool,
     pub reads_dates: bool,
+    /// PostgreSQL reads such a literal when a statement is prepared, under the settings of that time.
+    pub has_date_literal: bool,
 }
 
 impl Route {
@@ -114,13 +116,17 @@ impl Cached {
         let mut stored = followed.iter().flat_map(|it| &prepared.catalog.tables[&it.id].columns);
         let prints_intervals = stored.any(|column| is_interval(column.ty))
             || query.columns.iter().any(|field| is_interval(field.ty))
-            || mentions(
-                query,
-                &|expr| matches!(expr, Expr::Cast { from, .. } if is_interval(*from)),
-            );
+            || mentions(query, &|expr| match expr {
+                Expr::Cast { from, .. }
+                | Expr::Call(Function::Print(from) | Function::Json(JsonOp::From(from)), _) => {
+                    is_interval(*from)
+                }
+                _ => false,
+            });
         let (tables, reads_dates) =
             (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
-        Some(Cached { prepared, admitted, tables, prints_intervals, reads_dates })
+        let has_date_literal = mentions(query, &is_date_literal);
+        Some(Cached { prepared, admitted, tables, prints_intervals, reads_dates, has_date_literal })
     }
 
     /// The `RowDescription` that PostgreSQL would send.
@@ -146,17 +152,19 @@ fn mentions(query: &Query, test: &impl Fn(&Expr) -> bool) -> bool {
     query.rel.any(&|rel| rel.expressions().into_iter().any(|expr| expr.contains(test)))
 }
 
+fn is_date_literal(expr: &Expr) -> bool {
+    let Expr::Const(value) = expr else { return false };
+    let mut values = value.as_array().unwrap_or(std::slice::from_ref(value)).iter();
+    values.any(|value| matches!(value, Value::Date(_) | Value::Timestamp(_)))
+}
+
 fn reads_dates(query: &Query) -> bool {
     let is_date = |ty: &Type| {
         matches!(ty.element().unwrap_or(*ty), Type::Date | Type::Timestamp | Type::Timestamptz)
     };
     let is_written = |expr: &Expr| match expr {
-        Expr::Const(value) => {
-            let mut values = value.as_array().unwrap_or(std::slice::from_ref(value)).iter();
-            values.any(|value| matches!(value, Value::Date(_) | Value::Timestamp(_)))
-        }
         Expr::Cast { from, to, .. } => is_date(to) && !is_date(from),
-        _ => false,
+        _ => is_date_literal(expr),
     };
     query.params.iter().any(is_date) || mentions(query, &is_written)
 }

@@ -309,3 +309,16 @@ async fn a_right_that_the_follower_never_saw_ends_too() {
     pair.expect_cached(&app, READ, "7").await;
     assert_eq!(answer(&guest, READ).await, "42501");
 }
+
+#[tokio::test]
+async fn uncached_queries_are_shown_only_to_roles_that_could_have_sent_them() {
+    let pair = Pair::start(1).await;
+    let (app, admin) = (pair.through(0, "app").await, pair.through(0, "postgres").await);
+    run(&app, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    run(&admin, "SELECT 'hidden' AS hidden, n FROM t").await;
+    run(&app, "SELECT n AS mine FROM t").await;
+    let shown = answer(&app, "SHOW UNCACHED QUERIES").await;
+    assert!(shown.contains("mine") && !shown.contains("hidden"), "{shown}");
+    let shown = answer(&admin, "SHOW UNCACHED QUERIES").await;
+    assert!(shown.contains("mine") && shown.contains("hidden"), "{shown}");
+}

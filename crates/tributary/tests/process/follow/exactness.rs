@@ -324,3 +324,75 @@ async fn what_cannot_be_exact_goes_upstream() {
     .await;
     pair.expect_cached(&client, "SELECT code FROM t WHERE id = 2", "B").await;
 }
+
+#[tokio::test]
+async fn what_the_binder_takes_for_granted_is_not_taken_for_granted_upstream() {
+    let pair = Pair::prepare(1, "LOCALE_PROVIDER icu ICU_LOCALE 'en'").await;
+    succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    let table = "CREATE TABLE t (id int PRIMARY KEY, tenant text, c text COLLATE \"C\", net cidr, at timestamptz);
+        INSERT INTO t VALUES (1, 'public', 'a', '10/8', '2020-01-01 10:00Z'), (2, 'acme', 'B', NULL, '2020-01-01 20:00Z');
+        COMMENT ON COLUMN t.id IS 'the key'; CREATE SCHEMA acme;
+        CREATE CACHE tenant AS SELECT id FROM t WHERE tenant = $1; CREATE CACHE nets AS SELECT net FROM t WHERE id = $1";
+    run(&client, table).await;
+    let oid = answer(&direct, "SELECT 't'::regclass::oid").await;
+    let queries = [
+        "SELECT id FROM t WHERE tenant = current_schema()::text",
+        &format!("SELECT col_description({oid}, id) FROM t WHERE id = 1"),
+        "SELECT net::json FROM t WHERE id = 1",
+        "SELECT id FROM t ORDER BY json_build_object('a', c) ->> 'a'",
+        "SELECT id FROM t ORDER BY chr(ascii(c))",
+        "SELECT id FROM t ORDER BY c COLLATE \"default\"",
+        "SELECT json_build_object('took', at - '2020-01-01Z') FROM t WHERE id = 1",
+        "SELECT concat(at - '2020-01-01Z') FROM t WHERE id = 1",
+    ];
+    let settings = "SET search_path = acme, public; SET IntervalStyle = iso_8601";
+    tokio::join!(run(&client, settings), run(&direct, settings));
+    let mut wrong = Vec::new();
+    for (number, sql) in queries.into_iter().enumerate() {
+        answer(&client, &format!("CREATE CACHE c{number} AS {sql}")).await;
+        pair.expect_cached(&client, "SELECT id FROM t WHERE tenant = 'acme'", "2").await;
+        wrong.extend((answer(&client, sql).await != answer(&direct, sql).await).then_some(sql));
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_change_of_settings_is_heeded_as_postgresql_heeds_it() {
+    const EARLY: &str = "SELECT count(*) FROM t WHERE at < '2020-01-01 15:00'";
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let table = "CREATE TABLE t (at timestamptz PRIMARY KEY, b bytea); INSERT INTO t VALUES ('2020-01-01 20:00Z', 'ab');
+        CREATE CACHE early AS SELECT count(*) FROM t WHERE at < $1; CREATE CACHE b AS SELECT b FROM t";
+    run(&client, table).await;
+    let prepared = client.prepare(EARLY).await.unwrap();
+    run(&client, "SET TIME ZONE 'America/Los_Angeles'").await;
+    for _ in 0..3 {
+        pair.expect_cached(&client, EARLY, "1").await;
+        assert_eq!(client.query_one(&prepared, &[]).await.unwrap().get::<_, i64>(0), 0);
+    }
+
+    pair.expect_cached(&client, "SELECT b FROM t", "\\x6162").await;
+    run(&admin, "ALTER SYSTEM SET bytea_output = 'escape'").await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    super::until("the reload", async || answer(&client, "SELECT b FROM t").await == "ab").await;
+}
+
+#[tokio::test]
+async fn a_built_in_that_was_vouched_for_and_then_renamed_is_not_run_by_a_cache() {
+    const READ: &str = "SELECT abs(n) FROM t";
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.through(0, "postgres").await);
+    run(
+        &client,
+        &format!(
+            "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (7); CREATE CACHE c AS {READ}"
+        ),
+    )
+    .await;
+    run(&admin, "GRANT EXECUTE ON FUNCTION abs(int), int4inc(int) TO PUBLIC").await;
+    pair.expect_cached(&client, READ, "7").await;
+    run(&admin, "ALTER FUNCTION abs(int) RENAME TO was; ALTER FUNCTION int4inc(int) RENAME TO abs")
+        .await;
+    pair.expect_relayed(&client, READ, "8", "has been altered").await;
+}

@@ -248,3 +248,19 @@ async fn a_table_is_followed_though_a_writer_was_open_while_it_was_published() {
     run(&client, "INSERT INTO t VALUES (3, 3)").await;
     pair.expect_cached(&client, SUM, "3|6").await;
 }
+
+#[tokio::test]
+async fn a_cache_that_was_rolled_back_is_not_made_by_a_later_commit() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    let (a, b) = (format!("CREATE CACHE a AS {SUM}"), format!("CREATE CACHE b AS {STAR}"));
+    for (script, left) in [
+        (format!("BEGIN; {a}; ROLLBACK; BEGIN; COMMIT"), ""),
+        (format!("BEGIN; {a}; SAVEPOINT s; {b}; ROLLBACK TO s; COMMIT"), "a"),
+        (format!("BEGIN; SAVEPOINT s; DROP CACHE a; {b}; ROLLBACK TO s; {b}; COMMIT"), "a;b"),
+    ] {
+        run(&client, &script).await;
+        assert_eq!(answer(&client, "SELECT name FROM tributary.caches ORDER BY 1").await, left);
+    }
+}

@@ -7,9 +7,9 @@ use tokio_postgres::{AsyncMessage, NoTls};
 use tributary_testkit::Postgres;
 
 use super::{Pair, answer, run, until};
-use crate::cluster::{Cluster, succeed};
+use crate::cluster::{Cluster, connect, succeed};
 use crate::protocol::compare;
-use crate::raw::Raw;
+use crate::raw::{Raw, encode};
 
 /// Returns how many reads a cache answered.
 fn converse(conversation: &str) -> u64 {
@@ -34,6 +34,34 @@ fn the_conversations_of_own_tables() {
 #[test]
 fn caches_among_relayed_messages() {
     assert!(converse(include_str!("../conversations/relayed")) > 0);
+}
+
+#[test]
+fn early_copies_lasting_portals_and_any_names() {
+    converse(include_str!("../conversations/unusual"));
+}
+
+#[tokio::test]
+async fn a_commit_that_is_only_flushed_is_held_too() {
+    const READ: &str = "SELECT n FROM t";
+    let pair = Pair {
+        cluster: Cluster::stopped(1),
+        postgres: Postgres::start_with("wal_level = logical"),
+    };
+    succeed(pair.cluster.up_command().args(["--follow", &pair.postgres.connection_string()]));
+    let url = format!("postgres://postgres@127.0.0.1:{}/postgres", pair.cluster.port(0));
+    let (reader, mut writer) =
+        (connect(&url).await.unwrap(), Raw::start(pair.cluster.port(0), "postgres"));
+    run(&reader, "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (0); CREATE CACHE c AS SELECT n FROM t").await;
+    pair.expect_cached(&reader, READ, "0").await;
+    for n in 1..=10 {
+        writer.query(&format!("BEGIN; UPDATE t SET n = {n}"));
+        writer.send(&["Run COMMIT", "Flush"].map(encode).concat());
+        writer.read_through("C");
+        assert_eq!(answer(&reader, READ).await, n.to_string());
+        writer.send(&encode("Sync"));
+        writer.read_through("Z");
+    }
 }
 
 #[tokio::test]
