@@ -30,8 +30,10 @@ impl Saboteur<'_> {
         let start = self.now();
         if kind == Kind::OldDisks {
             self.copy_disks(&nodes).await?;
-            // Then no voter's disk will have what is published from here on.
-            if harmed.len() > spared.len() && self.rng.random_bool(0.75) {
+            // Then no voter's disk will have what is published from here on. The first fault does
+            // this, since in a short run it may be the only one.
+            let cuts = std::mem::replace(&mut self.cuts_voters, self.rng.random_bool(0.7));
+            if cuts && harmed.len() > spared.len() {
                 network::drop_packets(&both_ways(&harmed, &spared), 100).await?;
             }
             sleep(Duration::from_secs(4)).await;

@@ -177,6 +177,8 @@ pub struct Saboteur<'a> {
     turn: u64,
     name: String,
     hold_millis: u64,
+    /// Whether the next old disks are first cut off from the other voters of the sequencer.
+    cuts_voters: bool,
     healthy_since: Option<Micros>,
 }
 
@@ -190,6 +192,7 @@ impl<'a> Saboteur<'a> {
             turn: seed,
             name: String::new(),
             hold_millis: LONG_MILLIS,
+            cuts_voters: true,
             healthy_since: None,
         }
     }
