@@ -174,11 +174,25 @@ fn is_bare_tally(stored: &Stored) -> bool {
     stored.base.tally.is_some() && stored.attachments.is_empty()
 }
 
+/// The variables that an unordered source can key or filter by.
+fn usable(stored: &Stored) -> Vars {
+    Vars::from_iter(if is_bare_tally(stored) { stored.base.key.clone() } else { stored.vars() })
+}
+
 impl Conditions {
     /// The conditions of an unordered lookup.
     pub fn of(stored: &Stored) -> Self {
-        let usable = if is_bare_tally(stored) { stored.base.key.clone() } else { stored.vars() };
-        Self::sort(stored, &usable.into_iter().collect())
+        Self::sort(stored, &usable(stored))
+    }
+
+    /// The keys by which a source of `stored` breaks ties, and then the rest of its primary key. If
+    /// it `is_unordered`, that is all of its order.
+    pub fn own_order(stored: &Stored, is_unordered: bool) -> Vec<Expr> {
+        let (conditions, mut primary) = (Self::of(stored), columns_of(&stored.base.key));
+        primary.sort_by_key(|column| conditions.key.iter().any(|(inside, _)| inside == column));
+        let ranged = conditions.range_order(&usable(stored)).pop().filter(|_| is_unordered);
+        primary.retain(|column| ranged.as_ref().is_none_or(|it| it.expr != *column));
+        ranged.map(|key| key.expr).into_iter().chain(primary).collect()
     }
 
     /// `usable` are the variables that the source can key or filter by.

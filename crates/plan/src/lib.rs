@@ -4,7 +4,7 @@
 //!
 //! 1. [`translate`] flattens a `Rel` into [`logic`] blocks: sets of joined relations and
 //!    conditions over uniquely numbered variables. On the way, [`summarise`] turns what
-//!    aggregates it can into tallies that the shards keep.
+//!    aggregates it can into tallies that the shards keep, and [`ties`] completes the order of each limit.
 //! 2. [`arrange`] orders a block's relations so that each is looked up by a key that is already
 //!    known, starting from the cache's arguments, and finds the one that is in the query's order.
 //!    First, [`decorate`] takes out the joins that only add columns, [`split`] makes keys of lists
@@ -35,6 +35,7 @@ mod spread;
 mod stages;
 mod summarise;
 mod tally;
+mod ties;
 mod translate;
 
 use std::sync::Arc;

@@ -42,8 +42,16 @@ pub struct Ranked {
     pub select: Select,
     pub ranking: Ranking,
     /// Orders the rows that the ranking leaves equal, as the elements of one row's array are. SQL
-    /// does not promise this order, but applications lean on it. No source has to be kept in it.
+    /// does not promise this order, but applications lean on it, and a limit [needs](crate::ties)
+    /// one. No source has to be kept in it.
     pub ties: Vec<SortKey>,
+}
+
+/// A ranking of which only the first rows are wanted.
+#[derive(Clone, Copy)]
+pub struct Limited<'a> {
+    pub ranking: &'a Ranking,
+    pub ties: &'a [SortKey],
 }
 
 #[derive(Clone, Debug)]
@@ -106,6 +114,8 @@ pub struct Base {
     pub texts: Vars,
     /// Those of `vars` that may hold two [spellings](crate::spelling) of one value.
     pub spelled: Vars,
+    /// Those whose type has spellings, though a declared scale or length may leave them only one.
+    pub fitted: Vars,
     /// The scales of those that are numerics with few enough digits to be summed as integers.
     pub scales: BTreeMap<Var, u8>,
     /// Whether `key` starts with the table's shard key.

@@ -33,15 +33,16 @@ pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Pla
         decorations.extend(defer_columns(&mut lowering.names, &mut ranked, &table, &decorations));
     }
     let whole = Ranking { order: ranked.whole_order(), ..ranked.ranking.clone() };
-    let Ranked { select: Select { block, columns }, ranking, .. } = ranked;
+    let Ranked { select: Select { block, columns }, ranking, ties } = ranked;
     let shown = mentions(&columns);
     let mut needed = &shown | &mentions(sorted_by(&whole.order));
     let keys: Vars = decorations.iter().flat_map(|it| mentions(&it.stored.conditions)).collect();
     needed.extend(&keys & &block.vars());
 
-    let mut body = lowering.block(block.clone(), &needed, &env, window(&ranking));
+    let mut body = lowering.block(block.clone(), &needed, &env, window(&ranking, &ties));
     if decorations.iter().any(|it| it.is_required) {
-        body = lowering.presuming(body, block, &decorations, (&needed, &env), window(&ranking));
+        body =
+            lowering.presuming(body, block, &decorations, (&needed, &env), window(&ranking, &ties));
     }
     let ranking = resolve_ranking(&whole, &body.layout, &env);
     let mut layout = body.layout.clone();
@@ -69,8 +70,8 @@ fn find_list(Select { block, columns }: &Select, env: &[Var]) -> Option<usize> {
 }
 
 /// The ranking, if only its first rows are wanted.
-fn window(ranking: &Ranking) -> Option<&Ranking> {
-    ranking.limit.is_some().then_some(ranking)
+fn window<'a>(ranking: &'a Ranking, ties: &'a [SortKey]) -> Option<Limited<'a>> {
+    ranking.limit.is_some().then_some(Limited { ranking, ties })
 }
 
 /// `order` without the keys that the environment fixes for all the rows of a stored item.
@@ -101,7 +102,7 @@ impl Lowering<'_, '_> {
         mut block: Block,
         needed: &Vars,
         env: &[Var],
-        window: Option<&Ranking>,
+        window: Option<Limited>,
     ) -> Lowered {
         let known = env.iter().copied().collect();
         let order = self.simplify(&mut block, (needed, &known), window);
@@ -124,7 +125,7 @@ impl Lowering<'_, '_> {
         &mut self,
         block: &mut Block,
         (needed, known): (&Vars, &Vars),
-        window: Option<&Ranking>,
+        window: Option<Limited>,
     ) -> Option<Vec<SortKey>> {
         block.drop_unread(needed, Item::changes_no_rows);
         tighten_outer_joins(block);
@@ -133,10 +134,10 @@ impl Lowering<'_, '_> {
         drive_if_keyless(&mut self.names, block);
         block.drop_unread(needed, Item::changes_no_rows);
         split_alternatives(block, needed, window.is_some(), &mut self.branches);
-        if let Some(ranking) = window {
-            limit_branches(block, ranking, &mut self.names);
+        if let Some(window) = window {
+            limit_branches(block, window, &mut self.names);
         }
-        let order = window.map(|Ranking { order, .. }| {
+        let order = window.map(|Limited { ranking: Ranking { order, .. }, .. }| {
             storable_order(in_keyed_columns(block, order).as_ref().unwrap_or(order))
         });
         expand_lists(block, known, &mut self.names);
@@ -147,7 +148,8 @@ impl Lowering<'_, '_> {
     fn overread(&mut self, query: &Ranked, known: &Vars) -> Vec<Stored> {
         let (mut block, needed) = (query.select.block.clone(), mentions(&query.select.columns));
         let needed = &needed | &mentions(sorted_by(&query.whole_order()));
-        let order = self.simplify(&mut block, (&needed, known), window(&query.ranking));
+        let order =
+            self.simplify(&mut block, (&needed, known), window(&query.ranking, &query.ties));
         self.branches = BRANCHES;
         let Some(order) = order.filter(|order| !order.is_empty()) else { return Vec::new() };
         let steps = match rivals(&mut self.names, &block, (&needed, known), &order) {
@@ -169,7 +171,7 @@ impl Lowering<'_, '_> {
         mut block: Block,
         decorations: &[Decoration],
         (needed, env): (&Vars, &[Var]),
-        window: Option<&Ranking>,
+        window: Option<Limited>,
     ) -> Lowered {
         let required: Vec<_> =
             (0..decorations.len()).filter(|at| decorations[*at].is_required).collect();
@@ -278,12 +280,11 @@ impl Lowering<'_, '_> {
                 })
             }
             Form::Top(ranked) => {
-                let (order, Ranked { select, ranking, .. }) = (ranked.whole_order(), ranked);
+                let (order, Ranked { select, ranking, ties }) = (ranked.whole_order(), ranked);
                 let bounds =
                     resolve_ranking(&Ranking { order: Vec::new(), ..ranking.clone() }, &[], env);
-                self.sorted(select, &order, env, window(&ranking), |input, order| Operator::Top {
-                    input,
-                    ranking: Ranking { order, ..bounds },
+                self.sorted(select, &order, env, window(&ranking, &ties), |input, order| {
+                    Operator::Top { input, ranking: Ranking { order, ..bounds } }
                 })
             }
         }
@@ -309,7 +310,7 @@ impl Lowering<'_, '_> {
         mut select: Select,
         order: &[SortKey],
         env: &[Var],
-        window: Option<&Ranking>,
+        window: Option<Limited>,
         build: impl FnOnce(Box<Operator>, Vec<SortKey>) -> Operator,
     ) -> Operator {
         let width = select.columns.len();
@@ -318,7 +319,7 @@ impl Lowering<'_, '_> {
         map(sorted, None, (0..width).map(Expr::Column).collect())
     }
 
-    fn select(&mut self, select: Select, env: &[Var], window: Option<&Ranking>) -> Operator {
+    fn select(&mut self, select: Select, env: &[Var], window: Option<Limited>) -> Operator {
         let rows = self.block(select.block, &mentions(&select.columns), env, window);
         let columns = select.columns.iter().map(|column| resolve(column, &rows.layout, env));
         let columns = columns.collect();

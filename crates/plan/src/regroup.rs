@@ -194,6 +194,11 @@ fn is_reached_from(many: &Block, rows: &Block) -> bool {
 
 /// For each item, whether the groups determine its row, by way of equalities and other keys.
 pub fn determined(block: &Block, groups: &[Expr]) -> Vec<bool> {
+    undetermined(block, groups).1
+}
+
+/// The variables that the groups leave open, and then what [`determined`] gives.
+pub fn undetermined(block: &Block, groups: &[Expr]) -> (Vars, Vec<bool>) {
     let mut unknown = block.vars();
     unknown.retain(|var| !groups.contains(&Expr::Column(*var)));
     let mut is_determined = vec![false; block.items.len()];
@@ -214,7 +219,7 @@ pub fn determined(block: &Block, groups: &[Expr]) -> Vec<bool> {
             }
         }
         if before == (unknown.len(), is_determined.clone()) {
-            return is_determined;
+            return (unknown, is_determined);
         }
     }
 }

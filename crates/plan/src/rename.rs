@@ -65,9 +65,13 @@ impl Renaming {
         }
     }
 
-    fn base(&self, Base { vars, key, uniques, spreads, texts, spelled, scales, .. }: &mut Base) {
+    fn base(
+        &self,
+        Base { vars, key, uniques, spreads, texts, spelled, fitted, scales, .. }: &mut Base,
+    ) {
         self.vars(vars.iter_mut().chain(key).chain(uniques.iter_mut().flatten()));
         *spelled = spelled.iter().map(|var| self.var(*var)).collect();
+        *fitted = fitted.iter().map(|var| self.var(*var)).collect();
         *spreads = spreads.iter().map(|(var, spread)| (self.var(*var), *spread)).collect();
         *texts = texts.iter().map(|var| self.var(*var)).collect();
         *scales = scales.iter().map(|(var, scale)| (self.var(*var), *scale)).collect();

@@ -17,15 +17,35 @@ pub fn spelling_of(value: &Expr) -> Expr {
 
 /// `false` promises that if `expr` is equal for two of the block's rows, it is the same.
 pub fn has_spellings(expr: &Expr, block: &Block) -> bool {
-    let of = |expr: &Expr| has_spellings(expr, block);
+    may_differ(expr, block, false)
+}
+
+/// Whether it is of a type that has spellings, whatever is declared of it.
+pub fn has_spellings_if_mixed(expr: &Expr, block: &Block) -> bool {
+    may_differ(expr, block, true)
+}
+
+/// A declared scale or length gives a value one spelling, but not if it `is_mixed` with other values,
+/// which may have been declared otherwise.
+fn may_differ(expr: &Expr, block: &Block, is_mixed: bool) -> bool {
+    let of = |expr: &Expr| may_differ(expr, block, is_mixed);
+    let among = |mut choices: Vec<&Expr>| {
+        choices.retain(|choice| **choice != Expr::NULL);
+        let is_mixed = is_mixed || choices.iter().any(|choice| *choice != choices[0]);
+        choices.iter().any(|choice| may_differ(choice, block, is_mixed))
+    };
     match expr {
         Expr::Column(var) => {
             let mut bases = block.items.iter().filter_map(Item::stored).map(|it| &it.base);
-            bases.find(|base| base.vars.contains(var)).is_none_or(|base| base.spelled.contains(var))
+            let differs =
+                |it: &Base| it.spelled.contains(var) || is_mixed && it.fitted.contains(var);
+            bases.find(|base| base.vars.contains(var)).is_none_or(differs)
         }
         Expr::Const(value) => is_spelled(value),
-        Expr::Cast { to, modifier, .. } => to.has_spellings(*modifier),
-        Expr::Case { arms, otherwise } => arms.iter().any(|(_, then)| of(then)) || of(otherwise),
+        Expr::Cast { to, modifier, .. } => to.has_spellings(if is_mixed { -1 } else { *modifier }),
+        Expr::Case { arms, otherwise } => {
+            among(arms.iter().map(|(_, then)| then).chain([&**otherwise]).collect())
+        }
         Expr::Compare(..) | Expr::Any(..) | Expr::IsNull(_) => false,
         Expr::And(_) | Expr::Or(_) | Expr::Not(_) => false,
         Expr::Call(Function::Math(_, ty) | Function::Attempt(_, ty), _) => ty.has_spellings(-1),
@@ -33,10 +53,10 @@ pub fn has_spellings(expr: &Expr, block: &Block) -> bool {
         Expr::Call(Function::Text(_) | Function::Pattern(_), _) => false,
         Expr::Call(Function::Time(TimeOp::Truncate), _) => false,
         Expr::Call(Function::Json(JsonOp::Part { as_text: true }), _) => false,
-        Expr::Call(Function::NullIf | Function::Greatest | Function::Least, args)
-        | Expr::Call(Function::Subscript | Function::Array(_), args)
+        Expr::Call(Function::NullIf | Function::Subscript, args) => args.iter().any(of),
+        Expr::Call(Function::Greatest | Function::Least | Function::Array(_), args)
         | Expr::Coalesce(args)
-        | Expr::Array(args) => args.iter().any(of),
+        | Expr::Array(args) => among(args.iter().collect()),
         Expr::Call(..) | Expr::Param(_) | Expr::Outer { .. } => true,
     }
 }

@@ -1,6 +1,6 @@
 //! Rewrites a block so that a choice among keys becomes a lookup of each.
 
-use tributary_schema::{Matching, Ranking};
+use tributary_schema::{Matching, Ranking, SortKey};
 use tributary_value::{Comparison, Expr};
 
 use crate::attempt::sum_of_counts;
@@ -81,7 +81,7 @@ fn union_of(block: &Block, terms: &[Expr], vars: Vec<Var>) -> Relation {
 }
 
 /// The same for a `UNION` without `ALL`, if no branch has a row twice.
-fn limit_distinct_branches(input: &mut Select, ranking: &Ranking, names: &mut Names) {
+fn limit_distinct_branches(input: &mut Select, window: Limited, names: &mut Names) {
     let Some(Relation::Derived { vars, form: Form::Union(branches) }) =
         input.block.single().map(|item| &item.relation)
     else {
@@ -93,24 +93,33 @@ fn limit_distinct_branches(input: &mut Select, ranking: &Ranking, names: &mut Na
         !determined(&branch.block, &columns).contains(&false)
     };
     if branches.iter().all(is_distinct) {
-        limit_branches(&mut input.block, ranking, names);
+        limit_branches(&mut input.block, window, names);
     }
 }
 
+/// An order over `vars` as one over the select that defines them, less what is constant there.
+pub fn order_within(order: &[SortKey], vars: &[Var], select: &Select) -> Vec<SortKey> {
+    let mut order = map_order(order, |it| substitute(it, vars, &select.columns));
+    order.retain(|key| key.expr.as_const().is_none());
+    order
+}
+
 /// The first rows of a union are among the first rows of its branches.
-pub fn limit_branches(block: &mut Block, ranking: &Ranking, names: &mut Names) {
+pub fn limit_branches(block: &mut Block, Limited { ranking, ties }: Limited, names: &mut Names) {
     let [Item { relation, matching: Matching::Inner, .. }] = &mut block.items[..] else { return };
     if let Relation::Derived { vars, form: Form::Aggregate { input, aggregates } } = relation
         && aggregates.is_empty()
         && block.conditions.is_empty()
         && sorted_by(&ranking.order).all(|it| matches!(it, Expr::Column(_)))
     {
-        let order = map_order(&ranking.order, |it| substitute(it, vars, &input.columns));
-        return limit_distinct_branches(input, &Ranking { order, ..ranking.clone() }, names);
+        let [order, ties] = [&ranking.order, ties].map(|it| order_within(it, vars, input));
+        let ranking = &Ranking { order, ..ranking.clone() };
+        return limit_distinct_branches(input, Limited { ranking, ties: &ties }, names);
     }
     let Relation::Derived { vars, form: Form::Union(branches) } = relation else { return };
     let can_enter = |branch: &Select| {
-        let mut moved = block.conditions.iter().chain(sorted_by(&ranking.order));
+        let mut moved =
+            block.conditions.iter().chain(sorted_by(&ranking.order)).chain(sorted_by(ties));
         moved.all(|expr| is_manageable(&substitute(expr, vars, &branch.columns)))
     };
     if !branches.iter().all(can_enter) {
@@ -127,12 +136,9 @@ pub fn limit_branches(block: &mut Block, ranking: &Ranking, names: &mut Names) {
         let mut select = std::mem::take(branch);
         let inside = |expr: &Expr| substitute(expr, vars, &select.columns);
         select.block.conditions.extend(conditions.iter().map(inside));
-        let ranking = Ranking {
-            order: map_order(&ranking.order, inside),
-            limit: limit.clone(),
-            offset: None,
-        };
-        let (vars, form) = (names.fresh(vars.len()), Form::Top(Ranked::new(select, ranking)));
+        let [order, ties] = [&ranking.order, ties].map(|it| order_within(it, vars, &select));
+        let ranking = Ranking { order, limit: limit.clone(), offset: None };
+        let (vars, form) = (names.fresh(vars.len()), Form::Top(Ranked { select, ranking, ties }));
         branch.columns = columns_of(&vars);
         branch.block = Block::of(Relation::Derived { vars, form });
     }

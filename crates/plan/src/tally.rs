@@ -9,7 +9,7 @@ use tributary_value::{Comparison, Expr, Function, Type, Value};
 
 use crate::attempt::{attempt, overflow};
 use crate::logic::*;
-use crate::spelling::{has_spellings, spelling_of};
+use crate::spelling::{has_spellings, has_spellings_if_mixed, spelling_of};
 use crate::stages::{combine, count_all, int, numeric, partials, quotient, unless_empty};
 
 pub fn table_of(item: &Item) -> Option<&Base> {
@@ -37,23 +37,22 @@ fn scale_of(aggregate: &Aggregate, table: &Base) -> Option<u8> {
 
 /// The columns of `input` are the groups. Those of the result are the groups, then the aggregates.
 pub fn tally(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> Option<Select> {
-    let (mut totals, mut risky) = (aggregates.to_vec(), Vec::new());
-    for (at, aggregate) in aggregates.iter().enumerate() {
-        let is_integer = aggregate.argument_type.is_integer();
-        if let Some(it) = attempt(&aggregate.argument).filter(|it| it.only_overflows && is_integer)
-        {
-            let failed = aggregate.filter.iter().cloned().chain([it.fails]).collect();
-            totals[at].argument = it.value;
-            totals.push(Aggregate { filter: conjunction(failed), ..count_all() });
-            risky.push((input.columns.len() + at, aggregate.argument_type));
+    let (mut totals, mut failures, mut ty) = (aggregates.to_vec(), Vec::new(), None);
+    for total in totals.iter_mut().filter(|it| it.argument_type.is_integer()) {
+        if let Some(it) = attempt(&total.argument).filter(|it| it.only_overflows) {
+            failures.extend(conjunction(total.filter.iter().cloned().chain([it.fails]).collect()));
+            (total.argument, ty) = (it.value, Some(total.argument_type));
         }
     }
+    let Some(ty) = ty else { return tally_in_parts(names, input, &totals) };
+    let filter = if failures.len() == 1 { failures.pop() } else { Some(Expr::Or(failures)) };
+    totals.push(Aggregate { filter, ..count_all() });
     let mut tally = tally_in_parts(names, input, &totals)?;
-    let failures = tally.columns.split_off(tally.columns.len() - risky.len());
-    for ((column, ty), failures) in risky.into_iter().zip(failures) {
-        let has_failed = Expr::compare(Comparison::Gt, failures.clone(), int(0));
-        tally.columns[column] =
-            when(has_failed, overflow(ty, failures), tally.columns[column].clone());
+    let failed = tally.columns.pop()?;
+    // A group's aggregates are all worked out before any is looked at, so they fail together.
+    for column in &mut tally.columns[input.columns.len()..] {
+        let has_failed = Expr::compare(Comparison::Gt, failed.clone(), int(0));
+        *column = when(has_failed, overflow(ty, failed.clone()), column.clone());
     }
     Some(tally)
 }
@@ -111,9 +110,11 @@ fn plain_tally(names: &mut Names, input: &Select, aggregates: &[Aggregate]) -> O
     let is_grouped = !columns.is_empty();
     let mut sums = Sums { table, rows: names.fresh(1)[0], names, sums: Vec::new(), is_grouped };
     columns.extend(aggregates.iter().map(|aggregate| sums.finish(aggregate)));
-    let spelled = key.iter().zip(&groups).filter(|(_, group)| has_spellings(group, &input.block));
-    let spelled = spelled.map(|(var, _)| *var).collect();
-    let base = Base { spelled, ..sums.into_base(key, &groups, conjunction(filter)) };
+    let those = |test: fn(&Expr, &Block) -> bool| {
+        key.iter().zip(&groups).filter(|it| test(it.1, &input.block)).map(|it| *it.0).collect()
+    };
+    let (spelled, fitted) = (those(has_spellings), those(has_spellings_if_mixed));
+    let base = Base { spelled, fitted, ..sums.into_base(key, &groups, conjunction(filter)) };
     let relation = Relation::Stored(Stored::of(base));
     let block = match is_grouped {
         true => Block { items: vec![Item::inner(relation)], conditions },
@@ -247,6 +248,7 @@ impl Sums<'_> {
             spreads,
             texts: Vars::new(),
             spelled: Vars::new(),
+            fitted: Vars::new(),
             scales: Default::default(),
             colocated: groups.first() == Some(&Expr::Column(self.table.key[0])),
         }

@@ -19,10 +19,12 @@ use crate::equalities::name_rows_directly;
 use crate::exists::{add_test, drive_if_keyless};
 use crate::limits::{count_after, drop_limit_of_one_row, drop_limit_of_test, take_offset_of_count};
 use crate::logic::*;
+use crate::regroup::determined;
 use crate::spread::spreads;
 use crate::stages::int;
 use crate::summarise::summarise;
 use crate::tally::table_of;
+use crate::ties::break_ties;
 
 /// Ordering a block's joins takes cubic time, and every node holds every plan. A view or a `WITH`
 /// query counts each time it is named.
@@ -89,6 +91,9 @@ impl Translator<'_> {
                 let mut input = self.unlimited(input)?;
                 input.ranking.limit = limit.as_ref().map(|e| self.bind(e, &[])).transpose()?;
                 input.ranking.offset = offset.as_ref().map(|e| self.bind(e, &[])).transpose()?;
+                if !is_bare_offset(&input) {
+                    break_ties(&mut self.names, &mut input);
+                }
                 return Ok(input);
             }
         };
@@ -165,6 +170,9 @@ impl Translator<'_> {
         if ranked.ranking.limit.is_none() && ranked.ranking.offset.is_none() {
             return ranked;
         }
+        if is_bare_offset(&ranked) {
+            break_ties(&mut self.names, &mut ranked);
+        }
         let (width, order) = (ranked.select.columns.len(), ranked.whole_order());
         ranked.select.columns.extend(sorted_by(&order).cloned());
         let select = self.derive(width + order.len(), Form::Top(ranked));
@@ -202,6 +210,7 @@ impl Translator<'_> {
             spreads: vars.iter().copied().zip(spreads(table)).collect(),
             texts: those(|it| matches!(it.ty, Type::Text | Type::Varchar)),
             spelled: those(|it| it.ty.has_spellings(it.modifier)),
+            fitted: those(|it| it.ty.has_spellings(-1)),
             scales: columns()
                 .filter_map(|(var, it)| Some((var, it.ty.fixed_scale(it.modifier)?)))
                 .collect(),
@@ -250,15 +259,18 @@ impl Translator<'_> {
     }
 
     fn distinct_on(&mut self, input: &Rel, on: &[Expr]) -> SqlResult<Ranked> {
-        let input = self.unlimited(input)?;
-        let (order, select) = (input.whole_order(), input.select);
+        let mut input = self.unlimited(input)?;
+        let order = input.whole_order();
+        break_ties(&mut self.names, &mut input);
+        let (complete, select) = (input.whole_order(), input.select);
         let mut columns = self.bind_all(on, &select.columns)?;
         columns.extend(select.columns.into_iter().chain(sorted_by(&order).cloned()));
         let width = columns.len();
         let input = Select { block: select.block, columns };
-        let mut first = self.first_of_each_listed(&input, on.len(), &order).unwrap_or_else(|| {
-            self.derive(width, Form::First { input, groups: on.len(), order: order.clone() })
-        });
+        let mut first =
+            self.first_of_each_listed(&input, on.len(), &complete).unwrap_or_else(|| {
+                self.derive(width, Form::First { input, groups: on.len(), order: complete.clone() })
+            });
         first.columns.drain(..on.len());
         Ok(ordered_by_tail(first, &order))
     }
@@ -296,7 +308,8 @@ impl Translator<'_> {
         let right = self.enclosed(right);
         // Each left row's own list stays together and in order.
         let is_listed =
-            lateral && !right.select.block.single().is_some_and(Item::is_at_most_one_row);
+            (lateral || is_set(&right, on) || !determined(&left.block, &[]).contains(&false))
+                && !right.select.block.single().is_some_and(Item::is_at_most_one_row);
         let listed = if is_listed { right.whole_order() } else { Vec::new() };
         if !listed.is_empty() {
             ties.extend(primary_order(&left.block));
@@ -318,7 +331,8 @@ impl Translator<'_> {
         Ok(Ranked { select: left, ranking, ties })
     }
 
-    /// A subquery adds a column but no rows, so it may go beneath a limit.
+    /// A subquery adds a column but no rows, so it may go beneath a limit. It may then fail for a row
+    /// that is not shown, but a query that fails through its cache is run again without.
     fn subquery(&mut self, kind: SubqueryKind, input: &Rel, query: &Rel) -> SqlResult<Ranked> {
         let mut input = self.rel(input)?;
         let mut query = self.correlated(query, &input.select.columns)?;
@@ -422,6 +436,19 @@ impl Translator<'_> {
 }
 
 const ONE: Expr = Expr::Const(Value::Int(1));
+
+/// An offset into rows in no order. As a whole query it has no window and no copies, so the rows'
+/// bytes will do for an order, and a list among its arguments can still be taken apart.
+fn is_bare_offset(ranked: &Ranked) -> bool {
+    ranked.ranking.limit.is_none() && ranked.whole_order().is_empty()
+}
+
+/// Whether every left row is joined to all the elements of an array, as by a function in its `SELECT`.
+fn is_set(right: &Ranked, on: &Expr) -> bool {
+    let relation = right.select.block.single().map(|item| &item.relation);
+    *on == Expr::TRUE
+        && matches!(relation, Some(Relation::Derived { form: Form::Unnest { .. }, .. }))
+}
 
 fn is_one_row(block: &Block) -> bool {
     let adds_no_rows = |item: &Item| match &item.relation {

@@ -42,6 +42,14 @@ impl CachedRead<'_> {
     }
 }
 
+/// Whether a read that failed so through its cache might succeed without. A fill holds all its rows at
+/// once, where an uncached read may stream them. And it evaluates more than the query has to: spare
+/// rows past a limit, and a lookup's key before the conditions that guard it.
+fn may_be_the_plans_own(state: SqlState) -> bool {
+    matches!(state.0, [b'2', b'1' | b'2', ..] | [b'0', b'A', ..])
+        || state == SqlState::PROGRAM_LIMIT_EXCEEDED
+}
+
 /// Runs a session's queries.
 pub struct Reader<'a> {
     pub shared: &'a Shared,
@@ -173,9 +181,8 @@ impl Reader<'_> {
         };
         self.shared.metrics.slow_reads.observe(started.elapsed());
         let served = match served.inspect_err(|_| self.out.take_back(length)) {
-            // A fill holds all its rows at once, where an uncached read may stream them. Making a
-            // cache must not turn an answer into an error.
-            Err(error) if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+            // Making a cache must not turn an answer into an error.
+            Err(error) if may_be_the_plans_own(error.state) => {
                 let uncached = Box::pin(self.select_uncached(call, query, locks));
                 return aside_if_costly(COSTLY, uncached).await;
             }

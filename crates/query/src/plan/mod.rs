@@ -8,6 +8,7 @@
 //! the plan says which wishes it granted.
 
 mod access;
+mod copies;
 mod explain;
 mod join;
 mod seed;
@@ -20,6 +21,7 @@ pub use explain::scans_a_table;
 use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, SortKey, SourceId, SubqueryKind};
 use tributary_value::{Comparison, Direction, Expr, SqlResult, Value};
 
+use self::copies::Copies;
 use crate::scalar::{conjoin, conjuncts, is_correlated, outer_references};
 
 pub(crate) struct Plan {
@@ -220,7 +222,9 @@ impl Planned {
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
-        let mut planner = Planner { catalog, published, depth: 0, slots: 0, alternatives: 64 };
+        let copies = Copies::within(rel);
+        let mut planner =
+            Planner { catalog, published, copies, depth: 0, slots: 0, alternatives: 64 };
         let plan = planner.plan(rel, Demand::all(rel))?;
         Ok(Self { plan, slots: planner.slots })
     }
@@ -229,6 +233,7 @@ impl Planned {
 struct Planner<'a> {
     catalog: &'a Catalog,
     published: &'a dyn Fn(SourceId) -> bool,
+    copies: Copies,
     /// How many subqueries enclose the operator being planned.
     depth: usize,
     slots: usize,
@@ -421,8 +426,15 @@ impl Planner<'_> {
         on: &[Expr],
         mut demand: Demand,
     ) -> SqlResult<Plan> {
+        // Copies take the same rows if their order leaves no ties, or if they have the same plan.
+        let is_copy = self.copies.include(rel);
+        let sorted = is_copy.then(|| sorted_completely(input)).flatten();
+        let input = sorted.as_ref().unwrap_or(input);
         let is_key = |column| on.contains(&Expr::Column(column));
-        let held = demand.hold_back(is_key);
+        let held = match is_copy && sorted.is_none() {
+            true => std::mem::replace(&mut demand, Demand::all(input)).filters,
+            false => demand.hold_back(is_key),
+        };
         demand.order.clear();
         demand.rename(|column| is_key(column).then_some(column));
         demand.rows = None;
@@ -479,7 +491,10 @@ impl Planner<'_> {
         };
         let skipped = offset.as_ref().map_or(Some(0), count);
         let rows = limit.as_ref().and_then(count).and_then(|taken| taken.checked_add(skipped?));
-        let below = Demand { columns: demand.columns, rows, ..Demand::default() };
+        // With the same demand, copies have the same plan, and so take the same rows.
+        let columns =
+            if self.copies.include(rel) { Demand::all(rel).columns } else { demand.columns };
+        let below = Demand { columns, rows, ..Demand::default() };
         let input = self.plan(input, below.reading(&held))?;
         let (limit, offset) = (limit.clone(), offset.clone());
         let mut plan = input.under(rel, |input| PlanNode::Limit { input, limit, offset });
@@ -491,6 +506,14 @@ impl Planner<'_> {
 /// Whether `expr` may give another value for the same row in the next run of its operator.
 fn varies(expr: &Expr) -> bool {
     is_correlated(expr) || expr.is_volatile()
+}
+
+/// The same sort, with every column to break its ties.
+fn sorted_completely(rel: &Rel) -> Option<Rel> {
+    let Rel::Sort { input, by } = rel else { return None };
+    let key = |column| SortKey { expr: Expr::Column(column), direction: Direction::ASCENDING };
+    let by = by.iter().cloned().chain((0..rel.width()).map(key)).collect();
+    Some(Rel::Sort { input: input.clone(), by })
 }
 
 fn sorts(rel: &Rel) -> bool {

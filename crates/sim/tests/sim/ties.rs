@@ -1,0 +1,142 @@
+//! Rows that tie under a `LIMIT`. Any of them may be taken, but it must be the same ones throughout.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::stage::Stage;
+
+fn words(rows: &str) -> Vec<&str> {
+    rows.split_whitespace().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_best_two_of_a_group_stay_two_through_writes() {
+    let stage = Stage::new().await;
+    let subqueries = [
+        "SELECT id FROM threads WHERE author = t.author ORDER BY score DESC LIMIT 2",
+        "SELECT id FROM threads WHERE author = t.author AND score > -1 - t.author LIMIT 2",
+        "SELECT b.id FROM threads b JOIN users u ON u.id = b.author WHERE u.id = t.author \
+         ORDER BY b.score DESC LIMIT 2",
+        "SELECT id FROM threads WHERE author = t.author OR score = t.author + 1 \
+         ORDER BY score DESC LIMIT 2",
+    ];
+    let queries =
+        subqueries.map(|it| format!("SELECT id FROM threads t WHERE author = $1 AND id IN ({it})"));
+    for (number, query) in queries.iter().enumerate() {
+        stage.run(&format!("CREATE CACHE c{number} AS {query}")).await;
+    }
+    for author in 1..6 {
+        stage.run(&format!("INSERT INTO users VALUES ({author}, '')")).await;
+        let (mut rng, mut present) = (StdRng::seed_from_u64(author), BTreeSet::new());
+        for _ in 0..25 {
+            let id = 100 * author + rng.random_range(1..=12);
+            match present.insert(id) || !present.remove(&id) {
+                true => stage.run(&format!("INSERT INTO threads VALUES ({id}, {author}, 0)")).await,
+                false => stage.run(&format!("DELETE FROM threads WHERE id = {id}")).await,
+            };
+            for query in &queries {
+                let rows = stage.run(&query.replace("$1", &author.to_string())).await;
+                assert_eq!(words(&rows).len(), present.len().min(2), "{query}: {rows}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_tied_rows_show_each_once() {
+    let stage = Stage::new().await;
+    stage.run("INSERT INTO threads SELECT n, 1 + n % 2, 0 FROM generate_series(1, 60) n").await;
+    stage.run("INSERT INTO follows VALUES (1, 1), (1, 2)").await;
+    stage
+        .run(
+            "INSERT INTO votes SELECT n, v FROM generate_series(1, 60) n, unnest('{1,2}'::int[]) v",
+        )
+        .await;
+    for (rows, count) in [
+        ("SELECT id FROM threads WHERE author = $1 ORDER BY score DESC", 30),
+        ("SELECT id FROM threads WHERE author = $1 OR author = $1 + 1 ORDER BY score DESC", 60),
+        (
+            "SELECT t.id FROM follows f JOIN threads t ON t.author = f.followee \
+             WHERE f.follower = $1 ORDER BY t.score DESC",
+            60,
+        ),
+        (
+            "SELECT t.id, v.voter FROM threads t JOIN votes v ON v.thread = t.id \
+             WHERE t.author = $1 ORDER BY t.score DESC",
+            60,
+        ),
+        (
+            "SELECT id FROM threads t WHERE author = $1 \
+             ORDER BY (SELECT count(*) FROM votes WHERE thread = t.id) DESC",
+            30,
+        ),
+        (
+            "SELECT id, score FROM threads WHERE author = $1 \
+             UNION ALL SELECT id, score FROM threads WHERE author = $1 + 1 ORDER BY score DESC",
+            60,
+        ),
+        (
+            "SELECT score, id FROM threads WHERE author = $1 \
+             UNION SELECT score, id FROM threads WHERE author = $1 + 1 ORDER BY score DESC",
+            60,
+        ),
+    ] {
+        stage.run(&format!("CREATE CACHE c AS {rows} LIMIT 5 OFFSET $2")).await;
+        let mut seen = BTreeSet::new();
+        for offset in (0..count).step_by(5) {
+            let page = format!("{rows} LIMIT 5 OFFSET $2");
+            let args = [1, offset as i64].map(tributary_value::Value::Int);
+            seen.extend(stage.fleet.connect(0).unwrap().execute(&page, &args).await.unwrap().rows);
+        }
+        assert_eq!(seen.len(), count, "{rows}");
+        stage.run("DROP CACHE c").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subquery_that_is_read_twice_has_the_same_rows_both_times() {
+    const PAGE: &str =
+        "SELECT id, author, words FROM posts WHERE board = $1 ORDER BY score DESC LIMIT 3";
+    const BY_VOTES: &str = "SELECT p.id, p.author FROM posts p LEFT JOIN votes v ON v.thread = p.id \
+        WHERE board = $1 GROUP BY p.id ORDER BY count(v.voter) DESC LIMIT 3";
+    const UNION: &str = "SELECT * FROM (SELECT id, author FROM posts WHERE board = $1 \
+        UNION ALL SELECT id, author FROM posts WHERE board = $1 + 1) both_boards LIMIT 3";
+    const AUTHORS: &str = "SELECT count(u.name) = 3 AND min(top.id) > 0 FROM top LEFT JOIN \
+        (SELECT * FROM users WHERE id IN (SELECT author FROM top)) u ON u.id = top.author";
+    const SAME_BEST: &str =
+        "SELECT (SELECT max(id) FROM best) = (SELECT id FROM best WHERE board = $1)";
+    let stage = Stage::new().await;
+    stage
+        .run(
+            "CREATE TABLE posts (id int PRIMARY KEY, board int, author int, score int, words int);
+             CREATE INDEX ON posts (board);
+             INSERT INTO users SELECT n, 'name' FROM generate_series(1, 9) n;
+             INSERT INTO votes SELECT n, 1 FROM generate_series(1, 9) n;
+             INSERT INTO posts SELECT n, 1, 10 - n, 0, 100 - n FROM generate_series(1, 9) n",
+        )
+        .await;
+    let best = "WITH best AS (SELECT DISTINCT ON (board) board, id FROM posts";
+    let mut wrong = Vec::new();
+    for query in [
+        format!("WITH top AS ({PAGE}) {AUTHORS}"),
+        format!("WITH top AS ({BY_VOTES}) {AUTHORS}"),
+        format!("WITH top AS ({UNION}) {AUTHORS}"),
+        format!("WITH top AS (SELECT id, author FROM posts WHERE board = $1 OFFSET 6) {AUTHORS}"),
+        format!(
+            "SELECT count(*) = coalesce(max(total), 0) FROM \
+             (SELECT id, count(*) OVER () AS total FROM ({PAGE}) page WHERE words > 93) counted WHERE id > 0"
+        ),
+        format!("SELECT count(*) = 9 FROM ({PAGE}) page FULL JOIN posts p ON p.words = page.words"),
+        format!("{best} ORDER BY board, score DESC) {SAME_BEST}"),
+        format!("{best}) {SAME_BEST}"),
+    ] {
+        let read = query.replace("$1", "1");
+        let uncached = stage.run(&read).await;
+        let cached = stage.run(&format!("CREATE CACHE c AS {query}; {read}")).await;
+        stage.run("DROP CACHE c").await;
+        wrong.extend((uncached != "t" || cached != "t").then_some((query, uncached, cached)));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
