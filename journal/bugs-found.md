@@ -88,8 +88,8 @@ someone who had not written the code, and "the same review" is the one last name
 - **A hit could show half a write** (views; found by reading, since the simulator has one thread). A read that
   maintenance had overtaken took a result's version first, and asked whether it was parked second. If the result
   was unparked in between, the read showed the old page with the new cells. It now asks first. The threaded test
-  in `view/src/maintain/races.rs` catches the old order in about one run of ten, and at once with a short pause
-  between the two.
+  in `view/src/maintain/races.rs` catches the old order in about one run of ten. Another there, which has the
+  maintainer go on in each gap between a hit's loads, catches it every time.
 - **The store lost keys, and a node died of a segmentation fault** (history check, `--fault full-disk --seed 1`).
   To speed up bulk loads we had turned on RocksDB's `memtable_insert_hint_per_batch`. RocksDB keeps deleted ranges
   in a skip list of their own, but uses one hint for both lists, so a batch with both could link keys into the

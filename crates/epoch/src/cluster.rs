@@ -9,7 +9,6 @@ use std::time::Duration;
 use arc_swap::Guard;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
 use tokio::time::{sleep, timeout};
 use tributary_host::{Buckets, watch};
 use tributary_schema::{Catalog, Delta, KeyHash, SequenceId, SourceId};
@@ -209,18 +208,13 @@ impl Cluster {
         Ok(self.wait_everywhere(published.await?).await)
     }
 
-    /// Hands a message to every node's [`announcements`](Self::announcements), and returns once
+    /// Puts a message among a frame's [`announcements`](Frame::announcements), and returns once
     /// every node that is not down has received it. It may be delivered twice.
     pub async fn announce(&self, message: Bytes) -> Result<Epoch, Unreachable> {
         let Answer::Done(epoch) = self.ask(Request::Announce(message)).await? else {
             return Err(Unreachable);
         };
         timeout(ASK_PATIENCE, self.wait_everywhere(epoch)).await.map_err(|_| Unreachable)
-    }
-
-    /// What any node [announces](Self::announce) from now on.
-    pub fn announcements(&self) -> broadcast::Receiver<Bytes> {
-        self.node().announcements.subscribe()
     }
 
     /// `count` consecutive numbers that the sequence never gave out before. They count from 0, and

@@ -58,6 +58,14 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// The messages that were [announced](crate::Cluster::announce) in this epoch.
+    pub fn announcements(&self) -> impl Iterator<Item = &Bytes> {
+        self.events.iter().filter_map(|event| match event {
+            Event::Announcement(message) => Some(message),
+            _ => None,
+        })
+    }
+
     /// The shards whose place or unresolved outcomes this frame may change, some more than once.
     pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
         let advanced = self.advances.iter().map(|advance| advance.span.shard);

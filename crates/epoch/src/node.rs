@@ -13,10 +13,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, broadcast, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
 use tributary_host::{Address, Counter, Histogram, Host};
@@ -32,16 +31,14 @@ use crate::timeline::{Frames, Indexed, Timeline};
 use crate::touched::TouchTable;
 use crate::trailing::{self, Questions};
 use crate::{
-    ClusterTime, Config, Epoch, Event, Frame, Membership, NodeId, Outcome, Position, Schema,
-    ShardId, TransactionId,
+    ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Position, Schema, ShardId,
+    TransactionId,
 };
 
 /// Frames that arrive ahead of a gap are kept, up to this many.
 const MAX_EARLY: usize = 64;
 /// After catching up by more frames than this, children are left to fetch what they lack.
 const MAX_FORWARDED: usize = 16;
-/// They are an operator's commands, so a listener that keeps up at all never has this many unread.
-const MAX_ANNOUNCEMENTS: usize = 1024;
 
 /// An epoch that only rises, and can be waited for.
 #[derive(Default)]
@@ -151,7 +148,6 @@ pub(crate) struct Node {
     pub membership: Shared<Membership>,
     pub schema: Shared<Schema>,
     pub catalog_version: AtomicU64,
-    pub announcements: broadcast::Sender<Bytes>,
     /// The transactions that this node began and that no epoch has decided.
     pub undecided: Mutex<FxHashMap<TransactionId, oneshot::Sender<Outcome>>>,
     pub gap_found: Notify,
@@ -203,7 +199,6 @@ impl Node {
             schema: Shared::new(&state.schema),
             catalog_version: AtomicU64::new(state.schema.catalog.version),
             timeline: RwLock::new(Timeline::new(state)),
-            announcements: broadcast::Sender::new(MAX_ANNOUNCEMENTS),
             undecided: Mutex::default(),
             gap_found: Notify::new(),
             pulsed: AtomicU64::new(0),
@@ -429,12 +424,6 @@ impl Node {
         timeline.push(indexed);
         timeline.trim(self.settled.get(), self.config.timeline_bytes);
         drop(timeline);
-        // First, or another thread could be done with the epoch without having heard them.
-        for event in &frame.events {
-            if let Event::Announcement(message) = event {
-                _ = self.announcements.send(message.clone());
-            }
-        }
         self.announce_newest();
         self.epochs.increment();
         for decision in &frame.decisions {

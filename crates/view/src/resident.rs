@@ -45,6 +45,11 @@ impl Key {
         let (args, seed) = (row::encode_short(args), xxh3_64(&cache.0.to_le_bytes()));
         Self { hash: xxh3_64_with_seed(&args, seed), cache, args }
     }
+
+    /// The bytes that its arguments take outside it.
+    pub fn heap_size(&self) -> usize {
+        if self.args.spilled() { self.args.capacity() } else { 0 }
+    }
 }
 
 pub struct Resident {
@@ -113,6 +118,12 @@ impl Shown {
             self.reply.store(None);
         }
     }
+}
+
+/// Marks a gap between two of a hit's loads, where a test has the maintainer go on.
+fn may_be_overtaken() {
+    #[cfg(test)]
+    crate::maintain::races::overtake();
 }
 
 pub struct Residents {
@@ -190,11 +201,13 @@ impl Residents {
         out: &mut BytesMut,
     ) -> Option<Served> {
         let done = self.done();
+        may_be_overtaken();
         let table = self.table.pin();
         let resident = table.get(&key.hash).filter(|_| floor <= done)?;
         if resident.key != *key || resident.parking.is_parked() {
             return None;
         }
+        may_be_overtaken();
         let reads = resident.reads.record(self.now());
         request.cache.wagers.count(reads);
         let is_hot = reads >= HOT;
@@ -206,7 +219,9 @@ impl Residents {
             if at > done && (at > self.done() || resident.parking.is_parked()) {
                 return None;
             }
+            may_be_overtaken();
             let version = resident.history.at(at);
+            may_be_overtaken();
             let shown = &version.value;
             if version.step.end > at {
                 at = version.step.end;
@@ -218,6 +233,7 @@ impl Residents {
                 .inspect_err(|_| out.truncate(start))
                 .inspect_err(|_| resident.parking.spoil())
                 .ok()?;
+            may_be_overtaken();
             if changed <= at && !shown.is_retired.load(SeqCst) {
                 let epoch = floor.max(version.step.end).max(changed);
                 return Some(Served { epoch, rows: shown.page.rows as u64 });

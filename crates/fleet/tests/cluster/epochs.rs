@@ -132,12 +132,11 @@ async fn sources_are_published_once_every_shard_has_built_them() {
 #[tokio::test(start_paused = true)]
 async fn an_announcement_waits_for_a_paused_node_only_until_it_is_down() {
     let harness = Harness::up(1, 12, Config::default()).await;
-    let mut heard = harness.cluster(11).announcements();
     harness.network.pause(&address(12));
     let start = Instant::now();
-    within(2000, harness.cluster(2).announce("evict".into())).await.unwrap();
+    let epoch = within(2000, harness.cluster(2).announce("evict".into())).await.unwrap();
     assert!(start.elapsed() > millis(500) && harness.state(2, 12) == Some(NodeState::Down));
-    assert_eq!(heard.try_recv().unwrap(), "evict");
+    assert!(harness.cluster(11).frame(epoch).unwrap().announcements().eq(["evict"]));
 }
 
 #[tokio::test(start_paused = true)]

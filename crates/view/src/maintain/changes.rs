@@ -169,8 +169,8 @@ pub struct Backlog {
 impl Backlog {
     pub fn push(&mut self, hash: KeyHash, dated @ (_, changes): &Dated) {
         self.rows += changes.changes.len();
-        // The rows are shared with the other readers of the key, unless there are none.
-        self.bytes += size_of_changes(changes) / 2;
+        // The rows may be shared with other readers of the key, but any of them may be the last.
+        self.bytes += size_of_changes(changes);
         self.changes.push((hash, dated.clone()));
     }
 
@@ -206,10 +206,10 @@ impl Backlog {
     }
 }
 
-/// Judged by the first of the rows, so as to take no time.
+/// All that they keep alive.
 pub fn size_of_changes(all: &KeyChanges) -> usize {
-    let rows = all.changes.first().into_iter().flat_map(|it| it.old.iter().chain(&it.new));
-    128 + all.changes.len() * (size_of::<Change>() + rows.map(|row| row.len()).sum::<usize>())
+    let parts = all.changes.iter().flat_map(|it| it.old.iter().chain(&it.new).chain([&it.place]));
+    128 + all.key.len() + size_of_val(&all.changes[..]) + parts.map(|it| it.len()).sum::<usize>()
 }
 
 type Lookup = Shared<BoxFuture<'static, Result<Vec<Window>, ReadError>>>;
@@ -302,6 +302,17 @@ impl Sources for Since<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backlog_is_charged_for_every_row_and_key() {
+        let long = || vec![0; 30_000].into();
+        let short = Change { place: Default::default(), old: None, new: None };
+        let changes = vec![short, Change { place: long(), old: Some(long()), new: Some(long()) }];
+        let changes = Arc::new(KeyChanges { source: SourceId(1), key: long(), changes });
+        let mut backlog = Backlog::default();
+        backlog.push(KeyHash(7), &(Epoch(1), changes));
+        assert!(backlog.bytes() > 4 * 30_000);
+    }
 
     #[test]
     fn a_backlog_is_applied_oldest_first_however_it_was_put_together() {

@@ -26,7 +26,7 @@ use crate::dataflow::{Page, Reroutes, Sorted};
 use crate::history::{History, Step, Version};
 use crate::parking::Parking;
 use crate::policy::{Frequency, Popularity, Price, Saving, Tick};
-use crate::resident::{HOT, Resident, Residents, Shown};
+use crate::resident::{HOT, Key, Resident, Residents, Shown};
 
 /// A route in a B-tree that is two thirds full, and the result's own copy of the hash.
 const ROUTE_SIZE: usize = 32;
@@ -169,8 +169,8 @@ pub fn distinct<'a>(keys: impl Iterator<Item = &'a KeyHash>) -> impl Iterator<It
     keys.copied().filter(move |hash| last.replace(*hash) != Some(*hash))
 }
 
-pub fn size_of_result(state: &Resting, keys: usize, page: &Page) -> usize {
-    least_size(page) + state.size() + keys * ROUTE_SIZE
+pub fn size_of_result(key: &Key, state: &Resting, keys: usize, page: &Page) -> usize {
+    least_size(page) + key.heap_size() + state.size() + keys * ROUTE_SIZE
 }
 
 impl Inventory {
@@ -287,7 +287,7 @@ impl Inventory {
     /// must wait for the end of `step`.
     pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step) -> Slot {
         let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
-        let size = size_of_result(&state, keys.len(), &page);
+        let size = size_of_result(&key, &state, keys.len(), &page);
         let slot = self.results.vacant_key();
         let rival = self.by_hash.insert(key.hash, slot);
         assert!(
@@ -334,7 +334,7 @@ impl Inventory {
         let new = self.reroute(slot, update.reroutes);
         let held = &mut self.results[slot];
         let page = &resident.history.latest().value.page;
-        let size = size_of_result(&update.state, held.keys.len(), page);
+        let size = size_of_result(&resident.key, &update.state, held.keys.len(), page);
         self.bytes = self.bytes + size - held.size;
         resident.cache.bytes.fetch_add(size.wrapping_sub(held.size), Relaxed);
         (held.state, held.size) = (Some(update.state), size);

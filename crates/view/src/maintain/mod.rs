@@ -10,7 +10,7 @@ mod changes;
 mod inventory;
 mod job;
 #[cfg(test)]
-mod races;
+pub mod races;
 mod resting;
 mod routes;
 mod schedule;
@@ -20,10 +20,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Epoch, Frame, Gone, Schema};
 use tributary_host::workers::{COSTLY, aside_if_costly};
@@ -63,7 +62,7 @@ const WAKE_PATIENCE: Duration = Duration::from_millis(20);
 /// A fill that ends more epochs behind than this is not worth rolling forward.
 const MOST_EPOCHS_BEHIND: u64 = 2000;
 
-/// What a result with this page weighs before its state and routes are counted.
+/// What a result with this page weighs before its arguments, state and routes are counted.
 pub fn least_size(page: &Page) -> usize {
     RESULT_OVERHEAD + allocated(page.fields.len() + page.computed.len() + size_of_val(&*page.slots))
 }
@@ -86,12 +85,23 @@ pub struct Candidate {
     pub flight: Option<FillFlight>,
 }
 
+impl Candidate {
+    fn size(&self) -> usize {
+        size_of_result(&self.key, &self.state, self.keys.len(), &self.page)
+    }
+}
+
 /// `EVICT CACHE`, as it is announced to every node.
 #[derive(Serialize, Deserialize)]
 pub struct Eviction {
     pub cache: CacheId,
     /// The [`Key::hash`] of each key, or none for all.
     pub hashes: Option<Vec<u64>>,
+}
+
+fn evictions(frames: &[Arc<Frame>]) -> Vec<Eviction> {
+    let messages = frames.iter().flat_map(|frame| frame.announcements());
+    messages.filter_map(|message| postcard::from_bytes(message).ok()).collect()
 }
 
 /// How the rest of the node reaches the maintainer.
@@ -121,7 +131,7 @@ impl Inbox {
 
     /// Drops the candidate if too much is already waiting.
     pub fn offer(&self, candidate: Candidate) {
-        let size = size_of_result(&candidate.state, candidate.keys.len(), &candidate.page);
+        let size = candidate.size();
         let kibibytes = u32::try_from(size.div_ceil(1024)).unwrap_or(u32::MAX);
         if let Ok(permit) = self.room.clone().try_acquire_many_owned(kibibytes) {
             _ = self.candidates.send((candidate, permit));
@@ -165,7 +175,6 @@ pub struct Maintainer {
     config: Config,
     inventory: Inventory,
     offers: Offers,
-    announcements: broadcast::Receiver<Bytes>,
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
     /// Drives the sampling of victims.
@@ -184,7 +193,6 @@ impl Maintainer {
                 Routes::new(8 * config.eager_results),
             ),
             offers,
-            announcements: cluster.announcements(),
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
             random: host.random(),
@@ -244,15 +252,16 @@ impl Maintainer {
     }
 
     fn is_planted_to_stall(&self) -> bool {
-        let host = &self.keeping.host;
+        let Keeping { host, cluster, residents, .. } = &*self.keeping;
+        let ahead = || self.frames(residents.done(), cluster.newest()).unwrap_or_default();
         host.has_bug(Bug::MaintenanceDelayed)
-            || host.has_bug(Bug::HitWaitsForEviction) && !self.announcements.is_empty()
+            || host.has_bug(Bug::HitWaitsForEviction) && !evictions(&ahead()).is_empty()
     }
 
     async fn advance(&mut self, mut candidates: Vec<Candidate>) {
         let keeping = self.keeping.clone();
         let (cluster, residents) = (&keeping.cluster, &keeping.residents);
-        // The epoch is read first, so that the schema and announcements are at least as new.
+        // The epoch is read first, so that the schema is at least as new.
         let step = Step { start: residents.done(), end: cluster.newest() };
         self.follow_schema();
         let oldest = cluster.oldest().max(Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND)));
@@ -264,8 +273,11 @@ impl Maintainer {
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
         let mut arrivals = Arrivals::default();
         arrivals.wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
+        let mut announced = Vec::new();
         let has_lost_changes = match self.frames(after, step.end) {
             Ok(frames) => {
+                announced =
+                    evictions(&frames[frames.partition_point(|it| it.epoch <= step.start)..]);
                 late.into_iter().for_each(|outcome| self.take_back(outcome, step, &mut arrivals));
                 candidates
                     .into_iter()
@@ -291,7 +303,7 @@ impl Maintainer {
         unparked.filter(|parking| !parking.is_evicted()).for_each(|parking| parking.unmark());
         drop(flights);
         // Last, so that it also reaches a key that was filled just before it was announced.
-        self.obey_announcements();
+        announced.into_iter().for_each(|eviction| self.obey(eviction));
         keeping.inbox.done.send_replace(step.end);
         if step.end > step.start {
             cluster.report_done(step.end);
@@ -312,7 +324,7 @@ impl Maintainer {
     }
 
     fn is_welcome(&self, candidate: &Candidate) -> bool {
-        let size = size_of_result(&candidate.state, candidate.keys.len(), &candidate.page);
+        let size = candidate.size();
         let policy = &self.keeping.policy;
         policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
@@ -342,21 +354,12 @@ impl Maintainer {
         self.schema = schema;
     }
 
-    fn obey_announcements(&mut self) {
-        loop {
-            match self.announcements.try_recv().map(|message| postcard::from_bytes(&message)) {
-                Ok(Ok(Eviction { hashes: Some(hashes), .. })) => {
-                    for hash in hashes {
-                        self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
-                    }
-                }
-                Ok(Ok(Eviction { cache, hashes: None })) => {
-                    self.evict_where(|held| held.resident.cache.definition.id == cache);
-                }
-                Ok(Err(_)) => {}
-                Err(broadcast::error::TryRecvError::Lagged(_)) => self.evict_where(|_| true),
-                Err(_) => return,
-            }
+    fn obey(&mut self, Eviction { cache, hashes }: Eviction) {
+        let Some(hashes) = hashes else {
+            return self.evict_where(|held| held.resident.cache.definition.id == cache);
+        };
+        for hash in hashes {
+            self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
         }
     }
 

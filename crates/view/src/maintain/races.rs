@@ -1,8 +1,11 @@
-//! Hits on real threads, against an inventory that parks, publishes, trims and evicts as fast as it can.
+//! Hits against an inventory that parks, publishes, trims and evicts: in every gap between a hit's loads,
+//! and on real threads as fast as it can.
 //!
 //! The result has two numbers, one in its page and one in a cell. One write at each odd epoch sets
 //! both to that epoch, so every answer can be checked against its label.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,6 +33,8 @@ const SQL: &str = "CREATE TABLE u (id bigint PRIMARY KEY, n bigint);
 const ARGS: [Value; 1] = [Value::Int(1)];
 const CELL: KeyHash = KeyHash(7);
 const WRITES: u64 = 300_000;
+/// How many times the writer [goes on](Writer::go_on) for each.
+const MOVES: u64 = 7;
 const READERS: usize = 4;
 
 fn cache() -> CacheHandle {
@@ -51,13 +56,18 @@ struct Writer {
     cache: CacheHandle,
     residents: Arc<Residents>,
     inventory: Inventory,
+    slot: Slot,
+    moves: u64,
 }
 
 impl Writer {
-    fn new() -> Self {
+    /// With the result as of epoch 1.
+    fn new(cache: CacheHandle) -> Self {
         let residents = Arc::new(Residents::new(1 << 20, Epoch(2)));
         let inventory = Inventory::new(residents.clone(), Routes::new(0));
-        Self { cache: cache(), residents, inventory }
+        let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0 };
+        writer.admit(1);
+        writer
     }
 
     fn fields(&self, n: u64) -> Vec<Value> {
@@ -75,7 +85,7 @@ impl Writer {
         })
     }
 
-    fn admit(&mut self, n: u64) -> Slot {
+    fn admit(&mut self, n: u64) {
         let epoch = self.residents.done();
         let candidate = Candidate {
             cache: self.cache.clone(),
@@ -89,7 +99,7 @@ impl Writer {
         };
         let slot = self.inventory.add(candidate, 0, Step { start: epoch, end: epoch });
         self.residents.insert(self.inventory.results()[slot].resident.clone());
-        slot
+        self.slot = slot;
     }
 
     fn update(&mut self, slot: Slot, n: u64, end: u64) {
@@ -98,59 +108,102 @@ impl Writer {
         self.inventory.update(slot, step, Update { state, reroutes, page, stands_alone: false });
     }
 
-    /// The steps to epoch `n` and to the one after it, in the maintainer's order.
-    fn write(&mut self, mut slot: Slot, n: u64) -> Slot {
+    /// Does the next thing that a reader could see. Each write `n` takes the steps to that epoch and
+    /// to the one after it, in the maintainer's order.
+    fn go_on(&mut self) {
+        let (n, slot) = (2 * (self.moves / MOVES) + 3, self.slot);
         let (is_put_off, is_lost) = (!n.is_multiple_of(3), n.is_multiple_of(23));
         let step = Step { start: Epoch(n - 1), end: Epoch(n) };
-        match is_put_off {
-            true => self.inventory.park(slot, step.start, Backlog::default()),
-            false => self.update(slot, n, n),
+        match self.moves % MOVES {
+            0 if is_put_off => self.inventory.park(slot, step.start, Backlog::default()),
+            0 => self.update(slot, n, n),
+            1 => self.set_cell(n, step),
+            2 => self.residents.set_done(step.end),
+            3 => self.inventory.forget_before(step.end),
+            4 if is_lost => _ = self.inventory.remove(slot),
+            4 if self.inventory.unpark(slot).is_some() => self.update(slot, n, n + 1),
+            4 => {}
+            5 => self.residents.set_done(Epoch(n + 1)),
+            _ if is_lost => self.admit(n),
+            _ => self.inventory.results()[slot].resident.parking.unmark(),
         }
-        let (mut key, body) = (Vec::new(), self.cache.definition.plan.body.width());
-        key::write_all(&mut key, &ARGS);
-        let row = row::encode(&self.fields(n)[body..]).into();
-        let entry = tributary_schema::Entry { place: Default::default(), row };
-        let source = self.cache.definition.plan.decorations[0].source.id;
-        self.inventory.set_cell((source, CELL), &key, step, Some(entry));
-        self.residents.set_done(step.end);
-        self.inventory.forget_before(step.end);
-
-        let resident = self.inventory.results()[slot].resident.clone();
-        if is_lost {
-            self.inventory.remove(slot);
-        } else if self.inventory.unpark(slot).is_some() {
-            self.update(slot, n, n + 1);
-        }
-        self.residents.set_done(Epoch(n + 1));
-        resident.parking.unmark();
-        if is_lost {
-            slot = self.admit(n);
-        }
-        slot
+        self.moves += 1;
     }
+
+    fn set_cell(&mut self, n: u64, step: Step) {
+        let (mut key, plan) = (Vec::new(), &self.cache.definition.plan);
+        key::write_all(&mut key, &ARGS);
+        let row = row::encode(&self.fields(n)[plan.body.width()..]).into();
+        let entry = tributary_schema::Entry { place: Default::default(), row };
+        self.inventory.set_cell((plan.decorations[0].source.id, CELL), &key, step, Some(entry));
+    }
+}
+
+/// Checks one read, and returns its epoch if it was a hit.
+fn read(
+    cache: &CacheHandle,
+    residents: &Residents,
+    at: fn(Epoch) -> At,
+    floor: Epoch,
+) -> Option<Epoch> {
+    let (key, formats) = (Key::new(cache, &ARGS), Formats::of([true, true]).unwrap());
+    let (request, mut out) =
+        (Request { cache, args: &ARGS, formats, at: at(floor) }, BytesMut::new());
+    let served = residents.read(&request, &key, floor, &mut out)?;
+    let shown = [11, 23].map(|at| u64::from_be_bytes(out[at..at + 8].try_into().unwrap()));
+    assert_eq!(shown, [(served.epoch.0 - 1) | 1; 2], "at {:?}", served.epoch);
+    assert!(served.epoch >= floor);
+    Some(served.epoch)
 }
 
 /// Returns how many reads were hits.
 fn read_until(is_over: &AtomicBool, cache: &CacheHandle, residents: &Residents) -> u64 {
-    let (key, formats) = (Key::new(cache, &ARGS), Formats::of([true, true]).unwrap());
-    let (mut out, mut floor, mut hits) = (BytesMut::new(), Epoch(1), 0);
+    let (mut floor, mut hits) = (Epoch(1), 0);
     while !is_over.load(Relaxed) {
-        out.clear();
-        let at = if hits % 4 == 0 { At::Earliest(floor) } else { At::Latest(floor) };
-        let request = Request { cache, args: &ARGS, formats, at };
-        let Some(served) = residents.read(&request, &key, floor, &mut out) else { continue };
-        let shown = [11, 23].map(|at| u64::from_be_bytes(out[at..at + 8].try_into().unwrap()));
-        assert_eq!(shown, [(served.epoch.0 - 1) | 1; 2], "at {:?}", served.epoch);
-        assert!(served.epoch >= floor);
-        (floor, hits) = (served.epoch, hits + 1);
+        let at = if hits % 4 == 0 { At::Earliest } else { At::Latest };
+        let Some(epoch) = read(cache, residents, at, floor) else { continue };
+        (floor, hits) = (epoch, hits + 1);
     }
     hits
 }
 
+thread_local! {
+    /// A writer, and how many moves it makes in each of the next gaps of this thread's hit.
+    static OVERTAKER: RefCell<Option<(Writer, VecDeque<u64>)>> = const { RefCell::new(None) };
+}
+
+pub fn overtake() {
+    OVERTAKER.with_borrow_mut(|overtaker| {
+        let Some((writer, moves)) = overtaker else { return };
+        (0..moves.pop_front().unwrap_or(0)).for_each(|_| writer.go_on());
+    });
+}
+
+/// Every way for the writer to go on in two of a hit's gaps, by up to two writes each time.
+#[test]
+fn a_hit_is_exact_at_its_label_wherever_maintenance_overtakes_it() {
+    const GAPS: usize = 8;
+    let (cache, mut hits) = (cache(), 0);
+    let gaps = (0..GAPS).flat_map(|first| (first + 1..GAPS).map(move |second| (first, second)));
+    let lengths = || (0..=2 * MOVES).flat_map(|one| (1..=2 * MOVES).map(move |other| (one, other)));
+    for ((first, second), (one, other)) in gaps.flat_map(|it| lengths().map(move |by| (it, by))) {
+        for start in 0..3 * MOVES {
+            let (mut writer, mut moves) = (Writer::new(cache.clone()), VecDeque::from([0; GAPS]));
+            (moves[first], moves[second]) = (one, other);
+            (0..start).for_each(|_| writer.go_on());
+            let residents = writer.residents.clone();
+            OVERTAKER.set(Some((writer, moves)));
+            hits += u32::from(read(&cache, &residents, At::Latest, Epoch(1)).is_some());
+        }
+    }
+    OVERTAKER.set(None);
+    assert!(hits > 0);
+}
+
 #[test]
 fn a_key_is_not_given_the_result_of_another_with_its_hash() {
-    let mut writer = Writer::new();
-    let slot = writer.admit(1);
+    let mut writer = Writer::new(cache());
+    let slot = writer.slot;
     writer.inventory.park(slot, Epoch(2), Backlog::default());
     let (id, own) = (writer.cache.definition.id, Key::new(&writer.cache, &ARGS));
     assert!(writer.residents.parked(&own).is_some());
@@ -164,8 +217,8 @@ fn a_key_is_not_given_the_result_of_another_with_its_hash() {
 /// Whether or not its cache still has a handle.
 #[test]
 fn a_source_is_heard_while_any_version_of_a_page_may_be_read() {
-    let mut writer = Writer::new();
-    let slot = writer.admit(1);
+    let mut writer = Writer::new(cache());
+    let slot = writer.slot;
     let sources = writer.cache.definition.sources.clone();
     writer.update(slot, 3, 3);
     writer.inventory.remove(slot);
@@ -177,16 +230,13 @@ fn a_source_is_heard_while_any_version_of_a_page_may_be_read() {
 
 #[test]
 fn a_hit_that_maintenance_overtakes_is_still_exact_at_its_label() {
-    let mut writer = Writer::new();
+    let mut writer = Writer::new(cache());
     let (cache, residents) = (writer.cache.clone(), writer.residents.clone());
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let read = || scope.spawn(|| read_until(&is_over, &cache, &residents));
         let readers: Vec<_> = std::iter::repeat_with(read).take(READERS).collect();
-        let written = scope.spawn(|| {
-            let first = writer.admit(1);
-            (1..WRITES).fold(first, |slot, write| writer.write(slot, 2 * write + 1));
-        });
+        let written = scope.spawn(|| (MOVES..WRITES * MOVES).for_each(|_| writer.go_on()));
         let written = written.join();
         is_over.store(true, Relaxed);
         written.unwrap();

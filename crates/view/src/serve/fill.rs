@@ -261,7 +261,7 @@ impl Filler {
         flight.answer(filled.clone());
         let Ok((Some(circuit), page, cost)) = evaluated else { return filled };
         let (reads, saving) = (self.keeping.policy.estimate(key.hash), saving.unwrap_or(cost));
-        if self.keeping.policy.admits(saving, reads, least_size(&page)) {
+        if self.keeping.policy.admits(saving, reads, least_size(&page) + key.heap_size()) {
             let keys = circuit.keys(&cache.definition.plan, args);
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             self.keeping.inbox.offer(Candidate {

@@ -76,6 +76,8 @@ impl Mirrors {
 
     fn keep(&self, name: (SourceId, KeyRange), label: Epoch, window: &Window) {
         let sizes = window.entries.iter().map(|it| it.place.len() + it.row.len());
+        let KeyRange { key, after, through, .. } = &name.1;
+        let sizes = sizes.chain(after.iter().chain(through).chain([key]).map(|it| it.len()));
         let bytes = OVERHEAD + size_of_val(&window.entries[..]) + sizes.sum::<usize>();
         let mut recent = self.recent.lock();
         let old = recent.windows.get(&name);
