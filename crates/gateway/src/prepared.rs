@@ -32,6 +32,10 @@ pub struct Prepared {
     /// The time zone that it was bound in, unless that was UTC, and whether that could matter.
     pub zone: Option<Zone>,
     pub reads_zone: bool,
+    /// Whether a `timestamptz` literal has no offset, and the zone that such a one is read in for
+    /// good, once a session has given the statement a name.
+    pub has_local_literal: bool,
+    pub literal_zone: Option<Zone>,
     /// `None` unless it returns rows.
     pub description: Option<RowDescription>,
     /// The analysed form of a mutation or `TRUNCATE`, and its command tag.
@@ -57,8 +61,29 @@ impl Prepared {
         catalog: Arc<Catalog>,
         zone: Option<&Zone>,
     ) -> SqlResult<Prepared> {
+        Self::bind_in(parsed, declared, catalog, [zone, None])
+    }
+
+    /// The same statement for one session, which has its own zone for literals.
+    pub fn pinned(
+        &self,
+        catalog: Arc<Catalog>,
+        zone: Option<&Zone>,
+        literals: &Zone,
+    ) -> SqlResult<Prepared> {
+        let declared: Vec<_> = self.params.iter().copied().map(Some).collect();
+        Self::bind_in(self.parsed.clone(), &declared, catalog, [zone, Some(literals)])
+    }
+
+    /// `zones` are the session's, and that of literals.
+    fn bind_in(
+        parsed: Option<Parsed>,
+        declared: &[Option<Type>],
+        catalog: Arc<Catalog>,
+        zones: [Option<&Zone>; 2],
+    ) -> SqlResult<Prepared> {
         let mut meter = Meter::new(meter::EVALUATION_STEPS);
-        let bind = || panics::contain(|| Self::bind_unmetered(parsed, declared, catalog, zone));
+        let bind = || panics::contain(|| Self::bind_unmetered(parsed, declared, catalog, zones));
         let bound = meter.run(bind)?;
         Ok(Prepared { constant_bytes: (meter.used() / meter::STEPS_PER_BYTE) as usize, ..bound })
     }
@@ -67,11 +92,15 @@ impl Prepared {
         parsed: Option<Parsed>,
         declared: &[Option<Type>],
         catalog: Arc<Catalog>,
-        zone: Option<&Zone>,
+        [zone, literal_zone]: [Option<&Zone>; 2],
     ) -> SqlResult<Prepared> {
-        let Bound { statement, reads_zone } = match &parsed {
-            Some(parsed) => tributary_sql::bind_in(parsed, &catalog, declared, zone)?,
-            None => Bound { statement: Statement::Nothing { tag: "" }, reads_zone: false },
+        let Bound { statement, reads_zone, has_local_literal } = match &parsed {
+            Some(parsed) => tributary_sql::bind_in(parsed, &catalog, declared, zone, literal_zone)?,
+            None => Bound {
+                statement: Statement::Nothing { tag: "" },
+                reads_zone: false,
+                has_local_literal: false,
+            },
         };
         // A client sends a value for each parameter that it declared, used or not.
         let mut params = statement.params().to_vec();
@@ -89,6 +118,8 @@ impl Prepared {
             shape: OnceLock::new(),
             constant_bytes: 0,
             zone: zone.cloned(),
+            has_local_literal,
+            literal_zone: literal_zone.cloned(),
             reads_zone: reads_zone || params.iter().any(|ty| is_instant(*ty)),
             parsed,
             catalog,

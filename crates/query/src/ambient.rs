@@ -87,6 +87,11 @@ impl SessionState {
         let [_, value @ Value::Int(next), Value::Bool(is_called)] = args else {
             return Err(SqlError::internal("setval has the wrong arguments"));
         };
+        if !sequence.admits(*next) {
+            let name = &sequence.name;
+            let message = format!("setval: value {next} is out of bounds for sequence \"{name}\"");
+            return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+        }
         let next = next.checked_add(i64::from(*is_called) * sequence.increment);
         self.restarts.insert(sequence.name.clone(), next.ok_or_else(|| exhausted(sequence))?);
         Ok(value.clone())

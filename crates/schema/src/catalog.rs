@@ -328,6 +328,14 @@ pub struct Sequence {
     pub identity: Option<Identity>,
 }
 
+impl Sequence {
+    /// Whether it may be set to `value`. As by default in PostgreSQL, it stays on its side of zero,
+    /// unless it was made to start on the other.
+    pub fn admits(&self, value: i64) -> bool {
+        if self.increment > 0 { value >= self.first.min(1) } else { value <= self.first.max(-1) }
+    }
+}
+
 /// Whether an `INSERT` may give an identity column a value of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Identity {

@@ -4,7 +4,7 @@
 //! case or aliases are equal.
 
 use serde::{Deserialize, Serialize};
-use tributary_value::{Direction, Expr, Type};
+use tributary_value::{AmbientCall, Direction, Expr, Type};
 
 use crate::TableId;
 
@@ -159,7 +159,12 @@ impl Rel {
 
     /// Whether any of its expressions is.
     pub fn is_volatile(&self) -> bool {
-        self.any(&|rel| rel.expressions().into_iter().any(Expr::is_volatile))
+        self.calls(AmbientCall::is_volatile)
+    }
+
+    /// Whether any of its expressions has an ambient call that passes `test`.
+    pub fn calls(&self, test: impl Fn(AmbientCall) -> bool) -> bool {
+        self.any(&|rel| rel.expressions().into_iter().any(|expr| expr.calls(&test)))
     }
 
     /// How many columns its rows have.

@@ -1,12 +1,15 @@
 //! The functions that read the catalog. As in PostgreSQL, most give null for an unknown oid.
 
 use tributary_schema::{Catalog, View};
-use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value};
+use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value, meter};
 
 use crate::enums;
 use crate::names::{qualified, quoted};
 use crate::objects::{self, Kind, OWNER, PUBLIC, Relation, SCHEMAS, schema_oid};
 use crate::pg_catalog::UTF8;
+
+/// About what it takes to describe one relation.
+const RELATION_STEPS: u64 = 500;
 
 pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<Value> {
     use CatalogCall::*;
@@ -73,25 +76,33 @@ fn relation(oid: i64, catalog: &Catalog) -> SqlResult<Option<Relation<'_>>> {
 
 /// Leaves out any modifier, as in `varchar(10)[]`.
 fn type_named(text: &str) -> Option<Type> {
-    let text = text.trim_ascii().to_ascii_lowercase();
-    if let Some(element) = text.strip_suffix("[]") {
-        return type_named(element.trim_end_matches("[]"))?.array();
-    }
-    let bare: String = text.split(['(', ')']).step_by(2).collect();
-    Type::from_name(match bare.trim_start_matches("pg_catalog.") {
+    let (element, is_array) = without_brackets(text);
+    let bare: String = element.to_ascii_lowercase().split(['(', ')']).step_by(2).collect();
+    let ty = Type::from_name(match bare.trim_start_matches("pg_catalog.") {
         "int" => "int4",
         "float" => "float8",
         "decimal" => "numeric",
         "char" => "bpchar",
         name => name.trim_matches('"'),
-    })
+    })?;
+    if is_array { ty.array() } else { Some(ty) }
+}
+
+/// The name of a type without the `[]`s after it, and whether there were any.
+fn without_brackets(text: &str) -> (&str, bool) {
+    let whole = text.trim_ascii();
+    let mut element = whole;
+    while let Some(rest) = element.strip_suffix("[]") {
+        element = rest.trim_ascii_end();
+    }
+    (element, element.len() < whole.len())
 }
 
 fn enum_named(text: &str, catalog: &Catalog) -> Option<Type> {
-    let element = text.trim_end_matches("[]");
+    let (element, is_array) = without_brackets(text);
     let (schema, name) = qualified(element).ok()?;
     let found = catalog.enum_named(&name).filter(|_| schema.is_none_or(|it| it == PUBLIC))?;
-    if element == text { Some(found.ty()) } else { found.ty().array() }
+    if is_array { found.ty().array() } else { Some(found.ty()) }
 }
 
 fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>> {
@@ -112,6 +123,8 @@ fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>>
         schema.as_ref().map_or(relation.is_visible(), |schema| relation.schema == schema)
     };
     let mut relations = objects::relations(catalog)?.into_iter();
+    // A statement may ask this for each row, and must notice its timeout however many tables there are.
+    meter::count(RELATION_STEPS * relations.len() as u64);
     Ok(relations
         .find(|relation| relation.name == name && is_within(relation))
         .map(|relation| relation.oid))

@@ -26,19 +26,21 @@ pub fn quoted(name: &str) -> String {
 
 /// The schema, if one is given, and the name in text such as `public."Posts"`.
 pub fn qualified(text: &str) -> SqlResult<(Option<String>, String)> {
-    let (mut parts, mut part, mut in_quotes) = (Vec::new(), String::new(), false);
+    let invalid = || SqlError::new(SqlState(*b"42602"), "invalid name syntax");
+    let (mut schema, mut part, mut in_quotes) = (None, String::new(), false);
     let mut letters = text.trim_ascii().chars().peekable();
     while let Some(letter) = letters.next() {
         match letter {
             '"' if in_quotes && letters.next_if_eq(&'"').is_some() => part.push('"'),
             '"' => in_quotes = !in_quotes,
             _ if in_quotes => part.push(letter),
-            '.' => parts.push(std::mem::take(&mut part)),
+            '.' if schema.is_some() => return Err(invalid()),
+            '.' => schema = Some(std::mem::take(&mut part)),
             _ => part.push(letter.to_ascii_lowercase()),
         }
     }
-    if in_quotes || part.is_empty() || parts.len() > 1 {
-        return Err(SqlError::new(SqlState(*b"42602"), "invalid name syntax"));
+    if in_quotes || part.is_empty() {
+        return Err(invalid());
     }
-    Ok((parts.pop(), part))
+    Ok((schema, part))
 }

@@ -79,6 +79,11 @@ impl AmbientCall {
             ClockTimestamp | Random | RandomUuid | NextVal | CurrVal | LastVal | SetVal | SetConfig
         )
     }
+
+    /// Whether it changes what later calls give, so that it matters whether it is made.
+    pub fn has_effect(self) -> bool {
+        matches!(self, AmbientCall::NextVal | AmbientCall::SetVal | AmbientCall::SetConfig)
+    }
 }
 
 /// Answers ambient calls. A closure will do.

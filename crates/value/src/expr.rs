@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Function, Type, Value};
+use crate::{AmbientCall, Function, Type, Value};
 
 /// An expression over one row. It holds no subquery: those are operators that append a column.
 ///
@@ -275,8 +275,16 @@ impl Expr {
 
     /// Whether it may differ from row to row of one statement, as `random()` does and `now()` does not.
     pub fn is_volatile(&self) -> bool {
-        self.contains(
-            &|node| matches!(node, Expr::Call(Function::Ambient(call), _) if call.is_volatile()),
-        )
+        self.calls(AmbientCall::is_volatile)
+    }
+
+    /// Whether evaluating it may [change something](AmbientCall::has_effect).
+    pub fn has_effect(&self) -> bool {
+        self.calls(AmbientCall::has_effect)
+    }
+
+    /// Whether it has an ambient call that passes `test`.
+    pub fn calls(&self, test: impl Fn(AmbientCall) -> bool) -> bool {
+        self.contains(&|node| matches!(node, Expr::Call(Function::Ambient(call), _) if test(*call)))
     }
 }

@@ -27,7 +27,7 @@ use super::routes::{Cached, MAX_TEXT_BYTES, Route};
 use super::scan::{Kind, Traits};
 use super::vet::{self, Vetted};
 use super::{Client, Ended, RelayedSession};
-use crate::codec::{Body, Signal, Tag, is_instant, messages};
+use crate::codec::{Body, Signal, Subject, Tag, is_instant, messages};
 use crate::session::Name;
 
 /// A miss that takes longer is left to PostgreSQL.
@@ -450,7 +450,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.talk.withheld_begin = draft.begin;
         self.shared().relaying.cached_reads.add(draft.reads);
         if let Some(error) = &error {
-            self.out.error(error);
+            self.out.error(error, &Subject::default());
             self.reader.is_skipping = true;
         }
         let last = messages(batch).last().map_or(b'H', |message| message[0]);

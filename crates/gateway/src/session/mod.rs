@@ -77,7 +77,7 @@ use self::statements::{Binder, Named, same_result};
 pub(crate) use self::statements::{Held, Name};
 use self::write::{Deferred, Writer};
 use crate::Shared;
-use crate::codec::{Output, Tag, Unsent};
+use crate::codec::{Output, Subject, Tag, Unsent};
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
 
@@ -337,7 +337,7 @@ impl Session {
             Statement::DiscardAll => self.discard_all()?,
             Statement::Prepare { name, statement, declared } => {
                 let prepared = self.binder().bind(Some(statement.clone()), declared).await?;
-                self.named.add(name.as_bytes(), prepared)?;
+                self.binder().name(name.as_bytes(), prepared)?;
                 Tag::plain("PREPARE")
             }
             Statement::Execute { name, arguments } => {
@@ -374,6 +374,8 @@ impl Session {
     pub(crate) async fn fail(&mut self, error: SqlError) {
         // Writes that came before are answered first, and one of them may fail instead.
         let error = self.writer().undefer().await.err().unwrap_or(error);
+        // Taken first, since the error may be about a table that goes with the transaction.
+        let catalog = self.blocks.catalog();
         self.controller().abort();
         match error.state {
             SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN => {
@@ -381,7 +383,7 @@ impl Session {
             }
             _ => self.shared.metrics.errors.increment(),
         }
-        self.out.error(&error);
+        self.out.error(&error, &Subject::of(&error, &catalog));
     }
 
     /// Ends a reply with `ReadyForQuery`.

@@ -494,6 +494,12 @@ impl Environment for Settings {
                     SqlError::unsupported(format!("current_setting('{TOKEN}')")).with_hint(hint)
                 );
             }
+            // What the statement itself has set is carried out only once it has succeeded.
+            AmbientCall::CurrentSetting
+                if let Some((value, _)) = self.requested.lock().get(&name) =>
+            {
+                Value::text(value)
+            }
             AmbientCall::CurrentSetting => match self.get(&name) {
                 Some(value) => Value::text(value),
                 None if flag(1) => Value::Null,

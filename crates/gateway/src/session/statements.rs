@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tributary_sql::{Parsed, Statement, Template};
-use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
+use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -50,7 +50,7 @@ impl Named {
     }
 
     /// Only the empty name may be given again without being freed first.
-    pub fn add(&mut self, name: &[u8], prepared: Arc<Prepared>) -> SqlResult<()> {
+    fn add(&mut self, name: &[u8], prepared: Arc<Prepared>) -> SqlResult<()> {
         if !name.is_empty() && self.statements.contains_key(name) {
             let message = format!("prepared statement \"{}\" already exists", name.escape_ascii());
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
@@ -129,6 +129,10 @@ impl Common<'_> {
             return Ok(None);
         }
         let zone = settings.zone();
+        if let Some(literals) = &old.literal_zone {
+            let new = finish(old.pinned(self.blocks.catalog(), zone, literals)?)?;
+            return same_result(old, &new).map(|()| Some(new));
+        }
         let declared: Vec<_> = old.params.iter().copied().map(Some).collect();
         let text = old.parsed.as_ref().map_or("", Parsed::text);
         // No client's text holds a NUL.
@@ -280,6 +284,18 @@ impl<'a> Binder<'a> {
             _ => {}
         }
         Ok(Arc::new(prepared))
+    }
+
+    /// Gives a statement a name. Its literals go on meaning the times that they do now, as in
+    /// PostgreSQL, whatever zone the session takes later.
+    pub fn name(&mut self, name: &[u8], mut prepared: Arc<Prepared>) -> SqlResult<()> {
+        if prepared.has_local_literal && !name.is_empty() {
+            let zone = self.caller.settings().zone();
+            let literals = zone.cloned().map_or_else(|| Zone::named("UTC"), Ok)?;
+            let pinned = prepared.pinned(prepared.catalog.clone(), zone, &literals)?;
+            prepared = self.finish_binding(pinned)?;
+        }
+        self.named.add(name, prepared)
     }
 
     /// A named statement, good for the current catalog.

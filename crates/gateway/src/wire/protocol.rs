@@ -317,7 +317,7 @@ impl Protocol {
         let declared = body.declared_types().ok()?;
         body.end().ok()?;
         let prepared = self.session.binder().common().get(text, &declared)?;
-        self.session.named.add(name, prepared).ok()?;
+        self.session.binder().name(name, prepared).ok()?;
         self.session.out.signal(Signal::ParseComplete);
         Some(())
     }
@@ -332,7 +332,7 @@ impl Protocol {
             self.session.writer().undefer().await?;
         }
         let prepared = self.session.binder().prepare(text, &declared).await?;
-        self.session.named.add(name, prepared)?;
+        self.session.binder().name(name, prepared)?;
         self.session.out.signal(Signal::ParseComplete);
         Ok(())
     }

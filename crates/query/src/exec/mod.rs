@@ -80,20 +80,26 @@ impl<'a> Statement<'a> {
         tables: &dyn Tables,
         outlet: Option<&Outlet>,
     ) -> SqlResult<Vec<Row>> {
-        let mut rel = rel.clone();
+        let (mut rel, effects) = (rel.clone(), Effects::of(rel));
         let mut resolved = Ok(());
         // The constants are all kept, so together they may take no more than one evaluation.
         Meter::new(meter::EVALUATION_STEPS).run(|| {
-            rel.each_expression_mut(0, &mut |expr, _| match self.resolve(expr, params) {
-                Ok(constant) => *expr = constant,
-                Err(error) => resolved = Err(error),
+            rel.each_expression_mut(0, &mut |expr, _| {
+                let constant = match effects.changes_a_setting_for(expr) {
+                    true => with_params(expr, params),
+                    false => self.resolve(expr, params),
+                };
+                match constant {
+                    Ok(constant) => *expr = constant,
+                    Err(error) => resolved = Err(error),
+                }
             });
         });
         resolved?;
         let Planned { plan, slots } = Planned::new(&rel, self.catalog, &|id| tables.has_index(id))?;
         let slots = (0..slots).map(|_| apply::Slot::default()).collect();
         let (kept, drawn) = (self.budget.charge().into(), once::Drawn::default());
-        let execution = Execution { statement: self, tables, slots, kept, drawn };
+        let execution = Execution { statement: self, tables, slots, kept, drawn, effects };
         let scope = Scope::default();
         let operator =
             Operator { execution: &execution, scope: &scope, run: &once::Run::STATEMENT };
@@ -110,13 +116,7 @@ impl<'a> Statement<'a> {
     pub fn resolve(&self, expr: &Expr, params: &[Value]) -> SqlResult<Expr> {
         match expr {
             Expr::Const(_) | Expr::Column(_) => Ok(expr.clone()),
-            _ if expr.is_volatile() => {
-                let resolved = expr.clone().transform(&mut |node| match node {
-                    Expr::Param(at) => params.get(at).cloned().map_or(node, Expr::Const),
-                    _ => node,
-                });
-                meter::spend(resolved.weight() as u64).map(|()| resolved)
-            }
+            _ if expr.is_volatile() => with_params(expr, params),
             _ => self.resolve_for_one_row(expr, params),
         }
     }
@@ -165,6 +165,43 @@ impl<'a> Statement<'a> {
     }
 }
 
+/// `expr` with its parameters as constants, and all of its calls left to be made.
+fn with_params(expr: &Expr, params: &[Value]) -> SqlResult<Expr> {
+    let resolved = expr.clone().transform(&mut |node| match node {
+        Expr::Param(at) => params.get(at).cloned().map_or(node, Expr::Const),
+        _ => node,
+    });
+    meter::spend(resolved.weight() as u64).map(|()| resolved)
+}
+
+/// Which of its own effects a query can see. It must then see them as PostgreSQL would, which takes
+/// each row through all of its operators before it makes the next.
+#[derive(Clone, Copy)]
+struct Effects {
+    on_settings: bool,
+    on_sequences: bool,
+}
+
+impl Effects {
+    fn of(rel: &Rel) -> Self {
+        use AmbientCall::{CurrVal, CurrentSetting, LastVal, SetConfig};
+        let has_any = rel.calls(AmbientCall::has_effect);
+        let calls = |wanted| has_any && rel.calls(|call| call == wanted);
+        Self {
+            on_settings: calls(SetConfig) && calls(CurrentSetting),
+            on_sequences: calls(CurrVal) || calls(LastVal),
+        }
+    }
+
+    fn changes_a_setting_for(self, expr: &Expr) -> bool {
+        self.on_settings && expr.calls(|call| call == AmbientCall::CurrentSetting)
+    }
+
+    fn goes_row_by_row(self) -> bool {
+        self.on_settings || self.on_sequences
+    }
+}
+
 /// One evaluation of one plan.
 struct Execution<'a> {
     statement: &'a Statement<'a>,
@@ -173,6 +210,7 @@ struct Execution<'a> {
     /// For what the slots hold.
     kept: apply::KeptBytes<'a>,
     drawn: once::Drawn<'a>,
+    effects: Effects,
 }
 
 /// Where an operator runs: in an execution, and for some outer rows.
@@ -219,6 +257,10 @@ impl<'a, 'e> Operator<'a, 'e> {
             PlanNode::Read(access) => self.read(access, probe).unwrap_or_else(failure),
             PlanNode::System { name } => {
                 deferred(async move { self.statement().world.relation(name) })
+            }
+            PlanNode::Values { rows } if self.execution.effects.goes_row_by_row() => {
+                let alone = move |row| self.gather([self.eval_all(row, &[])].into_iter());
+                stream::iter(rows.iter().map(Vec::as_slice).map(alone)).boxed()
             }
             PlanNode::Values { rows } => {
                 deferred(async move { self.gather(rows.iter().map(|row| self.eval_all(row, &[]))) })
@@ -375,9 +417,9 @@ impl<F: FnMut(Row) -> SqlResult<Option<Row>> + Send> Cursor for Each<'_, '_, F> 
         if meter::is_turn_over() {
             self.operator.statement().pace(0).await?;
         }
-        let mut is_first = true;
+        let (mut is_first, is_alone) = (true, self.operator.execution.effects.goes_row_by_row());
         let in_turn = std::iter::from_fn(|| {
-            (std::mem::take(&mut is_first) || !meter::is_turn_over())
+            (std::mem::take(&mut is_first) || !(is_alone || meter::is_turn_over()))
                 .then(|| self.waiting.next())?
         });
         self.operator.gather(in_turn.filter_map(|row| (self.step)(row).transpose())).map(Some)

@@ -19,7 +19,7 @@ pub(crate) use access::{Access, Part, Path, fixed_value};
 pub(crate) use explain::explain;
 pub use explain::scans_a_table;
 use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, SortKey, SourceId, SubqueryKind};
-use tributary_value::{Comparison, Direction, Expr, SqlResult, Value};
+use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value};
 
 use self::copies::Copies;
 use crate::scalar::{conjoin, conjuncts, is_correlated, outer_references};
@@ -270,7 +270,7 @@ impl Planner<'_> {
             Rel::DistinctOn { input, on } => return self.distinct_on(rel, input, on, demand),
             Rel::Union { inputs } => return self.union(inputs, demand),
             Rel::Sort { input, by } => return self.sort(rel, input, by, demand),
-            Rel::Limit { input, .. } if rel.is_once() => return self.once(input, demand),
+            Rel::Limit { input, .. } if rel.is_once() => return self.once(rel, input, demand),
             Rel::Limit { input, limit, offset } => {
                 return self.limit(rel, input, limit, offset, demand);
             }
@@ -300,12 +300,16 @@ impl Planner<'_> {
         Plan { node: PlanNode::Shared(Box::new(shared)), traits }
     }
 
-    fn once(&mut self, input: &Rel, mut demand: Demand) -> SqlResult<Plan> {
+    fn once(&mut self, rel: &Rel, input: &Rel, mut demand: Demand) -> SqlResult<Plan> {
         let nearest = outer_references(input).first().map(|(depth, _)| *depth);
         let levels_out = nearest.unwrap_or(self.depth);
-        // Nothing volatile is run twice in one run of its own subquery.
+        // Nothing volatile is run twice in one run of its own subquery. But no filter may spare a row
+        // its effects, as none does below a limit.
         if levels_out == 0 {
-            return self.plan(input, demand);
+            return match input.calls(AmbientCall::has_effect) {
+                true => self.limit(rel, input, &None, &None, demand),
+                false => self.plan(input, demand),
+            };
         }
         let held = std::mem::take(&mut demand.filters);
         let below = Demand { columns: demand.columns, ..Demand::default() };
@@ -325,9 +329,9 @@ impl Planner<'_> {
     ) -> SqlResult<Plan> {
         // Only bare columns and constants are substituted, so that no expression can grow.
         let held = demand.hold_back(|c| matches!(outputs[c], Expr::Column(_) | Expr::Const(_)));
-        let kept = |(column, expr): (usize, &Expr)| match demand.columns.contains(&column) {
-            true => expr.clone(),
-            false => Expr::Const(Value::Null),
+        let kept = |(column, expr): (usize, &Expr)| {
+            let is_needed = demand.columns.contains(&column) || expr.has_effect();
+            if is_needed { expr.clone() } else { Expr::NULL }
         };
         let columns: Vec<Expr> = outputs.iter().enumerate().map(kept).collect();
         demand

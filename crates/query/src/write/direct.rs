@@ -113,9 +113,11 @@ impl RowWrite {
 }
 
 /// Whether a shard can evaluate `expr` once it is resolved: no ambient call reads the row. All of a
-/// shard's writes wait meanwhile, so one that may be costly is first tried in a draft.
+/// shard's writes wait meanwhile, so one that may be costly is first tried in a draft. Resolving makes
+/// its calls, which must have no effect, since there may turn out to be no row to make them for.
 pub(super) fn is_portable(expr: &Expr) -> bool {
     !expr.may_be_costly()
+        && !expr.has_effect()
         && !expr.contains(&|node| {
             matches!(node, Expr::Call(Function::Ambient(_), _)) && !node.is_row_independent()
         })
@@ -127,8 +129,25 @@ pub(super) fn resolve_set(
     statement: &Statement,
 ) -> SqlResult<Vec<(usize, Expr)>> {
     set.iter()
-        .map(|(column, expr)| Ok((*column, statement.resolve_for_one_row(expr, params)?)))
+        .map(|(column, expr)| Ok((*column, resolve_reached(expr, params, statement)?)))
         .collect()
+}
+
+/// Resolves `expr` for one row, unless that could make a call with an effect that the row does not
+/// reach. Those are left for when it is evaluated.
+pub(super) fn resolve_reached(
+    expr: &Expr,
+    params: &[Value],
+    statement: &Statement,
+) -> SqlResult<Expr> {
+    let may_skip_an_effect = |node: &Expr| {
+        matches!(node, Expr::Case { .. } | Expr::Coalesce(_) | Expr::And(_) | Expr::Or(_))
+            && node.has_effect()
+    };
+    match expr.has_effect() && expr.contains(&may_skip_an_effect) {
+        true => statement.resolve(expr, params),
+        false => statement.resolve_for_one_row(expr, params),
+    }
 }
 
 pub(super) fn on_duplicate(

@@ -12,9 +12,11 @@ use std::sync::Arc;
 
 use tributary_schema::{Action, Arbiter, OnConflict, Rel, Table, TableId, Upsert};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb, check_constraints, duplicate};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, key, meter, row};
+use tributary_value::{
+    AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value, key, meter, row,
+};
 
-use super::direct::{on_duplicate, resolve_set};
+use super::direct::{on_duplicate, resolve_reached, resolve_set};
 use super::{Affected, Kind, PreparedWrite, RowWrite, Size, delete_all, with_claims};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
@@ -95,7 +97,8 @@ impl PreparedWrite {
             Writer { write, params, statement, tables, assurance, known, draft, waiting, sent };
         match &write.action {
             Action::Insert { rows, on_conflict } => {
-                let rows = writer.read(rows).await?;
+                let (source, rows) = (rows, writer.read(rows).await?);
+                check_recall(source, &write.returning, rows.len())?;
                 writer.insert(rows, on_conflict.as_ref()).await?;
             }
             Action::Update { target, set } => writer.change_all(target, Some(set)).await?,
@@ -548,13 +551,13 @@ impl<'a> Writer<'a> {
         let table = self.table();
         self.draft.ops.push(found);
         let Some(Upsert { set, condition }) = upsert else { return Ok(None) };
-        let condition =
-            condition.as_ref().map(|c| self.statement.resolve_for_one_row(c, self.params));
-        let set = resolve_set(set, self.params, self.statement)?;
-        let mut change = upserted(&old, &row, Upsert { set, condition: condition.transpose()? });
-        let condition = change.filter.take().unwrap_or(Expr::TRUE);
+        let condition = condition.as_ref().unwrap_or(&Expr::TRUE);
+        let condition = resolve_reached(condition, self.params, self.statement)?;
+        let condition = narrowed(condition, old.len(), &[&old[..], &row].concat());
         let applies =
             self.statement.eval(&condition, &old, &Scope::default())? == Value::Bool(true);
+        let set = resolve_set(if applies { set } else { &[] }, self.params, self.statement)?;
+        let mut change = upserted(&old, &row, Upsert { set, condition: None });
         change.filter = Some(condition).filter(Expr::is_deterministic);
         if !applies {
             self.lock(table, &old, Cause::Written);
@@ -611,6 +614,26 @@ fn abridge(filter: Expr) -> (Expr, BTreeSet<usize>) {
         .into_iter()
         .partition(|term| weight(term) < LONG && !term.may_be_costly());
     (Expr::all(short), long.iter().flat_map(Expr::columns).collect())
+}
+
+/// All rows are made before any is inserted, so `RETURNING` would recall only the last one's number.
+fn check_recall(source: &Rel, returning: &[Expr], rows: usize) -> SqlResult<()> {
+    use AmbientCall::{CurrVal, LastVal, NextVal};
+    let is_drawn = |node: &Expr| match node {
+        Expr::Call(Function::Ambient(LastVal), _) => source.calls(|call| call == NextVal),
+        Expr::Call(Function::Ambient(CurrVal), sequence) => {
+            let next = Expr::Call(Function::Ambient(NextVal), sequence.clone());
+            let draws = |expr: &Expr| expr.contains(&|node| *node == next);
+            source.any(&|rel| rel.expressions().into_iter().any(draws))
+        }
+        _ => false,
+    };
+    if rows > 1 && returning.iter().any(|expr| expr.contains(&is_drawn)) {
+        let error =
+            SqlError::unsupported("currval or lastval in the RETURNING of several new rows");
+        return Err(error.with_hint("Return the column."));
+    }
+    Ok(())
 }
 
 fn affected_twice() -> SqlError {

@@ -1,5 +1,6 @@
 //! Whole clusters in memory: seeded runs under faults, and scripts for the traps of partial state.
 
+mod answers;
 mod budgets;
 mod cells;
 mod collisions;

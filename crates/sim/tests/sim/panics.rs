@@ -44,19 +44,6 @@ async fn with_damaged_views() -> Stage {
     stage
 }
 
-/// What the node says to a client that sends these queries, and then leaves.
-async fn converse(stage: &Stage, queries: &[&str]) -> String {
-    let mut sent = b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0".to_vec();
-    for query in queries {
-        sent.extend(
-            [b"Q", &(query.len() as u32 + 5).to_be_bytes()[..], query.as_bytes(), b"\0"].concat(),
-        );
-    }
-    let mut replies = Vec::new();
-    stage.fleet.node(0).unwrap().gateway.serve(tokio::io::join(&sent[..], &mut replies)).await;
-    String::from_utf8_lossy(&replies).into_owned()
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_panic_ends_only_its_connection() {
     let stage = with_damaged_views().await;
@@ -64,18 +51,18 @@ async fn a_panic_ends_only_its_connection() {
     for bad in ["SELECT * FROM unbindable, users", "SELECT * FROM unplannable"] {
         let queries =
             ["BEGIN", "INSERT INTO users VALUES (1, 'a')", bad, "SELECT 'later'", "COMMIT"];
-        let replies = converse(&stage, &queries).await;
+        let replies = stage.converse(&queries).await;
         assert!(replies.contains("INSERT 0 1") && replies.contains("FATAL\0CXX000"), "{replies:?}");
         assert!(!replies.contains("ERROR") && !replies.contains("later"), "{replies:?}");
         stage.expect("SELECT count(*) FROM users", "0").await;
     }
-    assert!(converse(&stage, &["INSERT INTO users VALUES (1, 'a')"]).await.contains("INSERT 0 1"));
+    assert!(stage.converse(&["INSERT INTO users VALUES (1, 'a')"]).await.contains("INSERT 0 1"));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_panic_that_no_hook_claims_still_fails_a_test() {
     let stage = with_damaged_views().await;
-    let replies = AssertUnwindSafe(converse(&stage, &["SELECT * FROM unplannable"]));
+    let replies = AssertUnwindSafe(stage.converse(&["SELECT * FROM unplannable"]));
     assert!(replies.catch_unwind().await.is_err());
 }
 

@@ -69,6 +69,20 @@ impl Stage {
         Ok(shown)
     }
 
+    /// What the first node says to a client that sends these queries, and then leaves.
+    pub async fn converse(&self, queries: &[&str]) -> String {
+        let mut sent = b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0".to_vec();
+        for query in queries {
+            sent.extend(
+                [b"Q", &(query.len() as u32 + 5).to_be_bytes()[..], query.as_bytes(), b"\0"]
+                    .concat(),
+            );
+        }
+        let mut replies = Vec::new();
+        self.fleet.node(0).unwrap().gateway.serve(tokio::io::join(&sent[..], &mut replies)).await;
+        String::from_utf8_lossy(&replies).into_owned()
+    }
+
     /// Later statements need not see the earlier ones.
     pub fn forget_epoch(&self) {
         self.epoch.take();

@@ -29,9 +29,9 @@ impl Binder<'_> {
             N::BoolExpr(logic) => self.logic(logic).map(Typed::boolean),
             N::NullTest(test) => self.null_test(test).map(Typed::boolean),
             N::BooleanTest(test) => self.boolean_test(test).map(Typed::boolean),
-            N::CaseExpr(case) => self.case(case),
+            N::CaseExpr(case) => self.without_sets("CASE", |binder| binder.case(case)),
             N::CoalesceExpr(coalesce) => {
-                let args = self.exprs(&coalesce.args)?;
+                let args = self.without_sets("COALESCE", |binder| binder.exprs(&coalesce.args))?;
                 self.unify("COALESCE", args, Expr::Coalesce)
             }
             N::MinMaxExpr(extreme) => self.extreme(extreme),
@@ -273,8 +273,17 @@ fn keyword_name(function: SqlValueFunctionOp) -> &'static str {
 }
 
 /// What a result's column is called when it has no alias.
-pub(super) fn column_name(node: &Node) -> &str {
+pub(crate) fn column_name(node: &Node) -> &str {
     suggested_name(node).map_or("?column?", |(name, _)| name)
+}
+
+/// Whether `node` is called after the column of a scalar subquery, which only binding tells for a `*`.
+pub(super) fn is_named_by_subquery(node: &Node) -> bool {
+    match &node.node {
+        Some(N::SubLink(link)) => link.sub_link_type() == SubLinkType::ExprSublink,
+        Some(N::TypeCast(cast)) => cast.arg.as_deref().is_some_and(is_named_by_subquery),
+        _ => false,
+    }
 }
 
 /// A name, and whether it is strong enough to outlast a cast or a `CASE` around it.

@@ -110,6 +110,10 @@ impl Binder<'_> {
         mut args: Vec<Typed>,
     ) -> SqlResult<(Typed, bool)> {
         let types: Vec<_> = args.iter().map(|arg| arg.ty).collect();
+        // PostgreSQL takes these for a pattern of `SIMILAR TO` and its escape, not for positions.
+        let is_similar =
+            matches!((name, &types[..]), ("substring", [_, Type::Unknown, Type::Unknown]));
+        refuse(&[(is_similar, "substring with two arguments of no known type")])?;
         let signature = match (resolve::function(name, &types), Type::from_name(name)) {
             // `date(x)` is a cast.
             (Err(error), Some(ty))
@@ -178,9 +182,10 @@ impl Binder<'_> {
             binder.aggregate_parts(plan, call)
         })?;
         let keys = aggregate.order.iter().map(|key| &key.expr);
-        let mut reaches = BTreeSet::new();
+        let (mut reaches, mut is_volatile) = (BTreeSet::new(), false);
         for input in [&aggregate.argument].into_iter().chain(&aggregate.filter).chain(keys) {
             self.gather_reaches(input, &mut reaches);
+            is_volatile |= input.is_volatile();
         }
         if reaches.first().is_some_and(|nearest| *nearest > 0) {
             return unsupported("an aggregate of an outer query's columns");
@@ -189,11 +194,12 @@ impl Binder<'_> {
         if !level.clause.aggregates {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in {}", level.clause.name);
         }
-        let index =
-            level.aggregates.iter().position(|known| *known == aggregate).unwrap_or_else(|| {
-                level.aggregates.push(aggregate);
-                level.aggregates.len() - 1
-            });
+        // Each volatile one draws for itself, but a key means the one that it repeats.
+        let known = level.aggregates.iter().position(|known| *known == aggregate);
+        let index = known.filter(|_| !is_volatile || level.clause.is_key).unwrap_or_else(|| {
+            level.aggregates.push(aggregate);
+            level.aggregates.len() - 1
+        });
         check_list(level.aggregates.len())?;
         Ok(Typed::new(result.expr.map_columns(|_| AGGREGATES + index), result.ty))
     }

@@ -30,6 +30,7 @@ use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, SqlResult, Type, Zone, panics};
 
 pub(crate) use self::expr::check_collation;
+pub(crate) use self::expr::column_name;
 pub(crate) use self::mutation::column_of;
 use self::scope::{Clause, Level, Output, Scope};
 use self::select::Cte;
@@ -55,6 +56,9 @@ pub struct Bound {
     pub statement: Statement,
     /// Whether it could mean something else in another.
     pub reads_zone: bool,
+    /// Whether a `timestamptz` literal has no offset, and so was read in a zone: the session's, unless
+    /// another was given for literals.
+    pub has_local_literal: bool,
 }
 
 /// [`bind`] for a session in `zone`, or else in UTC. Caches are always bound in UTC.
@@ -63,10 +67,13 @@ pub fn bind_in(
     catalog: &Catalog,
     declared: &[Option<Type>],
     zone: Option<&Zone>,
+    literal_zone: Option<&Zone>,
 ) -> SqlResult<Bound> {
-    let mut binder = Binder::in_zone(catalog, zone);
+    let mut binder =
+        Binder { literal_zone: literal_zone.cloned(), ..Binder::in_zone(catalog, zone) };
     let statement = binder.parsed(parsed, declared)?;
-    Ok(Bound { statement, reads_zone: binder.zone_use.literal || binder.zone_use.computed })
+    let ZoneUse { literal, computed } = binder.zone_use;
+    Ok(Bound { statement, reads_zone: literal || computed, has_local_literal: literal })
 }
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
@@ -96,6 +103,10 @@ pub(crate) struct Binder<'a> {
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
     zone: Option<Zone>,
     zone_use: ZoneUse,
+    /// The zone of literals, if that is not the session's.
+    literal_zone: Option<Zone>,
+    /// Of the column of the scalar subquery that was bound last.
+    subquery_name: String,
     /// Whether the statement is a `SELECT`.
     selects: bool,
     /// Whether each subquery in `FROM` gains a column that tells its rows from an outer join's
@@ -117,6 +128,8 @@ impl<'a> Binder<'a> {
             copied: 0,
             zone: None,
             zone_use: ZoneUse::default(),
+            literal_zone: None,
+            subquery_name: String::new(),
             selects: false,
             marks_padding: false,
         }

@@ -182,13 +182,15 @@ pub(super) struct Clause {
     pub subqueries: bool,
     pub aggregates: bool,
     pub sets: bool,
+    /// Whether it is an entry of `ORDER BY` or the like.
+    pub is_key: bool,
 }
 
 impl Clause {
     pub const SELECT: Clause = Clause { sets: true, ..Clause::grouped("SELECT") };
 
     pub const fn scalar(name: &'static str) -> Clause {
-        Clause { name, subqueries: false, aggregates: false, sets: false }
+        Clause { name, subqueries: false, aggregates: false, sets: false, is_key: false }
     }
 
     pub const fn row(name: &'static str) -> Clause {
@@ -252,6 +254,18 @@ impl Binder<'_> {
         let bound = bind(self);
         self.level().clause = outer;
         bound
+    }
+
+    /// For a `construct` that may skip its arguments, which cannot then repeat the row.
+    pub(super) fn without_sets<T>(
+        &mut self,
+        construct: &'static str,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        match self.levels.last().map(|level| level.clause).filter(|clause| clause.sets) {
+            Some(clause) => self.in_clause(Clause { name: construct, sets: false, ..clause }, bind),
+            None => bind(self),
+        }
     }
 
     /// Nearest first, each with its reach.

@@ -13,7 +13,7 @@ use tributary_value::{
     AmbientCall, CatalogCall, Direction, Expr, Function, SqlResult, Type, Value,
 };
 
-use super::expr::{column_name, is_star};
+use super::expr::{column_name, is_named_by_subquery, is_star};
 use super::from::Named;
 use super::scope::{Clause, Output, Scope};
 use super::subquery::{AGGREGATES, Stage};
@@ -260,6 +260,10 @@ impl Binder<'_> {
                 N::ColumnRef(column) if is_star(column) => {
                     outputs.extend(self.star(&ast::names(&column.fields)).at(column.location)?);
                 }
+                _ if target.name.is_empty() && is_named_by_subquery(node) => {
+                    let value = self.expr(node)?;
+                    outputs.push(Output { name: self.subquery_name.clone(), value });
+                }
                 _ => outputs.push(Output { name: name.to_owned(), value: self.expr(node)? }),
             }
             check_list(outputs.len())?;
@@ -314,7 +318,8 @@ impl Binder<'_> {
             _ => None,
         };
         let Some(index) = index else {
-            let mut value = self.expr(node)?;
+            let clause = Clause { is_key: true, ..self.level().clause };
+            let mut value = self.in_clause(clause, |binder| binder.expr(node))?;
             self.resolve_unknown(&mut value)?;
             return Ok(value);
         };

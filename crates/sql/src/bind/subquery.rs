@@ -135,6 +135,7 @@ impl Binder<'_> {
             }
             (SubLinkType::ExprSublink, [only]) => {
                 let value = only.value.clone();
+                self.subquery_name.clone_from(&only.name);
                 (selection.into_rel(), value)
             }
             (SubLinkType::ArraySublink, [only]) => {

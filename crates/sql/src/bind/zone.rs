@@ -81,7 +81,7 @@ impl Binder<'_> {
             && resolve::can_cast(from, to, coercion);
         if let (true, Expr::Const(Value::Text(text)), Unknown) = (crosses, &input, from) {
             self.zone_use.literal |= Zone::matters_to(text, to);
-            return match &self.zone {
+            return match self.literal_zone.as_ref().or(self.zone.as_ref()) {
                 Some(zone) => cast(Expr::Const(zone.parse(text, to)?), to),
                 None => cast(input, from),
             };

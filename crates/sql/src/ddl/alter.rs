@@ -20,7 +20,9 @@ impl Editor {
             return Ok(());
         };
         let width = self.table(id).columns.len();
-        each!(AlterTableCmd, alter.cmds).try_for_each(|command| self.alter(id, command))?;
+        let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
+        commands.sort_by_cached_key(|command| !self.drops_what_is_there(id, command));
+        commands.into_iter().try_for_each(|command| self.alter(id, command))?;
         if !self.pending.is_empty() {
             let added = width..self.table(id).columns.len();
             self.catalog.provisional.extend(added.map(|column| (id, column)));
@@ -40,6 +42,17 @@ impl Editor {
             return Err(error.with_hint("Use two statements."));
         }
         Ok(())
+    }
+
+    /// PostgreSQL runs these first, wherever they are written.
+    fn drops_what_is_there(&self, id: TableId, command: &pg::AlterTableCmd) -> bool {
+        let has_column = self.table(id).column_named(&command.name).is_some();
+        match command.subtype() {
+            Kind::AtDropColumn | Kind::AtDropNotNull => has_column,
+            Kind::AtColumnDefault => has_column && command.def.is_none(),
+            Kind::AtDropConstraint => self.has_constraint(id, &command.name),
+            _ => false,
+        }
     }
 
     /// PostgreSQL's `ALTER TABLE` also takes other relations.
@@ -89,7 +102,9 @@ impl Editor {
                 }
                 self.notice(format!("{missing}, skipping"));
             }
-            (Kind::AtDropConstraint, _) => self.drop_constraint(id, name)?,
+            (Kind::AtDropConstraint, _) => {
+                self.drop_constraint(id, name, command.behavior() == DropBehavior::DropCascade)?
+            }
             (Kind::AtValidateConstraint, _) => self.validate_named(id, name),
             (Kind::AtColumnDefault, _) => {
                 self.alter_default(id, column_of(&table, name)?, definition)?
@@ -311,6 +326,12 @@ impl Editor {
             );
         }
         table.columns[column].name = name;
+        // A duplicate's error names the columns of the claims.
+        for unique in table.uniques.clone() {
+            if let Some(at) = unique.columns.iter().position(|own| *own == column) {
+                self.annotate(unique.claims).columns[at].name = rename.newname.clone();
+            }
+        }
         self.rename_in_texts(id, &rename.subname, &rename.newname)
     }
 }

@@ -328,6 +328,15 @@ impl Editor {
         Ok(())
     }
 
+    /// The columns of each key that a foreign key may refer to.
+    pub(super) fn unique_keys(&self, id: TableId) -> Vec<BTreeSet<usize>> {
+        let table = self.table(id);
+        let implied = self.catalog.declarations_of(id).filter(|known| known.references.is_none());
+        let uniques = table.uniques.iter().map(|unique| &unique.columns);
+        let keys = implied.map(|known| &known.columns).chain(uniques).chain([&table.key]);
+        keys.map(|key| key.iter().copied().collect()).collect()
+    }
+
     fn referenced_key(&self, id: TableId, names: &[Node]) -> SqlResult<Vec<usize>> {
         let table = self.table(id);
         if names.is_empty() {
@@ -340,10 +349,7 @@ impl Editor {
             return table.declared_key().map(<[usize]>::to_vec).ok_or_else(missing);
         }
         let columns = listed(table, names, None)?;
-        let implied = self.catalog.declarations_of(id).filter(|known| known.references.is_none());
-        let uniques = table.uniques.iter().map(|unique| &unique.columns);
-        let mut keys = implied.map(|known| &known.columns).chain(uniques).chain([&table.key]);
-        if !keys.any(|key| BTreeSet::from_iter(key) == BTreeSet::from_iter(&columns)) {
+        if !self.unique_keys(id).contains(&columns.iter().copied().collect()) {
             bail!(
                 INVALID_FOREIGN_KEY,
                 "there is no unique constraint matching given keys for referenced table \"{}\"",

@@ -28,7 +28,9 @@ impl Editor {
         match kind {
             ObjectType::ObjectTable => self.drop_tables(&names, cascade),
             ObjectType::ObjectView => self.drop_views(&names, cascade),
-            ObjectType::ObjectIndex => names.iter().try_for_each(|name| self.drop_index(name)),
+            ObjectType::ObjectIndex => {
+                names.iter().try_for_each(|name| self.drop_index(name, cascade))
+            }
             _ => names.iter().try_for_each(|name| self.drop_named_sequence(name, cascade)),
         }
     }
@@ -137,7 +139,7 @@ impl Editor {
         Ok(())
     }
 
-    fn drop_index(&mut self, name: &str) -> SqlResult<()> {
+    fn drop_index(&mut self, name: &str, cascade: bool) -> SqlResult<()> {
         let Some(id) = self.table_with_index(name) else { return Ok(()) };
         if self.table(id).key_name == name {
             bail!(
@@ -154,7 +156,7 @@ impl Editor {
         }
         match self.table(id).indexes.iter().position(|index| index.name == name) {
             Some(position) => drop(self.annotate(id).indexes.remove(position)),
-            None => self.remove_constraint(id, name),
+            None => self.drop_constraint(id, name, cascade)?,
         }
         Ok(())
     }
@@ -191,12 +193,24 @@ impl Editor {
         dependents
     }
 
-    pub(super) fn drop_constraint(&mut self, id: TableId, name: &str) -> SqlResult<()> {
+    pub(super) fn drop_constraint(
+        &mut self,
+        id: TableId,
+        name: &str,
+        cascade: bool,
+    ) -> SqlResult<()> {
         if self.table(id).key_name == name {
             return unsupported("dropping a primary key");
         }
         self.remove_constraint(id, name);
-        Ok(())
+        let keys = self.unique_keys(id);
+        let has_lost_its_key = |key: &Declaration| {
+            let referenced = key.references.as_ref().filter(|(table, _)| *table == id);
+            referenced
+                .is_some_and(|(_, columns)| !keys.contains(&columns.iter().copied().collect()))
+        };
+        let dependents = self.remove_dependents(|_| false, has_lost_its_key);
+        self.cascade(&format!("constraint {name}"), dependents, cascade)
     }
 
     pub(super) fn remove_constraint(&mut self, id: TableId, name: &str) {

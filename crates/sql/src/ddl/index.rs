@@ -3,7 +3,7 @@
 //! Any other changes no answer, so it may be built as less than was asked for: on its leading plain
 //! columns and over all rows, or not at all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pg_query::protobuf::SortBy;
@@ -16,7 +16,7 @@ use tributary_value::{Direction, Expr, SqlResult};
 use super::Editor;
 use super::constraint::{check_indexable, check_unique};
 use crate::ast::{self, N, Node, each, pg, required};
-use crate::bind::{Binder, check_collation, column_of, direction};
+use crate::bind::{Binder, check_collation, column_name, column_of, direction};
 use crate::error::{bail, refuse};
 use crate::spelling::write_expression;
 
@@ -29,6 +29,25 @@ pub fn build_indexes(catalog: &Catalog) -> Catalog {
         }
     }
     editor.catalog
+}
+
+/// What PostgreSQL calls the elements of an index, for its name. One that repeats gets a number.
+fn element_names(index: &pg::IndexStmt) -> String {
+    let mut uses = BTreeMap::<&str, usize>::new();
+    let mut names = Vec::new();
+    for element in
+        each!(IndexElem, index.index_params).chain(each!(IndexElem, index.index_including_params))
+    {
+        let name = match element.expr.as_deref().map(column_name) {
+            None => &element.name,
+            Some("?column?") => "expr",
+            Some(name) => name,
+        };
+        let earlier = uses.entry(name).or_default();
+        names.push(if *earlier == 0 { name.to_owned() } else { format!("{name}{earlier}") });
+        *earlier += 1;
+    }
+    names.join("_")
 }
 
 impl Editor {
@@ -64,7 +83,10 @@ impl Editor {
             }
             return Ok(());
         }
-        let name = self.index_name(id, &index.idxname, &columns, "idx")?;
+        let name = match index.idxname.as_str() {
+            "" => self.name_after(id, &element_names(index), "idx"),
+            given => self.index_name(id, given, &[], "idx")?,
+        };
         self.catalog.texts.indexes.insert(name.clone(), text);
         if index.unique {
             self.add_unique(id, name, columns);

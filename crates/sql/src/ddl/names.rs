@@ -39,9 +39,15 @@ impl Editor {
         let table = self.table(id);
         let columns: Vec<_> =
             columns.iter().map(|&column| table.columns[column].name.as_str()).collect();
+        self.name_after(id, &columns.join("_"), label)
+    }
+
+    /// Likewise, with the middle part written out.
+    pub(super) fn name_after(&self, id: TableId, columns: &str, label: &str) -> String {
+        let table = self.table(id);
         let labels =
             std::iter::once(label.to_owned()).chain((1_u32..).map(|n| format!("{label}{n}")));
-        let mut names = labels.map(|label| fitted(&table.name, &columns.join("_"), &label));
+        let mut names = labels.map(|label| fitted(&table.name, columns, &label));
         names
             .find(|name| !self.is_relation(name) && !self.has_constraint(id, name))
             .expect("numbers do not run out")

@@ -79,7 +79,15 @@ impl Editor {
             };
             match option.defname.as_str() {
                 "restart" if option.arg.is_none() => self.restart(&sequence, sequence.first),
-                "restart" => self.restart(&sequence, number(option)?),
+                "restart" if sequence.admits(number(option)?) => {
+                    self.restart(&sequence, number(option)?)
+                }
+                "restart" => {
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "RESTART value is out of bounds for sequence \"{name}\""
+                    )
+                }
                 "owned_by" => {
                     let owner = self.owner(&ast::names(ast::items(required(&option.arg)?)))?;
                     refuse(&[(

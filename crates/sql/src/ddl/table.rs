@@ -1,5 +1,7 @@
 //! `CREATE TABLE`, and the definitions of columns.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pg_query::protobuf::{ConstrType, OnCommitAction};
@@ -43,6 +45,28 @@ pub(super) fn plain_column(name: &str, ty: Type, modifier: i32) -> Column {
     }
 }
 
+/// As in PostgreSQL, a `UNIQUE` that repeats the primary key or an earlier one only lends it its name.
+fn without_repeated_keys<'d>(
+    table: &Table,
+    all: &[Written<'d>],
+) -> SqlResult<Vec<(Cow<'d, pg::Constraint>, Option<usize>)>> {
+    let of_kind = |kind| (0..all.len()).filter(move |&at| all[at].constraint.contype() == kind);
+    let mut kept: Vec<_> =
+        all.iter().map(|it| Some((Cow::Borrowed(it.constraint), it.column))).collect();
+    let mut firsts = BTreeMap::new();
+    for at in of_kind(ConstrType::ConstrPrimary).take(1).chain(of_kind(ConstrType::ConstrUnique)) {
+        check_options(all[at].constraint)?;
+        let first = *firsts.entry(key_columns(table, all[at])?).or_insert(at);
+        if first != at {
+            kept[at] = None;
+            if let Some((first, _)) = kept[first].as_mut().filter(|(it, _)| it.conname.is_empty()) {
+                first.to_mut().conname.clone_from(&all[at].constraint.conname);
+            }
+        }
+    }
+    Ok(kept.into_iter().flatten().collect())
+}
+
 impl Editor {
     pub(super) fn create_table(&mut self, create: &pg::CreateStmt) -> SqlResult<()> {
         refuse(&[
@@ -68,6 +92,9 @@ impl Editor {
                 other => return Err(ast::unsupported_node(other)),
             }
         }
+        let merged = without_repeated_keys(self.table(id), &constraints)?;
+        let mut constraints: Vec<_> =
+            merged.iter().map(|(it, column)| Written { constraint: it, column: *column }).collect();
         let primary = constraints
             .iter()
             .position(|written| written.constraint.contype() == ConstrType::ConstrPrimary);

@@ -99,9 +99,20 @@ pub fn parse(text: &str) -> SqlResult<Vec<Parsed>> {
     }
     panics::contain(|| {
         let (tokens, source) = (scan(text)?, Arc::from(text));
+        tokens.iter().try_for_each(|token| check_escapes(text, token))?;
         let statements = split(&tokens, Token::Ascii59).into_iter().filter(|it| !it.is_empty());
         statements.map(|tokens| Tokens { source: &source, tokens }.statement()).collect()
     })
+}
+
+/// The parser is a later PostgreSQL's, for which `E'\v'` is a vertical tab and not the letter.
+fn check_escapes(text: &str, token: &ScanToken) -> SqlResult<()> {
+    let written = text.get(token.start as usize..token.end as usize).unwrap_or_default();
+    let has_escapes = token.token() == Token::Sconst && written.starts_with(['e', 'E']);
+    if has_escapes && written.split(r"\\").any(|part| part.contains(r"\v")) {
+        return Err(SqlError::unsupported(r"the escape \v").with_hint(r"Write v, or \x0b."));
+    }
+    Ok(())
 }
 
 /// The tokens of `text`, without its comments.

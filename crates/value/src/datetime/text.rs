@@ -139,11 +139,13 @@ impl<'a> Cursor<'a> {
             let compact = Civil { year: year / 10_000, month: year / 100 % 100, day: year % 100 };
             return (first.len() == 8).then_some(compact);
         };
-        let month = self.number()?;
-        (first.len() > 2 && self.eat(separator)).then_some(Civil {
+        // Three digits there would be a day of the year, and a fourth part is not an offset.
+        let month = Some(self.digits()).filter(|digits| digits.len() != 3)?.parse::<u32>().ok()?;
+        let day = (first.len() > 2 && self.eat(separator)).then(|| self.number())??;
+        (separator == "/" || !self.0.starts_with('-')).then_some(Civil {
             year,
-            month,
-            day: self.number()?,
+            month: month.into(),
+            day,
         })
     }
 
@@ -163,19 +165,22 @@ impl<'a> Cursor<'a> {
         ))
     }
 
-    /// Microseconds east of Greenwich; zero if there is no zone.
-    fn zone(&mut self) -> Option<i64> {
+    /// Microseconds east of Greenwich, or zero if there is no zone, and whether its parts are in range.
+    fn zone(&mut self) -> Option<(i64, bool)> {
         let Some(sign) = self.sign() else {
             ["etc/utc", "utc", "gmt", "z"].iter().any(|name| self.eat(name));
-            return Some(0);
+            return Some((0, true));
         };
         let first = self.digits();
         let number = i64::from(first.parse::<u16>().ok()?);
-        if first.len() > 2 {
-            return Some(sign * (number / 100 * HOUR + number % 100 * MINUTE));
-        }
         let mut part = || if self.eat(":") { self.number() } else { Some(0) };
-        Some(sign * (number * HOUR + part()? * MINUTE + part()? * SECOND))
+        let (hours, minutes, seconds) = if first.len() > 2 {
+            (number / 100, number % 100, 0)
+        } else {
+            (number, part()?, part()?)
+        };
+        let offset = hours * HOUR + minutes * MINUTE + seconds * SECOND;
+        Some((sign * offset, hours < 16 && minutes < 60 && seconds < 60))
     }
 }
 
@@ -236,13 +241,13 @@ fn parse_parts(text: &str, ty: Type) -> SqlResult<Parts> {
     cursor.skip_spaces().eat("t");
     let clock = if cursor.at_clock() { Some(cursor.clock().ok_or_else(invalid)?) } else { None };
     let before_zone = cursor.skip_spaces().0;
-    let offset = cursor.zone().ok_or_else(invalid)?;
+    let (offset, is_in_range) = cursor.zone().ok_or_else(invalid)?;
     let is_zoned = cursor.0 != before_zone;
     let bc = bc || cursor.skip_spaces().eat("bc");
     if !cursor.0.is_empty() {
         return Err(invalid());
     }
-    if offset.abs() >= 16 * HOUR {
+    if !is_in_range {
         let message = format!("time zone displacement out of range: \"{text}\"");
         return Err(SqlError::new(SqlState::INVALID_TIME_ZONE_DISPLACEMENT, message));
     }
@@ -336,7 +341,9 @@ fn worded_parts(text: &str) -> Option<[i128; 3]> {
         } else if after_digits.starts_with('-') {
             used.push(Unit::Months(1));
             let (years, months) = (cursor.number()?, cursor.eat("-").then(|| cursor.number())??);
-            [(months < 12).then_some(years * 12 + months)?.into(), 0, 0]
+            // Or else a date would pass for years and months, less some seconds.
+            let is_whole = !cursor.0.starts_with('-');
+            [(months < 12 && is_whole).then_some(years * 12 + months)?.into(), 0, 0]
         } else {
             cursor.amount(|cursor| {
                 let unit = match cursor.skip_spaces().take(|c| c.is_ascii_alphabetic()) {

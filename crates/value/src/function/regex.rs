@@ -183,8 +183,38 @@ fn check_dialect(pattern: &str) -> SqlResult<()> {
     Ok(())
 }
 
+/// The library allows spaces between braces, and repeats a repetition. PostgreSQL takes a brace that no
+/// digit follows for itself, and rejects the rest.
+fn check_quantifiers(pattern: &str) -> SqlResult<()> {
+    let invalid = |problem| {
+        let message = format!("invalid regular expression: {problem}");
+        Err(SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, message))
+    };
+    // How many quantifiers have come in a row. Only a `?` may be the second, and makes it lazy.
+    let (mut elements, mut in_a_row) = (tokens(pattern), 0);
+    while let Some((token, rest)) = elements.next() {
+        if token == "{" {
+            if !rest.starts_with(|first: char| first.is_ascii_digit()) {
+                return Err(SqlError::unsupported(
+                    "an unescaped { that is no bound in a regular expression",
+                ));
+            }
+            let mut bounds = elements.by_ref().take_while(|(token, _)| *token != "}");
+            if bounds.any(|(token, _)| token.starts_with(char::is_whitespace)) {
+                return invalid("invalid repetition count(s)");
+            }
+        }
+        in_a_row = if matches!(token, "*" | "+" | "?" | "{") { in_a_row + 1 } else { 0 };
+        if in_a_row > 1 + usize::from(token == "?") {
+            return invalid("quantifier operand invalid");
+        }
+    }
+    Ok(())
+}
+
 fn compile(pattern: &str, any_case: bool) -> SqlResult<regex_lite::Regex> {
     check_dialect(pattern)?;
+    check_quantifiers(pattern)?;
     RegexBuilder::new(pattern)
         .case_insensitive(any_case)
         .dot_matches_new_line(true)

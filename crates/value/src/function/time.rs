@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::mistyped;
 use crate::datetime::{self, Civil, HOUR, MINUTE, SECOND, Unit};
 use crate::value::{DAY, UNIX_TO_POSTGRES};
-use crate::{Expr, Float, Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value};
+use crate::{Expr, Float, Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeOp {
@@ -19,6 +19,8 @@ pub enum TimeOp {
     Extract,
     FromUnix,
     MakeDate,
+    /// `date_part`, which is `Extract` in floats.
+    Part,
 }
 
 use TimeOp::*;
@@ -47,6 +49,7 @@ impl TimeOp {
             (Extract, [Value::Text(field), value]) => {
                 Value::Numeric(extract(&field.to_ascii_lowercase(), value)?)
             }
+            (Part, [Value::Text(field), value]) => part(&field.to_ascii_lowercase(), value)?,
             (FromUnix, &[Value::Float(Float(seconds))]) => Value::Timestamp(from_unix(seconds)?),
             (MakeDate, &[Value::Int(year), Value::Int(month), Value::Int(day)]) => {
                 let date = Civil { year: year + i64::from(year < 0), month, day };
@@ -198,6 +201,35 @@ fn extract(field: &str, value: &Value) -> SqlResult<Numeric> {
         _ => return Err(mistyped(Extract)),
     };
     result.ok_or_else(|| unknown_unit(field))
+}
+
+/// PostgreSQL adds up the parts of a fraction as floats, so it may be a bit off the nearest.
+fn part(field: &str, value: &Value) -> SqlResult<Value> {
+    const DAY_SECONDS: f64 = (DAY / SECOND) as f64;
+    let seconds = |micros: i64, unit: i64| {
+        (micros % MINUTE / SECOND * (SECOND / unit)) as f64 + (micros % SECOND) as f64 / unit as f64
+    };
+    let unit = match Unit::from_name(field) {
+        Some(Unit::Time(unit @ (1000 | SECOND))) => Some(unit),
+        _ => None,
+    };
+    Ok(Value::float(match (value, unit) {
+        (&Value::Date(date), _) => {
+            return part(field, &Value::Timestamp(datetime::date_to_timestamp(date)?));
+        }
+        (&Value::Timestamp(at), Some(unit)) if !datetime::is_infinite(at) => {
+            seconds(at.rem_euclid(DAY), unit)
+        }
+        (&Value::Time(micros) | &Value::Interval(Interval { micros, .. }), Some(unit)) => {
+            seconds(micros, unit)
+        }
+        (&Value::Interval(Interval { months, days, micros }), _) if field == "epoch" => {
+            let parts = [(365.25, months / 12), (30.0, months % 12), (1.0, days)];
+            let add = |sum, (days, count)| sum + days * DAY_SECONDS * f64::from(count);
+            parts.into_iter().fold(micros as f64 / SECOND as f64, add)
+        }
+        _ => return wire::parse(&extract(field, value)?.to_string(), Type::Float8),
+    }))
 }
 
 fn time_field(field: &str, micros: i64) -> Option<Numeric> {

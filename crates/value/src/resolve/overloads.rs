@@ -84,12 +84,13 @@ impl Recipe {
             Recipe::Printed(function) => Expr::Call(function, typed(args).map(print).collect()),
             Recipe::AsText(function) => {
                 let keep_array = matches!(function, Function::Array(_));
-                let target =
-                    |ty: Type| if keep_array && ty.element().is_some() { TEXTS } else { Text };
-                Expr::Call(
-                    function,
-                    typed(args).map(|(arg, ty)| converted(arg, ty, target(ty))).collect(),
-                )
+                let as_text = |(arg, ty): (Expr, Type)| match ty.element().filter(|_| keep_array) {
+                    // Elements are printed, and for these a cast gives another text.
+                    Some(Bool | Inet | Bpchar) => converted(print((arg, ty)), Text, TEXTS),
+                    Some(_) => converted(arg, ty, TEXTS),
+                    None => converted(arg, ty, Text),
+                };
+                Expr::Call(function, typed(args).map(as_text).collect())
             }
             Recipe::Json(op) => {
                 let part = |(arg, ty)| Expr::Call(Function::Json(JsonOp::From(ty)), vec![arg]);
@@ -374,15 +375,7 @@ impl Table<'_> {
         use TimeOp::*;
         for ty in [Date, Time, Timestamp, Timestamptz, Interval] {
             self.add("extract", &[Text, ty], Numeric, Extract);
-            // `date_part` sees a date as a timestamp.
-            if ty != Date {
-                self.add(
-                    "date_part",
-                    &[Text, ty],
-                    Float8,
-                    Recipe::Converted(Function::Time(Extract), Numeric),
-                );
-            }
+            self.add("date_part", &[Text, ty], Float8, Part);
         }
         for (ty, other) in [(Timestamp, Timestamptz), (Timestamptz, Timestamp)] {
             self.add("age", &[ty, ty], Interval, Age);

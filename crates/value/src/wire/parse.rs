@@ -19,10 +19,7 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Text | Type::Varchar | Type::Unknown => text.into(),
         Type::Bpchar => Value::Padded(text.into()),
         Type::Name => text[..text.floor_char_boundary(NAME_BYTES)].into(),
-        Type::Char if text.bytes().next().is_none_or(|byte| byte.is_ascii()) => {
-            text[..text.len().min(1)].into()
-        }
-        Type::Char => return Err(SqlError::unsupported("a \"char\" that is not ASCII")),
+        Type::Char => one_byte(text)?,
         Type::Void => "".into(),
         Type::Bool => boolean(text).ok_or_else(invalid)?.into(),
         Type::Float4 | Type::Float8 => Value::float(float(text, ty)?),
@@ -42,6 +39,27 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
     })
 }
 
+/// As C has it, which unlike Rust counts the vertical tab.
+fn is_space(letter: char) -> bool {
+    matches!(letter, ' ' | '\t'..='\r')
+}
+
+/// The first byte, or the one that is written as in `\101`.
+fn one_byte(text: &str) -> SqlResult<Value> {
+    let byte = match *text.as_bytes() {
+        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] => {
+            (a & 3) << 6 | (b & 7) << 3 | c & 7
+        }
+        [first, ..] => first,
+        [] => 0,
+    };
+    match byte {
+        0 => Ok("".into()),
+        1..0x80 => Ok(char::from(byte).to_string().into()),
+        _ => Err(SqlError::unsupported("a \"char\" that is not ASCII")),
+    }
+}
+
 fn out_of_range(text: &str, ty: Type) -> SqlError {
     SqlError::new(
         SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
@@ -50,7 +68,7 @@ fn out_of_range(text: &str, ty: Type) -> SqlError {
 }
 
 fn integer(text: &str, ty: Type) -> SqlResult<Value> {
-    match text.trim_ascii().parse::<i64>() {
+    match text.trim_matches(is_space).parse::<i64>() {
         Ok(value @ -0x8000_0000..0) if ty == Type::Oid => Ok(Value::Int((value as u32).into())),
         Ok(value) => cast::integer(Some(value), ty).map_err(|_| out_of_range(text, ty)),
         Err(error)
@@ -63,7 +81,7 @@ fn integer(text: &str, ty: Type) -> SqlResult<Value> {
 }
 
 fn boolean(text: &str) -> Option<bool> {
-    match text.trim_ascii().to_ascii_lowercase().as_str() {
+    match text.trim_matches(is_space).to_ascii_lowercase().as_str() {
         "" => None,
         "1" | "on" => Some(true),
         "0" | "of" | "off" => Some(false),
@@ -73,7 +91,7 @@ fn boolean(text: &str) -> Option<bool> {
 }
 
 fn float(text: &str, ty: Type) -> SqlResult<f64> {
-    let number = text.trim_ascii();
+    let number = text.trim_matches(is_space);
     let value =
         if ty == Type::Float4 { number.parse::<f32>().map(f64::from) } else { number.parse() };
     let value = value.map_err(|_| SqlError::invalid_text(ty, text))?;
@@ -122,11 +140,12 @@ fn array(text: &str, ty: Type) -> SqlResult<Value> {
             format!("malformed array literal: \"{text}\""),
         )
     };
-    if text.trim_ascii_start().starts_with('[') && text.contains('=') {
+    if text.trim_start_matches(is_space).starts_with('[') && text.contains('=') {
         return Err(super::array_bounds());
     }
-    let inner = text.trim_ascii().strip_prefix('{').and_then(|text| text.strip_suffix('}'));
-    let mut rest = inner.ok_or_else(malformed)?.trim_ascii_start();
+    let inner =
+        text.trim_matches(is_space).strip_prefix('{').and_then(|text| text.strip_suffix('}'));
+    let mut rest = inner.ok_or_else(malformed)?.trim_start_matches(is_space);
     if rest.starts_with('{') {
         return Err(super::nested_array());
     }
@@ -135,7 +154,7 @@ fn array(text: &str, ty: Type) -> SqlResult<Value> {
         let (element, after) = array_element(rest).ok_or_else(malformed)?;
         let element = element.map_or(Ok(Value::Null), |text| parse(&text, ty))?;
         if !after.is_empty() {
-            rest = after.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
+            rest = after.strip_prefix(',').ok_or_else(malformed)?.trim_start_matches(is_space);
         }
         Ok((element, !after.is_empty()))
     };
@@ -160,13 +179,15 @@ fn array_element(text: &str) -> Option<(Option<String>, &str)> {
                 element.push(chars.next()?);
                 protected = element.len();
             }
-            Some('"') if quoted => return Some((Some(element), chars.as_str().trim_ascii_start())),
+            Some('"') if quoted => {
+                return Some((Some(element), chars.as_str().trim_start_matches(is_space)));
+            }
             None | Some(',') if !quoted => break before,
             Some('"' | '{' | '}') if !quoted => return None,
             next => element.push(next?),
         }
     };
-    element.truncate(element.trim_ascii_end().len().max(protected));
+    element.truncate(element.trim_end_matches(is_space).len().max(protected));
     let null = protected == 0 && element.eq_ignore_ascii_case("null");
     (!element.is_empty()).then(|| ((!null).then_some(element), rest))
 }

@@ -3,6 +3,8 @@
 use std::fmt::{Display, LowerExp};
 use std::str::FromStr;
 
+use bigdecimal::BigDecimal;
+
 use super::Buffer;
 use crate::datetime::text as datetime;
 use crate::enumeration::label_of;
@@ -68,7 +70,40 @@ fn float(value: f64, ty: Type) -> String {
         }
         .into();
     }
-    if ty == Type::Float4 { finite(value as f32, 6) } else { finite(value, 15) }
+    let single = value as f32;
+    match ty {
+        Type::Float4 if single.abs() >= 16_777_216.0 => {
+            large(single, [single.next_down(), single.next_up()], 6)
+        }
+        Type::Float4 => finite(single, 6),
+        _ if value.abs() >= 9_007_199_254_740_992.0 => {
+            large(value, [value.next_down(), value.next_up()], 15)
+        }
+        _ => finite(value, 15),
+    }
+}
+
+/// Once floats are more than 1 apart, the fewest digits may be just halfway to one of the value's
+/// `neighbours`. Such digits do read back, but PostgreSQL prints more.
+fn large<F>(value: F, neighbours: [F; 2], sure: i32) -> String
+where
+    F: Display + LowerExp + FromStr + PartialEq + Copy + Into<f64>,
+{
+    // Beyond this, a halfway point has far more digits than a float is printed with.
+    const LARGEST: f64 = 1e41;
+    let shortest = finite(value, sure);
+    let exact = |float: F| BigDecimal::try_from(float.into()).ok();
+    let is_halfway = |text: &str| {
+        let mirrored = || Some(text.parse::<BigDecimal>().ok()?.double() - exact(value)?);
+        mirrored().is_some_and(|mirrored| neighbours.map(exact).contains(&Some(mirrored)))
+    };
+    if value.into().abs() > LARGEST || !is_halfway(&shortest) {
+        return shortest;
+    }
+    let mut longer = (1..17).map(|decimals| format!("{value:.decimals$e}"));
+    let found = longer.find(|text| text.parse().ok() == Some(value) && !is_halfway(text));
+    let parts = found.as_ref().and_then(|text| text.split_once('e'));
+    parts.map_or(shortest, |(mantissa, exponent)| format!("{mantissa}e+{exponent:0>2}"))
 }
 
 /// `sure` is how many digits the type always keeps.

@@ -1,0 +1,179 @@
+//! Small statements that need a whole session, each with what PostgreSQL 15 answers or our refusal.
+
+use crate::stage::Stage;
+
+/// Each script runs in a session of its own, and must end with these rows or this SQLSTATE.
+async fn expect_all(cases: &[(&str, &str)]) {
+    let (stage, mut wrong) = (Stage::new().await, Vec::new());
+    for (script, expected) in cases {
+        let answer = stage.try_on(0, script).await.unwrap_or_else(|error| error.state.to_string());
+        wrong.extend((answer != *expected).then(|| format!("{script} gave {answer}")));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_is_read_in_one_pass() {
+    expect_all(&[
+        ("SELECT to_regtype('int' || repeat(' []', 2000))", "integer[]"),
+        ("SELECT to_regclass(repeat('.', 100000) || 'a')", "42602"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_with_an_effect_is_made_though_its_value_is_not_read() {
+    expect_all(&[
+        ("CREATE SEQUENCE a; WITH x AS (SELECT setval('a', 800)) SELECT 1 FROM x; SELECT nextval('a')", "801"),
+        ("CREATE SEQUENCE b; SELECT count(*) FROM (SELECT nextval('b') FROM generate_series(1, 9)) x; SELECT lastval()", "9"),
+        ("CREATE SEQUENCE c; WITH x AS (SELECT n, nextval('c') v FROM generate_series(1, 9) n) SELECT v FROM x WHERE n = 5", "5"),
+        ("WITH x AS (SELECT set_config('app.a', '5', false)) SELECT 1 FROM x; SELECT current_setting('app.a', true)", "5"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_moves_only_where_its_call_is_reached() {
+    let upsert =
+        "INSERT INTO users VALUES (1, 'a') ON CONFLICT (id) DO UPDATE SET name = nextval('s')";
+    expect_all(&[
+        (&format!("CREATE SEQUENCE s; {upsert}; SELECT nextval('s')"), "1"),
+        (&format!("{upsert} WHERE users.name = 'b'; SELECT nextval('s')"), "2"),
+        (&format!("{upsert} RETURNING name"), "3"),
+        ("UPDATE users SET name = coalesce(name, nextval('s')::text) WHERE id = 1; SELECT nextval('s')", "4"),
+        ("UPDATE users SET name = nextval('s') WHERE id = 2; SELECT nextval('s')", "5"),
+        ("BEGIN; UPDATE users SET name = CASE WHEN id = 1 THEN nextval('s') END; COMMIT; SELECT name FROM users", "6"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_effect_shows_to_what_is_evaluated_next() {
+    expect_all(&[
+        ("CREATE SEQUENCE s; SELECT n, currval('s') FROM (SELECT nextval('s') n FROM generate_series(1, 3)) x", "1,1 2,2 3,3"),
+        ("SELECT n, lastval() FROM (VALUES (nextval('s')), (nextval('s'))) x (n)", "4,4 5,5"),
+        ("CREATE TABLE u (id serial PRIMARY KEY, v int); INSERT INTO u (v) VALUES (1) RETURNING currval('u_id_seq')", "1"),
+        ("INSERT INTO u (v) VALUES (1), (2) RETURNING currval('u_id_seq')", "0A000"),
+        ("SELECT nextval('s'); INSERT INTO u (v) VALUES (1), (2) RETURNING currval('s')", "6 6"),
+        ("SELECT current_setting('app.u', true) IS NULL, set_config('app.u', 'ann', false), current_setting('app.u')", "t,ann,ann"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn volatile_aggregates_are_apart_unless_one_is_sorted_by() {
+    let groups = "FROM generate_series(1, 3) n GROUP BY n";
+    expect_all(&[
+        ("CREATE SEQUENCE s; SELECT sum(nextval('s')), sum(nextval('s')) FROM generate_series(1, 2)", "4,6"),
+        (&format!("SELECT sum(nextval('s')) {groups} ORDER BY sum(nextval('s')) DESC"), "7 6 5"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_answers_are_postgresqls() {
+    expect_all(&[
+        ("SET TIME ZONE 'America/New_York'; SELECT date_part('epoch', date '2024-02-29')", "1709164800"),
+        ("SELECT date_part('hour', date '2024-02-29'), date_part('second', time '00:00:01.337708')", "0,1.3377080000000001"),
+        ("SELECT array_to_string(ARRAY[true, NULL, false], '|'), array_to_string('{::1}'::inet[], '')", "t|f,::1"),
+        ("SELECT array_to_string('{a,b}'::char(3)[], '|')", "a  |b  "),
+        ("SELECT row_to_json(r) FROM (SELECT (SELECT * FROM (SELECT 1 AS total) x)::text) r", r#"{"total":"1"}"#),
+        ("SELECT substring('abc', '1', '1')", "0A000"),
+        ("SELECT substring('abc', '2', 1), substr('abc', '2', '1')", "b,b"),
+        ("SELECT 57472088::real, 1e23::float8, 1e22::float8", "5.7472088e+07,9.999999999999999e+22,1e+22"),
+        ("SELECT ('{a' || chr(11) || '}')::text[], (chr(11) || '1')::int", "{a},1"),
+        (r#"SELECT '\101'::"char""#, "A"),
+        ("SELECT 'a' ~ 'a{ 1 }'", "0A000"),
+        (r"SELECT E'a\v'", "0A000"),
+        (r"SELECT E'a\\v', 'a\v'", r"a\v,a\v"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_literal_keeps_the_zone_that_it_was_written_in() {
+    let prepare = "PREPARE p AS SELECT extract(epoch FROM timestamptz '2024-01-01')::int, \
+        extract(hour FROM timestamptz '2024-01-01')";
+    let (tokyo, utc) = ("SET TIME ZONE 'Asia/Tokyo'", "SET TIME ZONE 'UTC'");
+    expect_all(&[
+        (&format!("{prepare}; {tokyo}; EXECUTE p"), "1704067200,9"),
+        (&format!("{tokyo}; {prepare}; EXECUTE p"), "1704034800,0"),
+        (&format!("{tokyo}; {prepare}; {utc}; EXECUTE p"), "1704034800,15"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn definitions_mean_what_they_do_in_postgresql() {
+    let indexes =
+        |table| format!("SELECT indexname FROM pg_indexes WHERE tablename = '{table}' ORDER BY 1");
+    expect_all(&[
+        (
+            "CREATE TABLE d (id int PRIMARY KEY, v int DEFAULT 1); \
+             ALTER TABLE d ALTER v SET DEFAULT 2, ALTER v DROP DEFAULT; INSERT INTO d VALUES (1) RETURNING v",
+            "2",
+        ),
+        (
+            &format!(
+                "CREATE TABLE r (id int PRIMARY KEY UNIQUE, v int UNIQUE, w int UNIQUE, UNIQUE (v), \
+                 CONSTRAINT named UNIQUE (w)); {}",
+                indexes("r")
+            ),
+            "named r_pkey r_v_key",
+        ),
+        (
+            &format!(
+                "CREATE INDEX ON users (lower(name)); CREATE INDEX ON users (id, (id + 1), (id + 2)) INCLUDE (name); {}",
+                indexes("users")
+            ),
+            "users_id_expr_expr1_name_idx users_lower_idx users_pkey",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_postgresql_rejects_is_rejected() {
+    expect_all(&[
+        ("SELECT interval '2024-01-31'", "22007"),
+        ("SELECT timestamp '2024-01-01' + '2024-01-31 10:00'", "22007"),
+        ("SELECT timestamptz '2024-01-31 10:00+05:99'", "22009"),
+        ("SELECT timestamptz '2024-01-31 10:00+0599'", "22009"),
+        ("SELECT date '2024-001-02'", "22007"),
+        ("SELECT timestamptz '2024-01-05-08'", "22007"),
+        ("SELECT date '2024-01-05 -08', date '2024-01-05+08'", "2024-01-05,2024-01-05"),
+        ("CREATE SEQUENCE up; SELECT setval('up', 0, false)", "22003"),
+        ("ALTER SEQUENCE up RESTART WITH -5", "22023"),
+        ("CREATE SEQUENCE down INCREMENT -1; SELECT setval('down', 0)", "22003"),
+        ("SELECT setval('up', 1, false), setval('down', -1, false)", "1,-1"),
+        (
+            "CREATE TABLE p (id int PRIMARY KEY, code int CONSTRAINT one UNIQUE); \
+             CREATE TABLE c (code int REFERENCES p (code)); ALTER TABLE p DROP CONSTRAINT one",
+            "2BP01",
+        ),
+        ("ALTER TABLE p DROP CONSTRAINT one CASCADE; SELECT count(*) FROM pg_constraint WHERE contype = 'f'", "0"),
+        ("CREATE UNIQUE INDEX i ON p (code); ALTER TABLE c ADD FOREIGN KEY (code) REFERENCES p (code); DROP INDEX i", "2BP01"),
+        ("SELECT CASE WHEN false THEN generate_series(1, 3) ELSE 0 END", "0A000"),
+        ("SELECT coalesce(1, generate_series(1, 3))", "0A000"),
+        ("SELECT 'aa' ~ 'a++'", "2201B"),
+        ("SELECT 'aa' ~ 'a{1}{2}'", "2201B"),
+        (r"SELECT 'aa' ~ 'a+?', 'a+' ~ '^(?:a\++)*$', '{' ~ '[{]{1,2}?'", "t,t,t"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_names_its_constraint() {
+    let stage = Stage::new().await;
+    stage.run("CREATE TABLE t (id int PRIMARY KEY, mail text UNIQUE, age int NOT NULL CHECK (age > 0))").await;
+    stage.run("INSERT INTO t VALUES (1, 'a', 1); ALTER TABLE t RENAME mail TO email").await;
+    for (row, fields) in [
+        ("(1, 'b', 1)", "spublic tt nt_pkey"),
+        ("(2, 'a', 1)", "DKey (email)=(a) already exists. spublic tt nt_mail_key"),
+        ("(2, 'b', 0)", "spublic tt nt_age_check"),
+        ("(2, 'b', NULL)", "spublic tt cage"),
+    ] {
+        let replies = stage.converse(&[&format!("INSERT INTO t VALUES {row}")]).await;
+        assert!(replies.replace('\0', " ").contains(&format!(" {fields}  Z")), "{replies:?}");
+    }
+}
