@@ -37,6 +37,8 @@ async fn a_random_sample_is_drawn_once() {
         (format!("SELECT id FROM coupons WHERE id = ANY({pick})"), 3),
         (format!("{with} SELECT id FROM coupons c WHERE EXISTS (SELECT FROM pick WHERE id = c.id)"), 3),
         (format!("SELECT id FROM coupons c WHERE EXISTS (SELECT FROM ({pick}) p WHERE id = c.id)"), 3),
+        (format!("SELECT id FROM coupons c WHERE EXISTS (SELECT FROM ({pick}) p WHERE id = c.id LIMIT 1)"), 3),
+        (format!("SELECT id FROM coupons c, LATERAL (SELECT FROM ({pick}) p WHERE id = c.id) x"), 3),
         ("SELECT id FROM coupons WHERE id IN (SELECT 1 + floor(random() * 50)::int)".into(), 1),
         // All the rows ask for the same one, which has passed or has not.
         (
@@ -66,6 +68,7 @@ async fn what_reads_no_outer_row_is_evaluated_once() {
             1,
         ),
         ("SELECT (SELECT (SELECT gen_random_uuid()) WHERE c.id > 0) FROM coupons c", 1),
+        ("SELECT (SELECT u FROM gen_random_uuid() u WHERE c.id > 0) FROM coupons c", 1),
         // Once for each of the rows that it does read, though they are alike.
         (
             "SELECT y.id FROM generate_series(1, 3), LATERAL (SELECT NULL::int none, generate_series) g, \
@@ -103,6 +106,7 @@ async fn what_reads_an_outer_row_is_evaluated_for_each() {
             "SELECT (SELECT gen_random_uuid() FROM coupons WHERE id <> c.id ORDER BY random() LIMIT 1) FROM coupons c",
             50,
         ),
+        ("SELECT u FROM coupons c, concat(gen_random_uuid(), c.owner) u", 50),
         ("SELECT unnest(ARRAY[gen_random_uuid()]) FROM coupons", 50),
     ];
     expect_distinct(&mut client, &cases).await;

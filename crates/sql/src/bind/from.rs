@@ -5,6 +5,7 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{Expr, Function, SqlResult, Type, Value};
 
 use super::scope::{Clause, Output, Scope};
+use super::subquery::joined_once;
 use super::types::Typed;
 use super::{Binder, Mention, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
@@ -148,6 +149,7 @@ impl Binder<'_> {
     fn derived(&mut self, derived: &pg::RangeSubselect) -> SqlResult<Named> {
         let Named { rel, scope } =
             self.subquery_rows(ast::select(required(&derived.subquery)?)?)?;
+        let rel = if derived.lateral { joined_once(rel) } else { rel };
         Ok(Named { rel, scope: scope.aliased(derived.alias.as_ref())? })
     }
 
@@ -184,6 +186,8 @@ impl Binder<'_> {
             [only] if !range.ordinality => Rel::Unnest { array: only.expr.clone() },
             _ => self.zip(&arrays, range.ordinality)?,
         };
+        // PostgreSQL keeps a function's rows for as long as its arguments read the same outer rows.
+        let rel = if rel.is_volatile() { Rel::once(rel) } else { rel };
         let scope = Scope::of_fields(name, fields).irregular_if(rel.width() == 1);
         Ok(Named { rel, scope: scope.aliased(range.alias.as_ref())? })
     }

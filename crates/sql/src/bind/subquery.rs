@@ -247,19 +247,40 @@ fn listed_once(mut selection: Selection) -> Selection {
     selection
 }
 
-/// The subquery of an `EXISTS`. If only its `WHERE` reads the outer row, and is not itself volatile,
-/// PostgreSQL makes it a join, which evaluates its `FROM` once.
+/// The subquery of an `EXISTS`, whose order and limit PostgreSQL drops.
 fn tested_once(query: Rel) -> Rel {
     match query {
         _ if is_drawn_once(&query) => {
             let limit = Some(Expr::Const(Value::Int(1)));
             Rel::once(Rel::Limit { input: Box::new(query), limit, offset: None })
         }
-        Rel::Filter { input, condition } if !condition.is_volatile() && is_drawn_once(&input) => {
-            build::filter(Rel::once(*input), condition)
+        Rel::Limit { input, limit: Some(Expr::Const(Value::Int(1..))), offset: None }
+        | Rel::Sort { input, .. }
+            if has_own_draws(&input) =>
+        {
+            tested_once(*input)
+        }
+        _ => joined_once(query),
+    }
+}
+
+/// A lateral subquery, or that of an `EXISTS`. If only its `WHERE` and its columns read the outer
+/// row, and are not themselves volatile, PostgreSQL makes it a join, which evaluates its `FROM` once.
+pub(super) fn joined_once(query: Rel) -> Rel {
+    match query {
+        _ if !has_own_draws(&query) || is_drawn_once(&query) => query,
+        Rel::Project { input, columns } if !columns.iter().any(Expr::is_volatile) => {
+            build::project(once_or_joined(*input), columns)
+        }
+        Rel::Filter { input, condition } if !condition.is_volatile() => {
+            build::filter(once_or_joined(*input), condition)
         }
         _ => query,
     }
+}
+
+fn once_or_joined(input: Rel) -> Rel {
+    if is_drawn_once(&input) { Rel::once(input) } else { joined_once(input) }
 }
 
 /// `ARRAY(SELECT …)`: the one column of every row, in order.

@@ -220,6 +220,9 @@ fn part(field: &str, value: &Value) -> SqlResult<Value> {
         (&Value::Timestamp(at), Some(unit)) if !datetime::is_infinite(at) => {
             seconds(at.rem_euclid(DAY), unit)
         }
+        (&Value::Timestamp(at), _) if field == "epoch" && !datetime::is_infinite(at) => {
+            (i128::from(at) + i128::from(UNIX_TO_POSTGRES)) as f64 / SECOND as f64
+        }
         (&Value::Time(micros) | &Value::Interval(Interval { micros, .. }), Some(unit)) => {
             seconds(micros, unit)
         }
