@@ -17,7 +17,6 @@ use crate::fetch::{self, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
-use crate::sequencer::service::ask;
 use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
@@ -42,6 +41,8 @@ struct Numbers {
 struct Inner {
     id: u64,
     node: Arc<Node>,
+    /// If the sequencer was being rebuilt: the epoch that the node began at, and its request to join.
+    unanswered: Option<(Epoch, Request)>,
     sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
 }
 
@@ -52,12 +53,26 @@ pub struct Cluster(Arc<Inner>);
 
 /// Membership.
 impl Cluster {
-    pub(crate) fn new(id: u64, node: Arc<Node>) -> Cluster {
+    pub(crate) fn new(id: u64, node: Arc<Node>, unanswered: Option<(Epoch, Request)>) -> Cluster {
         let weak = Arc::downgrade(&node);
         let lag = move || weak.upgrade().map_or(0.0, |node| node.lag().as_secs_f64());
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
-        Cluster(Arc::new(Inner { id, node, sequences: Mutex::default() }))
+        Cluster(Arc::new(Inner { id, node, unanswered, sequences: Mutex::default() }))
+    }
+
+    /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
+    /// its shards, from a state that may be old.
+    pub async fn admitted(&self) {
+        let Some((began, request)) = &self.0.unanswered else { return };
+        self.wait_epoch(began.next()).await;
+        loop {
+            if let Ok(Answer::Done(epoch)) = self.ask(request.clone()).await {
+                self.node().host.set_admitted(epoch.0);
+                self.wait_epoch(epoch).await;
+                return self.node().raise_floor(epoch);
+            }
+        }
     }
 
     pub(crate) fn node(&self) -> &Arc<Node> {
@@ -252,7 +267,13 @@ impl Cluster {
     pub(crate) async fn ask(&self, request: Request) -> Result<Answer, Unreachable> {
         let retrying = async {
             loop {
-                if let Some(reply) = ask(&self.node().host, &self.node().voters(), &request).await {
+                let reply = self.node().sequencer.ask(&self.node().voters(), &request).await;
+                let is_heard = |it: &Answer| !matches!(it, Answer::Rebuilding | Answer::Forked);
+                if let Some(reply) = reply.filter(|reply| is_heard(&reply.answer)) {
+                    // No number is used before this node can tell a later sequencer that it is taken.
+                    if matches!(reply.answer, Answer::Allocated(_)) {
+                        self.wait_epoch(reply.epoch).await;
+                    }
                     return reply.answer;
                 }
                 sleep(HEARTBEAT / 2).await;

@@ -18,7 +18,6 @@ use tokio::time::sleep;
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Request};
-use crate::sequencer::service::ask;
 use crate::{Epoch, Unreachable};
 
 #[derive(Default)]
@@ -57,7 +56,7 @@ async fn ask_any(node: &Node) -> Option<Epoch> {
         if turn > 0 {
             sleep(HEARTBEAT * turn).await;
         }
-        ask(&node.host, &[voter], &Request::Newest).await
+        node.sequencer.ask(&[voter], &Request::Newest).await
     };
     let mut asks: FuturesUnordered<_> = node.voters().into_iter().zip(0..).map(ask_one).collect();
     while let Some(reply) = asks.next().await {

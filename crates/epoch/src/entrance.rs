@@ -1,7 +1,9 @@
 //! How a node gets into the flow of epochs, and what it answers of them even before that.
 //!
-//! Invariant: a node has a [`Cluster`] only once the sequencer has committed its request to join,
-//! and starts from a state at least that new.
+//! Invariant: a node is [admitted](Cluster::admitted) only once the sequencer has committed its
+//! request to join, and it has a state at least that new. It has a [`Cluster`] before that only while
+//! the sequencer is being rebuilt, for which its shards have to run. It is then like a node that
+//! has been cut off, and must serve no client.
 
 use std::sync::{Arc, OnceLock};
 
@@ -15,12 +17,20 @@ use crate::fetch::{self, FetchFrames, FetchState, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
-use crate::sequencer::service::{Sequencer, ask};
+use crate::sequencer::service::Sequencer;
 use crate::steering::Policy;
-use crate::{Amendment, Cluster, Config};
+use crate::{Amendment, Cluster, Config, witness};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
 const ARCHIVE_READERS: usize = 2;
+
+/// Why the sequencer does not admit a node.
+pub enum Rebuff<'a> {
+    /// Its only voter, which is this one, does not [name](Policy::names) the node.
+    Unnamed(&'a Address),
+    /// See [`FORKED`](witness::FORKED).
+    Forked,
+}
 
 /// A node's part in the epochs from its first moment. The sequencer has to run before its own
 /// nodes can join.
@@ -73,46 +83,58 @@ impl Entrance {
 
     /// Proposes the first membership, which the sequencer ignores if it has one.
     pub async fn found(&self, voters: &[Address], amendments: Vec<Amendment>) {
-        ask(&self.host, voters, &Request::Found(amendments)).await;
+        self.sequencer.ask(voters, &Request::Found(amendments)).await;
     }
 
-    /// Asks the sequencer of `cluster` once. If that answers, `on_reply` is told which node, if any,
-    /// has turned this one away because it does not [name](Policy::names) it.
+    /// Asks the sequencer of `cluster` once. If that answers, `on_reply` is told whether it has
+    /// turned this node away.
     pub async fn ask_to_join(
         &self,
         (cluster, voters): (u64, &[Address]),
         zone: &str,
-        on_reply: impl FnOnce(Option<&Address>),
+        on_reply: impl FnOnce(Option<Rebuff>),
     ) -> Option<Cluster> {
         let (host, address) = (&self.host, self.host.address());
         // Starting from any voter spreads the load, and gets past one that is paused.
         let mut peers = voters.to_vec();
         peers.rotate_left(host.random() as usize % voters.len().max(1));
         let request = Request::Join { address: address.clone(), zone: zone.to_owned() };
-        let reply = ask(host, &peers, &request).await?;
-        on_reply((reply.answer == Answer::Unnamed).then_some(&reply.leader));
-        let Answer::Done(epoch) = reply.answer else { return None };
-        host.set_admitted(epoch.0);
-        peers.insert(0, reply.leader.clone());
-        let donated = async { fetch::donated_state(host, reply.donor.as_ref()?, epoch).await };
-        let state = match donated.await {
-            Some(state) => state,
-            None => fetch::state(host, &peers, epoch).await?,
+        let reply = self.sequencer.ask(&peers, &request).await?;
+        on_reply(match reply.answer {
+            Answer::Unnamed => Some(Rebuff::Unnamed(&reply.leader)),
+            Answer::Forked => Some(Rebuff::Forked),
+            _ => None,
+        });
+        let (state, unanswered) = match reply.answer {
+            Answer::Done(epoch) => {
+                host.set_admitted(epoch.0);
+                peers.insert(0, reply.leader.clone());
+                (fetch::first_state(host, reply.donor.as_ref(), &peers, epoch).await?, None)
+            }
+            _ => (reply.basis?, Some(request)),
         };
         let id = state.membership.node_at(address)?.id;
         let root = state.membership.node_at(&reply.leader)?.id;
         let (term, now) = (reply.term, reply.now);
         let (settled, everywhere) = Default::default();
         let pulse = Pulse { term, beat: 0, root, now, settled, everywhere, lateness: 0 };
-        tracing::info!(node = id.0, epoch = state.epoch.0, "joined the cluster");
+        let news = match unanswered {
+            None => "joined the cluster",
+            Some(_) => "starting the shards, from which the sequencer is being rebuilt",
+        };
+        tracing::info!(node = id.0, epoch = state.epoch.0, "{news}");
         let (config, sequencer) = (self.config.clone(), self.sequencer.clone());
-        Some(Cluster::new(cluster, Node::start(host.clone(), id, config, sequencer, state, pulse)))
+        let unanswered = unanswered.map(|request| (state.epoch, request));
+        let node = Node::start(host.clone(), id, config, sequencer, state, pulse);
+        Some(Cluster::new(cluster, node, unanswered))
     }
 
     /// For a node that has joined and will stay: from now on it fetches the frames that it misses,
     /// and gives others its own.
     pub fn enter(&self, cluster: &Cluster) {
         self.host.spawn(fetch::fill_gaps(cluster.node().clone()));
+        self.host.spawn(witness::keep_mementos(cluster.node().clone()));
+        self.host.spawn(witness::report_forks(cluster.node().clone()));
         assert!(self.cluster.set(cluster.clone()).is_ok(), "a node joins once in each boot");
     }
 

@@ -1,6 +1,7 @@
 //! Getting frames that the tree did not bring, or a state to resume from when they are gone.
 //!
-//! Frames and states are committed facts, so any peer's copy will do, however stale the peer.
+//! Frames and states are committed facts, so any peer's copy will do, however stale the peer. The
+//! node checks that they are of its own [history](crate::history).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +58,20 @@ impl Request for FetchState {
     type Response = Option<State>;
 }
 
-pub(crate) async fn state(host: &Host, peers: &[Address], at_least: Epoch) -> Option<State> {
+/// For a node that has just joined.
+pub(crate) async fn first_state(
+    host: &Host,
+    donor: Option<&Address>,
+    peers: &[Address],
+    at_least: Epoch,
+) -> Option<State> {
+    match async { donated_state(host, donor?, at_least).await }.await {
+        Some(state) => Some(state),
+        None => state(host, peers, at_least).await,
+    }
+}
+
+async fn state(host: &Host, peers: &[Address], at_least: Epoch) -> Option<State> {
     for peer in peers {
         if let Ok(Some(state)) = host.call(peer, FetchState { at_least }, 3 * TIMEOUT).await {
             return Some(state);
@@ -67,7 +81,7 @@ pub(crate) async fn state(host: &Host, peers: &[Address], at_least: Epoch) -> Op
 }
 
 /// Asks one node, which may itself be joining, for a little while.
-pub(crate) async fn donated_state(host: &Host, donor: &Address, at_least: Epoch) -> Option<State> {
+async fn donated_state(host: &Host, donor: &Address, at_least: Epoch) -> Option<State> {
     let ask = async {
         loop {
             match host.call(donor, FetchState { at_least }, DONOR_PATIENCE).await.ok()? {

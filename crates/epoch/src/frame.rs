@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_replica::GroupId;
-use tributary_schema::{Delta, SourceId};
+use tributary_schema::{Delta, SequenceId, SourceId};
 
 use crate::{Amendment, Decision, NodeId, Notices};
 
@@ -53,7 +53,7 @@ pub struct Frame {
     pub decisions: Vec<Decision>,
     /// The prepares whose outcome entries this cut has reached.
     pub resolved: Vec<(ShardId, Position)>,
-    /// Whatever else changes. Nearly always nothing.
+    /// The history that it extends, and whatever else changes, which is nearly always nothing.
     pub events: Vec<Event>,
 }
 
@@ -85,6 +85,16 @@ impl Frame {
         })
     }
 
+    /// Whether it alters what the shards could not tell a sequencer that had lost it.
+    pub(crate) fn is_memorable(&self) -> bool {
+        self.events.iter().any(|event| {
+            matches!(
+                event,
+                Event::Catalog(_) | Event::Drawn(..) | Event::Membership(Amendment::Shard(_))
+            )
+        })
+    }
+
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
         /// A guess at what one advance, decision or event takes with its allocations.
@@ -97,7 +107,7 @@ impl Frame {
             Event::Announcement(message) => message.len(),
             _ => 0,
         });
-        let items = 2 + self.advances.len() + self.decisions.len() + self.events.len();
+        let items = 1 + self.advances.len() + self.decisions.len() + self.events.len();
         items * ITEM + notices.sum::<usize>() + events.sum::<usize>()
     }
 }
@@ -118,6 +128,12 @@ pub enum Event {
     Horizon(Epoch, Vec<(ShardId, Position)>),
     /// See [`Cluster::announce`](crate::Cluster::announce).
     Announcement(Bytes),
+    /// The epoch before had this [mark](crate::history). If there is one, it is the first event.
+    Extends(u64),
+    /// This epoch and the following ones have this mark.
+    Mark(u64),
+    /// The sequence has handed out the numbers below this.
+    Drawn(SequenceId, u64),
 }
 
 /// How far a shard may trim its change log.

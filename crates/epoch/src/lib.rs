@@ -12,6 +12,7 @@
 //! | --- | --- | --- |
 //! | `sequencer::ledger` | the replicated state; makes frames | `sequencer::service` |
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
+//! | `sequencer::rebuild`, `history` | going on after the sequencer has lost its disks | `sequencer::inquest`, `witness` |
 //! | `relay` | the tree, *done* and *settled*, and who is late | `node`, `trailing` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
@@ -26,6 +27,7 @@ mod error;
 mod fetch;
 mod frame;
 mod grid;
+mod history;
 mod membership;
 mod node;
 mod notice;
@@ -42,6 +44,7 @@ mod timeline;
 mod token;
 mod touched;
 mod trailing;
+mod witness;
 
 pub use cluster::Cluster;
 pub use config::Config;
@@ -56,3 +59,4 @@ pub use sequencer::command::Census;
 pub use state::{Schema, SourceState};
 pub use status::Status;
 pub use timeline::Touch;
+pub use witness::{Audit, Findings};

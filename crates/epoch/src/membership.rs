@@ -115,6 +115,28 @@ impl ShardInfo {
         *self.hashes.start()..=self.first_end
     }
 
+    /// The shard that a split of this one makes, at `birth` in its log.
+    pub(crate) fn offspring(
+        &self,
+        split: Split,
+        replicas: Vec<NodeId>,
+        birth: Position,
+    ) -> ShardInfo {
+        let Replication { wanted, wanted_leader, .. } = self.replication.clone();
+        // Not 0, at which blank replicas would found the group afresh.
+        let replication =
+            Replication { replicas, wanted, wanted_leader, term: 1, ..Replication::default() };
+        let (id, end) = (split.child, *self.hashes.end());
+        ShardInfo {
+            id,
+            hashes: split.at..=end,
+            replication,
+            first_end: end,
+            birth,
+            splitting: None,
+        }
+    }
+
     /// Whether `other` came of this shard, by one split or several.
     pub fn is_ancestor_of(&self, other: &ShardInfo) -> bool {
         self.id != other.id && self.first_hashes().contains(other.hashes.start())

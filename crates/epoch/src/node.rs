@@ -19,6 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
 use tributary_host::{Address, Counter, Histogram, Host};
+use tributary_replica::Postmark;
 
 use crate::confirm::{self, Confirmations};
 use crate::grid::Grid;
@@ -151,6 +152,10 @@ pub(crate) struct Node {
     /// The transactions that this node began and that no epoch has decided.
     pub undecided: Mutex<FxHashMap<TransactionId, oneshot::Sender<Outcome>>>,
     pub gap_found: Notify,
+    /// Another node has offered epochs of another history.
+    pub fork_found: Notify,
+    /// A frame has come that calls for a new [memento](crate::witness).
+    pub memorable: Notify,
     /// When the last new pulse arrived, in milliseconds after `started`.
     pulsed: AtomicU64,
     started: Instant,
@@ -172,6 +177,7 @@ impl Node {
         pulse: Pulse,
     ) -> Arc<Node> {
         let (now, epoch) = (Instant::now(), state.epoch);
+        sequencer.witness.note(&state);
         let relay = Relay::new(id, &config, &state, pulse, now);
         let relay_trails = relay.is_trailing(now);
         let core = Core {
@@ -201,6 +207,8 @@ impl Node {
             timeline: RwLock::new(Timeline::new(state)),
             undecided: Mutex::default(),
             gap_found: Notify::new(),
+            fork_found: Notify::new(),
+            memorable: Notify::new(),
             pulsed: AtomicU64::new(0),
             started: now,
             core: Mutex::new(core),
@@ -355,6 +363,12 @@ impl Node {
 
     fn on_down(&self, from: &Address, down: Down) {
         self.act(|core, now| {
+            let theirs = Postmark { time: down.newest.0, history: down.history };
+            if down.newest <= self.newest.get()
+                && !self.timeline.read().state().descends_from(theirs)
+            {
+                return self.fork_found.notify_one();
+            }
             let fresh = core.relay.hear(&down, now);
             self.receive(core, down.frames, fresh, now);
             self.note_gap(core, from, down.newest, now);
@@ -404,11 +418,21 @@ impl Node {
                 return;
             }
             let frame = next.remove();
-            if frame.epoch == wanted {
-                self.apply(core, &frame, now);
-                applied.push(frame);
+            if frame.epoch < wanted {
+                continue;
             }
+            if !self.timeline.read().state().leads_to(&frame) {
+                return self.turn_down(core);
+            }
+            self.apply(core, &frame, now);
+            applied.push(frame);
         }
+    }
+
+    /// Whoever made this node think that it had a gap is of another history.
+    fn turn_down(&self, core: &mut Core) {
+        core.gap = None;
+        self.fork_found.notify_one();
     }
 
     fn pass_on(&self, core: &mut Core, mut frames: Frames, received: Bundle, now: Instant) {
@@ -422,8 +446,12 @@ impl Node {
         self.touched.note(frame, now);
         let mut timeline = self.timeline.write();
         timeline.push(indexed);
+        self.sequencer.witness.note(timeline.state());
         timeline.trim(self.settled.get(), self.config.timeline_bytes);
         drop(timeline);
+        if frame.is_memorable() {
+            self.memorable.notify_one();
+        }
         self.announce_newest();
         self.epochs.increment();
         for decision in &frame.decisions {
@@ -458,9 +486,14 @@ impl Node {
             if epoch <= self.newest.get() {
                 return;
             }
+            if !state.descends_from(self.timeline.read().state().postmark()) {
+                return self.turn_down(core);
+            }
+            self.sequencer.witness.note(&state);
             tracing::warn!(from = self.newest.get().0, to = epoch.0, "skipping epochs");
             self.touched.skip_to(epoch);
             *self.timeline.write() = Timeline::new(state);
+            self.memorable.notify_one();
             self.announce_newest();
             self.raise_floor(epoch);
             self.settled.raise(epoch);

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Catalog, Delta, SourceId, SourceKind};
+use tributary_replica::Postmark;
+use tributary_schema::{Catalog, Delta, SequenceId, SourceId, SourceKind};
 
+use crate::history::Lineage;
 use crate::{Amendment, Epoch, Event, Frame, Membership, Outcome, Position, ShardId, Unresolved};
 
 /// The catalog, and how far each of its sources has been built.
@@ -69,6 +71,9 @@ pub(crate) struct State {
     pub membership: Arc<Membership>,
     /// The oldest epoch that anyone may read.
     pub horizon: Epoch,
+    pub lineage: Arc<Lineage>,
+    /// How many numbers each sequence has handed out, if it has done so in a marked epoch.
+    pub drawn: Arc<BTreeMap<SequenceId, u64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,6 +101,38 @@ impl State {
         self.shards.get(&shard).map(|state| state.position).unwrap_or_default()
     }
 
+    pub fn postmark(&self) -> Postmark {
+        self.postmark_at(self.epoch)
+    }
+
+    fn postmark_at(&self, epoch: Epoch) -> Postmark {
+        Postmark { time: epoch.0, history: self.lineage.mark_at(epoch).unwrap_or_default() }
+    }
+
+    /// Whether that is this state, or one in its past.
+    pub fn descends_from(&self, Postmark { time, history }: Postmark) -> bool {
+        time <= self.epoch.0 && self.lineage.mark_at(Epoch(time)).is_none_or(|it| it == history)
+    }
+
+    /// Whether the last change of the other's schema is in this state's past.
+    pub fn has_schema_of(&self, other: &State) -> bool {
+        let changed = other.postmark_at(other.schema.epoch);
+        self.descends_from(changed) || self.schema.catalog == other.schema.catalog
+    }
+
+    /// Whether a frame of the next epoch was made from this very state.
+    pub fn leads_to(&self, frame: &Frame) -> bool {
+        match frame.events.first() {
+            Some(Event::Extends(mark)) => self.lineage.mark_at(self.epoch) == Some(*mark),
+            _ => self.lineage.mark_at(self.epoch).is_none(),
+        }
+    }
+
+    pub fn draw(&mut self, sequence: SequenceId, next: u64) {
+        let known = Arc::make_mut(&mut self.drawn).entry(sequence).or_default();
+        *known = next.max(*known);
+    }
+
     pub fn apply(&mut self, frame: &Frame) {
         assert_eq!(frame.epoch, self.epoch.next(), "frames are applied in order");
         self.epoch = frame.epoch;
@@ -117,10 +154,18 @@ impl State {
         frame.events.iter().for_each(|event| self.apply_event(event));
     }
 
-    fn apply_event(&mut self, event: &Event) {
+    pub fn apply_event(&mut self, event: &Event) {
         let epoch = self.epoch;
         match event {
-            Event::Catalog(delta) => self.change_schema().amend(delta),
+            Event::Catalog(delta) => {
+                self.change_schema().amend(delta);
+                for (dropped, _) in delta.definitions.sequences.iter().filter(|it| it.1.is_none()) {
+                    Arc::make_mut(&mut self.drawn).remove(dropped);
+                }
+            }
+            Event::Extends(_) => {}
+            Event::Mark(mark) => Arc::make_mut(&mut self.lineage).begin(epoch, *mark),
+            Event::Drawn(sequence, next) => self.draw(*sequence, *next),
             Event::Backfilled(source) => {
                 if let Some(state) = self.change_schema().sources.get_mut(source) {
                     state.backfilled.get_or_insert(epoch);

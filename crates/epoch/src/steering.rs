@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tributary_host::{Address, Message};
 use tributary_replica::EntryId;
 
-pub use crate::entrance::Entrance;
+pub use crate::entrance::{Entrance, Rebuff};
 pub use crate::membership::mix;
 pub use crate::relay::HEARTBEAT;
 pub use crate::relay::messages::Correction;
@@ -21,6 +21,7 @@ pub use crate::sequencer::GROUP as SEQUENCER;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Ask;
 pub use crate::sequencer::service::Sequencer;
+pub use crate::witness::FORKED;
 use crate::{Amendment, Cluster, Epoch, Load, Membership, NodeId, NodeState, ShardId};
 
 /// The name of the message that carries a request to the sequencer.
@@ -33,6 +34,12 @@ pub trait Policy: Send + Sync + 'static {
 
     /// Whether this node must keep to itself, so that the sequencer takes no other's requests.
     fn is_solo(&self) -> bool;
+
+    /// Where the sequencer is thought to be, for a replica whose own log does not say.
+    fn voters(&self) -> Vec<Address>;
+
+    /// Other nodes that may be of the cluster, for a replica that has no list of them.
+    fn acquaintances(&self) -> Vec<Address>;
 
     /// For a term in which this replica leads.
     fn placer(&self) -> Box<dyn Placer>;

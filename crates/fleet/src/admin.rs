@@ -211,7 +211,8 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
 
 fn why_not_joined(boot: &Boot) -> String {
     let waiting = "the node has not yet heard from the sequencer";
-    match (boot.rebuff.lock().clone(), complaints(boot).first()) {
+    let rebuff = boot.rebuff.lock().clone();
+    match (rebuff, complaints(boot).first()) {
         (Some(rebuff), _) => rebuff,
         (None, Some(why)) => format!("{waiting} ({why}); if that lasts, see `tributary resume`"),
         (None, None) => waiting.into(),
@@ -319,7 +320,9 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
                 boot.host.call(&members[0].address, Operation::Init(init), STEP_TIMEOUT).await;
             return step.unwrap_or_else(|error| Err(Unfinished::Waiting(error.to_string())));
         }
-        let voters = placement::first_voters(&members).into_iter().map(|it| it.address.clone());
+        let voters = placement::first_voters(&members, init.replicas)
+            .into_iter()
+            .map(|it| it.address.clone());
         let (cluster, voters) = (boot.host.random().max(1), voters.collect());
         boot.registry.adopt(Charter {
             cluster,

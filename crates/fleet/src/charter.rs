@@ -173,6 +173,11 @@ impl Registry {
         self.known.lock().charter.clone()
     }
 
+    /// Those that have greeted this node before it was admitted.
+    pub fn callers(&self) -> Vec<Address> {
+        self.known.lock().callers.iter().cloned().collect()
+    }
+
     pub fn seeds(&self) -> &[Address] {
         &self.seeds
     }

@@ -9,7 +9,7 @@
 //! - An ancestor that arrives after a descendant does not replay its past, but starts from a
 //!   snapshot taken since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,11 +53,13 @@ struct Hosting<H: ShardHost> {
     steward: Arc<Steward>,
     shards: H,
     open: BTreeMap<ShardId, tributary_replica::Group<H::Machine>>,
+    /// Those that came of a split, and have been open during this boot.
+    met: BTreeSet<ShardId>,
 }
 
 pub(crate) async fn follow(steward: Arc<Steward>, shards: impl ShardHost) {
     let mut memberships = steward.cluster.watch_membership();
-    let mut hosting = Hosting { steward, shards, open: BTreeMap::new() };
+    let mut hosting = Hosting { steward, shards, open: BTreeMap::new(), met: BTreeSet::new() };
     let mut pause = PAUSE;
     loop {
         let membership = memberships.borrow_and_update().clone();
@@ -118,6 +120,12 @@ impl<H: ShardHost> Hosting<H> {
         if shard.birth > Position(0) && !self.steward.replicas.stored().contains(&shard.id.group())
         {
             self.steward.replicas.flush().await?;
+        }
+        let ancestors = membership.shards().filter(|it| it.is_ancestor_of(shard));
+        if let Some(parent) = ancestors.max_by_key(|it| it.birth)
+            && self.met.insert(shard.id)
+        {
+            self.steward.replicas.introduce(shard.id.group(), parent.id.group(), shard.birth.0);
         }
         let group = self.shards.open(shard, opening);
         self.steward.track(Group::Shard(shard.id), group.watch());

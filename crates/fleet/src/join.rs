@@ -1,7 +1,7 @@
 //! From a process that has just started to a member of the cluster.
 //!
-//! Invariant: a node has a [`Cluster`] only once the sequencer has committed its request to join,
-//! and starts from a state at least that new. So nothing on its disk, old or missing, can make it
+//! Invariant: a node is [admitted](Cluster::admitted) only once the sequencer has committed its request
+//! to join, and it has a state at least that new. So nothing on its disk, old or missing, can make it
 //! serve the past. The one disk that could admit itself is from when its node was the sequencer's only
 //! voter, so that node first hears from its `--join` peers. While it is the only voter, it admits
 //! nobody else, so one of those knows if the cluster has grown. Once it has, the node refuses to run
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
-use tributary_epoch::steering::{Entrance, HEARTBEAT, Placer, Policy};
+use tributary_epoch::steering::{Entrance, FORKED, HEARTBEAT, Placer, Policy, Rebuff};
 use tributary_epoch::{Cluster, NodeId, Refusal};
 use tributary_host::{Address, Host};
 use tributary_replica::{Evidence, Goal, Replicas};
@@ -62,6 +62,14 @@ impl Policy for Rules {
 
     fn is_solo(&self) -> bool {
         self.registry.is_solo()
+    }
+
+    fn voters(&self) -> Vec<Address> {
+        self.registry.charter().map(|charter| charter.voters).unwrap_or_default()
+    }
+
+    fn acquaintances(&self) -> Vec<Address> {
+        self.registry.callers()
     }
 
     fn placer(&self) -> Box<dyn Placer> {
@@ -136,15 +144,17 @@ impl Boot {
         }
     }
 
-    /// The node goes on asking, since it must be running when `founder` restarts as advised.
-    fn note_rebuff(&self, founder: Option<&Address>) {
+    /// The node goes on asking, since it must be running when the founder restarts as advised, or
+    /// when the sequencer next looks for witnesses.
+    fn note_rebuff(&self, rebuff: Option<Rebuff>) {
         let me = self.host.address();
-        let advice = founder.map(|founder| {
-            format!(
+        let advice = rebuff.map(|rebuff| match rebuff {
+            Rebuff::Forked => format!("refused: {FORKED}"),
+            Rebuff::Unnamed(founder) => format!(
                 "refused: the cluster is the single node {founder}, whose --join does not name \
                  {me}. If it grew now, an old disk there could start a second history. Leave this \
                  node running, and restart {founder} with --join {founder},{me}"
-            )
+            ),
         });
         let earlier = std::mem::replace(&mut *self.rebuff.lock(), advice.clone());
         if let Some(advice) = advice.filter(|_| earlier.is_none()) {

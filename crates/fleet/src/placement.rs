@@ -3,9 +3,9 @@
 //! The planner only changes what is *wanted*. A group's leader gets there by itself, and reports
 //! when it has.
 //!
-//! Invariants: a group is given one new replica at a time and never fewer than it had, a node
+//! Invariants: a group is given one new replica at a time, and a shard never fewer than it had, a node
 //! receives one at a time, and only so many groups move at once. Every move either replaces a lost
-//! or draining replica, adds a missing one, spreads a group over more zones or evens out the load,
+//! or draining replica, adds a missing one, drops a spare voter of the sequencer, spreads a group over more zones or evens out the load,
 //! so planning comes to an end.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,9 +18,12 @@ use tributary_epoch::{
 
 use crate::growth::{UNIT, Weights};
 
-/// Five voters outlive the loss of any shard's majority of three.
-pub(crate) fn sequencer_size(nodes: usize) -> usize {
-    if nodes >= 5 { 5 } else { nodes.min(3) }
+/// Five voters outlive the loss of any shard's majority of three, and the sequencer never survives
+/// fewer failures than a shard does. Beyond two the number is odd: four survive no more failures than
+/// three, and cannot take a clean restart beside one.
+pub(crate) fn sequencer_size(nodes: usize, factor: usize) -> usize {
+    let most = nodes.min((factor | 1).max(5));
+    if most > 2 { (most - 1) | 1 } else { most }
 }
 
 /// Orders nodes so that neighbours are in different zones.
@@ -36,9 +39,9 @@ fn interleave_zones(members: &[Member]) -> Vec<&Member> {
     ranked.into_iter().map(|(_, member)| member).collect()
 }
 
-pub(crate) fn first_voters(members: &[Member]) -> Vec<&Member> {
+pub(crate) fn first_voters(members: &[Member], factor: usize) -> Vec<&Member> {
     let mut voters = interleave_zones(members);
-    voters.truncate(sequencer_size(members.len()));
+    voters.truncate(sequencer_size(members.len(), factor));
     voters
 }
 
@@ -237,21 +240,32 @@ impl<'a> Planner<'a> {
         if !self.may_move(group, it) {
             return;
         }
+        let factor = self.membership.replication_factor();
         let size = match group {
-            Group::Sequencer => sequencer_size(self.holders),
-            Group::Shard(_) => self.membership.replication_factor(),
+            Group::Sequencer => sequencer_size(self.holders, factor),
+            Group::Shard(_) => factor,
         };
+        let usual_size = if group == Group::Sequencer { size.max(3) } else { size };
         let leaving = it.replicas.iter().copied().filter(|node| self.is_leaving(*node));
         let from = leaving.min_by_key(|node| self.membership.is_live(*node));
+        let has_spare = group == Group::Sequencer && it.replicas.len() > usual_size;
+        let from = from.or_else(|| self.least_needed(it).filter(|_| has_spare));
         if from.is_none() && it.replicas.len() >= size {
             return;
         }
-        let usual_size = if group == Group::Sequencer { size.max(3) } else { size };
         if it.replicas.len() > usual_size {
             it.wanted.retain(|node| Some(*node) != from);
         } else if let Some((_, _, to)) = self.target(&it.replicas, from) {
             self.start_move(group, it, from, to);
         }
+    }
+
+    /// The voter that a group can best do without.
+    fn least_needed(&self, it: &Replication) -> Option<NodeId> {
+        it.replicas.iter().copied().max_by_key(|&node| {
+            let crowding = self.crowding(&it.replicas, Some(node), self.zone(node));
+            (!self.is_up(node), crowding, it.leader != Some(node))
+        })
     }
 
     /// Moves a replica of a healthy group to an emptier zone, or to an emptier node.

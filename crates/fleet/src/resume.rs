@@ -76,7 +76,9 @@ pub(crate) fn complaints(boot: &Boot) -> Vec<String> {
     }
     let line =
         |(obstacle, groups): (Obstacle, Vec<_>)| format!("{}: {obstacle}", groups.join(", "));
-    groups.into_iter().map(line).collect()
+    let inquest = boot.entrance.sequencer().complaint();
+    let inquest = inquest.map(|why| format!("the sequencer has lost the end of its log: {why}"));
+    groups.into_iter().map(line).chain(inquest).chain(boot.rebuff.lock().clone()).collect()
 }
 
 fn name(group: GroupId) -> String {

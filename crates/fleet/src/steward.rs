@@ -146,6 +146,9 @@ impl Steward {
         let statuses = self.statuses.lock();
         let caught_up = |group| statuses.get(group).is_some_and(|it| !it.borrow().recovering);
         let up = !behind && notes.voting.iter().all(caught_up);
+        if up {
+            self.replicas.set_refilled();
+        }
         let state = if up { NodeState::Up } else { NodeState::Recovering };
         let wrong = membership.node(me).is_some_and(|member| member.state != state);
         let mut corrections = Vec::new();

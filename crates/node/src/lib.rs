@@ -76,6 +76,7 @@ impl Node {
         let memory = config.lookup_memory / 16 * 15;
         let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
         let shards = Shards::start(host.clone(), &fleet, store, replicas.clone(), mirrors);
+        cluster.admitted().await;
         let views = tributary_view::Config {
             budget: config.cache_memory,
             eager_results: config.eager_results,

@@ -15,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 use tributary_host::{Address, Host, Responder};
 use tributary_store::{Result, Store};
 
+use crate::notes::Notes;
 use crate::recovery::Report;
 use crate::replica::Replica;
 use crate::rounds::Rounds;
@@ -96,6 +97,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     let (bundles, packet_receiver) = mpsc::channel(MAX_WAITING_BUNDLES);
     let (writer, writes) = mpsc::unbounded_channel();
     host.on_message(move |from, bundle: Bundle| _ = bundles.try_send((from.clone(), bundle)));
+    let notes = Notes::load(&*log);
     let node = Arc::new(Node {
         metrics: Metrics::new(&host),
         groups: Mutex::default(),
@@ -103,7 +105,8 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         company: Arc::default(),
         stalling: false.into(),
         leeway: Mutex::default(),
-        has_lost_log: log.groups().is_empty().into(),
+        has_lost_log: notes.is_refilling().into(),
+        notes,
         newborn: Mutex::default(),
         snapshot_permits: Semaphore::new(CONCURRENT_TRANSFERS),
         host,
@@ -143,24 +146,38 @@ async fn write_log(
     node: &Node,
     mut turns: mpsc::UnboundedReceiver<(u64, Vec<LogWrite>)>,
 ) -> Result<()> {
-    while let Some((mut number, mut writes)) = turns.recv().await {
+    let mut noted_bytes = 0;
+    loop {
+        let (mut number, mut writes) = tokio::select! {
+            biased;
+            turn = turns.recv() => match turn {
+                Some((number, writes)) => (Some(number), writes),
+                None => return Ok(()),
+            },
+            () = node.notes.is_due.notified() => (None, Vec::new()),
+        };
         while let Ok((later, more)) = turns.try_recv() {
-            number = later;
+            number = Some(later);
             writes.extend(more);
         }
-        let truncates = writes.iter().any(|write| write.discard_through.is_some());
+        noted_bytes += node.notes.add_to(&mut writes);
+        if writes.is_empty() {
+            continue;
+        }
+        let truncates = writes.iter().any(|write| write.discard_through.is_some())
+            || noted_bytes >= node.options.flush_bytes;
         let started = Instant::now();
         node.log.write(writes).await?;
         node.metrics.log_writes.observe(started.elapsed());
-        _ = node.events.send(Event::Synced(number));
+        number.into_iter().for_each(|number| _ = node.events.send(Event::Synced(number)));
         if truncates {
+            noted_bytes = 0;
             let (host, log) = (node.host.clone(), node.log.clone());
             node.host.spawn(async move {
                 host.blocking(move || log.reclaim()).await.unwrap_or_else(|error| host.fail(error));
             });
         }
     }
-    Ok(())
 }
 
 impl Driver {
@@ -211,7 +228,13 @@ impl Driver {
     }
 
     fn receive(&mut self, from: &Address, bundle: Bundle) {
-        for envelope in bundle.0 {
+        let Bundle(envelopes, postmark) = bundle;
+        let is_dated =
+            |it: &Envelope| self.replicas.get(&it.group).is_some_and(|it| !it.group.urgent);
+        if envelopes.iter().any(is_dated) {
+            self.node.notes.raise(postmark);
+        }
+        for envelope in envelopes {
             if self.replicas.contains_key(&envelope.group) {
                 self.with(envelope.group, |replica, turn| replica.receive(from, envelope, turn));
             } else if let Body::Survey(_) = envelope.body {
@@ -319,7 +342,7 @@ impl Driver {
             *number += 1;
         }
         for (to, envelopes) in std::mem::take(bundles) {
-            self.node.host.send(&to, Bundle(envelopes));
+            self.node.host.send(&to, Bundle(envelopes, self.node.notes.postmark()));
         }
         self.turn.fed.drain(..).for_each(|group| group.applier.wake());
         if !self.flushing && self.turn.unflushed_bytes >= self.node.options.flush_bytes {

@@ -18,7 +18,7 @@ use crate::rounds::{Company, Presence};
 use crate::shared::{Departure, Node, ProposalResult, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
-use crate::{EntryName, Evidence, Haste, Log, Machine, Obstacle, driver};
+use crate::{EntryName, Evidence, Haste, Log, Machine, Obstacle, Postmark, driver, notes};
 
 /// Names a group across the cluster, and is never reused. `u32::MAX` is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -209,7 +209,7 @@ impl Replicas {
     /// The groups with a log on this disk, open or not.
     pub fn stored(&self) -> Vec<GroupId> {
         let log = &*self.node.log;
-        let mut groups = log.groups();
+        let mut groups = notes::groups(log);
         groups.retain(|&id| !LogState::read(log, id).is_ok_and(|state| state.removed));
         groups
     }
@@ -245,6 +245,46 @@ impl Replicas {
         for group in self.node.groups.lock().values() {
             group.is_trusted.store(true, std::sync::atomic::Ordering::Relaxed);
         }
+    }
+
+    /// Says that every replica has recovered that this node is meant to have. So a group of which a
+    /// later boot finds nothing is new to it, and was not lost with a disk.
+    pub fn set_refilled(&self) {
+        self.node.notes.set_refilling(false);
+    }
+
+    /// For a group that is about to be opened for the first time in this boot, and that began at the
+    /// entry `birth` of `parent`. If that came after this boot had recovered in the parent, no earlier
+    /// one can have met the group, even if this replica has a snapshot in place of the entry.
+    pub fn introduce(&self, group: GroupId, parent: GroupId, birth: u64) {
+        let parent = self.node.groups.lock().get(&parent).cloned();
+        if parent
+            .is_some_and(|it| it.recovered_at.load(std::sync::atomic::Ordering::Relaxed) < birth)
+        {
+            self.node.newborn.lock().insert(group);
+        }
+    }
+
+    /// The latest that this node has heard of, in this boot or by its log.
+    pub fn postmark(&self) -> Postmark {
+        self.node.notes.postmark()
+    }
+
+    /// Whatever is proposed here from now on is logged together with this postmark or a later one,
+    /// by every replica.
+    pub fn raise_postmark(&self, postmark: Postmark) {
+        self.node.notes.raise(postmark);
+    }
+
+    /// Has the log keep this in place of the last, no later than any entry that comes after it.
+    /// Returns its size.
+    pub fn keep_memento(&self, memento: &impl Serialize) -> usize {
+        self.node.notes.keep(memento)
+    }
+
+    /// The last that reached the log.
+    pub fn memento<T: serde::de::DeserializeOwned>(&self) -> tributary_store::Result<Option<T>> {
+        notes::memento(&*self.node.log)
     }
 
     /// Whether an operator has accepted that acknowledged writes may be missing.
@@ -335,6 +375,28 @@ impl<M: Machine> Group<M> {
     /// Tell every replica, since any may come to lead. None ends its survey before it has been told.
     pub fn steer(&self, goal: Goal) {
         *self.shared.goal.lock() = Some(goal);
+    }
+
+    /// Lets this boot go on from the best log that is left, whatever the [`Evidence`]. It is for a
+    /// machine that can make up from elsewhere for the entries that are lost.
+    pub fn overlook_loss(&self) {
+        self.shared.overlooks_loss.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Has a replica that knows of no members start the group afresh with these. It is for a group
+    /// of which every replica has been lost, and whose machine can make up for that.
+    pub fn found_again(&self, founders: Vec<Address>) {
+        *self.shared.founders.lock() = Some(founders);
+    }
+
+    /// The last index that its log had when it was opened.
+    pub fn opened_at(&self) -> u64 {
+        self.shared.opened_at.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Why the replica has neither a leader nor its vote, if it is waiting for something.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.shared.obstacle.lock().clone()
     }
 
     /// A replica that is not wanted asks the group to release it. Returns whether that has happened,

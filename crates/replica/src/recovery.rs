@@ -18,7 +18,7 @@
 //!
 //! **Fewer reports will do in two cases.** A leader may vouch for a boot whose predecessor took its
 //! leave (`replica/farewell.rs`). Or an operator may say that our disk is [current](Disk), and we then
-//! have forgotten nothing, as in plain Raft.
+//! have forgotten nothing, as in plain Raft. (`replica/fork.rs` is for when that was not true.)
 //!
 //! A group that another gives birth to needs neither, on a node that had recovered in the parent
 //! by then: the birth came after this boot's barrier, so there is nothing to have forgotten.
@@ -127,6 +127,8 @@ pub struct Recovery {
     reports: BTreeMap<Address, Report>,
     obstacle: Option<Obstacle>,
     barrier: Option<EntryId>,
+    /// Whether the survey has ended without some member, on an operator's word.
+    has_excused: bool,
     /// The newest membership heard of. It may be ahead of our log.
     pub newest: Seating,
 }
@@ -138,6 +140,7 @@ impl Recovery {
             reports: BTreeMap::new(),
             obstacle: None,
             barrier: None,
+            has_excused: false,
             newest,
         }
     }
@@ -175,8 +178,19 @@ impl Recovery {
         }
     }
 
+    /// Drops what members have reported that have died since. Ours may be the best log that is left,
+    /// and if our disk is current, theirs matter no more than if they had never answered.
+    pub fn forget_reports(&mut self, is_silent: impl Fn(&Address) -> bool) {
+        self.reports.retain(|node, _| !is_silent(node));
+    }
+
+    pub fn has_excused(&self) -> bool {
+        self.has_excused
+    }
+
     /// Ends the survey if it has heard enough, returning the term to adopt. After that it only
-    /// revises the best log, whose unsynced end may have died since.
+    /// revises the best log, whose unsynced end may have died since, and returns the term once more
+    /// if a member is excused.
     pub fn conclude<'a>(
         &'a mut self,
         others: impl Iterator<Item = &'a Address>,
@@ -188,6 +202,9 @@ impl Recovery {
         self.obstacle = self
             .lacks_reports(others, disk)
             .or_else(|| Some(Obstacle::Loss).filter(|_| self.shows_loss(best, evidence)));
+        let excuses =
+            self.obstacle.is_none() && self.lacks_reports([].iter(), Disk::Doubtful).is_some();
+        let is_first_excuse = excuses && !std::mem::replace(&mut self.has_excused, true);
         match self.phase {
             _ if self.obstacle.is_some() => {}
             Phase::Surveying => {
@@ -195,7 +212,10 @@ impl Recovery {
                 self.phase = Phase::Surveyed { term, best };
                 return Some(term);
             }
-            Phase::Surveyed { term, .. } => self.phase = Phase::Surveyed { term, best },
+            Phase::Surveyed { term, .. } => {
+                self.phase = Phase::Surveyed { term, best };
+                return is_first_excuse.then_some(term);
+            }
             Phase::Recovered => {}
         }
         None

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tributary_host::watch;
-use tributary_host::{Counter, Histogram, Host};
+use tributary_host::{Address, Counter, Histogram, Host};
 use tributary_store::Store;
 
 use crate::apply::{Applier, Job};
@@ -39,8 +39,10 @@ pub struct Node {
     pub stalling: AtomicBool,
     /// See [`Replicas::tolerate_pauses`](crate::Replicas::tolerate_pauses).
     pub leeway: Mutex<std::time::Duration>,
-    /// Whether the log was blank at this boot, or some group's part of it did not meet the store.
+    /// Whether the log was blank or some group's part of it did not meet the store, at this boot or
+    /// at an earlier one that never caught up.
     pub has_lost_log: AtomicBool,
+    pub notes: crate::notes::Notes,
 }
 
 impl Node {
@@ -159,6 +161,15 @@ pub struct Shared {
     pub departure: watch::Sender<Departure>,
     /// An operator has said that the disk is current.
     pub is_trusted: AtomicBool,
+    /// See [`Group::overlook_loss`](crate::Group::overlook_loss).
+    pub overlooks_loss: AtomicBool,
+    /// An entry that was appended during this boot, and that it had applied when it recovered.
+    /// `u64::MAX` until then, and 0 if the whole group began during this boot.
+    pub recovered_at: AtomicU64,
+    /// Where its log ended when it was opened.
+    pub opened_at: AtomicU64,
+    /// See [`Group::found_again`](crate::Group::found_again).
+    pub founders: Mutex<Option<Vec<Address>>>,
     /// As of the last tick, and only while the group has no leader.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// The bytes that are committed and waiting for the machine.
@@ -198,6 +209,10 @@ impl Shared {
             removed: watch::Sender::new(false),
             departure: watch::Sender::new(Departure::Staying),
             is_trusted: AtomicBool::new(false),
+            overlooks_loss: AtomicBool::new(false),
+            recovered_at: AtomicU64::new(u64::MAX),
+            opened_at: AtomicU64::new(0),
+            founders: Mutex::default(),
             obstacle: Mutex::default(),
             backlog: AtomicUsize::new(0),
             written: AtomicU64::new(0),

@@ -79,10 +79,10 @@ pub struct Storage {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Found {
     Whole,
-    /// Nothing, and the store has just the state that a split gave birth to. So the log was never
-    /// written, unless the node has lost others too.
+    /// Nothing, and the store has no state or just the one that a split gave birth to. So the log was
+    /// never written, unless the node has lost others too.
     Unbegun,
-    /// Nothing, or what had to be dropped for not meeting the store.
+    /// What had to be dropped for not meeting the store, or what an earlier boot had begun to refill.
     Lost,
 }
 
@@ -117,11 +117,17 @@ impl Storage {
         let mismatched =
             storage.term_at(applied.index) != Some(applied.term) || replica.needs_snapshot(applied);
         let is_newborn = applied.index > 0 && applied == membership.entry;
-        if is_newborn && storage.node.log.state(group).is_none() {
-            storage.found = Found::Unbegun;
-        } else if mismatched || storage.last_index == 0 {
+        let is_blank = applied.index == 0 && storage.last_index == 0;
+        if storage.node.notes.is_lost(group) {
             storage.found = Found::Lost;
-            storage.node.has_lost_log.fetch_or(mismatched && applied.index > 0, Relaxed);
+        } else if is_blank || is_newborn && storage.node.log.state(group).is_none() {
+            storage.found = Found::Unbegun;
+        } else if mismatched {
+            storage.found = Found::Lost;
+            if applied.index > 0 {
+                storage.node.has_lost_log.store(true, Relaxed);
+                storage.node.notes.set_refilling(true);
+            }
         }
         if mismatched {
             storage.reset(applied);

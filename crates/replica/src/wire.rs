@@ -12,10 +12,10 @@ use tributary_host::Lane;
 
 use crate::membership::Seating;
 use crate::recovery::Report;
-use crate::{EntryId, GroupId};
+use crate::{EntryId, GroupId, Postmark};
 
 #[derive(Serialize, Deserialize)]
-pub struct Bundle(pub Vec<Envelope>);
+pub struct Bundle(pub Vec<Envelope>, pub Postmark);
 
 impl tributary_host::Message for Bundle {
     const NAME: &str = "replica.packet.v1";

@@ -59,8 +59,9 @@ impl Layout {
     }
 }
 
+/// A machine's store and log.
 #[derive(Clone, Default)]
-pub(crate) struct Disk {
+pub struct Disk {
     store: MemoryStore,
     log: MemoryLog,
 }
@@ -210,7 +211,13 @@ impl Fleet {
         self.swap_disk(index, Disk::default());
     }
 
-    pub(crate) fn swap_disk(&self, index: usize, disk: Disk) {
+    /// What a snapshot of the machine's disk would hold now.
+    pub fn copy_disk(&self, index: usize) -> Disk {
+        self.machine(index).disk.borrow().image()
+    }
+
+    /// Kills the machine, which has this disk from its next boot on.
+    pub fn swap_disk(&self, index: usize, disk: Disk) {
         self.kill(index);
         self.machine(index).disk.replace(disk);
     }

@@ -30,7 +30,7 @@ mod tables;
 mod writes;
 
 pub use connection::Connection;
-pub use fleet::{Fleet, Layout};
+pub use fleet::{Disk, Fleet, Layout};
 pub use history::Counts;
 pub use run::{Report, run, run_all};
 

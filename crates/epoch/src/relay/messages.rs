@@ -48,6 +48,8 @@ pub(crate) struct Down {
     pub in_touch: bool,
     /// The sender's newest epoch, which tells the receiver of a gap.
     pub newest: Epoch,
+    /// That epoch's [mark](crate::history).
+    pub history: u64,
     pub sent: Stamp,
     pub frames: Bundle,
 }

@@ -73,6 +73,7 @@ pub(crate) struct Relay {
     config: Config,
     membership: Arc<Membership>,
     newest: Epoch,
+    history: u64,
     schema: Epoch,
     pulse: Pulse,
     /// When `pulse` was new.
@@ -103,6 +104,7 @@ impl Relay {
             config: config.clone(),
             membership: state.membership.clone(),
             newest: state.epoch,
+            history: state.postmark().history,
             schema: state.schema.epoch,
             pulse,
             pulsed: now,
@@ -237,6 +239,7 @@ impl Relay {
             self.children.arrived(state.epoch, now);
             self.pace.arrived(state.epoch, now);
             (self.newest, self.schema) = (state.epoch, state.schema.epoch);
+            self.history = state.postmark().history;
             self.hold_parcels_until = None;
         }
         if !Arc::ptr_eq(&self.membership, &state.membership) {
@@ -383,6 +386,7 @@ impl Relay {
             pulse,
             in_touch: self.in_touch(now),
             newest,
+            history: self.history,
             sent: self.children.stamp(now),
             frames,
         }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_schema::{Delta, SequenceId, SourceId};
 
+use super::rebuild::Rebuilt;
 use crate::{Amendment, ClusterTime, Epoch, Frame, NodeId, Report, ShardId, Transaction};
 
 /// Makes at most one epoch.
@@ -72,6 +73,10 @@ pub(crate) enum Request {
     Census,
     /// Changes nothing. Its answer is the newest epoch.
     Newest,
+    /// A leader's first. It names the epochs that this leader makes.
+    Mark(u64),
+    /// Alone in its command. Replaces the ledger, unless that is no longer at the orders' `base`.
+    Rebuild(Box<Rebuilt>),
 }
 
 /// A change of the catalog that rests on a transaction. That aborts unless the catalog's version is
@@ -93,6 +98,10 @@ pub(crate) enum Answer {
     Census(Census),
     /// Nothing happened: the sequencer's only voter does not name the joining node in `--join`.
     Unnamed,
+    /// Nothing happened: the sequencer is being rebuilt, and needs the joining node's shards.
+    Rebuilding,
+    /// Nothing happened: the node is of another history.
+    Forked,
 }
 
 /// How things stood at the sequencer when it was asked.

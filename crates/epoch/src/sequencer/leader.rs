@@ -49,7 +49,7 @@ pub(super) struct Leader<Caller> {
     /// By where they start. They may have gaps, or overlap if the shard changed leaders.
     reports: BTreeMap<ShardId, BTreeMap<Position, Arc<ShardReport>>>,
     aborts: BTreeMap<TransactionId, Transaction>,
-    requests: Vec<(Request, Caller)>,
+    requests: Vec<(Request, Option<Caller>)>,
     ingestion: BTreeMap<(SourceId, ShardId), Ingestion>,
     /// When next to work out `needed` from that.
     next_audit: Instant,
@@ -128,7 +128,7 @@ impl<Caller> Leader<Caller> {
     pub fn new(
         config: Config,
         placer: Box<dyn Placer>,
-        clock: ClusterTime,
+        (clock, mark): (ClusterTime, u64),
         now: Instant,
     ) -> Leader<Caller> {
         Leader {
@@ -136,7 +136,7 @@ impl<Caller> Leader<Caller> {
             started: (clock, now),
             reports: BTreeMap::new(),
             aborts: BTreeMap::new(),
-            requests: Vec::new(),
+            requests: vec![(Request::Mark(mark), None)],
             ingestion: BTreeMap::new(),
             next_audit: now,
             needed: Epoch(0),
@@ -189,7 +189,7 @@ impl<Caller> Leader<Caller> {
         if self.requests.len() >= MAX_WAITING {
             return Err(caller);
         }
-        self.requests.push((request, caller));
+        self.requests.push((request, Some(caller)));
         Ok(())
     }
 
@@ -247,7 +247,11 @@ impl<Caller> Leader<Caller> {
     }
 
     /// The next command, if there is anything to say, and whom its answers go to.
-    pub fn command(&mut self, ledger: &Ledger, now: Instant) -> Option<(Command, Vec<Caller>)> {
+    pub fn command(
+        &mut self,
+        ledger: &Ledger,
+        now: Instant,
+    ) -> Option<(Command, Vec<Option<Caller>>)> {
         let (state, clock) = (ledger.state(), self.clock(now));
         let mut orders = Orders { base: state.epoch, ..Orders::default() };
         let mut overdue = false;

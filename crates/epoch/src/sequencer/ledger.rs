@@ -14,13 +14,14 @@ use tributary_schema::{Delta, SequenceId, SourceId};
 use tributary_store::{Batch, Reader, Result};
 
 use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardReport};
+use super::rebuild::Rebuilt;
 use super::records::Kind;
 use super::transactions::Transactions;
 use crate::state::State;
 use crate::timeline::Frames;
 use crate::{
     Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
-    NodeState, Notices, Position, Replication, ShardId, ShardInfo, Span, Transaction,
+    NodeState, Notices, Position, ShardId, Span, Transaction,
 };
 
 /// Old frames are trimmed from one mark to another, so retention is kept to within this.
@@ -105,7 +106,7 @@ impl Draft<'_> {
 
 impl Ledger {
     pub fn load(store: &dyn Reader) -> Result<Ledger> {
-        let mut state: State = Kind::Checkpoint.single(store)?;
+        let mut state: State = Kind::Checkpoint.grown(store)?;
         while let Some(frames) = stored_frames(store, state.epoch, 1 << 20)? {
             frames.iter().for_each(|frame| state.apply(frame));
         }
@@ -161,6 +162,12 @@ impl Ledger {
 
     pub fn apply(&mut self, command: Command, batch: &mut Batch) -> Applied {
         self.counters.clock = self.counters.clock.max(command.now);
+        if let [Request::Rebuild(rebuilt)] = &command.requests[..]
+            && command.orders.base == self.state.epoch
+        {
+            self.rebuild(rebuilt, batch);
+            return Applied { frame: None, answers: vec![Answer::Done(self.state.epoch)] };
+        }
         let mut draft = Draft {
             frame: Frame { epoch: self.state.epoch.next(), ..Frame::default() },
             advances: BTreeMap::new(),
@@ -182,6 +189,33 @@ impl Ledger {
         let frame = (!draft.is_empty()).then(|| self.seal(draft, horizon));
         Kind::Counters.put(batch, 0_u8, &self.counters);
         Applied { frame, answers }
+    }
+
+    /// How many numbers each sequence has handed out.
+    pub fn sequences(&self) -> &BTreeMap<SequenceId, u64> {
+        &self.sequences
+    }
+
+    /// The swaps stay, since the new catalog has all that this one had.
+    fn rebuild(&mut self, Rebuilt { state, clock, .. }: &Rebuilt, batch: &mut Batch) {
+        for kind in [Kind::Frame, Kind::Mark, Kind::Transaction, Kind::Backfill] {
+            kind.clear(batch);
+        }
+        let clock = self.counters.clock.max(*clock);
+        *self = Ledger {
+            state: state.clone(),
+            counters: Counters { clock, checkpoint: state.epoch, ..self.counters },
+            sequences: std::mem::take(&mut self.sequences),
+            swaps: std::mem::take(&mut self.swaps),
+            ..Ledger::default()
+        };
+        for (&sequence, &drawn) in state.drawn.iter() {
+            let next = self.sequences.entry(sequence).or_default();
+            *next = drawn.max(*next);
+            Kind::Sequence.put(batch, sequence.0, &(sequence, *next));
+        }
+        Kind::Checkpoint.put(batch, 0_u8, &self.state);
+        Kind::Counters.put(batch, 0_u8, &self.counters);
     }
 
     fn take_report(
@@ -281,9 +315,18 @@ impl Ledger {
                 let next = self.sequences.entry(sequence).or_default();
                 let first = std::mem::replace(next, next.saturating_add(count));
                 Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
+                // Before any mark this made no epoch, and such a log must replay as it first ran.
+                let is_marked = self.state.lineage.mark_at(self.state.epoch).is_some()
+                    || draft.frame.events.iter().any(|it| matches!(it, Event::Mark(_)));
+                draft.frame.events.extend(is_marked.then_some(Event::Drawn(sequence, *next)));
                 return Answer::Allocated(first);
             }
             Request::Newest => true,
+            Request::Mark(mark) => {
+                draft.frame.events.push(Event::Mark(mark));
+                true
+            }
+            Request::Rebuild(_) => false,
             Request::Census => {
                 let drawn = self.sequences.clone();
                 return Answer::Census(Census { epoch: self.state.epoch, drawn });
@@ -315,6 +358,7 @@ impl Ledger {
     fn seal(&mut self, draft: Draft, horizon: Epoch) -> Arc<Frame> {
         let Draft { mut frame, advances, batch, .. } = draft;
         frame.advances = advances.into_values().collect();
+        frame.events.splice(..0, self.state.lineage.mark_at(self.state.epoch).map(Event::Extends));
         frame.events.extend(self.move_horizon(horizon, batch));
         self.state.apply(&frame);
         self.counters.bytes += Kind::Frame.put(batch, frame.epoch.0, &frame) as u64;
@@ -405,20 +449,9 @@ fn add_child(parent: ShardId, birth: &Birth, position: Position, draft: &mut Dra
     let voters = birth.voters.iter().filter_map(|voter| Some(membership.node_at(voter)?.id));
     let mut replicas: Vec<_> = voters.collect();
     replicas.sort_unstable();
-    let Replication { wanted, wanted_leader, .. } = parent.replication.clone();
-    // Not 0, at which blank replicas would found the group afresh.
-    let replication =
-        Replication { replicas, wanted, wanted_leader, term: 1, ..Replication::default() };
-    let (id, end) = (birth.split.child, *parent.hashes.end());
-    draft.amend(Amendment::Shard(ShardInfo {
-        id,
-        hashes: birth.split.at..=end,
-        replication,
-        first_end: end,
-        birth: position,
-        splitting: None,
-    }));
-    id
+    let child = parent.offspring(birth.split, replicas, position);
+    draft.amend(Amendment::Shard(child));
+    birth.split.child
 }
 
 /// Rejected if the other nodes are too few to take its replicas.

@@ -2,10 +2,13 @@
 //!
 //! [`ledger`] is its replicated state, and [`leader`] what its leader keeps in memory to decide on
 //! the next [`command`]. Neither does I/O; [`service`] connects them to the log and to peers.
+//! Each leader first holds an [`inquest`], and may find that it has to [`rebuild`] the ledger.
 
 pub(crate) mod command;
+mod inquest;
 mod leader;
 mod ledger;
+mod rebuild;
 mod records;
 pub(crate) mod service;
 mod stragglers;

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tributary_store::{Batch, Error, Order, Reader, Result};
+use tributary_store::{Batch, Error, KeyRange, Order, Reader, Result};
 
 use super::GROUP;
 
@@ -45,6 +45,16 @@ impl Kind {
     /// The only record of its kind.
     pub fn single<T: DeserializeOwned + Default>(self, store: &dyn Reader) -> Result<T> {
         store.get(&self.key(0))?.map_or_else(|| Ok(T::default()), |value| decode(&value))
+    }
+
+    /// The same for a record that has gained fields at its end. In an older one, they are empty.
+    pub fn grown<T: DeserializeOwned + Default>(self, store: &dyn Reader) -> Result<T> {
+        let padded = store.get(&self.key(0))?.map(|value| [&value[..], &[0; 8]].concat());
+        padded.map_or_else(|| Ok(T::default()), |value| decode(&value))
+    }
+
+    pub fn clear(self, batch: &mut Batch) {
+        batch.delete_range(KeyRange::prefix(&GROUP.key(&[self as u8])));
     }
 
     pub fn all<T: DeserializeOwned>(self, store: &dyn Reader) -> Result<Vec<T>> {

@@ -2,26 +2,32 @@
 //!
 //! Locks are taken in the order: the node's core, `leader`, `ledger`.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tributary_host::{AbortHandle, Address, Host, Lane, Message, Responder};
-use tributary_replica::{EntryId, Group, Machine, Replicas};
+use tributary_replica::{EntryId, Group, Machine, Obstacle, Postmark, Replicas, Status};
 use tributary_store::{Batch, KeyRange, Store};
 
 use super::GROUP;
-use super::command::{Answer, Applied, Command, Request};
+use super::command::{Answer, Applied, Command, Orders, Request};
+use super::inquest::{Inquest, Verdict};
 use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
+use super::rebuild::Rebuilt;
 use crate::node::Node;
+use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
 use crate::steering::Policy;
 use crate::timeline::Frames;
+use crate::witness::{Recall, Testify, Witness};
 use crate::{ClusterTime, Config, Epoch, NodeId};
 
 /// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
@@ -29,14 +35,20 @@ const COPIES_BY_EACH: u32 = 8;
 /// Long enough for an election to end. After it, the next voter is asked.
 const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// How long shards are waited for when nothing shows that the sequencer has lost an epoch.
+const SUSPICION_PATIENCE: Duration = Duration::from_secs(10);
+
 /// A follower passes it to its leader, so a caller needs a link to any one voter.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ask {
     request: Request,
     forwarded: bool,
+    /// The node that asks, and the latest epochs that it knows of.
+    from: Address,
+    postmarks: Vec<Postmark>,
 }
 
-/// Comes only from a leader that has just committed the request, unless it is [`Answer::Unnamed`].
+/// Comes only from a leader that has just committed the request, unless it says that nothing happened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub answer: Answer,
@@ -45,6 +57,10 @@ pub(crate) struct Reply {
     pub now: ClusterTime,
     /// Where a node that has joined should first ask for its state.
     pub donor: Option<Address>,
+    /// The sequencer's newest, which has whatever the request did.
+    pub epoch: Epoch,
+    /// With [`Answer::Rebuilding`]: a state of the past, by which the node can run its shards.
+    pub basis: Option<State>,
 }
 
 impl Message for Ask {
@@ -56,20 +72,22 @@ impl tributary_host::Request for Ask {
     type Response = Option<Reply>;
 }
 
-/// Tries each voter once.
-pub(crate) async fn ask(host: &Host, voters: &[Address], request: &Request) -> Option<Reply> {
-    for voter in voters {
-        let ask = Ask { request: request.clone(), forwarded: false };
-        if let Ok(Some(reply)) = host.call(voter, ask, ASK_TIMEOUT).await {
-            return Some(reply);
-        }
-    }
-    None
+/// What this replica's last inquest found, while it leads.
+#[derive(Default)]
+struct Ruling {
+    basis: Option<State>,
+    has_lost: bool,
+    outvoted: BTreeSet<Address>,
+    /// Why no epochs are being made.
+    complaint: Option<String>,
 }
 
 struct SequencerMachine {
     store: Arc<dyn Store>,
     ledger: Arc<Mutex<Ledger>>,
+    is_recovering: bool,
+    is_sound: Arc<AtomicBool>,
+    applied: Arc<AtomicU64>,
 }
 
 impl Machine for SequencerMachine {
@@ -89,18 +107,28 @@ impl Machine for SequencerMachine {
         commands: Vec<Command>,
         batch: &mut Batch,
     ) -> tributary_store::Result<Vec<Applied>> {
+        // A leader proposes nothing before its inquest is over, and this came after our barrier.
+        self.is_sound.fetch_or(!self.is_recovering && !commands.is_empty(), Relaxed);
         let mut ledger = self.ledger.lock();
         Ok(commands.into_iter().map(|command| ledger.apply(command, batch)).collect())
     }
 
-    fn written(&mut self, _: EntryId) {}
+    fn written(&mut self, applied: EntryId) {
+        self.applied.store(applied.index, Relaxed);
+    }
 
     fn ranges(&self) -> Vec<KeyRange> {
         vec![GROUP.range()]
     }
 
     /// The ledger in memory and any frame that can still be read remain true, if old.
-    fn unload(&mut self) {}
+    fn unload(&mut self) {
+        self.is_sound.store(false, Relaxed);
+    }
+
+    fn status_changed(&mut self, status: &Status) {
+        self.is_recovering = status.recovering;
+    }
 }
 
 /// This node's place in the sequencer's group, where it may or may not have a replica.
@@ -114,6 +142,12 @@ pub struct Sequencer {
     replica: Mutex<Option<(Group<SequencerMachine>, AbortHandle)>>,
     leader: Mutex<Option<Leader<Responder<Ask>>>>,
     wake: Notify,
+    pub(crate) witness: Witness,
+    /// The index of the replica's last entry that the ledger has.
+    applied: Arc<AtomicU64>,
+    ruling: Mutex<Ruling>,
+    /// A node has asked for something that knows of epochs which the ledger lacks.
+    dissent: Notify,
     /// The sequencer has to run before its own node can join.
     node: OnceLock<std::sync::Weak<Node>>,
 }
@@ -129,6 +163,10 @@ impl Sequencer {
         let sequencer = Arc::new(Sequencer {
             host: host.clone(),
             store,
+            witness: Witness::new(replicas.clone()),
+            applied: Arc::default(),
+            ruling: Mutex::default(),
+            dissent: Notify::new(),
             replicas,
             policy,
             config,
@@ -140,7 +178,35 @@ impl Sequencer {
         });
         let this = sequencer.clone();
         host.on_request(move |from, ask, responder| this.on_ask(from, ask, responder));
+        let this = sequencer.clone();
+        host.on_request(move |_, Testify, responder| {
+            let seated = this.replica().filter(|group| !group.status().voters.is_empty());
+            let opened_at = seated.map(|group| group.opened_at());
+            responder.reply(this.witness.testify(this.node().as_deref(), opened_at));
+        });
+        let this = sequencer.clone();
+        host.on_request(move |_, Recall, responder| {
+            responder.reply(this.witness.recall(this.node().as_deref()));
+        });
         sequencer
+    }
+
+    /// Tries each voter once.
+    pub(crate) async fn ask(&self, voters: &[Address], request: &Request) -> Option<Reply> {
+        for voter in voters {
+            let postmarks = self.witness.postmarks(self.node().as_deref());
+            let (request, from) = (request.clone(), self.host.address().clone());
+            let ask = Ask { request, forwarded: false, from, postmarks };
+            if let Ok(Some(reply)) = self.host.call(voter, ask, ASK_TIMEOUT).await {
+                return Some(reply);
+            }
+        }
+        None
+    }
+
+    /// Why the sequencer makes no epochs although this replica leads it.
+    pub fn complaint(&self) -> Option<String> {
+        self.ruling.lock().complaint.clone()
     }
 
     pub(crate) fn attach(&self, node: &Arc<Node>) {
@@ -166,8 +232,13 @@ impl Sequencer {
     pub fn open(self: &Arc<Self>, founders: &[Address]) -> Group<impl Machine + use<>> {
         let mut replica = self.replica.lock();
         let (group, _) = replica.get_or_insert_with(|| {
-            let machine =
-                SequencerMachine { store: self.store.clone(), ledger: self.ledger.clone() };
+            let machine = SequencerMachine {
+                store: self.store.clone(),
+                ledger: self.ledger.clone(),
+                is_recovering: true,
+                applied: self.applied.clone(),
+                is_sound: self.witness.is_sound.clone(),
+            };
             let group = self.replicas.open(GROUP, founders, machine);
             (group.clone(), self.host.spawn(self.clone().run(group)))
         });
@@ -218,49 +289,186 @@ impl Sequencer {
         is_alone && joiner != me && !self.policy.names(joiner)
     }
 
-    fn on_ask(&self, from: &Address, Ask { request, forwarded }: Ask, responder: Responder<Ask>) {
+    /// For a request that was not committed.
+    fn turn_away(&self, answer: Answer, basis: Option<State>) -> Reply {
+        let (leader, now) = (self.host.address().clone(), self.ledger.lock().clock());
+        Reply { answer, leader, term: 0, now, donor: None, epoch: Epoch(0), basis }
+    }
+
+    fn on_ask(&self, from: &Address, ask: Ask, responder: Responder<Ask>) {
         let is_unnamed =
-            matches!(&request, Request::Join { address, .. } if self.must_turn_away(address));
+            matches!(&ask.request, Request::Join { address, .. } if self.must_turn_away(address));
         if self.policy.is_solo() && from != self.host.address() && !is_unnamed {
             return responder.reply(None);
         }
+        let basis = self.ruling.lock().basis.clone();
+        if basis.is_some() && matches!(ask.request, Request::Join { .. }) {
+            return responder.reply(Some(self.turn_away(Answer::Rebuilding, basis)));
+        }
         if let Some(leader) = &mut *self.leader.lock() {
             if is_unnamed {
-                let (leader, now) = (self.host.address().clone(), leader.clock(Instant::now()));
-                return responder.reply(Some(Reply {
-                    answer: Answer::Unnamed,
-                    donor: None,
-                    leader,
-                    term: 0,
-                    now,
-                }));
+                return responder.reply(Some(self.turn_away(Answer::Unnamed, None)));
             }
-            return match leader.take_request(request, responder) {
+            if !ask.postmarks.iter().all(|it| self.ledger.lock().state().descends_from(*it)) {
+                self.dissent.notify_one();
+                let is_outvoted = self.ruling.lock().outvoted.contains(&ask.from);
+                return responder.reply(is_outvoted.then(|| self.turn_away(Answer::Forked, None)));
+            }
+            return match leader.take_request(ask.request, responder) {
                 Ok(()) => self.wake.notify_one(),
                 Err(responder) => responder.reply(None),
             };
         }
         let leader = self.replica().and_then(|group| group.status().leader);
-        let Some(leader) = leader.filter(|_| !forwarded) else { return responder.reply(None) };
-        let call = self.host.call(&leader, Ask { request, forwarded: true }, ASK_TIMEOUT);
+        let Some(leader) = leader.filter(|_| !ask.forwarded) else { return responder.reply(None) };
+        let call = self.host.call(&leader, Ask { forwarded: true, ..ask }, ASK_TIMEOUT);
         self.host.spawn(async move { responder.reply(call.await.ok().flatten()) });
     }
 
     async fn run(self: Arc<Self>, group: Group<SequencerMachine>) {
         let mut status = group.watch();
         loop {
-            let Ok(term) = status.wait_for(|it| it.leading).await.map(|it| it.term) else { return };
+            let elected = async { status.wait_for(|it| it.leading).await.map(|it| it.term) };
+            let elected = tokio::select! {
+                biased;
+                elected = elected => elected,
+                () = self.seek_witnesses(&group) => continue,
+            };
+            let Ok(term) = elected else { return };
             tracing::info!(term, "leading the sequencer");
-            let clock = self.first_clock();
-            *self.leader.lock() =
-                Some(Leader::new(self.config.clone(), self.policy.placer(), clock, Instant::now()));
             tokio::select! {
                 biased;
                 _ = status.wait_for(|it| !it.leading || it.term != term) => {}
-                () = self.lead(&group, term) => {}
+                () = self.reign(&group, term) => {}
             }
             self.resign();
         }
+    }
+
+    fn inquest(&self, group: &Group<SequencerMachine>) -> Inquest<'_> {
+        let mut voters = group.status().voters;
+        if voters.is_empty() {
+            voters = self.policy.voters();
+        }
+        let has_lost = self.ruling.lock().has_lost;
+        let (acquaintances, applied) = (self.policy.acquaintances(), self.applied.load(Relaxed));
+        let ledger = self.ledger.lock();
+        let (state, clock) = (ledger.state().clone(), ledger.clock());
+        let (host, accepts_loss) = (&self.host, self.replicas.accepts_loss());
+        Inquest { host, voters, acquaintances, applied, state, clock, accepts_loss, has_lost }
+    }
+
+    /// Voters that are mostly blank elect no leader, unless it will be able to rebuild the ledger.
+    async fn seek_witnesses(&self, group: &Group<SequencerMachine>) {
+        let mut status = group.watch();
+        _ = status.wait_for(|it| it.recovering).await;
+        sleep(2 * HEARTBEAT).await;
+        if group.obstacle() == Some(Obstacle::Loss) && self.inquest(group).has_witnesses().await {
+            group.overlook_loss();
+        } else if group.status().voters.is_empty()
+            && group.status().leader.is_none()
+            && let Some(founders) = self.inquest(group).find_founders().await
+        {
+            group.found_again(founders);
+        }
+    }
+
+    /// Makes epochs, except while the ledger is in doubt.
+    async fn reign(&self, group: &Group<SequencerMachine>, term: u64) {
+        if !self.inquest(group).has_sound_majority().await {
+            self.make_whole(group, term).await;
+        }
+        loop {
+            let (config, placer) = (self.config.clone(), self.policy.placer());
+            let start = (self.first_clock(), self.host.random());
+            *self.leader.lock() = Some(Leader::new(config, placer, start, Instant::now()));
+            tokio::select! {
+                biased;
+                () = self.lead(group, term) => return,
+                () = self.hear_dissent(group) => self.resign(),
+            }
+            self.make_whole(group, term).await;
+        }
+    }
+
+    /// Returns if a node that was not there for the inquest shows that the ledger is not whole.
+    async fn hear_dissent(&self, group: &Group<SequencerMachine>) {
+        loop {
+            self.dissent.notified().await;
+            let inquest = || self.inquest(group);
+            let Verdict::Whole { outvoted } = Inquest::judge(inquest).await else { return };
+            self.ruling.lock().outvoted = outvoted;
+            sleep(10 * HEARTBEAT).await;
+        }
+    }
+
+    async fn make_whole(&self, group: &Group<SequencerMachine>, term: u64) {
+        let began = Instant::now();
+        loop {
+            let complaint = match Inquest::judge(|| self.inquest(group)).await {
+                Verdict::Whole { outvoted } => {
+                    *self.ruling.lock() = Ruling { outvoted, ..Ruling::default() };
+                    return;
+                }
+                Verdict::Stopped(why) => why,
+                Verdict::Lost { base, mut basis, testimonies, is_proven } => {
+                    let drawn = self.ledger.lock().sequences().clone();
+                    drawn.into_iter().for_each(|(sequence, next)| basis.draw(sequence, next));
+                    self.ruling.lock().basis = Some(basis.clone());
+                    self.ruling.lock().has_lost = is_proven;
+                    match self.inquest(group).rebuild(basis, testimonies).await {
+                        Ok(rebuilt) if !is_proven && rebuilt.guesses.is_empty() => break,
+                        Ok(rebuilt) if self.install(group, term, base, &rebuilt).await => return,
+                        Err(_) if !is_proven && began.elapsed() > SUSPICION_PATIENCE => break,
+                        Ok(_) => "it is being rebuilt".into(),
+                        Err(why) => why,
+                    }
+                }
+            };
+            // Shards take a moment to start, so it is not worth saying at once.
+            if began.elapsed() > 20 * HEARTBEAT {
+                let earlier = self.ruling.lock().complaint.replace(complaint.clone());
+                if earlier.as_ref() != Some(&complaint) {
+                    tracing::error!("the sequencer has lost the end of its log: {complaint}");
+                }
+            }
+            sleep(2 * HEARTBEAT).await;
+        }
+        *self.ruling.lock() = Ruling::default();
+    }
+
+    async fn install(
+        &self,
+        group: &Group<SequencerMachine>,
+        term: u64,
+        base: Epoch,
+        rebuilt: &Rebuilt,
+    ) -> bool {
+        let command = Command {
+            orders: Orders { base, ..Orders::default() },
+            requests: vec![Request::Rebuild(Box::new(rebuilt.clone()))],
+            ..Command::default()
+        };
+        // Before the entry, so that no crash can keep the guesses and lose their names.
+        for (transaction, commits) in &rebuilt.guesses {
+            tracing::warn!(
+                transaction = format_args!("{:032x}", transaction.id.0),
+                node = transaction.id.gateway().0,
+                shards = ?transaction.participants.iter().map(|it| it.0).collect::<Vec<_>>(),
+                "the outcome of a write across shards was lost, and it is {} on all of them",
+                if *commits { "committed" } else { "aborted" }
+            );
+        }
+        let applied = group.propose_in_term(term, &command).await;
+        let is_done = applied.is_ok_and(|it| matches!(it.answers[..], [Answer::Done(_)]));
+        if is_done {
+            *self.ruling.lock() = Ruling::default();
+            tracing::warn!(
+                "the sequencer had lost the end of its log, and has been rebuilt from the other \
+                 nodes and the shards; indexes are now built again"
+            );
+        }
+        is_done
     }
 
     /// Carries on from the last leader's clock, or failing that from past where it can have got.
@@ -273,6 +481,7 @@ impl Sequencer {
     fn resign(&self) {
         let leader = self.leader.lock().take();
         drop(leader);
+        *self.ruling.lock() = Ruling::default();
         if let Some(node) = self.node() {
             node.resign();
         }
@@ -287,7 +496,7 @@ impl Sequencer {
 
     /// Epochs are self-clocked: the next starts when the last is out and there is something to say.
     async fn lead(&self, group: &Group<SequencerMachine>, term: u64) {
-        let mut is_root = false;
+        let (mut is_root, pulse_term) = (false, self.ledger.lock().state().epoch.pulse_term(term));
         loop {
             let Some(next_epoch) = self.with_leader(|leader, _| leader.next_epoch()) else {
                 return;
@@ -306,7 +515,7 @@ impl Sequencer {
             });
             let Some((command, news, next_review)) = step else { return };
             if let Some(((clock, everywhere, newest), node)) = news.zip(self.node()) {
-                node.lead(term, clock, everywhere, newest);
+                node.lead(pulse_term, clock, everywhere, newest);
                 is_root = true;
             }
             let Some((command, callers)) = command else {
@@ -314,7 +523,7 @@ impl Sequencer {
                 continue;
             };
             match group.propose_in_term(term, &command).await {
-                Ok(applied) => self.publish(applied, &command, callers, term),
+                Ok(applied) => self.publish(applied, &command, callers, pulse_term),
                 Err(_) => sleep_until(next_review).await,
             }
         }
@@ -324,7 +533,7 @@ impl Sequencer {
         &self,
         applied: Applied,
         command: &Command,
-        callers: Vec<Responder<Ask>>,
+        callers: Vec<Option<Responder<Ask>>>,
         term: u64,
     ) {
         if let Some(frame) = applied.frame {
@@ -336,9 +545,12 @@ impl Sequencer {
             }
         }
         let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
+        let epoch = self.ledger.lock().state().epoch;
         for ((caller, answer), request) in answered {
+            let Some(caller) = caller else { continue };
             let (leader, donor) = (self.host.address().clone(), self.donor(request));
-            caller.reply(Some(Reply { answer, leader, term, now: command.now, donor }));
+            let (now, basis) = (command.now, None);
+            caller.reply(Some(Reply { answer, leader, term, now, donor, epoch, basis }));
         }
     }
 

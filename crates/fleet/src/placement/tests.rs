@@ -15,7 +15,7 @@ fn member(id: u32, zones: u32) -> Member {
 
 fn founded(nodes: u32, zones: u32, shards: usize) -> Membership {
     let members: Vec<_> = (1..=nodes).map(|id| member(id, zones)).collect();
-    let voters = first_voters(&members).iter().map(|voter| voter.id).collect();
+    let voters = first_voters(&members, 3).iter().map(|voter| voter.id).collect();
     let mut membership = Membership::default();
     found(&members, voters, shards, 3).iter().for_each(|amendment| membership.amend(amendment));
     membership
@@ -153,7 +153,7 @@ proptest! {
         converge(&mut membership, &BTreeSet::new());
         let nodes = (first + added) as usize;
         prop_assert!(membership.shards().all(|it| it.replication.replicas.len() == nodes.min(3)));
-        prop_assert_eq!(membership.sequencer().replicas.len(), sequencer_size(nodes));
+        prop_assert_eq!(membership.sequencer().replicas.len(), sequencer_size(nodes, 3));
         prop_assert!(spread(&membership, Replication::involves) <= 1);
         prop_assert!(spread(&membership, |it, node| it.wanted_leader == Some(node)) <= 3);
     }

@@ -80,6 +80,12 @@ impl Replica {
 
     fn step(&mut self, message: Message) {
         if message.msg_type == MessageType::MsgAppend && message.term >= self.raft.raft.term {
+            let previous = EntryId { term: message.log_term, index: message.index };
+            let entries =
+                message.entries.iter().map(|it| EntryId { term: it.term, index: it.index });
+            if self.stops_at_fork(entries.chain([previous])) {
+                return;
+            }
             self.farewells.forget();
         }
         // Raft then answers an append by asking for a snapshot, and takes none of its entries.
@@ -193,15 +199,26 @@ impl Replica {
             return;
         }
         let Some(witnesses) = self.witnesses() else { return };
+        let overlooks = self.node.options.accepts_loss || self.group.overlooks_loss.load(Relaxed);
         let evidence = match &*self.group.goal.lock() {
-            Some(goal) if !self.node.options.accepts_loss => goal.evidence,
+            Some(goal) if !overlooks => goal.evidence,
             _ => Evidence::Nothing,
         };
         self.recovery.record(self.address().clone(), report);
         let disk = self.disk();
+        if disk == Disk::Current {
+            let is_silent = |it: &Peer| !it.in_touch(self.now, SILENCE_TICKS);
+            let me = self.node.host.address();
+            self.recovery.forget_reports(|it| {
+                it != me && self.peers.get(&raft_id(it)).is_none_or(is_silent)
+            });
+        }
         let in_touch = self.peers.values().filter(|peer| peer.in_touch(self.now, SILENCE_TICKS));
         let others = in_touch.map(|peer| &peer.address).chain(&witnesses);
-        if let Some(term) = self.recovery.conclude(others, evidence, disk) {
+        if let Some(mut term) = self.recovery.conclude(others, evidence, disk) {
+            if (overlooks || self.recovery.has_excused()) && self.leader().is_none() {
+                term = self.leap(term);
+            }
             if term > self.raft.raft.term {
                 self.raft.raft.become_follower(term, raft::INVALID_ID);
             }
@@ -223,6 +240,9 @@ impl Replica {
 
     /// Shows Raft a snapshot that is staged and flushed.
     pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied) {
+        if term >= self.raft.raft.term && self.stops_at_fork([applied.entry].into_iter()) {
+            return self.group.enqueue(Job::Settle { install: false });
+        }
         let is_too_old =
             self.group.needs_snapshot(self.applied.entry) && applied.entry.index < self.group.floor;
         let births = self.group.births.lock().clone();

@@ -7,6 +7,7 @@
 
 mod election;
 mod farewell;
+mod fork;
 mod inbound;
 mod lead;
 mod outbound;
@@ -14,6 +15,7 @@ mod release;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use raft::{Config, RawNode, StateRole};
 use tributary_host::{AbortHandle, Address, Bug};
@@ -168,6 +170,9 @@ impl Replica {
         let newborn = node.newborn.lock().remove(&group.id);
         if newborn || node.host.has_bug(Bug::RecoverySkipped) {
             recovery.finish();
+            group.recovered_at.store(0, Relaxed);
+        } else if storage.was_lost() {
+            node.notes.set_lost(group.id, true);
         }
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
@@ -197,6 +202,7 @@ impl Replica {
             node,
             raft,
         };
+        replica.group.opened_at.store(replica.last_entry().index, Relaxed);
         replica.meet_members();
         if newborn {
             replica.join_elections();
@@ -215,6 +221,7 @@ impl Replica {
             return;
         }
         self.complain();
+        self.take_founders();
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
             peer.acknowledged = None;
@@ -235,6 +242,16 @@ impl Replica {
         self.tick_election();
     }
 
+    fn take_founders(&mut self) {
+        let founders = self.group.founders.lock().take();
+        if let Some(founders) = founders.filter(|_| !self.applied.membership.is_known())
+            && !self.recovery.newest.is_logged()
+            && let Err(error) = self.reseat(&Seating::founded_by(founders))
+        {
+            self.node.host.fail(error);
+        }
+    }
+
     /// Asks every peer for a report.
     pub fn survey(&mut self, turn: &mut Turn) {
         for address in self.witnesses().unwrap_or_default() {
@@ -249,6 +266,7 @@ impl Replica {
 
     /// The write that deletes the log.
     pub fn erase(mut self) -> LogWrite {
+        self.node.notes.set_lost(self.group.id, false);
         self.raft.mut_store().erase(self.recovery.newest)
     }
 

@@ -167,7 +167,7 @@ impl Replica {
     }
 
     /// Switches Raft to `next`. That is one change, except for a replica that knew no membership.
-    fn reseat(&mut self, next: &Seating) -> Result<()> {
+    pub(super) fn reseat(&mut self, next: &Seating) -> Result<()> {
         let previous = std::mem::replace(&mut self.applied.membership, next.clone());
         let gains = |seat, change| {
             let seats = &previous.seats;
@@ -204,6 +204,10 @@ impl Replica {
         self.recovery.reach(self.applied.entry);
         let leading = self.is_leader() && self.applied.entry.term == term;
         let recovering = !self.recovery.is_over();
+        if !recovering && self.announced.recovering {
+            self.group.recovered_at.fetch_min(self.applied.entry.index, Relaxed);
+            self.node.notes.set_lost(self.group.id, false);
+        }
         let old = &self.announced;
         if (term, self.leader(), leading, recovering)
             == (old.term, old.leader.as_ref(), old.leading, old.recovering)

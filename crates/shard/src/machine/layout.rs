@@ -62,6 +62,8 @@ pub(super) enum Private {
     Gateway(u64),
     /// By deadline first, so that old votes form one range.
     Vote(ClusterTime, TransactionId),
+    /// Beside a vote in favour, once the transaction has been aborted.
+    Abort(ClusterTime, TransactionId),
     Record(Position),
 }
 
@@ -104,6 +106,9 @@ impl Layout {
             Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
             Private::Vote(deadline, id) => {
                 [&b"v"[..], &deadline.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
+            }
+            Private::Abort(deadline, id) => {
+                return [&self.private(Private::Vote(deadline, id))[..], b"a"].concat();
             }
             Private::Record(position) => [&b"r"[..], &position.0.to_be_bytes()].concat(),
         };

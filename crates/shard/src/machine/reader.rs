@@ -13,19 +13,19 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
-use tributary_epoch::{Epoch, Moment, Position, Report, Span};
+use tributary_epoch::{Epoch, Moment, Position, Report, Span, Transaction, TransactionId};
 use tributary_schema::{Blob, Change, Definition, KeyHash, Source, SourceId, SourceKind, Window};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
-use super::layout::{Layout, decode};
+use super::layout::{Layout, Private, decode};
 use super::log::{Record, Tail};
 use super::lookup::{AsOf, Sheet};
 use super::report::ReportMaker;
 use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
-use crate::{KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Target};
+use crate::{KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Target, WriteResult};
 
 /// Bounds a replica's undo under a bulk write. Ordinary writes are let go by age long before.
 const UNDO_BYTES: usize = 32 << 20;
@@ -280,6 +280,20 @@ impl Reader {
             let mut reporter = ReportMaker::new(after, status.visible);
             self.visit_records(after, status.visible, |record| reporter.add(record))?;
             Ok(Some(reporter.finish(&status.catalog, inline)))
+        })
+    }
+
+    /// Those of these that the shard remembers having prepared, and has not aborted.
+    pub(crate) fn unaborted(&self, transactions: &[Transaction]) -> Answer<Vec<TransactionId>> {
+        let (layout, store) = (&self.0.layout, &*self.0.store);
+        self.consistently(|_| {
+            let mut found = Vec::new();
+            for &Transaction { id, deadline, .. } in transactions {
+                let abort: Option<bool> = layout.load(store, Private::Abort(deadline, id))?;
+                let vote: Option<WriteResult> = layout.load(store, Private::Vote(deadline, id))?;
+                found.extend((abort.is_none() && matches!(vote, Some(Ok(_)))).then_some(id));
+            }
+            Ok(found)
         })
     }
 

@@ -124,11 +124,14 @@ impl Applier<'_> {
         if pending.get(&prepare).is_none_or(|pending| pending.transaction.id != transaction) {
             return Ok(());
         }
-        Arc::make_mut(pending).remove(&prepare);
+        let released = Arc::make_mut(pending).remove(&prepare);
         self.record.resolved.push(transaction);
         self.state.status.visible = self.position;
         let rehearsal = self.state.rehearsal.take().filter(|it| it.prepare == prepare);
-        if outcome == Outcome::Aborted {
+        if let Some(released) = released.filter(|_| outcome == Outcome::Aborted) {
+            // So that the outcome can be told to a sequencer that has lost it. Aborts are the rarer.
+            let note = Private::Abort(released.transaction.deadline, transaction);
+            self.batch.put(self.shared.layout.private(note), encode(&true));
             return Ok(());
         }
         let (edited, lapsed) = match rehearsal {

@@ -4,6 +4,7 @@
 //! and speaks to the sequencer, and feeds the shard's indexes by [`ingest`]ing.
 
 mod admission;
+mod audit;
 mod ingest;
 mod leader;
 mod queue;
@@ -18,10 +19,10 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
-use tributary_epoch::{Cluster, ShardId, ShardInfo};
+use tributary_epoch::{Audit, Cluster, ShardId, ShardInfo};
 use tributary_fleet::{Opening, ShardHost};
 use tributary_host::watch;
-use tributary_host::{AbortHandle, Address, CallError, Host};
+use tributary_host::{AbortHandle, Address, CallError, Host, Responder};
 use tributary_replica::{Group, Replicas, Status};
 use tributary_store::Store;
 
@@ -50,6 +51,7 @@ pub(crate) struct Service {
 
 struct LocalReplica {
     reader: Reader,
+    group: Group<ShardMachine>,
     status: watch::Receiver<Status>,
     inbox: mpsc::Sender<Job>,
     _supervisor: Task,
@@ -80,6 +82,8 @@ impl Service {
         host.on_request(move |_, submit, responder| this.enqueue(Job::write(submit, responder)));
         let this = service.clone();
         host.on_request(move |_, canvass, responder| this.enqueue(Job::vote(canvass, responder)));
+        let this = service.clone();
+        host.on_request(move |_, audit, responder| this.on_audit(audit, responder));
         relay::<Submit>(&host);
         relay::<Canvass>(&host);
         host.spawn(service.clone().release_undo());
@@ -93,6 +97,18 @@ impl Service {
 
     pub fn reader(&self, shard: ShardId) -> Option<Reader> {
         Some(self.replicas.load().get(&shard)?.reader.clone())
+    }
+
+    fn on_audit(&self, request: Audit, responder: Responder<Audit>) {
+        let Some(replica) = self.replicas.load().get(&request.shard).cloned() else {
+            return responder.reply(Err(None));
+        };
+        let (host, group, reader) =
+            (self.host.clone(), replica.group.clone(), replica.reader.clone());
+        self.host.spawn(async move {
+            let findings = audit::audit(&host, (&group, &reader), request).await;
+            responder.reply(findings.ok_or_else(|| group.status().leader));
+        });
     }
 
     fn enqueue(&self, (shard, job): (ShardId, Job)) {
@@ -177,7 +193,13 @@ impl ShardHost for Hosting {
         };
         let (inbox, jobs) = mpsc::channel(INBOX);
         let _supervisor = Task(host.spawn(supervise(context, jobs)));
-        let replica = Arc::new(LocalReplica { reader, status: group.watch(), inbox, _supervisor });
+        let replica = Arc::new(LocalReplica {
+            reader,
+            group: group.clone(),
+            status: group.watch(),
+            inbox,
+            _supervisor,
+        });
         self.amend(|replicas| replicas.insert(shard.id, replica));
         group
     }

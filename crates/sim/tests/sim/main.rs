@@ -8,6 +8,7 @@ mod costs;
 mod crowds;
 mod growth;
 mod hazards;
+mod histories;
 mod lists;
 mod losses;
 mod majorities;

@@ -110,3 +110,114 @@ async fn the_operators_word_is_taken_for_a_shard_that_was_being_born() {
         stage.expect(COUNT, "40").await;
     }
 }
+
+/// The sequencer's leader first.
+fn by_rank(stage: &Stage) -> Vec<usize> {
+    let sequencer = stage.fleet.membership().unwrap().sequencer().clone();
+    let mut voters = sequencer.replicas;
+    voters.sort_by_key(|voter| Some(*voter) != sequencer.leader);
+    voters.into_iter().map(|voter| stage.fleet.machine_of(voter).unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sequencer_survives_as_many_deaths_as_a_shard() {
+    let stage = Stage::with(Layout { nodes: 9, replicas: 7, ..Layout::default() }).await;
+    by_rank(&stage).into_iter().take(3).for_each(|node| stage.fleet.kill(node));
+    sleep(Duration::from_secs(5)).await;
+    let survivor = (0..9).find(|node| stage.fleet.node(*node).is_some()).unwrap();
+    insert(&stage, survivor, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_shrank_to_four_takes_a_clean_restart_beside_a_dead_node() {
+    let stage = Stage::with(Layout { nodes: 5, shards: 5, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+    tributary_fleet::drain(&operator, &fleet.address(0), NodeId(5)).await.unwrap();
+    fleet.stop(4).await;
+    sleep(Duration::from_secs(4)).await;
+    let [leader, dead, restarted, ..] = by_rank(&stage)[..] else { panic!("too few voters") };
+    fleet.kill(dead);
+    sleep(Duration::from_secs(3)).await;
+    fleet.stop(restarted).await;
+    sleep(Duration::from_secs(1)).await;
+    fleet.boot(restarted);
+    sleep(LONG).await;
+    insert(&stage, leader, 0).await;
+}
+
+/// The node that is away gets its parent as a snapshot, and so never applies the split.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_was_split_off_while_a_node_was_away_outlives_another() {
+    for restarts in [false, true] {
+        let mut layout = Layout { shards: 1, ..Layout::default() };
+        (layout.config.replicas.flush_bytes, layout.config.replicas.retained_bytes) = (1024, 1024);
+        let stage = Stage::with(layout).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+        fleet.network.isolate(&fleet.address(2));
+        sleep(Duration::from_secs(3)).await;
+        tributary_fleet::split(&operator, &fleet.address(1), ShardId(1)).await.unwrap();
+        for batch in 0..10 {
+            insert(&stage, 1, batch).await;
+        }
+        fleet.kill(0);
+        if restarts {
+            fleet.kill(2);
+            fleet.boot(2);
+        }
+        fleet.network.heal();
+        sleep(LONG).await;
+        if restarts {
+            let outcome = fleet.resume_service(1).await.unwrap();
+            assert!(outcome.waiting.is_empty(), "{outcome:?}");
+        }
+        insert(&stage, 1, 10).await;
+        stage.expect(COUNT, "220").await;
+    }
+}
+
+/// The third node has the longest log, answers the survey, and dies at one moment after another.
+#[tokio::test(start_paused = true)]
+async fn the_operators_word_is_taken_although_a_dead_node_had_answered() {
+    for millis in [2, 5, 10, 20, 40, 80] {
+        let stage = Stage::new().await;
+        let fleet = &stage.fleet;
+        let [leader, first, second] = by_rank(&stage)[..] else { panic!("not three voters") };
+        [first, second].into_iter().for_each(|node| fleet.kill(node));
+        let ddl = stage.try_on(leader, "CREATE TABLE late (id int PRIMARY KEY)");
+        _ = tokio::time::timeout(Duration::from_millis(200), ddl).await;
+        fleet.kill(leader);
+        [first, second].into_iter().for_each(|node| fleet.boot(node));
+        sleep(Duration::from_secs(1)).await;
+        // It cannot save a vote in that time.
+        fleet.slow_disk(leader, Duration::from_secs(1));
+        fleet.boot(leader);
+        sleep(Duration::from_millis(millis)).await;
+        fleet.kill(leader);
+        let outcome = fleet.resume_service(first).await.unwrap();
+        assert!(outcome.waiting.is_empty(), "after {millis} ms: {outcome:?}");
+        insert(&stage, first, 0).await;
+    }
+}
+
+/// The emptied disk is given the leader's entries, but cannot recover, and then restarts.
+#[tokio::test(start_paused = true)]
+async fn the_operators_word_is_not_taken_for_a_disk_that_is_half_refilled() {
+    let stage = Stage::new().await;
+    let fleet = &stage.fleet;
+    let [leader, emptied, laggard] = by_rank(&stage)[..] else { panic!("not three voters") };
+    fleet.network.isolate(&fleet.address(laggard));
+    sleep(Duration::from_secs(3)).await;
+    insert(&stage, leader, 0).await;
+    fleet.empty_disk(emptied);
+    fleet.boot(emptied);
+    sleep(Duration::from_secs(3)).await;
+    [leader, emptied].into_iter().for_each(|node| fleet.kill(node));
+    fleet.network.heal();
+    fleet.boot(emptied);
+    let outcome = fleet.resume_service(laggard).await.unwrap();
+    let complaint = &outcome.waiting[&fleet.address(emptied)][0];
+    assert!(complaint.contains("the sequencer: this node has lost data"), "{outcome:?}");
+    fleet.boot(leader);
+    fleet.until_healthy().await;
+    stage.expect(COUNT, "20").await;
+}

@@ -86,8 +86,11 @@ fn a_minority_that_accepts_writes_is_caught() {
     assert_caught(Bug::MinorityAcceptsWrites, &["an acknowledged write is lost"]);
 }
 
-/// Two histories of one log trip Raft's own assertions, unless a client sees them first.
+/// Two histories of one log stop a replica or trip Raft's own assertions, unless a client sees them first.
 #[test]
 fn skipping_recovery_is_caught() {
-    assert_caught(Bug::RecoverySkipped, &["a task panicked", "is lost", "no write explains"]);
+    assert_caught(
+        Bug::RecoverySkipped,
+        &["has another entry", "a task panicked", "is lost", "no write explains"],
+    );
 }

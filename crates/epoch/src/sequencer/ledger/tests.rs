@@ -9,6 +9,7 @@ use super::*;
 use crate::timeline::{Indexed, Timeline, Touch};
 use crate::touched::TouchTable;
 use crate::{Group, Notice, Outcome, Prepare, Report, Transaction, TransactionId, Vote};
+use crate::{Replication, ShardInfo};
 
 const SHARDS: usize = 3;
 const TRANSACTIONS: usize = 6;

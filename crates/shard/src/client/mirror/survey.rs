@@ -173,6 +173,8 @@ impl Surveyor {
         let seconds = then.elapsed().as_secs_f64();
         let mut changes = BTreeMap::<SourceId, f64>::new();
         demand.keys().chain(current.keys()).for_each(|id| _ = self.usages.entry(*id).or_default());
+        // A node that has skipped epochs has no frames for them, and they may be billions.
+        let after = after.max(cluster.oldest());
         let epochs = (after.0 + 1..=self.last.1.0).filter(|_| !self.usages.is_empty());
         for frame in epochs.filter_map(|epoch| cluster.frame(Epoch(epoch)).ok()) {
             for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {

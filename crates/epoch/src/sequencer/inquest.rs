@@ -1,0 +1,290 @@
+//! How a leader of the sequencer makes sure that its log has lost nothing, before it makes an epoch.
+//!
+//! Raft elects the best log that is left, which lacks committed entries if a majority of the voters
+//! came back on old or empty disks. While a majority are *sound*, that cannot be: one of them has
+//! every committed entry, and no election passes over it. Otherwise the leader asks every node how
+//! far it had got ([`crate::witness`]), and if one is further on than the log, has the sequencer
+//! [rebuilt](super::rebuild) from the latest state that any of them has, and from the shards.
+//!
+//! Disks may also have gone back although no node is further on. The last entries may then have
+//! committed a transaction, which the log would now abort. So if most voters started far behind, it
+//! is rebuilt as well if a transaction is open that every shard has prepared.
+//!
+//! It cannot wait for a node that is down, so one that comes later is heard then.
+//!
+//! Invariant: no node is admitted, and no request of its is taken, unless all that it knows of is in
+//! the ledger's past.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep};
+use tributary_host::{Address, Host};
+
+use super::rebuild::{self, Evidence, Rebuilt};
+use crate::relay::HEARTBEAT;
+use crate::state::State;
+use crate::witness::{Audit, Findings, Recall, Testify, Testimony};
+use crate::{ClusterTime, Epoch, Membership, ShardInfo, Transaction};
+
+/// A running node answers from memory.
+const TESTIMONY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Writes wait meanwhile, and a voter that is slower only makes the leader ask all nodes.
+const SOUNDNESS_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a majority of every shard is waited for. Nodes that start together are all up by then.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// For a state, or for an entry of a shard's log.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A leader has one command under way at a time, and each election or restart adds an entry. A voter
+/// that lacks more entries than this has missed some that were committed.
+const UNCOMMITTED_ENTRIES: u64 = 12;
+
+type Testimonies = BTreeMap<Address, Testimony>;
+
+/// One look at the evidence, by the leader or by a voter that cannot elect one.
+pub(super) struct Inquest<'a> {
+    pub host: &'a Host,
+    pub voters: Vec<Address>,
+    pub acquaintances: Vec<Address>,
+    /// The last entry that this replica has applied.
+    pub applied: u64,
+    /// The ledger's.
+    pub state: State,
+    pub clock: ClusterTime,
+    pub accepts_loss: bool,
+    /// An earlier look has found a loss. That stands even if its witness has since died.
+    pub has_lost: bool,
+}
+
+pub(super) enum Verdict {
+    /// The log may go on, without these nodes, whose catalog cannot be reconciled with it.
+    Whole { outvoted: BTreeSet<Address> },
+    /// The ledger, which is at the epoch `base`, must be rebuilt from `basis`. Unless the loss
+    /// `is_proven`, that is only for the sake of open transactions.
+    Lost { base: Epoch, basis: State, testimonies: Testimonies, is_proven: bool },
+    /// Nothing can be done for now, and why.
+    Stopped(String),
+}
+
+impl Inquest<'_> {
+    /// Takes one round trip, unless the answer is no.
+    pub async fn has_sound_majority(&self) -> bool {
+        let ask = |voter| self.host.call(voter, Testify, SOUNDNESS_TIMEOUT);
+        let mut calls: FuturesUnordered<_> = self.voters.iter().map(ask).collect();
+        let (needed, mut sound) = (self.voters.len() / 2 + 1, 0);
+        while sound < needed && sound + calls.len() >= needed {
+            let testimony = calls.next().await.and_then(Result::ok);
+            sound += usize::from(testimony.is_some_and(|it| it.is_sound));
+        }
+        sound >= needed
+    }
+
+    /// Whether a majority of every shard's replicas have their disks, so that a leader will find
+    /// all that the log lacks.
+    pub async fn has_witnesses(&self) -> bool {
+        let (testimonies, latest) = self.canvass().await;
+        latest.is_some_and(|latest| are_witnessed(&latest.membership, &testimonies))
+            || are_witnessed(&self.state.membership, &testimonies)
+    }
+
+    /// The voters, if every one of them has lost its replica, and a leader will find all that they had.
+    pub async fn find_founders(&self) -> Option<Vec<Address>> {
+        let (testimonies, latest) = self.canvass().await;
+        let membership = latest?.membership;
+        let sequencer = membership.sequencer();
+        let mut holders = membership.nodes().filter(|member| sequencer.involves(member.id));
+        let is_lost = holders.all(|member| testimonies.contains_key(&member.address))
+            && testimonies.values().all(|it| it.opened_at.is_none());
+        let founders = sequencer.replicas.iter().filter_map(|id| membership.address(*id)).cloned();
+        (is_lost && are_witnessed(&membership, &testimonies)).then(|| founders.collect())
+    }
+
+    /// The ledger may move on meanwhile, so the testimonies are held against a later look at it.
+    pub async fn judge(open: impl Fn() -> Self) -> Verdict {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let (testimonies, latest) = open().canvass().await;
+            let this = open();
+            let latest = latest.filter(|latest| !this.state.descends_from(latest.postmark()));
+            let membership = &latest.as_ref().unwrap_or(&this.state).membership;
+            let has_answered = |node: &Address| testimonies.contains_key(node);
+            let is_heard = |shard| has_majority(membership, shard, has_answered);
+            if membership.shards().all(is_heard) || Instant::now() >= deadline {
+                return this.weigh(testimonies, latest);
+            }
+            sleep(HEARTBEAT).await;
+        }
+    }
+
+    /// Also returns the latest state that is not in the ledger's past, if a node has one.
+    async fn canvass(&self) -> (Testimonies, Option<State>) {
+        let (mut testimonies, mut asked) = (Testimonies::new(), BTreeSet::new());
+        let mut latest: Option<State> = None;
+        loop {
+            let members = latest.iter().chain([&self.state]).flat_map(|it| it.membership.nodes());
+            let nodes = members.map(|member| &member.address).chain(&self.voters);
+            let is_blank = self.state.membership.nodes().len() == 0;
+            let nodes = nodes.chain(self.acquaintances.iter().filter(|_| is_blank)).cloned();
+            let nodes: Vec<_> = nodes.filter(|node| asked.insert(node.clone())).collect();
+            if nodes.is_empty() {
+                return (testimonies, latest);
+            }
+            let calls = nodes.iter().map(|node| self.host.call(node, Testify, TESTIMONY_TIMEOUT));
+            let answers = join_all(calls).await;
+            testimonies
+                .extend(nodes.into_iter().zip(answers).filter_map(|it| Some((it.0, it.1.ok()?))));
+            let states = testimonies.iter().filter_map(|(node, it)| Some((node, it.remembers?)));
+            let news = states.filter(|(_, postmark)| !self.state.descends_from(*postmark));
+            if let Some((node, postmark)) = news.max_by_key(|(_, postmark)| postmark.time)
+                && latest.as_ref().is_none_or(|latest| latest.epoch.0 < postmark.time)
+            {
+                latest =
+                    self.host.call(node, Recall, AUDIT_TIMEOUT).await.ok().flatten().or(latest);
+            }
+        }
+    }
+
+    fn weigh(&self, testimonies: Testimonies, latest: Option<State>) -> Verdict {
+        let is_news = |postmark| !self.state.descends_from(postmark);
+        let dissent = testimonies.iter().filter(|(_, it)| it.postmarks().any(is_news));
+        let dissenters: BTreeSet<_> = dissent.map(|(node, _)| node.clone()).collect();
+        let is_proven = self.has_lost || !dissenters.is_empty();
+        let basis = match latest {
+            None if testimonies.values().filter_map(|it| it.remembers).any(is_news) => {
+                return Verdict::Stopped("waiting for a node to send its state".into());
+            }
+            None if !is_proven && !self.have_disks_gone_back(&testimonies) => {
+                return Verdict::Whole { outvoted: dissenters };
+            }
+            None => self.state.clone(),
+            Some(latest) => match self.reconcile(latest) {
+                Some(basis) => basis,
+                None => return self.conflict(dissenters),
+            },
+        };
+        Verdict::Lost { base: self.state.epoch, basis, testimonies, is_proven }
+    }
+
+    /// Whether most voters started without entries that a majority must have had.
+    fn have_disks_gone_back(&self, testimonies: &Testimonies) -> bool {
+        let voters = self.voters.iter().filter_map(|voter| testimonies.get(voter));
+        let lacks = |it: &&Testimony| {
+            !it.is_sound && it.opened_at.unwrap_or(0) + UNCOMMITTED_ENTRIES < self.applied
+        };
+        2 * voters.filter(lacks).count() > self.voters.len()
+            && are_witnessed(&self.state.membership, testimonies)
+    }
+
+    /// Of the ledger's state and a witness's, the one whose catalog has all that the other's has.
+    fn reconcile(&self, latest: State) -> Option<State> {
+        let version = |state: &State| state.schema.catalog.version;
+        let is_latest_better = if latest.descends_from(self.state.postmark()) {
+            true
+        } else if self.state.has_schema_of(&latest) {
+            false
+        } else if latest.has_schema_of(&self.state) {
+            true
+        } else if self.accepts_loss {
+            version(&latest) >= version(&self.state)
+        } else {
+            return None;
+        };
+        let (mut basis, other) = match is_latest_better {
+            true => (latest, self.state.clone()),
+            false => (self.state.clone(), latest),
+        };
+        rebuild::absorb(&mut basis, &other);
+        Some(basis)
+    }
+
+    /// A minority of every shard cannot stop the rest.
+    fn conflict(&self, dissenters: BTreeSet<Address>) -> Verdict {
+        let membership = &self.state.membership;
+        let dissents = |node: &Address| dissenters.contains(node);
+        if !membership.shards().any(|shard| has_majority(membership, shard, dissents)) {
+            return Verdict::Whole { outvoted: dissenters };
+        }
+        let nodes: Vec<_> = dissenters.iter().map(Address::as_str).collect();
+        Verdict::Stopped(format!(
+            "{} know of epochs that the sequencer has lost, and both sides have changed the catalog \
+             since. Nothing has been deleted; see \"Two histories\" in the runbook",
+            nodes.join(", ")
+        ))
+    }
+
+    /// Asks every shard what it holds, and then which of the open transactions it has committed.
+    pub async fn rebuild(&self, basis: State, testimonies: Testimonies) -> Result<Rebuilt, String> {
+        let shards = self.audit(&basis, Vec::new()).await?;
+        let doubts = shards.iter().flat_map(|it| &it.pending).map(|(_, it)| (it.id, it.clone()));
+        let doubts = doubts.collect::<BTreeMap<_, _>>().into_values().collect();
+        let outcomes = self.audit(&basis, doubts).await?;
+        let times = testimonies.values().flat_map(Testimony::postmarks).map(|it| it.time);
+        let evidence = Evidence {
+            reached: times.fold(self.state.epoch.0, u64::max),
+            logged_clock: self.clock,
+            heard_clock: testimonies.values().map(|it| it.clock).max().unwrap_or_default(),
+            shards: basis.membership.shards().map(|it| it.id).zip(shards).collect(),
+            committed: outcomes.into_iter().flat_map(|it| it.committed).collect(),
+            accepts_loss: self.accepts_loss,
+        };
+        rebuild::plan(basis, &evidence, self.host.random())
+    }
+
+    async fn audit(
+        &self,
+        basis: &State,
+        doubts: Vec<Transaction>,
+    ) -> Result<Vec<Findings>, String> {
+        let (membership, catalog) = (&basis.membership, basis.schema.catalog.version);
+        let audits = membership.shards().map(|shard| {
+            let doubts = doubts.iter().filter(|it| it.participants.contains(&shard.id));
+            let audit = Audit { shard: shard.id, catalog, doubts: doubts.cloned().collect() };
+            let holders = membership.nodes().filter(|it| shard.replication.involves(it.id));
+            let holders: Vec<_> = holders.map(|member| &member.address).collect();
+            async move {
+                self.ask_leader(&holders, &audit).await.ok_or_else(|| {
+                    format!(
+                        "it is being rebuilt, and waits for shard {} to have a leader",
+                        audit.shard.0
+                    )
+                })
+            }
+        });
+        join_all(audits).await.into_iter().collect()
+    }
+
+    /// All are asked at once, or one that is paused would hold up the rest.
+    async fn ask_leader(&self, holders: &[&Address], audit: &Audit) -> Option<Findings> {
+        let ask = |node: &Address| self.host.call(node, audit.clone(), AUDIT_TIMEOUT);
+        let mut calls: FuturesUnordered<_> = holders.iter().map(|node| ask(node)).collect();
+        let mut asked: BTreeSet<Address> = holders.iter().copied().cloned().collect();
+        loop {
+            match calls.next().await? {
+                Ok(Ok(findings)) => return Some(findings),
+                Ok(Err(Some(leader))) if asked.insert(leader.clone()) => calls.push(ask(&leader)),
+                Ok(Err(_)) | Err(_) => {}
+            }
+        }
+    }
+}
+
+/// Whether a majority of every shard have answered, and not from new disks. One of them is then
+/// not on an old disk either, or the shard itself is beyond what is promised.
+fn are_witnessed(membership: &Membership, testimonies: &Testimonies) -> bool {
+    let remembers = |node: &Address| testimonies.get(node).is_some_and(|it| it.remembers.is_some());
+    membership.shards().len() > 0
+        && membership.shards().all(|shard| has_majority(membership, shard, remembers))
+}
+
+fn has_majority(
+    membership: &Membership,
+    shard: &ShardInfo,
+    counts: impl Fn(&Address) -> bool,
+) -> bool {
+    let replicas = &shard.replication.replicas;
+    let nodes = replicas.iter().filter_map(|id| membership.address(*id));
+    2 * nodes.filter(|node| counts(node)).count() > replicas.len()
+}

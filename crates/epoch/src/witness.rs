@@ -1,0 +1,208 @@
+//! What every node can tell a sequencer that may have lost the end of its log.
+//!
+//! The sequencer's voters can be a minority of every shard, so nothing that is acknowledged may rest
+//! on their disks alone. Each node keeps a *memento*, a copy of its [`State`], in its own log: at once
+//! when the catalog, a sequence or the set of shards has changed, and otherwise now and then. Its log
+//! also has a [`Postmark`], which is at least the epoch that any of its shards' entries depends on.
+//!
+//! Invariant: a memento is replaced only by one of a later epoch.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tributary_host::{Address, Lane, Message, Request};
+use tributary_replica::{Postmark, Replicas};
+use tributary_schema::Catalog;
+
+use crate::node::Node;
+use crate::relay::HEARTBEAT;
+use crate::sequencer::command::{self, Answer};
+use crate::state::State;
+use crate::{ClusterTime, Position, ShardId, Split, Transaction, TransactionId};
+
+/// Well within the time for which shards remember their votes, so that the outcome of a prepare
+/// is always in one place or the other.
+const MEMENTO_INTERVAL: Duration = Duration::from_secs(10);
+/// A long run of DDL on a large catalog writes no more mementos than this, after a first burst.
+const BYTES_PER_SECOND: f64 = 1e6;
+const BURST: Duration = Duration::from_secs(8);
+
+/// Why a node stays out of the cluster, and what to do about it.
+pub const FORKED: &str = "this node knows of epochs that the sequencer has lost, and both have \
+    changed the catalog since. Nothing has been deleted; see \"Two histories\" in the runbook";
+
+/// Asks a node for its [`Testimony`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Testify;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Of its log.
+    pub postmark: Postmark,
+    /// Of the state that it can [`Recall`]. `None` if its disk is new.
+    pub remembers: Option<Postmark>,
+    pub clock: ClusterTime,
+    /// Its replica of the sequencer has been whole ever since a leader last made sure of the log.
+    pub is_sound: bool,
+    /// Where that replica's log ended at this boot. `None` if it knows of no members.
+    pub opened_at: Option<u64>,
+}
+
+impl Testimony {
+    pub fn postmarks(&self) -> impl Iterator<Item = Postmark> + use<> {
+        self.remembers.into_iter().chain([self.postmark])
+    }
+}
+
+/// Asks a node for the latest state that it has, in memory or on its disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recall;
+
+/// Asks a shard's leader where the shard stands, for a sequencer that is being rebuilt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub shard: ShardId,
+    /// The version of the catalog that the caller has.
+    pub catalog: u64,
+    /// Those whose outcomes the caller does not know.
+    pub doubts: Vec<Transaction>,
+}
+
+/// A shard after one entry of its log, which was committed after the [`Audit`] arrived.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    pub position: Position,
+    pub term: u64,
+    /// Only if it is newer than the caller's.
+    pub catalog: Option<Arc<Catalog>>,
+    pub pending: Vec<(Position, Transaction)>,
+    /// Those of the doubts that it has committed.
+    pub committed: Vec<TransactionId>,
+    /// No transaction can prepare here unless its deadline is this late.
+    pub votes_floor: ClusterTime,
+    /// The last hash that it owns, and the entry since which that is so.
+    pub extent: (u32, Position),
+    pub children: Vec<ShardId>,
+    /// The split that it has begun.
+    pub division: Option<Split>,
+}
+
+impl Message for Testify {
+    const NAME: &str = "epoch.testify";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Request for Testify {
+    type Response = Testimony;
+}
+
+impl Message for Recall {
+    const NAME: &str = "epoch.recall";
+    const LANE: Lane = Lane::Data;
+}
+
+impl Request for Recall {
+    type Response = Option<State>;
+}
+
+impl Message for Audit {
+    const NAME: &str = "epoch.audit";
+    const LANE: Lane = Lane::Data;
+}
+
+impl Request for Audit {
+    /// A replica that does not lead says which one does, if it knows.
+    type Response = Result<Findings, Option<Address>>;
+}
+
+/// This node as a witness, from its first moment.
+pub(crate) struct Witness {
+    replicas: Replicas,
+    memento: Mutex<Option<State>>,
+    /// See [`Testimony::is_sound`].
+    pub is_sound: Arc<AtomicBool>,
+}
+
+impl Witness {
+    pub fn new(replicas: Replicas) -> Witness {
+        let memento = replicas.memento().unwrap_or_else(|error| {
+            tracing::warn!(%error, "this node's copy of the catalog cannot be read");
+            None
+        });
+        Witness { replicas, memento: Mutex::new(memento), is_sound: Arc::default() }
+    }
+
+    /// Must come before anything on this node can act on the state.
+    pub fn note(&self, state: &State) {
+        self.replicas.raise_postmark(state.postmark());
+    }
+
+    fn with_latest<T>(&self, node: Option<&Node>, read: impl FnOnce(&State) -> T) -> Option<T> {
+        let timeline = node.map(|node| node.timeline.read());
+        let memento = self.memento.lock();
+        let states = memento.iter().chain(timeline.as_ref().map(|it| it.state()));
+        states.max_by_key(|state| state.epoch).map(read)
+    }
+
+    pub fn testify(&self, node: Option<&Node>, opened_at: Option<u64>) -> Testimony {
+        Testimony {
+            postmark: self.replicas.postmark(),
+            remembers: self.with_latest(node, State::postmark),
+            clock: node.map(Node::clock).unwrap_or_default(),
+            is_sound: self.is_sound.load(Relaxed),
+            opened_at,
+        }
+    }
+
+    pub fn postmarks(&self, node: Option<&Node>) -> Vec<Postmark> {
+        self.with_latest(node, State::postmark)
+            .into_iter()
+            .chain([self.replicas.postmark()])
+            .collect()
+    }
+
+    pub fn recall(&self, node: Option<&Node>) -> Option<State> {
+        self.with_latest(node, State::clone)
+    }
+
+    /// Returns the size of what was written.
+    fn keep(&self, state: State) -> usize {
+        if self.memento.lock().as_ref().is_some_and(|kept| kept.epoch >= state.epoch) {
+            return 0;
+        }
+        let size = self.replicas.keep_memento(&state);
+        *self.memento.lock() = Some(state);
+        size
+    }
+}
+
+pub(crate) async fn keep_mementos(node: Arc<Node>) {
+    let mut paid_until = Instant::now();
+    loop {
+        let state = node.timeline.read().state().clone();
+        let size = node.sequencer.witness.keep(state);
+        let cost = Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
+        paid_until = paid_until.max(Instant::now()) + cost;
+        if paid_until > Instant::now() + BURST {
+            sleep_until(paid_until - BURST).await;
+        }
+        _ = timeout(MEMENTO_INTERVAL, node.memorable.notified()).await;
+    }
+}
+
+/// When the node meets epochs of another history, it lets the sequencer judge which one goes on.
+/// Any request will do, since each carries the node's postmarks.
+pub(crate) async fn report_forks(node: Arc<Node>) {
+    loop {
+        node.fork_found.notified().await;
+        let reply = node.sequencer.ask(&node.voters(), &command::Request::Census).await;
+        if reply.is_some_and(|reply| reply.answer == Answer::Forked) {
+            return node.host.fail(FORKED);
+        }
+        sleep(5 * HEARTBEAT).await;
+    }
+}

@@ -1,0 +1,53 @@
+//! What becomes of a replica that was missing when its group went on without committed entries.
+//!
+//! An operator's word that a disk is current may be wrong, and a loss may have been accepted. The
+//! missing replica then returns with committed entries in the places of the leader's. Raft takes
+//! entries of one index and term to be the same, and checks none below its commit index.
+//!
+//! So a survey that ends in one of those ways *leaps* to a term that the missing replica cannot have
+//! reached, and a follower holds the leader's entries against those that it has committed.
+//!
+//! Invariant: a replica that has committed an entry which its leader lacks stops its node, and keeps
+//! that entry. It may be the only copy of a write.
+
+use raft::Storage as _;
+
+use super::Replica;
+use crate::EntryId;
+
+/// More elections than can have succeeded unknown to all who have reported.
+const LEAST_LEAP: u64 = 1 << 16;
+/// A leap is longer by a random number below this, so that two from the same term part as well.
+const LEAP_SPREAD: u64 = 1 << 20;
+
+impl Replica {
+    /// The term to adopt, in place of the highest that was reported.
+    pub(super) fn leap(&self, reported: u64) -> u64 {
+        reported.max(self.raft.raft.term) + LEAST_LEAP + self.node.host.random() % LEAP_SPREAD
+    }
+
+    /// Whether one of these, which are in the leader's log, is in the place of another that we have
+    /// committed. If so, the node stops.
+    pub(super) fn stops_at_fork(&mut self, mut theirs: impl Iterator<Item = EntryId>) -> bool {
+        let (log, storage) = (&self.raft.raft.raft_log, self.raft.store());
+        let base = storage.first_index().map_or(0, |first| first - 1);
+        let differs = |entry: &EntryId| match log.term(entry.index.max(base)) {
+            // Zero stands for an entry that is no longer known.
+            Ok(0) | Err(_) => false,
+            // Of those that were discarded we know only that their terms were no later.
+            Ok(ours) if entry.index < base => entry.term > ours,
+            Ok(ours) => entry.term != ours,
+        };
+        let fork = theirs.find(|entry| entry.index <= log.committed && differs(entry));
+        let Some(EntryId { index, .. }) = fork else { return false };
+        self.has_departed = true;
+        self.node.host.fail(format!(
+            "group {} went on without this node from a disk that was old or empty, and has another \
+             entry {index} than this node committed. This data directory may have the only copy of \
+             some writes, and nothing in it has been deleted. Move it away and start the node empty; \
+             see \"Two histories\" in the runbook",
+            self.group.id.0
+        ));
+        true
+    }
+}

@@ -1,0 +1,338 @@
+//! Old and empty disks under most of the sequencer's voters, which are a minority of every shard.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
+use tributary_epoch::NodeId;
+use tributary_host::Address;
+use tributary_sim::{Disk, Fleet, Layout};
+
+use crate::stage::Stage;
+
+const LONG: Duration = Duration::from_secs(60);
+const BY_AUTHOR: &str = "SELECT count(*) FROM threads WHERE author =";
+const ACCOUNTS: usize = 16;
+
+/// Three voters that are a minority of every shard, with the leader among them if that can be.
+struct Cast {
+    losers: Vec<usize>,
+    other_voters: Vec<usize>,
+    /// Those that have a replica of a shard, and none of the sequencer.
+    witnesses: Vec<usize>,
+    /// Not a loser.
+    client: usize,
+}
+
+async fn cast(nodes: usize, shards: usize) -> (Stage, Cast) {
+    let stage = Stage::with(Layout { nodes, shards, ..Layout::default() }).await;
+    let (fleet, membership) = (&stage.fleet, stage.fleet.membership().unwrap());
+    let machines =
+        |ids: &[NodeId]| Vec::from_iter(ids.iter().map(|id| fleet.machine_of(*id).unwrap()));
+    let voters = machines(&membership.sequencer().replicas);
+    let holders: Vec<_> =
+        membership.shards().map(|it| machines(&it.replication.replicas)).collect();
+    let pick = |bits: usize| (0..5).filter(|at| bits >> at & 1 == 1).map(|at| voters[at]).collect();
+    let is_minority = |three: &Vec<usize>| {
+        three.len() == 3
+            && holders.iter().all(|it| it.iter().filter(|it| three.contains(it)).count() < 2)
+    };
+    let leader = fleet.machine_of(membership.sequencer().leader.unwrap()).unwrap();
+    let losers =
+        (0..32).map(pick).filter(is_minority).max_by_key(|it| it.contains(&leader)).unwrap();
+    let other_voters = voters.iter().copied().filter(|it| !losers.contains(it)).collect();
+    let witnesses = holders.concat().into_iter().filter(|it| !voters.contains(it)).collect();
+    let client = (0..nodes).rfind(|it| !losers.contains(it)).unwrap();
+    (stage, Cast { losers, other_voters, witnesses, client })
+}
+
+fn addresses(fleet: &Fleet, nodes: &[usize]) -> Vec<Address> {
+    nodes.iter().map(|node| fleet.address(*node)).collect()
+}
+
+impl Cast {
+    /// Returns copies of the losers' disks. The other voters miss what the sequencer logs next.
+    async fn part_voters(&self, fleet: &Fleet) -> Vec<Disk> {
+        let disks = self.losers.iter().map(|node| fleet.copy_disk(*node)).collect();
+        let sides = [&self.losers, &self.other_voters].map(|side| addresses(fleet, side));
+        // If all nodes are voters, the shards could take no writes meanwhile.
+        if fleet.members().len() > 5 {
+            fleet.network.partition(&sides[0], &sides[1]);
+        }
+        sleep(Duration::from_secs(4)).await;
+        disks
+    }
+
+    /// Leaves the losers, and with a power cut all the nodes, to be booted.
+    fn lose(&self, fleet: &Fleet, disks: Vec<Disk>, is_power_cut: bool) {
+        fleet.members().into_iter().filter(|_| is_power_cut).for_each(|it| fleet.cut_power(it));
+        self.losers.iter().zip(disks).for_each(|(node, disk)| fleet.swap_disk(*node, disk));
+        fleet.network.heal();
+    }
+}
+
+async fn boot_all(fleet: &Fleet) {
+    fleet.members().into_iter().for_each(|node| fleet.boot(node));
+    let healthy = timeout(LONG, fleet.until_healthy()).await;
+    assert!(healthy.is_ok(), "{:?} {:?}", fleet.ailment(), fleet.network.failures());
+}
+
+/// Tables, roles, caches, rows and numbers of a sequence that only the lost entries had.
+async fn write_what_will_be_forgotten(stage: &Stage, node: usize) {
+    let ddl = format!(
+        "CREATE TABLE orders (id serial PRIMARY KEY, n int); CREATE ROLE clerk;
+         CREATE VIEW large AS SELECT n FROM orders WHERE n > 10; CREATE CACHE c AS {BY_AUTHOR} $1"
+    );
+    stage.on(node, &ddl).await;
+    for n in 1..=20 {
+        stage.on(node, &format!("INSERT INTO orders (n) VALUES ({n})")).await;
+    }
+    stage.on(node, "INSERT INTO threads SELECT i, i % 2, 0 FROM generate_series(1, 40) i").await;
+    assert_eq!(stage.on(node, &format!("{BY_AUTHOR} 1")).await, "20");
+}
+
+/// Every statement carries the token of the last one before the fault.
+async fn expect_nothing_forgotten(stage: &Stage) {
+    for node in stage.fleet.members() {
+        stage.on(node, "INSERT INTO orders (n) VALUES (0)").await;
+    }
+    stage.run("INSERT INTO threads VALUES (41, 1, 0); DROP ROLE clerk").await;
+    stage.expect("SELECT sum(n) FROM orders", "210").await;
+    stage.expect("SELECT count(*) FROM large", "10").await;
+    stage.expect(&format!("{BY_AUTHOR} 1"), "21").await;
+    stage.fleet.check_consistent().unwrap();
+}
+
+async fn forget(are_empty: bool, is_power_cut: bool) {
+    for (nodes, shards) in [(5, 1), (8, 2), (12, 3)] {
+        let (stage, cast) = cast(nodes, shards).await;
+        let mut disks = cast.part_voters(&stage.fleet).await;
+        write_what_will_be_forgotten(&stage, cast.client).await;
+        if are_empty {
+            disks.fill_with(Disk::default);
+        }
+        cast.lose(&stage.fleet, disks, is_power_cut);
+        boot_all(&stage.fleet).await;
+        expect_nothing_forgotten(&stage).await;
+
+        stage.fleet.members().into_iter().for_each(|node| stage.fleet.cut_power(node));
+        boot_all(&stage.fleet).await;
+        stage.expect("SELECT count(*) FROM orders", &(20 + nodes).to_string()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_stayed_up_make_up_for_old_disks() {
+    forget(false, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_stayed_up_make_up_for_empty_disks() {
+    forget(true, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_lost_power_too_make_up_for_old_disks() {
+    forget(false, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_lost_power_too_make_up_for_empty_disks() {
+    forget(true, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequencer_that_has_lost_every_disk_is_founded_again() {
+    for is_power_cut in [false, true] {
+        let stage = Stage::with(Layout { nodes: 12, shards: 1, ..Layout::default() }).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+        let machines =
+            |ids: &[NodeId]| ids.iter().map(|id| fleet.machine_of(*id).unwrap()).collect();
+        let cast = || {
+            let membership = fleet.membership().unwrap();
+            let holders = &membership.shards().next().unwrap().replication.replicas;
+            let (holders, losers): (Vec<_>, Vec<_>) =
+                (machines(holders), machines(&membership.sequencer().replicas));
+            let shared = Vec::from_iter(holders.into_iter().filter(|it| losers.contains(it)));
+            (Cast { losers, other_voters: Vec::new(), witnesses: Vec::new(), client: 11 }, shared)
+        };
+        // Until the voters are a minority of the shard.
+        while let [_, shared, ..] = cast().1[..] {
+            let id = fleet.node(shared).unwrap().cluster.node_id();
+            tributary_fleet::drain(&operator, &fleet.address(11), id).await.unwrap();
+        }
+        let (cast, _) = cast();
+        write_what_will_be_forgotten(&stage, cast.client).await;
+        cast.lose(fleet, (0..5).map(|_| Disk::default()).collect(), is_power_cut);
+        boot_all(fleet).await;
+        expect_nothing_forgotten(&stage).await;
+    }
+}
+
+/// Moves one unit between accounts in a single write, which also leaves a receipt.
+async fn transfer(stage: &Stage, node: usize, id: usize) -> bool {
+    let Some(mut connection) = stage.fleet.connect(node) else { return false };
+    let (from, to) = (id % ACCOUNTS, (id * 7 + 3) % ACCOUNTS);
+    let script = format!(
+        "BEGIN; UPDATE threads SET score = score - 1 WHERE id = {from};
+         UPDATE threads SET score = score + 1 WHERE id = {to}; INSERT INTO votes VALUES ({id}, {to}); COMMIT"
+    );
+    let run = async {
+        for sql in script.split(';') {
+            connection.execute(sql, &[]).await.ok()?;
+        }
+        Some(())
+    };
+    timeout(Duration::from_secs(1), run).await.is_ok_and(|it| it.is_some())
+}
+
+/// The fault comes at one moment after another of a stream of writes across shards. One shard's disks
+/// are slow, so that it lacks outcomes which the others have logged.
+#[tokio::test(start_paused = true)]
+async fn writes_across_shards_stay_whole_whenever_the_disks_go() {
+    for round in 0..12 {
+        let (stage, cast) = cast(8, 2).await;
+        let (fleet, last) = (&stage.fleet, ACCOUNTS - 1);
+        stage
+            .run(&format!("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(0, {last}) i"))
+            .await;
+        let disks = cast.part_voters(fleet).await;
+        cast.witnesses.iter().for_each(|node| fleet.slow_disk(*node, Duration::from_millis(7)));
+        let (acknowledged, is_over) = (RefCell::new(Vec::new()), Cell::new(false));
+        let write = async |first: usize| {
+            for id in (first..).step_by(4).take_while(|_| !is_over.get()) {
+                if transfer(&stage, cast.client, id).await {
+                    acknowledged.borrow_mut().push(id.to_string());
+                }
+            }
+        };
+        let fail = async {
+            sleep(Duration::from_millis(500 + 5 * round)).await;
+            is_over.set(true);
+            cast.lose(fleet, disks, round % 3 > 0);
+        };
+        join(join_all((0..4).map(write)), fail).await;
+        boot_all(fleet).await;
+
+        let ids = acknowledged.take();
+        assert!(ids.len() > 10, "the fault missed the load");
+        let receipts = format!("SELECT count(*) FROM votes WHERE thread IN ({})", ids.join(","));
+        stage.expect(&receipts, &ids.len().to_string()).await;
+        let owed = format!(
+            "SELECT count(*) FROM threads t WHERE score <>
+             (SELECT count(*) FROM votes WHERE voter = t.id) - (SELECT count(*) FROM votes WHERE thread % {ACCOUNTS} = t.id)"
+        );
+        stage.expect(&owed, "0").await;
+        stage.run("UPDATE threads SET score = 0").await;
+    }
+}
+
+/// Every disk but the losers' stalls, so that only they hold the entry that commits the write.
+#[tokio::test(start_paused = true)]
+async fn a_write_is_kept_although_only_the_lost_disks_knew_that_it_had_committed() {
+    let (stage, cast) = cast(8, 2).await;
+    let fleet = &stage.fleet;
+    let disks = cast.losers.iter().map(|node| fleet.copy_disk(*node)).collect();
+    for id in 0..40 {
+        stage.run(&format!("INSERT INTO users VALUES ({id}, 'before')")).await;
+    }
+    let others = Vec::from_iter((0..8).filter(|node| !cast.losers.contains(node)));
+    let set_latency =
+        |millis| others.iter().for_each(|it| fleet.slow_disk(*it, Duration::from_millis(millis)));
+    sleep(Duration::from_secs(1)).await;
+    set_latency(50);
+    stage.on(cast.client, "UPDATE users SET name = 'after'").await;
+    cast.lose(fleet, disks, true);
+    set_latency(0);
+    boot_all(fleet).await;
+    stage.expect("SELECT count(*) FROM users WHERE name = 'after'", "40").await;
+}
+
+/// The other voters hear of nothing, and only they and the losers are started at first.
+async fn start_a_second_history() -> (Stage, Cast) {
+    let (stage, cast) = cast(8, 2).await;
+    let fleet = &stage.fleet;
+    let disks = cast.losers.iter().map(|node| fleet.copy_disk(*node)).collect();
+    cast.other_voters.iter().for_each(|node| fleet.kill(*node));
+    sleep(Duration::from_secs(3)).await;
+    stage.on(cast.client, "CREATE TABLE orders (id int PRIMARY KEY); CREATE ROLE clerk").await;
+    cast.lose(fleet, disks, true);
+    cast.losers.iter().chain(&cast.other_voters).for_each(|node| fleet.boot(*node));
+    sleep(Duration::from_secs(10)).await;
+    assert!(fleet.node(cast.losers[0]).is_some(), "the sequencer cannot wait for every node");
+    (stage, cast)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_comes_late_is_still_heard() {
+    let (stage, _) = start_a_second_history().await;
+    boot_all(&stage.fleet).await;
+    stage.run("INSERT INTO orders VALUES (1), (2), (3); DROP ROLE clerk").await;
+    stage.expect("SELECT count(*) FROM orders", "3").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses() {
+    let (mut stage, cast) = start_a_second_history().await;
+    let fleet = &stage.fleet;
+    let mut connection = fleet.connect(cast.losers[0]).unwrap();
+    connection.execute("CREATE ROLE rival", &[]).await.unwrap();
+    fleet.members().into_iter().for_each(|node| fleet.boot(node));
+    sleep(LONG).await;
+    assert!(fleet.node(cast.client).is_none());
+    let inquiry = fleet.resume_service(cast.losers[0]).await.unwrap();
+    assert!(format!("{inquiry:?}").contains("Two histories"), "{inquiry:?}");
+
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
+    boot_all(&stage.fleet).await;
+    stage.expect("SELECT count(*) FROM orders", "0").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_alone_rebuilds_nothing() {
+    let (stage, cast) = cast(8, 2).await;
+    write_what_will_be_forgotten(&stage, cast.client).await;
+    let catalog = stage.fleet.node(0).unwrap().cluster.catalog();
+    stage.fleet.members().into_iter().for_each(|node| stage.fleet.cut_power(node));
+    boot_all(&stage.fleet).await;
+    assert_eq!(stage.fleet.node(0).unwrap().cluster.catalog(), catalog);
+}
+
+/// Node 2 misses some writes, node 1 forgets them, and an operator says that it has not.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_returns_with_writes_that_the_others_went_on_without_stops() {
+    for is_restarted in [true, false] {
+        let stage = Stage::new().await;
+        let fleet = &stage.fleet;
+        let insert = async |node, ids: std::ops::Range<usize>| {
+            for id in ids {
+                stage.on(node, &format!("INSERT INTO users VALUES ({id}, 'a')")).await;
+            }
+        };
+        let old = fleet.copy_disk(1);
+        fleet.kill(2);
+        sleep(Duration::from_secs(3)).await;
+        insert(0, 0..40).await;
+        fleet.network.isolate(&fleet.address(0));
+        fleet.swap_disk(1, old);
+        (1..3).for_each(|node| fleet.boot(node));
+        assert!(fleet.resume_service(2).await.unwrap().waiting.is_empty());
+        stage.forget_epoch();
+        insert(1, 100..200).await;
+
+        if is_restarted {
+            fleet.kill(0);
+            fleet.boot(0);
+        }
+        fleet.network.heal();
+        sleep(Duration::from_secs(10)).await;
+        assert!(!fleet.network.is_running(&fleet.address(0)));
+        let failures = fleet.network.take_failures();
+        assert!(failures.iter().all(|(_, why)| why.contains("Two histories")), "{failures:?}");
+        fleet.empty_disk(0);
+        boot_all(fleet).await;
+        stage.expect("SELECT count(*) FROM users", "100").await;
+    }
+}
