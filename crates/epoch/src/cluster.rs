@@ -239,10 +239,20 @@ impl Cluster {
         sequence: SequenceId,
         count: u64,
     ) -> Result<Range<u64>, Unreachable> {
+        self.allocate_in_blocks(sequence, count, LARGEST_BLOCK).await
+    }
+
+    /// The same for a sequence with few numbers to spare, of which a block has at most `most`.
+    pub async fn allocate_in_blocks(
+        &self,
+        sequence: SequenceId,
+        count: u64,
+        most: u64,
+    ) -> Result<Range<u64>, Unreachable> {
         let block = self.0.sequences.lock().entry(sequence).or_default().clone();
         let mut block = block.lock().await;
         if block.left.end - block.left.start < count {
-            block.size = (2 * block.size).clamp(FIRST_BLOCK, LARGEST_BLOCK);
+            block.size = (2 * block.size).clamp(FIRST_BLOCK, LARGEST_BLOCK).min(most);
             let count = count.max(block.size);
             let Answer::Allocated(first) = self.ask(Request::Allocate { sequence, count }).await?
             else {

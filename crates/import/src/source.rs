@@ -258,7 +258,8 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let select = "
         SELECT quote_ident(c.relname), seqincrement,
             seqcycle OR seqmax NOT IN (-1, 32767, 2147483647, 9223372036854775807),
-            t.name, quote_ident(attname), coalesce(deptype = 'i', false), format('%I.%I', $1, c.relname)
+            t.name, quote_ident(attname), coalesce(deptype = 'i', false), format('%I.%I', $1, c.relname),
+            seqstart
         FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
         LEFT JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, c.oid)
             AND deptype IN ('a', 'i')
@@ -267,13 +268,13 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
         WHERE c.relnamespace = (TABLE space) ORDER BY 1";
     let mut sequences = Vec::new();
     for row in query(client, schema, select).await? {
-        let (name, increment): (String, i64) = (row.get(0), row.get(1));
+        let (name, increment, first): (String, i64, i64) = (row.get(0), row.get(1), row.get(7));
         let state = format!("SELECT last_value, is_called FROM {}", row.get::<_, &str>(6));
         let state = client.query_one(&state, &[]).await?;
         let next = state.get::<_, i64>(0).saturating_add(if state.get(1) { increment } else { 0 });
         sequences.push(Sequence {
             name,
-            options: format!("START WITH {next} INCREMENT BY {increment}"),
+            options: format!("START WITH {first} RESTART WITH {next} INCREMENT BY {increment}"),
             is_bounded: row.get(2),
             owner: row.get::<_, Option<_>>(3).zip(row.get(4)),
             is_identity: row.get(5),
@@ -317,6 +318,20 @@ pub async fn unportable(client: &Client, schema: &str) -> Result<Vec<Omission>> 
         FROM pg_class WHERE relnamespace = (TABLE space) AND relkind = 'f'
         UNION ALL
         SELECT format('partitions of %s', name), 'merged into one table' FROM tables WHERE relkind = 'p'
+        UNION ALL
+        SELECT format('constraint %I of %s', conname, conrelid::regclass), 'left out; only a partition has it'
+        FROM tables t, pg_partition_tree(t.oid) JOIN pg_constraint ON conrelid = relid
+        WHERE level > 0 AND coninhcount = 0 AND conparentid = 0
+        UNION ALL
+        SELECT format('index %s', indexrelid::regclass), 'left out; only a partition has it'
+        FROM tables t, pg_partition_tree(t.oid) JOIN pg_index ON indrelid = relid
+        WHERE level > 0 AND indisunique AND indexrelid NOT IN (SELECT inhrelid FROM pg_inherits)
+            AND indexrelid NOT IN (SELECT conindid FROM pg_constraint WHERE conrelid = indrelid)
+        UNION ALL
+        SELECT format('NOT NULL of %s.%I', own.attrelid::regclass, attname), 'left out; only a partition has it'
+        FROM tables t, pg_partition_tree(t.oid) JOIN pg_attribute own ON own.attrelid = relid
+        JOIN pg_attribute whole USING (attname)
+        WHERE whole.attrelid = t.oid AND own.attnotnull AND NOT whole.attnotnull
         UNION ALL
         SELECT format('inheritance of %s', name), 'its parent no longer shows its rows'
         FROM tables t WHERE t.oid IN (SELECT inhrelid FROM pg_inherits)

@@ -21,7 +21,7 @@ use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::{
-    AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Value, key, meter, panics,
+    AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter, panics,
 };
 
 use crate::budget::{Budget, STATEMENT_BYTES};
@@ -33,6 +33,8 @@ use crate::{Context, Engine, system};
 const MAX_TAPED: usize = 1 << 18;
 /// The fewest numbers to take from a sequence at once.
 const MIN_DRAW: u64 = 64;
+/// A `smallint` sequence has too few numbers for more of them to be left unused.
+const MOST_SMALL_DRAW: u64 = 512;
 
 /// What only the session can answer.
 pub trait Environment: Send + Sync {
@@ -83,11 +85,12 @@ impl SessionState {
         }
     }
 
-    fn set_value(&mut self, sequence: &Sequence, args: &[Value]) -> SqlResult<Value> {
+    fn set_value(&mut self, catalog: &Catalog, args: &[Value]) -> SqlResult<Value> {
+        let sequence = sequence_of(catalog, args)?;
         let [_, value @ Value::Int(next), Value::Bool(is_called)] = args else {
             return Err(SqlError::internal("setval has the wrong arguments"));
         };
-        if !sequence.admits(*next) {
+        if !catalog.sequence_range(sequence).contains(next) {
             let name = &sequence.name;
             let message = format!("setval: value {next} is out of bounds for sequence \"{name}\"");
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
@@ -192,9 +195,9 @@ pub(crate) fn sequence_of<'a>(catalog: &'a Catalog, args: &[Value]) -> SqlResult
     sequence.map(|sequence| &**sequence).ok_or_else(dropped)
 }
 
-pub(crate) fn nth_value(sequence: &Sequence, n: u64) -> SqlResult<Value> {
+pub(crate) fn nth_value(sequence: &Sequence, n: u64) -> SqlResult<i64> {
     let value = i128::from(sequence.start) + i128::from(n) * i128::from(sequence.increment);
-    i64::try_from(value).map(Value::Int).map_err(|_| exhausted(sequence))
+    i64::try_from(value).map_err(|_| exhausted(sequence))
 }
 
 fn exhausted(sequence: &Sequence) -> SqlError {
@@ -301,18 +304,23 @@ impl<'a> Ambience<'a> {
             return Err(SqlError::refused("the sequencer has not been asked"));
         };
         let drawn = census.get(&sequence.id).copied().unwrap_or(0);
-        Ok(vec![
-            nth_value(sequence, drawn.saturating_sub(1))?,
-            Value::Int(0),
-            Value::Bool(drawn > 0),
-        ])
+        // Nodes may have reserved numbers past its end, which a dump could not restore.
+        let range = self.catalog.sequence_range(sequence);
+        let end = *if sequence.increment > 0 { range.end() } else { range.start() };
+        let last =
+            nth_value(sequence, drawn.saturating_sub(1)).ok().filter(|it| range.contains(it));
+        let is_called = drawn > 0 || last.is_none();
+        Ok(vec![Value::Int(last.unwrap_or(end)), Value::Int(0), Value::Bool(is_called)])
     }
 
     /// Takes as many numbers as the statement has used, so that it starts again only a few times.
     async fn refill(&self, sequence: SequenceId) -> SqlResult<()> {
         let used = self.state.lock().tape.tracks.values().map(|track| track.played).max();
-        let count = MIN_DRAW.max(used.unwrap_or(0) as u64);
-        let numbers = timeout_at(self.deadline, self.engine.cluster().allocate(sequence, count));
+        let ty = self.catalog.sequences.get(&sequence).map(|it| self.catalog.sequence_type(it));
+        let most = if ty == Some(Type::Int2) { MOST_SMALL_DRAW } else { u64::MAX };
+        let count = MIN_DRAW.max(used.unwrap_or(0) as u64).min(most);
+        let numbers = self.engine.cluster().allocate_in_blocks(sequence, count, most);
+        let numbers = timeout_at(self.deadline, numbers);
         let numbers = numbers.await.map_err(|_| timed_out())?;
         let numbers = numbers.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
         let mut reserves = self.engine.reserves().lock();
@@ -350,7 +358,7 @@ impl<'a> Ambience<'a> {
             }),
             AmbientCall::SetVal => {
                 self.environment.check_may_move_sequences()?;
-                state.session.set_value(sequence_of(self.catalog, args)?, args)
+                state.session.set_value(self.catalog, args)
             }
             _ => self.environment.call(call, args),
         }
@@ -358,11 +366,36 @@ impl<'a> Ambience<'a> {
 
     fn next_value(&self, state: &mut State, sequence: &Sequence) -> SqlResult<Value> {
         self.environment.check_may_move_sequences()?;
-        if let Some(n) = self.engine.reserves().lock().entry(sequence.id).or_default().take() {
-            return nth_value(sequence, n);
+        let successor = self.successor(sequence);
+        let sequence = successor.as_deref().unwrap_or(sequence);
+        let value = match state.session.restarts.get_mut(&sequence.name) {
+            // The statement's own `setval` takes effect when it ends, from after these numbers.
+            Some(next) => {
+                let after = next.checked_add(sequence.increment);
+                std::mem::replace(next, after.ok_or_else(|| exhausted(sequence))?)
+            }
+            None => nth_value(sequence, self.take_number(state, sequence)?)?,
+        };
+        let is_in_range = self.catalog.sequence_range(sequence).contains(&value);
+        is_in_range.then_some(Value::Int(value)).ok_or_else(|| exhausted(sequence))
+    }
+
+    fn take_number(&self, state: &mut State, sequence: &Sequence) -> SqlResult<u64> {
+        let number = self.engine.reserves().lock().entry(sequence.id).or_default().take();
+        number.ok_or_else(|| {
+            state.wanted = Some(Want::Numbers(sequence.id));
+            SqlError::refused("a sequence has no numbers at hand")
+        })
+    }
+
+    /// What others have restarted `sequence` as since the statement's catalog, which may be a
+    /// snapshot's. Drawing from both would give the same numbers twice.
+    fn successor(&self, sequence: &Sequence) -> Option<Arc<Sequence>> {
+        let newest = &self.engine.cluster().schema().catalog;
+        if newest.sequences.contains_key(&sequence.id) {
+            return None;
         }
-        state.wanted = Some(Want::Numbers(sequence.id));
-        Err(SqlError::refused("a sequence has no numbers at hand"))
+        newest.sequence_named(&sequence.name).filter(|it| it.id > sequence.id).cloned()
     }
 }
 

@@ -14,6 +14,9 @@ use crate::{
     Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts, Unfinished, Upstream,
 };
 
+/// The only database, unless a PostgreSQL is followed.
+pub const DATABASE: &str = "tributary";
+
 macro_rules! ids {
     ($($name:ident),*) => {$(
         /// From [`Catalog::next_id`].
@@ -134,6 +137,16 @@ impl Catalog {
     /// What has been declared of a table and is not enforced.
     pub fn declarations_of(&self, table: TableId) -> impl Iterator<Item = &Declaration> {
         self.declarations.iter().filter(move |declaration| declaration.table == table)
+    }
+
+    /// [`Table::declared_key`] in the order in which it was written, wherever its shard key stood.
+    pub fn written_key(&self, table: &Table) -> Option<Vec<usize>> {
+        let mut key = table.declared_key()?.to_vec();
+        let place = self.texts.constraints.get(&(table.id, table.key_name.clone()));
+        if let Some(moved) = place.and_then(|text| key.get_mut(..=text.parse().ok()?)) {
+            moved.rotate_left(1);
+        }
+        Some(key)
     }
 
     /// Whether every row of `table` has its claim, so that a row can be found through it.
@@ -326,14 +339,6 @@ pub struct Sequence {
     /// The `serial` or identity column that it is dropped with.
     pub owner: Option<(TableId, usize)>,
     pub identity: Option<Identity>,
-}
-
-impl Sequence {
-    /// Whether it may be set to `value`. As by default in PostgreSQL, it stays on its side of zero,
-    /// unless it was made to start on the other.
-    pub fn admits(&self, value: i64) -> bool {
-        if self.increment > 0 { value >= self.first.min(1) } else { value <= self.first.max(-1) }
-    }
 }
 
 /// Whether an `INSERT` may give an identity column a value of its own.

@@ -17,6 +17,7 @@ mod plan;
 mod rel;
 mod renew;
 mod role;
+mod sequence;
 mod source;
 mod system;
 mod texts;

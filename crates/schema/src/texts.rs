@@ -14,7 +14,9 @@ use crate::{Map, TableId};
 pub struct Texts {
     /// By column. A `serial` or identity column has none.
     pub defaults: Map<(TableId, usize), DefaultText>,
-    /// The condition of a `CHECK`, or what follows the columns that a foreign key refers to.
+    /// The condition of a `CHECK`, or what follows the columns that a foreign key refers to. For a
+    /// primary key that does not start with its shard key, where that stands in it. And the `AS` of
+    /// each sequence that has one.
     pub constraints: Map<(TableId, String), String>,
     /// All that `CREATE INDEX` made, by name, even those that were not built.
     pub indexes: Map<String, IndexText>,

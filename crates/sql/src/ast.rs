@@ -59,7 +59,16 @@ pub(crate) fn public_name<'a>(schema: &str, name: &'a str) -> SqlResult<&'a str>
     }
 }
 
+/// For the first of the three parts of a name, which is empty if it has fewer.
+pub(crate) fn check_database(database: &str) -> SqlResult<()> {
+    match database {
+        "" | tributary_schema::DATABASE => Ok(()),
+        _ => unsupported("a table of another database"),
+    }
+}
+
 pub(crate) fn relation_name(relation: &pg::RangeVar) -> SqlResult<&str> {
+    check_database(&relation.catalogname)?;
     public_name(&relation.schemaname, &relation.relname)
 }
 

@@ -4,9 +4,8 @@
 //! its view. The schema `tributary` belongs to a built-in extension, so that it is not dumped.
 
 use tributary_schema::{Catalog, Rel, Sequence, View};
-use tributary_value::{AmbientCall, Expr, Function, Value};
 
-use crate::objects::{Kind, Relation, SCHEMAS, column_number, default_oid, oid_of};
+use crate::objects::{Kind, Relation, SCHEMAS, column_number, default_oid, oid_of, sequences_of};
 use crate::record::{Record, record};
 
 const PG_ATTRDEF: i64 = 2604;
@@ -54,7 +53,7 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
                 for (at, column) in table.visible_columns() {
                     let default = (PG_ATTRDEF, default_oid(relation.oid, column_number(table, at)));
                     let drawn = column.default.iter().flat_map(sequences_of);
-                    all.extend(drawn.map(|oid| depends(default, (PG_CLASS, oid), "n")));
+                    all.extend(drawn.map(|id| depends(default, (PG_CLASS, oid_of(id.0)), "n")));
                 }
             }
             Kind::View(view) => {
@@ -65,17 +64,6 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
         }
     }
     all
-}
-
-fn sequences_of(default: &Expr) -> Vec<i64> {
-    let mut oids = Vec::new();
-    default.visit(&mut |node| {
-        if let Expr::Call(Function::Ambient(AmbientCall::NextVal), args) = node {
-            let id = args.first().and_then(Expr::as_const).and_then(Value::as_int);
-            oids.extend(id.and_then(|id| u32::try_from(id).ok()).map(oid_of));
-        }
-    });
-    oids
 }
 
 fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {

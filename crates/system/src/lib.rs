@@ -18,7 +18,7 @@ use tributary_schema::{Catalog, SYSTEM_RELATIONS};
 use tributary_value::{Row, SqlError, SqlResult};
 
 pub const USER: &str = tributary_schema::BUILT_IN_ROLE;
-pub const DATABASE: &str = "tributary";
+pub const DATABASE: &str = tributary_schema::DATABASE;
 
 /// The rows of a relation of `pg_catalog` or `information_schema`, by its qualified name.
 pub fn rows(name: &str, catalog: &Catalog) -> SqlResult<Vec<Row>> {

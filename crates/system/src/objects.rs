@@ -9,7 +9,7 @@ use tributary_schema::{
     Sequence, SequenceId, Table, TableId, View,
 };
 use tributary_value::{
-    AmbientCall, Direction, Expr, Function, SqlError, SqlResult, SqlState, Type,
+    AmbientCall, Direction, Expr, Function, SqlError, SqlResult, SqlState, Type, Value,
 };
 
 use crate::names::quoted;
@@ -292,15 +292,25 @@ impl Index {
     }
 }
 
+/// Those that a default draws from.
+pub fn sequences_of(default: &Expr) -> Vec<SequenceId> {
+    let mut ids = Vec::new();
+    default.visit(&mut |node| {
+        if let Expr::Call(Function::Ambient(AmbientCall::NextVal), args) = node {
+            let id = args.first().and_then(Expr::as_const).and_then(Value::as_int);
+            ids.extend(id.and_then(|id| u32::try_from(id).ok()).map(SequenceId));
+        }
+    });
+    ids
+}
+
 fn default_text(table: &Table, column: usize, catalog: &Catalog) -> Option<String> {
     if let Some(default) = catalog.texts.defaults.get(&(table.id, column)) {
         return Some(default.sql.clone());
     }
-    let sequence =
-        catalog.sequence_of(table.id, column).filter(|sequence| sequence.identity.is_none())?;
-    let draws =
-        |node: &Expr| matches!(node, Expr::Call(Function::Ambient(AmbientCall::NextVal), _));
-    table.columns[column].default.as_ref().filter(|default| default.contains(&draws))?;
+    // It is a `serial` column, whose sequence may have been given to another since.
+    let id = *sequences_of(table.columns[column].default.as_ref()?).first()?;
+    let sequence = catalog.sequences.get(&id).filter(|sequence| sequence.identity.is_none())?;
     Some(format!("nextval('{}'::regclass)", quoted(&sequence.name).replace('\'', "''")))
 }
 

@@ -325,14 +325,8 @@ fn constraint(table: &Table, constraint: &Constraint) -> Record {
 }
 
 fn sequence(sequence: &Sequence, catalog: &Catalog) -> Record {
-    let ty = sequence
-        .owner
-        .map_or(Type::Int8, |(table, column)| catalog.tables[&table].columns[column].ty);
-    let largest = i64::MAX >> (64 - 8 * ty.size());
-    let (least, most) = match sequence.increment > 0 {
-        true => (sequence.first.min(sequence.start).min(1), largest),
-        false => (-largest - 1, sequence.first.max(sequence.start).max(-1)),
-    };
+    let (ty, (least, most)) =
+        (catalog.sequence_type(sequence), catalog.sequence_range(sequence).into_inner());
     record! {
         seqrelid: oid_of(sequence.id.0), seqtypid: i64::from(ty.oid()), seqstart: sequence.first,
         seqincrement: sequence.increment, seqmin: least, seqmax: most, seqcache: 1_i64,

@@ -69,12 +69,27 @@ pub struct Blocks {
     cluster: Cluster,
     pub open: Option<Box<Block>>,
     /// Whether the implicit transaction has run a query, for which it needs no block.
-    pub has_queried: bool,
+    has_queried: bool,
+    /// The settings before the implicit transaction changed one, for which it needs none either.
+    settings_before: Option<Overrides>,
 }
 
 impl Blocks {
     pub fn new(engine: Engine, cluster: Cluster) -> Blocks {
-        Blocks { engine, cluster, open: None, has_queried: false }
+        Blocks { engine, cluster, open: None, has_queried: false, settings_before: None }
+    }
+
+    /// Ends an implicit transaction that has had no block, and returns the settings from before it.
+    pub fn end_blockless(&mut self) -> Option<Overrides> {
+        self.has_queried = false;
+        self.settings_before.take()
+    }
+
+    /// Before a setting changes, since it has to change back if the transaction fails.
+    pub fn remember(&mut self, settings: &Settings) {
+        if self.open.is_none() {
+            self.settings_before.get_or_insert_with(|| settings.overrides());
+        }
     }
 
     pub fn is_explicit(&self) -> bool {
@@ -93,7 +108,7 @@ impl Blocks {
 
     /// After an error, an explicit block stays open but can only roll back. `false` if there is none.
     pub fn fail(&mut self, settings: &mut Settings) -> bool {
-        self.has_queried = false;
+        self.end_blockless().into_iter().for_each(|before| settings.restore(before));
         let Some(block) = self.open.as_mut().filter(|block| block.explicit) else { return false };
         block.failed = true;
         // Nobody need wait for its locks meanwhile.
@@ -130,7 +145,10 @@ impl Blocks {
                 explicit: false,
                 failed: false,
                 kept_bytes: 0,
-                settings_before: settings.overrides(),
+                settings_before: self
+                    .settings_before
+                    .take()
+                    .unwrap_or_else(|| settings.overrides()),
                 savepoints: Vec::new(),
             })
         })
@@ -170,6 +188,7 @@ impl Blocks {
     }
 
     pub fn set_default_modes(&mut self, modes: &Modes, settings: &mut Settings) -> SqlResult<()> {
+        self.remember(settings);
         self.keep_modes(settings)?;
         record_modes(
             settings,
@@ -212,7 +231,7 @@ impl Blocks {
         Ok(())
     }
 
-    pub fn own_catalog(&self) -> Option<&Arc<Catalog>> {
+    fn own_catalog(&self) -> Option<&Arc<Catalog>> {
         let block = self.open.as_ref()?;
         block.migration.as_ref().map(|it| it.catalog()).or(block.pinned.as_ref())
     }

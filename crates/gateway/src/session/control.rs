@@ -83,7 +83,9 @@ impl Controller<'_> {
 
     pub async fn run(&mut self, control: &Control) -> SqlResult<Tag> {
         if matches!(control, Control::Commit | Control::Rollback) && !self.blocks.is_explicit() {
-            self.blocks.has_queried = false;
+            if let (Some(before), Control::Rollback) = (self.blocks.end_blockless(), control) {
+                self.caller.locals.settings.restore(before);
+            }
             self.out.warning(
                 SqlState::NO_ACTIVE_SQL_TRANSACTION,
                 "there is no transaction in progress",

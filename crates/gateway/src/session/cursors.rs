@@ -107,8 +107,7 @@ impl Cursors {
         }
         let mut room = Room::new(reader.shared.results.clone());
         room.grow(bytes >> 20)?;
-        let (description, committed) =
-            (RowDescription::new(query.columns.clone()), !reader.blocks.is_open());
+        let description = RowDescription::new(query.columns.clone());
         let depth = reader.blocks.depth();
         self.0.insert(
             name.to_owned(),
@@ -118,7 +117,7 @@ impl Cursors {
                 bytes,
                 _room: room,
                 hold,
-                committed,
+                committed: false,
                 depth,
             },
         );

@@ -267,10 +267,22 @@ impl Definer<'_> {
     /// For `setval`.
     pub async fn restart_sequences(&mut self, restarts: BTreeMap<String, i64>) -> SqlResult<()> {
         let change = restart(restarts);
-        // As in PostgreSQL it is not rolled back, unless the transaction has a catalog of its own.
-        match self.blocks.own_catalog() {
-            Some(_) => self.alter(change).await?,
-            None => self.alter_now(|catalog| super::bounds::apply(catalog, &change)).await?,
+        // As in PostgreSQL it is not rolled back, unless the transaction is a migration.
+        if self.blocks.migration().is_some() {
+            self.alter(change).await?;
+        } else {
+            let change = |catalog: &Catalog| {
+                let (next, ()) = super::bounds::apply(catalog, &change)?;
+                let installed = Catalog { version: catalog.version + 1, ..next.clone() };
+                Ok((next, (catalog.version, installed)))
+            };
+            let (replaced, installed) = self.alter_now(change).await?;
+            // The new catalog describes a snapshot as well as the one that it replaced, and DDL
+            // that follows needs the newest.
+            let pinned = self.blocks.open.as_mut().and_then(|block| block.pinned.as_mut());
+            if let Some(pinned) = pinned.filter(|pinned| pinned.version == replaced) {
+                *pinned = Arc::new(installed);
+            }
         }
         self.caller.start_clock();
         Ok(())

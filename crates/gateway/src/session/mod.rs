@@ -212,6 +212,10 @@ impl Session {
         call: Call<'_>,
     ) -> SqlResult<Tag> {
         let Session { shared, caller, blocks, out, unsent, next_sample, cursors, .. } = self;
+        if hold {
+            // It outlives its transaction only if that commits.
+            blocks.begin_implicitly(caller.settings());
+        }
         let reader = Reader { shared, caller, blocks, out, unsent, next_sample };
         cursors.declare(name, query, hold, call, reader).await
     }
@@ -330,10 +334,7 @@ impl Session {
             Statement::Set { name, value, local } => {
                 set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?
             }
-            Statement::ResetAll => {
-                self.caller.locals.settings.reset_all();
-                Tag::plain("RESET")
-            }
+            Statement::ResetAll => set::reset_all(&mut self.caller, &mut self.blocks)?,
             Statement::DiscardAll => self.discard_all()?,
             Statement::Prepare { name, statement, declared } => {
                 let prepared = self.binder().bind(Some(statement.clone()), declared).await?;
@@ -388,7 +389,7 @@ impl Session {
 
     /// Ends a reply with `ReadyForQuery`.
     pub(crate) fn ready(&mut self) {
-        self.blocks.has_queried = false;
+        self.blocks.end_blockless();
         self.caller.locals.settings.report_changes(&mut self.out);
         let status = match self.blocks.open {
             None => b'I',
@@ -407,14 +408,13 @@ impl Session {
 
     /// Commits whatever was written outside `BEGIN` since the last call.
     pub(crate) async fn commit_implicit(&mut self) -> SqlResult<()> {
-        self.blocks.has_queried = false;
         if self.has_deferred() {
-            Box::pin(self.writer().commit_deferred()).await
+            Box::pin(self.writer().commit_deferred()).await?;
         } else if self.blocks.is_implicit() {
-            Box::pin(self.controller().commit_open()).await
-        } else {
-            Ok(())
+            Box::pin(self.controller().commit_open()).await?;
         }
+        self.blocks.end_blockless();
+        Ok(())
     }
 
     /// `EXPLAIN EXECUTE`. A plan does not depend on the arguments, so they are only checked.

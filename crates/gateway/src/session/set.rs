@@ -55,6 +55,7 @@ pub fn set(
             blocks.set_modes(&Modes { isolation: None, read_only }, settings)?;
         }
         _ => {
+            blocks.remember(settings);
             if local {
                 blocks.begin_implicitly(settings);
             }
@@ -65,6 +66,15 @@ pub fn set(
         }
     }
     Ok(Tag::plain(if value.is_some() { "SET" } else { "RESET" }))
+}
+
+/// `RESET ALL`, which leaves an open transaction its modes.
+pub fn reset_all(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<Tag> {
+    let settings = &mut caller.locals.settings;
+    blocks.remember(settings);
+    blocks.keep_modes(settings)?;
+    settings.reset_all();
+    Ok(Tag::plain("RESET"))
 }
 
 /// Takes effect at once, and for good. If this node is behind the token, it is the next

@@ -9,6 +9,7 @@
 mod anomalies;
 #[path = "../common/mod.rs"]
 mod common;
+mod effects;
 mod history;
 mod stories;
 mod told;

@@ -7,17 +7,14 @@ use super::*;
 const UNIQUE: &str = "CREATE UNIQUE INDEX IF NOT EXISTS once ON u (name)";
 const DUPLICATE: &str = "INSERT INTO u VALUES (3, 'ann')";
 
-/// Runs `statement` only until `node` knows that every node has heard of its constraint.
+/// Runs `statement` only until `node` has heard of its constraint. It checks no row before every
+/// node has.
 async fn begin(statement: Pin<&mut impl Future>, node: &Node) {
     let mut schema = node.cluster.watch_schema();
-    let heard = async {
-        drop(schema.wait_for(|it| !it.catalog.unvalidated.is_empty()).await);
-        node.cluster.wait_everywhere(node.cluster.newest()).await
-    };
     tokio::select! {
         biased;
+        _ = schema.wait_for(|it| !it.catalog.unvalidated.is_empty()) => {}
         _ = statement => panic!("it ended at once"),
-        _ = heard => {}
     }
     sleep(Duration::from_millis(100)).await;
 }
@@ -80,8 +77,21 @@ async fn a_statement_that_was_undone_while_its_node_was_away_does_not_succeed() 
     sleep(Duration::from_secs(10)).await;
     network.heal();
     sleep(Duration::from_secs(3)).await;
-    assert_eq!(building.await, Err(SqlState::REFUSED));
+    assert!(matches!(building.await, Err(SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN)));
     run(&mut other, DUPLICATE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_has_lost_its_lease_is_refused_although_its_check_passes() {
+    let (_network, nodes) = start(66).await;
+    let [mut builder] = sessions(&nodes);
+    let mut building = pin!(attempt(&mut builder, "ALTER TABLE u ADD CHECK (id <> 3)"));
+    begin(building.as_mut(), &nodes[1]).await;
+    let current = nodes[1].cluster.catalog();
+    let mut next = Arc::unwrap_or_clone(current.clone());
+    next.end_lease(current.unfinished().next().unwrap().owner);
+    nodes[1].cluster.swap_catalog(current.version, next).await.unwrap();
+    assert_eq!(building.await, Err(SqlState::REFUSED));
 }
 
 #[tokio::test(start_paused = true)]

@@ -77,9 +77,8 @@ impl Binder<'_> {
         let (schema, name) = (relation.schemaname.as_str(), relation.relname.as_str());
         // Own tables are in whatever database a client names, but a PostgreSQL's are in one.
         let followed = self.catalog.upstream.as_ref().map(|it| &it.server.database);
-        if !relation.catalogname.is_empty()
-            && followed.is_some_and(|it| *it != relation.catalogname)
-        {
+        let database = followed.map_or(tributary_schema::DATABASE, |name| name);
+        if !relation.catalogname.is_empty() && relation.catalogname != database {
             return unsupported("a table of another database");
         }
         let cte = self.ctes.iter().rposition(|cte| cte.name == name);

@@ -1,5 +1,6 @@
 //! `ALTER TABLE`.
 
+use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{AlterTableType as Kind, DropBehavior, ObjectType};
 use tributary_schema::{Column, Constraint, TableId};
 use tributary_value::resolve::{self, Coercion};
@@ -13,6 +14,7 @@ use crate::ast::{self, N, Node, each, pg, required};
 use crate::bind::{Binder, column_of};
 use crate::build;
 use crate::error::{bail, refuse, unsupported};
+use crate::spelling::{rename_column, rename_table};
 
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &pg::AlterTableStmt) -> SqlResult<()> {
@@ -21,7 +23,7 @@ impl Editor {
         };
         let width = self.table(id).columns.len();
         let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
-        commands.sort_by_cached_key(|command| !self.drops_what_is_there(id, command));
+        commands.sort_by_cached_key(|command| !self.is_early_drop(id, command));
         commands.into_iter().try_for_each(|command| self.alter(id, command))?;
         if !self.pending.is_empty() {
             let added = width..self.table(id).columns.len();
@@ -45,9 +47,11 @@ impl Editor {
     }
 
     /// PostgreSQL runs these first, wherever they are written.
-    fn drops_what_is_there(&self, id: TableId, command: &pg::AlterTableCmd) -> bool {
+    fn is_early_drop(&self, id: TableId, command: &pg::AlterTableCmd) -> bool {
         let has_column = self.table(id).column_named(&command.name).is_some();
         match command.subtype() {
+            // It skips what is not there yet, and so leaves what the same statement adds.
+            Kind::AtDropColumn | Kind::AtDropConstraint if command.missing_ok => true,
             Kind::AtDropColumn | Kind::AtDropNotNull => has_column,
             Kind::AtColumnDefault => has_column && command.def.is_none(),
             Kind::AtDropConstraint => self.has_constraint(id, &command.name),
@@ -71,7 +75,7 @@ impl Editor {
                 self.append_column(id, column, command.missing_ok)?
             }
             (Kind::AtAddConstraint, Some(N::Constraint(constraint))) => {
-                self.add_constraint(id, Written { constraint, column: None })?;
+                self.add_constraint(id, Written { constraint, column: None, attributes: &[] })?;
             }
             (Kind::AtDropColumn, _) if command.missing_ok && table.column_named(name).is_none() => {
                 self.notice(format!(
@@ -249,6 +253,15 @@ impl Editor {
             );
         }
         let default = self.refitted_default(id, index, &new)?;
+        // A quoted literal was read as the old type, which rounded or reworded it.
+        if let Some(text) = self.catalog.texts.defaults.get_mut(&(id, index))
+            && matches!(old.ty, Type::Float4 | Type::Jsonb)
+            && old.ty != ty
+            && let Some(N::AConst(pg::AConst { val: Some(Val::Sval(_)), .. })) =
+                crate::spelling::read_expression(&text.sql)?.node
+        {
+            text.sql = format!("{}::{}", text.sql, old.ty);
+        }
         self.revise(id).columns[index] = Column { default, ..new };
         for unique in &table.uniques {
             let claims = self
@@ -313,8 +326,8 @@ impl Editor {
         let name = rename.newname.clone();
         if rename.rename_type() == ObjectType::ObjectTable {
             self.is_new(&name, false)?;
-            self.annotate(id).name = name;
-            return Ok(());
+            let old = std::mem::replace(&mut self.annotate(id).name, name);
+            return self.rename_in_texts(id, |sql| rename_table(sql, &old, &rename.newname));
         }
         let table = self.annotate(id);
         let column = column_of(table, &rename.subname)?;
@@ -332,7 +345,7 @@ impl Editor {
                 self.annotate(unique.claims).columns[at].name = rename.newname.clone();
             }
         }
-        self.rename_in_texts(id, &rename.subname, &rename.newname)
+        self.rename_in_texts(id, |sql| rename_column(sql, &rename.subname, &rename.newname))
     }
 }
 

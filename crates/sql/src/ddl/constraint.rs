@@ -13,8 +13,8 @@ use super::table::{empty_table, plain_column};
 use super::{Editor, Notice, Task};
 use crate::ast::{self, Node, pg, required};
 use crate::bind::{Binder, ZoneUse, check_equality, column_of};
-use crate::build;
 use crate::error::{At, bail, error, refuse, unsupported};
+use crate::{build, spelling};
 
 /// PostgreSQL's limit on the columns of an index.
 pub(super) const MAX_KEY: usize = 32;
@@ -24,6 +24,8 @@ pub(super) const MAX_KEY: usize = 32;
 pub(super) struct Written<'a> {
     pub constraint: &'a pg::Constraint,
     pub column: Option<usize>,
+    /// In a column's definition, `DEFERRABLE` and the like are nodes of their own that follow it.
+    pub attributes: &'a [Node],
 }
 
 fn listed(table: &Table, names: &[Node], column: Option<usize>) -> SqlResult<Vec<usize>> {
@@ -229,7 +231,12 @@ impl Editor {
             if read.len() == 1 { &read } else { &[] },
             "check",
         )?;
-        let sql = crate::spelling::write_expression(required(&constraint.raw_expr)?)?;
+        let mut sql = spelling::write_expression(required(&constraint.raw_expr)?)?;
+        if literal {
+            let bind = |node| Binder::new(&self.catalog).check(&node, self.table(id));
+            let meaning = |sql: &str| spelling::read_expression(sql).and_then(bind);
+            sql = spelling::with_offsets(&sql, |sql| meaning(sql).is_ok_and(|it| it == condition))?;
+        }
         self.catalog.texts.constraints.insert((id, name.clone()), sql);
         let checks = &mut self.revise(id).checks;
         // PostgreSQL reports the first that fails, by name.
@@ -311,6 +318,14 @@ impl Editor {
                 );
             }
         }
+        for column in ast::names(&constraint.fk_del_set_cols) {
+            if !columns.contains(&column_of(self.table(id), column)?) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "column \"{column}\" referenced in ON DELETE SET action must be part of foreign key"
+                );
+            }
+        }
         let message = format!(
             "foreign key \"{name}\" is recorded but not enforced: rows are not checked, and its actions do not run"
         );
@@ -318,7 +333,7 @@ impl Editor {
         self.catalog
             .texts
             .constraints
-            .insert((id, name.clone()), super::texts::foreign_key_options(constraint));
+            .insert((id, name.clone()), super::texts::foreign_key_options(written)?);
         self.catalog.declarations.push_back(Declaration {
             table: id,
             name,
@@ -346,7 +361,7 @@ impl Editor {
                     "there is no primary key for referenced table \"{}\"", table.name
                 )
             };
-            return table.declared_key().map(<[usize]>::to_vec).ok_or_else(missing);
+            return self.catalog.written_key(table).ok_or_else(missing);
         }
         let columns = listed(table, names, None)?;
         if !self.unique_keys(id).contains(&columns.iter().copied().collect()) {

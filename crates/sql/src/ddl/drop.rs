@@ -17,6 +17,10 @@ impl Editor {
         for object in &drop.objects {
             let name = match ast::names(ast::items(object))[..] {
                 [name] => name,
+                [database, schema, name] => {
+                    ast::check_database(database)?;
+                    ast::public_name(schema, name)?
+                }
                 [.., schema, name] => ast::public_name(schema, name)?,
                 [] => continue,
             };
@@ -178,7 +182,9 @@ impl Editor {
 
     /// Also removes, and names, the defaults and views that draw from it.
     fn remove_sequence(&mut self, id: SequenceId) -> Vec<String> {
-        self.catalog.sequences.remove(&id);
+        if let Some(sequence) = self.catalog.sequences.remove(&id) {
+            self.catalog.declare_sequence_type(&sequence.name, None);
+        }
         let draws = |expr: &Expr| expr.contains(&|node| is_call_of(node, id));
         let reads = |rel: &Rel| rel.any(&|rel| rel.expressions().into_iter().any(draws));
         let mut dependents = self.remove_dependents(reads, |_| false);

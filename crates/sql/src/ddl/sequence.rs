@@ -7,8 +7,8 @@ use tributary_value::resolve::{self, Coercion};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult, Type, Value};
 
 use super::{Editor, new_name};
-use crate::ast::{self, Node, each, option_flag, option_text, pg, required};
-use crate::bind::column_of;
+use crate::ast::{self, N, Node, each, option_flag, option_text, pg, required};
+use crate::bind::{column_of, type_named};
 use crate::error::{bail, error, refuse, unsupported};
 
 /// Whether `node` is `nextval`, `currval` or `setval` of this sequence.
@@ -79,7 +79,7 @@ impl Editor {
             };
             match option.defname.as_str() {
                 "restart" if option.arg.is_none() => self.restart(&sequence, sequence.first),
-                "restart" if sequence.admits(number(option)?) => {
+                "restart" if self.catalog.sequence_range(&sequence).contains(&number(option)?) => {
                     self.restart(&sequence, number(option)?)
                 }
                 "restart" => {
@@ -99,8 +99,8 @@ impl Editor {
                         Arc::new(Sequence { owner, ..Sequence::clone(&sequence) }),
                     );
                 }
-                // Its values are fitted to the column that takes them.
-                "as" | "cache" => {}
+                "as" => self.declare_type(name, option)?,
+                "cache" => {}
                 other => {
                     return unsupported(format_args!(
                         "ALTER SEQUENCE ... {}",
@@ -164,15 +164,15 @@ impl Editor {
     }
 
     fn sequence(&mut self, name: String, options: &[Node]) -> SqlResult<Sequence> {
-        let (mut start, mut increment) = (None, 1);
+        let (mut first, mut restart, mut increment) = (None, None, 1);
         for option in each!(DefElem, options) {
             match option.defname.as_str() {
-                "start" => start = Some(number(option)?),
+                "start" => first = Some(number(option)?),
                 "increment" => increment = number(option)?,
                 // Every node takes values in blocks anyway.
                 "cache" => {}
-                // Its values are fitted to the column that takes them.
-                "as" => {}
+                "restart" if option.arg.is_some() => restart = Some(number(option)?),
+                "as" => self.declare_type(&name, option)?,
                 "cycle" if !option_flag(option)? => {}
                 "minvalue" | "maxvalue" if option.arg.is_none() => {}
                 other => {
@@ -183,7 +183,20 @@ impl Editor {
         if increment == 0 {
             bail!(INVALID_PARAMETER_VALUE, "INCREMENT must not be zero");
         }
-        let (id, start) = (SequenceId(self.catalog.next_id()), start.unwrap_or(increment.signum()));
-        Ok(Sequence { id, name, start, first: start, increment, owner: None, identity: None })
+        let (id, first) = (SequenceId(self.catalog.next_id()), first.unwrap_or(increment.signum()));
+        let start = restart.unwrap_or(first);
+        Ok(Sequence { id, name, start, first, increment, owner: None, identity: None })
+    }
+
+    fn declare_type(&mut self, sequence: &str, option: &pg::DefElem) -> SqlResult<()> {
+        let ty = match ast::kind(required(&option.arg)?)? {
+            N::TypeName(name) => Some(type_named(name, &self.catalog)?.0),
+            _ => None,
+        };
+        if !ty.is_some_and(Type::is_integer) {
+            bail!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint");
+        }
+        self.catalog.declare_sequence_type(sequence, ty);
+        Ok(())
     }
 }

@@ -13,6 +13,7 @@ use super::{Editor, new_name};
 use crate::ast::{self, N, Node, each, option_text, pg, required};
 use crate::bind::{Binder, ZoneUse, check_collation, type_named};
 use crate::error::{At, bail, refuse, unsupported};
+use crate::spelling;
 
 /// PostgreSQL's limit, which also counts dropped columns.
 const MAX_COLUMNS: usize = 1600;
@@ -49,10 +50,9 @@ pub(super) fn plain_column(name: &str, ty: Type, modifier: i32) -> Column {
 fn without_repeated_keys<'d>(
     table: &Table,
     all: &[Written<'d>],
-) -> SqlResult<Vec<(Cow<'d, pg::Constraint>, Option<usize>)>> {
+) -> SqlResult<Vec<(Cow<'d, pg::Constraint>, Written<'d>)>> {
     let of_kind = |kind| (0..all.len()).filter(move |&at| all[at].constraint.contype() == kind);
-    let mut kept: Vec<_> =
-        all.iter().map(|it| Some((Cow::Borrowed(it.constraint), it.column))).collect();
+    let mut kept: Vec<_> = all.iter().map(|it| Some((Cow::Borrowed(it.constraint), *it))).collect();
     let mut firsts = BTreeMap::new();
     for at in of_kind(ConstrType::ConstrPrimary).take(1).chain(of_kind(ConstrType::ConstrUnique)) {
         check_options(all[at].constraint)?;
@@ -88,13 +88,15 @@ impl Editor {
         for element in &create.table_elts {
             match ast::kind(element)? {
                 N::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
-                N::Constraint(constraint) => constraints.push(Written { constraint, column: None }),
+                N::Constraint(constraint) => {
+                    constraints.push(Written { constraint, column: None, attributes: &[] })
+                }
                 other => return Err(ast::unsupported_node(other)),
             }
         }
         let merged = without_repeated_keys(self.table(id), &constraints)?;
         let mut constraints: Vec<_> =
-            merged.iter().map(|(it, column)| Written { constraint: it, column: *column }).collect();
+            merged.iter().map(|(it, written)| Written { constraint: it, ..*written }).collect();
         let primary = constraints
             .iter()
             .position(|written| written.constraint.contype() == ConstrType::ConstrPrimary);
@@ -122,6 +124,7 @@ impl Editor {
     ) -> SqlResult<()> {
         let mut key =
             primary.map_or(Ok(Vec::new()), |written| key_columns(self.table(id), written))?;
+        let mut moved_from = 0;
         if let Some(name) = shard_key {
             let Some(index) =
                 key.iter().position(|&column| self.table(id).columns[column].name == name)
@@ -132,11 +135,16 @@ impl Editor {
                 );
             };
             key[..=index].rotate_right(1);
+            moved_from = index;
         }
         if let Some(written) = primary {
             check_options(written.constraint)?;
             self.annotate(id).key_name =
                 self.index_name(id, &written.constraint.conname, &[], "pkey")?;
+        }
+        if moved_from > 0 {
+            let key_name = self.table(id).key_name.clone();
+            self.catalog.texts.constraints.insert((id, key_name), moved_from.to_string());
         }
         let table = self.annotate(id);
         if key.is_empty() {
@@ -180,7 +188,7 @@ impl Editor {
         }
         let (mut deferred, mut nullable) = (Vec::new(), false);
         let mut previous = ConstrType::Undefined;
-        for constraint in each!(Constraint, definition.constraints) {
+        for (at, constraint) in each!(Constraint, definition.constraints).enumerate() {
             match constraint.contype() {
                 ConstrType::ConstrNull => nullable = true,
                 ConstrType::ConstrNotnull => self.annotate(id).columns[index].not_null = true,
@@ -199,7 +207,10 @@ impl Editor {
                     )])?;
                     continue;
                 }
-                _ => deferred.push(Written { constraint, column: Some(index) }),
+                _ => {
+                    let attributes = &definition.constraints[at + 1..];
+                    deferred.push(Written { constraint, column: Some(index), attributes });
+                }
             }
             previous = constraint.contype();
         }
@@ -242,7 +253,13 @@ impl Editor {
             self.require_utc(literal, construct)?;
             // Each writer binds such a default again, and would read the literal in its own zone.
             refuse(&[(literal && reads_zone, &format!("computing with {construct}"))])?;
-            let text = DefaultText { sql: crate::spelling::write_expression(node)?, reads_zone };
+            let mut sql = spelling::write_expression(node)?;
+            if literal {
+                let bind = |node| Binder::new(&self.catalog).column_default(&node, column);
+                let meaning = |sql: &str| spelling::read_expression(sql).and_then(bind).ok();
+                sql = spelling::with_offsets(&sql, |sql| meaning(sql) == default)?;
+            }
+            let text = DefaultText { sql: spelling::enclose_default(sql)?, reads_zone };
             self.catalog.texts.defaults.insert((id, index), text);
         }
         self.revise(id).columns[index].default = default.map(Expr::fold);

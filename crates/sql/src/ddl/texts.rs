@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use pg_query::protobuf::ConstrType;
 use tributary_schema::{IndexKey, TableId};
 use tributary_value::SqlResult;
 
 use super::Editor;
+use super::constraint::Written;
 use super::names::has_own_constraint;
-use crate::ast::pg;
-use crate::spelling::rename_column;
+use crate::ast::{self, each};
+use crate::spelling::write_column;
 
 impl Editor {
     pub(super) fn forget_dropped(&mut self) {
@@ -26,7 +28,7 @@ impl Editor {
         texts
             .defaults
             .retain(|(id, at), _| column(id, *at).is_some_and(|column| column.default.is_some()));
-        texts.constraints.retain(|(id, name), _| has_constraint(id, name));
+        texts.constraints.retain(|(id, name), _| *id == TableId::LOCKS || has_constraint(id, name));
         texts.indexes.retain(|name, index| {
             tables.contains_key(&index.table)
                 && index.reads.iter().all(|at| column(&index.table, *at).is_some())
@@ -36,11 +38,16 @@ impl Editor {
         self.catalog.texts = texts;
     }
 
-    pub(super) fn rename_in_texts(&mut self, id: TableId, old: &str, new: &str) -> SqlResult<()> {
-        for check in self.table(id).checks.clone() {
-            if let Some(sql) = self.catalog.texts.constraints.get_mut(&(id, check.name)) {
-                rename_column(sql, old, new)?;
-            }
+    /// Has `rename` edit every text that can name the table or its columns.
+    pub(super) fn rename_in_texts(
+        &mut self,
+        id: TableId,
+        rename: impl Fn(&mut String) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let checks = self.table(id).checks.iter().map(|check| check.name.clone());
+        let keys = self.catalog.declarations_of(id).map(|key| key.name.clone());
+        for name in checks.chain(keys).collect::<Vec<_>>() {
+            self.catalog.texts.constraints.get_mut(&(id, name)).map_or(Ok(()), &rename)?;
         }
         let indexes = &mut self.catalog.texts.indexes;
         for (name, _) in indexes.clone().iter().filter(|(_, index)| index.table == id) {
@@ -49,16 +56,33 @@ impl Editor {
                 IndexKey::Column(_) => None,
                 IndexKey::Expression(sql) => Some(sql),
             });
-            expressions
-                .chain(&mut index.predicate)
-                .try_for_each(|sql| rename_column(sql, old, new))?;
+            expressions.chain(&mut index.predicate).try_for_each(&rename)?;
         }
         Ok(())
     }
 }
 
 /// What follows the columns that a foreign key refers to.
-pub(super) fn foreign_key_options(key: &pg::Constraint) -> String {
+pub(super) fn foreign_key_options(written: Written) -> SqlResult<String> {
+    use ConstrType::{
+        ConstrAttrDeferrable, ConstrAttrDeferred, ConstrAttrImmediate, ConstrAttrNotDeferrable,
+    };
+    let key = written.constraint;
+    let attributes = each!(Constraint, written.attributes).map(|it| it.contype());
+    let is_attribute = |it: &ConstrType| {
+        matches!(
+            it,
+            ConstrAttrDeferrable
+                | ConstrAttrNotDeferrable
+                | ConstrAttrDeferred
+                | ConstrAttrImmediate
+        )
+    };
+    let attributes: Vec<_> = attributes.take_while(is_attribute).collect();
+    let is_deferred = key.initdeferred || attributes.contains(&ConstrAttrDeferred);
+    let is_deferrable = key.deferrable || is_deferred || attributes.contains(&ConstrAttrDeferrable);
+    let set = ast::names(&key.fk_del_set_cols).into_iter().map(write_column);
+    let set = set.collect::<SqlResult<Vec<_>>>()?.join(", ");
     let action = |event: &str, code: &str| {
         let actions =
             [("r", "RESTRICT"), ("c", "CASCADE"), ("n", "SET NULL"), ("d", "SET DEFAULT")];
@@ -66,12 +90,13 @@ pub(super) fn foreign_key_options(key: &pg::Constraint) -> String {
         action.map(|(_, action)| format!(" ON {event} {action}")).unwrap_or_default()
     };
     let word = |present: bool, word: &'static str| if present { word } else { "" };
-    [
+    let options = [
         word(key.fk_matchtype == "f", " MATCH FULL"),
         &action("UPDATE", &key.fk_upd_action),
         &action("DELETE", &key.fk_del_action),
-        word(key.deferrable, " DEFERRABLE"),
-        word(key.initdeferred, " INITIALLY DEFERRED"),
-    ]
-    .concat()
+        &if set.is_empty() { set } else { format!(" ({set})") },
+        word(is_deferrable, " DEFERRABLE"),
+        word(is_deferred, " INITIALLY DEFERRED"),
+    ];
+    Ok(options.concat())
 }

@@ -7,11 +7,13 @@ use pg_query::protobuf::ViewCheckOption;
 use tributary_schema::{Query, View};
 use tributary_value::SqlResult;
 
+use super::view_text::meaning;
 use super::{Editor, new_name};
 use crate::Parsed;
 use crate::ast::{self, pg, required};
 use crate::bind::Binder;
 use crate::error::{bail, refuse};
+use crate::spelling::with_offsets;
 
 impl Editor {
     pub(super) fn create_view(&mut self, view: &pg::ViewStmt, parsed: &Parsed) -> SqlResult<()> {
@@ -28,6 +30,11 @@ impl Editor {
             binder.zone_use().literal,
             "a view with a timestamptz that has no offset",
         )?;
+        if binder.zone_use().literal {
+            let means_the_same =
+                |sql: &str| meaning(sql, &self.catalog).is_some_and(|(it, _)| it == new.query);
+            new.sql = with_offsets(&new.sql, means_the_same)?;
+        }
         name_columns(&mut new.query, &ast::names(&view.aliases))?;
         if !view.aliases.is_empty() {
             // The text is all that tools see of it.

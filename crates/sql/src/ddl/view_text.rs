@@ -35,7 +35,7 @@ impl Editor {
     }
 }
 
-fn meaning(sql: &str, catalog: &Catalog) -> Option<(Query, Vec<Mention>)> {
+pub(super) fn meaning(sql: &str, catalog: &Catalog) -> Option<(Query, Vec<Mention>)> {
     let parsed = parse(sql).ok()?.pop()?;
     let Syntax::Postgres(N::SelectStmt(select)) = &*parsed.syntax else { return None };
     let mut binder = Binder::new(catalog);
@@ -50,9 +50,14 @@ fn reworded(
     after: &Catalog,
 ) -> Option<String> {
     let (meant, mut mentions) = meaning(sql, before)?;
-    // A new column moves the positions in a query without changing what it says.
-    let has_grown = old.columns.len() != new.columns.len();
-    let is_same = |query: &Query| *query == meant || has_grown && query.columns == meant.columns;
+    // A new column moves the positions in a query, even in one that does not see it.
+    let unseen = (old.columns.len() < new.columns.len()).then(|| {
+        let (mut table, mut catalog) = (Table::clone(new), after.clone());
+        table.columns[old.columns.len()..].iter_mut().for_each(|column| column.hidden = true);
+        catalog.tables.insert(table.id, Arc::new(table));
+        meaning(sql, &catalog).map(|(query, _)| query).filter(|it| it.columns == meant.columns)
+    });
+    let is_same = |query: &Query| *query == meant || unseen.iter().flatten().any(|it| it == query);
     if meaning(sql, after).is_some_and(|(query, _)| is_same(&query)) {
         return None;
     }

@@ -7,6 +7,7 @@ mod cluster;
 mod commands;
 mod directories;
 mod drivers;
+mod dumps;
 mod follow;
 mod hostile;
 mod majorities;

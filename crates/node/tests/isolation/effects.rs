@@ -1,0 +1,104 @@
+//! What a statement leaves behind in sequences, settings and cursors, as it does in PostgreSQL.
+
+use crate::stories::tell;
+
+#[tokio::test(start_paused = true)]
+async fn no_number_comes_twice_after_a_setval() {
+    tell(
+        "a CREATE SEQUENCE q
+         a SELECT setval('q', 7, false), nextval('q'), nextval('q') => 7|7|8
+         a SELECT nextval('q') => 9",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_draws_from_a_sequence_as_it_is_now() {
+    tell(
+        "a CREATE SEQUENCE q
+         a BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 => 1
+         b SELECT setval('q', 500) => 500
+         a SELECT nextval('q') => 501",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshots_setval_is_not_rolled_back_and_does_not_stop_its_ddl() {
+    tell(
+        "a CREATE SEQUENCE q
+         a BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT setval('q', 500) => 500
+         a SELECT nextval('q'); ROLLBACK; SELECT nextval('q') => 501 502
+         a BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT setval('q', 900) => 900
+         a CREATE TABLE later (n int); COMMIT",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_keeps_to_its_range() {
+    tell(
+        "a CREATE SEQUENCE q AS smallint START 32767
+         a SELECT nextval('q') => 32767
+         a SELECT nextval('q') => 2200H
+         a SELECT setval('q', 40000) => 22003
+         a SELECT setval('q', -5) => 22003
+         a ALTER SEQUENCE q AS bigint
+         a SELECT setval('q', 40000) => 40000",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_in_another_database_is_refused() {
+    tell(
+        "a DROP TABLE staging.public.entries => 0A000
+         a DELETE FROM staging.public.entries => 0A000
+         a TABLE staging.public.entries => 0A000
+         a TABLE tributary.public.entries; DROP TABLE tributary.public.entries",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_table_drops_before_it_adds() {
+    tell(
+        "a ALTER TABLE entries ADD CONSTRAINT c CHECK (amount > 0) NOT VALID, DROP CONSTRAINT IF EXISTS c
+         a INSERT INTO entries VALUES (1, -1) => 23514",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_is_taken_back_with_the_simple_query_that_fails() {
+    tell(
+        "a SET application_name = 'kept'
+         a SET application_name = 'x'; SELECT 1 / 0 => 22012
+         a RESET ALL; INSERT INTO accounts VALUES (1) => 23505
+         a SET application_name = 'x'; BEGIN; ROLLBACK
+         a SHOW application_name => kept
+         a SET application_name = 'y'; COMMIT; SELECT 1 / 0 => 22012
+         a SHOW application_name => y",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_cursor_ends_with_the_simple_query_that_fails() {
+    tell(
+        "a DECLARE kept CURSOR WITH HOLD FOR SELECT 1
+         a DECLARE c CURSOR WITH HOLD FOR SELECT 1; SELECT 1 / 0 => 22012
+         a FETCH c => 34000
+         a FETCH kept => 1",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reset_all_leaves_a_transaction_read_only() {
+    tell(
+        "a SET default_transaction_read_only = on
+         a BEGIN; RESET ALL; DROP TABLE entries => 25006",
+    )
+    .await;
+}

@@ -1,0 +1,57 @@
+//! The type of a sequence, and so the values that it can give.
+
+use std::ops::RangeInclusive;
+
+use tributary_value::{AmbientCall, Expr, Function, Type};
+
+use crate::{Catalog, Sequence, TableId};
+
+/// Where [`Texts::constraints`](crate::Texts::constraints) has the `AS` of a sequence. That table has
+/// no constraints of its own.
+fn place(sequence: &str) -> (TableId, String) {
+    (TableId::LOCKS, sequence.to_owned())
+}
+
+fn largest(ty: Type) -> i64 {
+    i64::MAX >> (64 - 8 * ty.size())
+}
+
+impl Catalog {
+    /// Records the `AS` of the sequence with this name, or forgets it.
+    pub fn declare_sequence_type(&mut self, sequence: &str, ty: Option<Type>) {
+        match ty {
+            Some(ty) => self.texts.constraints.insert(place(sequence), ty.to_string()),
+            None => self.texts.constraints.remove(&place(sequence)),
+        };
+    }
+
+    /// Its `AS`, or else the type of the `serial` or identity column that it fills, or `bigint`.
+    pub fn sequence_type(&self, sequence: &Sequence) -> Type {
+        let declared = self.texts.constraints.get(&place(&sequence.name)).and_then(|text| {
+            [Type::Int2, Type::Int4, Type::Int8].into_iter().find(|ty| ty.to_string() == *text)
+        });
+        let ty = declared.or_else(|| self.type_filled_by(sequence));
+        ty.filter(|ty| (-largest(*ty) - 1..=largest(*ty)).contains(&sequence.first))
+            .unwrap_or(Type::Int8)
+    }
+
+    fn type_filled_by(&self, sequence: &Sequence) -> Option<Type> {
+        let (table, column) = sequence.owner?;
+        let column = self.tables.get(&table)?.columns.get(column)?;
+        let mut default = column.default.as_ref()?;
+        while let Expr::Cast { input, .. } = default {
+            default = input;
+        }
+        let draws = matches!(default, Expr::Call(Function::Ambient(AmbientCall::NextVal), _));
+        (draws && column.ty.is_integer()).then_some(column.ty)
+    }
+
+    /// Its `MINVALUE` and `MAXVALUE`.
+    pub fn sequence_range(&self, sequence: &Sequence) -> RangeInclusive<i64> {
+        let largest = largest(self.sequence_type(sequence));
+        match sequence.increment > 0 {
+            true => sequence.first.min(sequence.start).min(1)..=largest,
+            false => -largest - 1..=sequence.first.max(sequence.start).max(-1),
+        }
+    }
+}
