@@ -3,7 +3,7 @@
 //! Each barrier that passes is a lease: the caches may be read for one second from when it was
 //! *asked*. So whatever PostgreSQL commits, be it a row or a `REVOKE`, binds every node a second
 //! later, even if the follower is dead. A node that is late sends its reads upstream. The one
-//! exception is a PostgreSQL that cannot be reached, when old answers are better than none.
+//! exception is a PostgreSQL that most nodes cannot reach, when old answers are better than none.
 //!
 //! A commit's reply waits for a barrier, or for every lease to end. A node that is far behind waits for
 //! neither, or an outage would add a second to each write. That is safe because all nodes ask equally
@@ -13,8 +13,8 @@
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -26,7 +26,7 @@ use tributary_schema::Server;
 use tributary_upstream::{Connection, is_listening};
 use tributary_value::{SqlResult, SqlState};
 
-use crate::messages::Barrier;
+use crate::messages::{AskReach, Barrier};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 const LEASE: Duration = Duration::from_secs(1);
@@ -74,7 +74,9 @@ struct Inner {
     epoch: AtomicU64,
     /// The caches may be read once `covered` is beyond this.
     probation_end: AtomicU64,
-    /// When a ping last failed, unless one has succeeded since.
+    /// Whether the node is behind, and its last ping succeeded.
+    is_reached: AtomicBool,
+    /// When a ping last failed, and most nodes had no sign of PostgreSQL either, unless one has since.
     silent: AtomicU64,
     /// When a session last heard from PostgreSQL, if that was while the node was behind.
     heard: AtomicU64,
@@ -91,6 +93,7 @@ impl Freshness {
             covered,
             epoch,
             probation_end,
+            is_reached: AtomicBool::new(false),
             silent,
             heard,
         }))
@@ -217,6 +220,33 @@ impl Freshness {
         true
     }
 
+    pub(crate) fn answer_peers(&self) {
+        let freshness = self.clone();
+        self.0.host.on_request(move |_, AskReach, responder| {
+            responder.reply(freshness.lag() <= SUSPICIOUS || freshness.0.is_reached.load(Acquire));
+        });
+    }
+
+    /// Whether, with this node, most have no sign of PostgreSQL. If the fault is only ours, the others
+    /// go on acknowledging writes and revocations, which an old answer would hide.
+    async fn do_peers_agree(&self) -> bool {
+        let Inner { host, cluster, .. } = &*self.0;
+        let membership = cluster.membership();
+        let peers = membership.live_nodes().iter().filter(|id| **id != cluster.node_id());
+        let ask = |address| host.call(address, AskReach, PING_PATIENCE);
+        let mut answers: FuturesUnordered<_> =
+            peers.filter_map(|id| membership.address(*id)).map(ask).collect();
+        let mut needed = answers.len().div_ceil(2);
+        while needed > 0 {
+            match answers.next().await {
+                Some(Ok(false)) => needed -= 1,
+                Some(Err(_)) => {}
+                Some(Ok(true)) | None => return false,
+            }
+        }
+        true
+    }
+
     /// Renews the lease, and finds out why if that fails. It never ends.
     pub(crate) async fn keep(&self) {
         let (metrics, cluster) = (self.0.host.metrics(), &self.0.cluster);
@@ -239,13 +269,15 @@ impl Freshness {
                 sleep(PING_PAUSE).await;
                 let upstream = cluster.catalog().upstream.clone();
                 lag.set(if upstream.is_some() { self.lag().as_secs_f64() } else { 0.0 });
-                let is_silent = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
-                    Some(upstream) => !is_there(&upstream.server, &mut connection).await,
+                let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
+                    Some(upstream) => Some(is_there(&upstream.server, &mut connection).await),
                     None => {
                         connection = None;
-                        false
+                        None
                     }
                 };
+                self.0.is_reached.store(is_reached == Some(true), Release);
+                let is_silent = is_reached == Some(false) && self.do_peers_agree().await;
                 self.0.silent.store(if is_silent { self.now().0 } else { 0 }, Release);
             }
         };

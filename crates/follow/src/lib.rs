@@ -62,6 +62,7 @@ impl Follow {
         let freshness = Freshness::new(host.clone(), cluster.clone());
         let node = Arc::new(Node { host, cluster, shards, freshness, desk: Default::default() });
         follower::answer_peers(&node);
+        node.freshness.answer_peers();
         admin::answer_operators(&node);
         let running = node.clone();
         node.host.spawn(async move {

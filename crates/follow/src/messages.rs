@@ -14,6 +14,7 @@ requests! {
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
     AskStatus("follow.status", Data) -> Option<Status>;
+    AskReach("follow.reach", Data) -> bool;
 }
 
 /// Asks for an epoch that shows all that PostgreSQL had committed when this was sent. A node that
@@ -26,6 +27,10 @@ pub struct Barrier {
 
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
+
+/// Whether a node has lately had a sign that PostgreSQL is running.
+#[derive(Serialize, Deserialize)]
+pub struct AskReach;
 
 /// What only the follower knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

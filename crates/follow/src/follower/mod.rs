@@ -14,6 +14,7 @@ mod stream;
 mod tables;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -41,6 +42,8 @@ const RETRY: Duration = Duration::from_millis(250);
 pub struct Desk {
     barriers: Mutex<Option<mpsc::Sender<Asked>>>,
     report: Mutex<Report>,
+    /// How often PostgreSQL has failed to send the stream since the position last moved.
+    stream_failures: AtomicU32,
 }
 
 type Asked = (Barrier, Responder<Barrier>);

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
@@ -435,6 +436,7 @@ impl Follower {
             Ok(epoch) => {
                 self.epoch = self.epoch.max(epoch);
                 (self.position.lsn, self.position.last) = (end, last);
+                self.node.desk.stream_failures.store(0, Relaxed);
                 return Ok(true);
             }
             Err(WriteError::Conflict { op: 0 | 1 }) => return Err(superseded()),

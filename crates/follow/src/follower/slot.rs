@@ -6,6 +6,7 @@
 //!
 //! Invariant: no commit is ever acknowledged on our word, and none waits for it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -35,7 +36,7 @@ impl Slot {
     /// For a position that the shards hold. It may return a stream that begins there, to replace `stream`.
     pub async fn release(
         &mut self,
-        node: &Node,
+        node: &Arc<Node>,
         connection: &mut Connection,
         stream: &Stream,
         position: Lsn,
@@ -60,6 +61,6 @@ impl Slot {
         let replication = promptly(Replication::start(replication, &name, position)).await?;
         self.advanced = position;
         self.next_stop = Instant::now() + PERIOD.max(began.elapsed() * RUN_PER_STOP);
-        Ok(Some(Stream::start(&node.host, replication)))
+        Ok(Some(Stream::start(node, replication)))
     }
 }

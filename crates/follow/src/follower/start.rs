@@ -10,6 +10,7 @@
 //! would show. A table's copy adds a commit of its own, so that it is covered too.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +33,9 @@ pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 const QUERY_PATIENCE: Duration = Duration::from_secs(10);
 /// An earlier follower's connection lets go of the slot a moment after it is ended.
 const SLOT_POLL: Duration = Duration::from_millis(20);
+/// What PostgreSQL has failed to send this often, such as a value too large to print, it never will.
+/// Only a new slot gets past it.
+const STREAM_ATTEMPTS: u32 = 3;
 /// Part of the lineage, so that copies which were kept under earlier rules are made again.
 const RULES: u32 = 2;
 
@@ -121,6 +125,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let lineage = format!("{system}/{timeline}/{publication}/{RULES}");
     let confirmed = promptly(free_slot(&mut surveyor.connection, &name)).await?;
     let may_be_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage
+        && node.desk.stream_failures.load(Relaxed) < STREAM_ATTEMPTS
         // An earlier follower may have gone on since the server told us where its log ends.
         && (position.lsn <= end.parse()?
             || position.lsn <= promptly(surveyor.probe(&Default::default())).await?.inserted);
@@ -140,11 +145,12 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
             epoch = write(node, position.swap(start, last)).await?.1;
             (position.lsn, position.last) = (start, last);
             begin_lineage(node, term, &lineage).await?;
+            node.desk.stream_failures.store(0, Relaxed);
             start
         }
     };
     let replication = promptly(Replication::start(replication, &name, from)).await?;
-    let mut stream = Stream::start(&node.host, replication);
+    let mut stream = Stream::start(node, replication);
     let next = verify_history(node, &mut stream, from, &position).await?;
     tracing::info!(slot = name, from = %position.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;

@@ -6,15 +6,17 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
-use tributary_host::Host;
-use tributary_upstream::{Change, Commit, Event, Lsn, Replication};
-use tributary_value::{SqlError, SqlResult};
+use tributary_upstream::{Change, Commit, Connection, Event, Lsn, Replication};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Task;
+use super::start::promptly;
+use crate::{Node, slot_name, upstream_of};
 
 /// A transaction has to be applied as one write. The tables of a larger one are copied again
 /// instead.
@@ -25,7 +27,8 @@ const MAX_BYTES: usize = 64 << 20;
 const QUEUE_BYTES: usize = 2 * MAX_BYTES;
 /// How often PostgreSQL is shown that we are alive, and asked to show that it is.
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
-/// Half as much again as `wal_sender_timeout`.
+/// After this, PostgreSQL is asked whether it is still sending. It is half as much again as
+/// `wal_sender_timeout`, so a sender that cannot hear us has ended by then.
 const SILENCE: Duration = Duration::from_secs(30);
 
 /// A committed transaction, or just the news that there is none up to `end`.
@@ -59,11 +62,16 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn start(host: &Host, replication: Replication) -> Stream {
+    pub fn start(node: &Arc<Node>, replication: Replication) -> Stream {
         let (sender, transactions) = mpsc::unbounded_channel();
         let released = watch::Sender::new(Lsn(0));
-        let reader = Reader { replication, released: released.subscribe(), sender: sender.clone() };
-        let task = host.spawn(async move {
+        let reader = Reader {
+            node: node.clone(),
+            replication,
+            released: released.subscribe(),
+            sender: sender.clone(),
+        };
+        let task = node.host.spawn(async move {
             let Err(error) = reader.run().await;
             _ = sender.send(Err(error));
         });
@@ -101,6 +109,7 @@ impl Stream {
 }
 
 struct Reader {
+    node: Arc<Node>,
     replication: Replication,
     released: watch::Receiver<Lsn>,
     sender: mpsc::UnboundedSender<SqlResult<Transaction>>,
@@ -123,11 +132,12 @@ impl Reader {
                 _ = reports.tick() => {
                     self.report(true).await?;
                     if heard.elapsed() > SILENCE {
-                        return Err(SqlError::refused("PostgreSQL's stream has gone silent"));
+                        promptly(self.check_sender()).await?;
+                        heard = Instant::now();
                     }
                     continue;
                 }
-                event = self.replication.next() => event?,
+                event = self.replication.next() => event.inspect_err(|error| self.note(error))?,
             };
             heard = Instant::now();
             let Some(mut whole) = self.take(event, &mut open).await? else {
@@ -145,6 +155,26 @@ impl Reader {
             };
             _ = self.sender.send(Ok(whole));
         }
+    }
+
+    /// A sender says nothing while it goes through a large rewrite. Starting again would only make
+    /// it do that again.
+    async fn check_sender(&self) -> SqlResult<()> {
+        let (catalog, slot) = (self.node.cluster.catalog(), slot_name(self.node.cluster.id()));
+        let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
+        let active =
+            format!("SELECT FROM pg_replication_slots WHERE slot_name = '{slot}' AND active");
+        if connection.query(&active).await?.is_empty() {
+            return Err(SqlError::refused("PostgreSQL's stream has gone silent"));
+        }
+        Ok(())
+    }
+
+    /// Counts the errors that may be the log's own, as opposed to a connection's or an operator's.
+    fn note(&self, error: &SqlError) {
+        let is_passing =
+            error.state == SqlState::CONNECTION_FAILURE || error.state.as_str().starts_with("57");
+        self.node.desk.stream_failures.fetch_add((!is_passing).into(), Relaxed);
     }
 
     async fn report(&mut self, wants_reply: bool) -> SqlResult<()> {

@@ -50,7 +50,7 @@ pub struct Reader {
     /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
     /// session's role or settings, and nothing in the statement or its reply need show it.
     is_distrusted: bool,
-    /// Whether the vetting was too old when this batch began.
+    /// Whether the vetting was too old when this batch last began.
     has_lapsed: bool,
     /// Whether a statement since has looked as if it changed the session.
     is_altered: bool,
@@ -404,10 +404,10 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.following.is_none() {
             return Ok(false);
         }
-        let (freshness, vetted) = (self.freshness(), self.reader.vetted.as_ref());
-        self.reader.has_lapsed = vetted.is_some_and(|vetted| freshness.has_lapsed(vetted.asked));
         let mut efforts = Efforts::default();
         loop {
+            let (freshness, vetted) = (self.freshness(), self.reader.vetted.as_ref());
+            self.reader.has_lapsed = vetted.is_some_and(|it| freshness.has_lapsed(it.asked));
             let (start, mut draft) =
                 (self.out.0.len(), Draft::new(self.talk.withheld_begin.clone()));
             let error = match self.run_batch(batch, &mut draft).await {

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use rustix::process::Signal;
 use tributary_security::certs;
 use tributary_testkit::Postgres;
 
@@ -321,4 +322,22 @@ async fn uncached_queries_are_shown_only_to_roles_that_could_have_sent_them() {
     assert!(shown.contains("mine") && !shown.contains("hidden"), "{shown}");
     let shown = answer(&admin, "SHOW UNCACHED QUERIES").await;
     assert!(shown.contains("mine") && shown.contains("hidden"), "{shown}");
+}
+
+#[tokio::test]
+async fn a_node_does_not_decide_by_itself_that_postgresql_is_gone() {
+    let pair = Pair::start(3).await;
+    let client = pair.through(0, "app").await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)";
+    run(&client, &format!("{table}; CREATE CACHE c AS {READ}")).await;
+    pair.expect_cached(&client, READ, "7").await;
+    // For all that it knows, the others go on with PostgreSQL, and acknowledge a REVOKE.
+    let signal = |signal| (1..3).for_each(|node| pair.cluster.signal(node, signal));
+    signal(Signal::STOP);
+    pair.postgres.stop();
+    // Beyond the documented bound, which holds however slow the machine is.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let late = answer(&client, READ).await;
+    signal(Signal::CONT);
+    assert_ne!(late, "7");
 }

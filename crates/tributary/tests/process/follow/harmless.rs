@@ -1,6 +1,6 @@
 //! Being followed neither blocks nor breaks PostgreSQL.
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Pair, answer, run, until};
 use crate::cluster::{succeed, tributary};
@@ -128,4 +128,36 @@ async fn a_session_does_not_wait_for_a_copy_that_waits_for_the_session() {
     assert_eq!(tokio::time::timeout(super::PATIENCE / 2, pipeline).await.expect("it hangs").2, "1");
     run(&client, "COMMIT").await;
     pair.expect_cached(&client, "SELECT id FROM v", "1").await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_cannot_be_sent_does_not_hold_the_log_for_ever() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, &format!("{TABLE}; CREATE TABLE u (n int); {CACHE}")).await;
+    let slot = answer(&direct, "SELECT pubname FROM pg_publication").await;
+    // The sender fails on it each time, as it does on a value of 540 MB.
+    let poison =
+        format!("ALTER PUBLICATION {slot} ADD TABLE u WHERE (1 / n > 0); INSERT INTO u VALUES (0)");
+    run(&direct, &poison).await;
+    run(&client, "UPDATE t SET n = 1").await;
+    pair.expect_cached(&client, READ, "1").await;
+}
+
+#[tokio::test]
+async fn a_sender_that_is_silent_but_there_is_waited_for() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, &format!("{TABLE}; {CACHE}")).await;
+    let sender = "SELECT active_pid FROM pg_replication_slots";
+    let pid = answer(&direct, sender).await;
+    let signal =
+        |signal| kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
+    // As it is while it goes through a large rewrite, and for longer than it is taken on trust.
+    signal(Signal::STOP);
+    tokio::time::sleep(std::time::Duration::from_secs(32)).await;
+    signal(Signal::CONT);
+    run(&client, "UPDATE t SET n = 1").await;
+    pair.expect_cached(&client, READ, "1").await;
+    assert_eq!(answer(&direct, sender).await, pid);
 }
