@@ -6,10 +6,11 @@ and `FULL JOIN`, which copy a subquery, contradicted themselves likewise. With `
 **Cause.** Such a query is written out wherever it is named. With a cache, each copy kept only the columns that were read of it, and broke ties
 by their bytes. Without one, a filter was pushed into one copy, which then met its rows in another order.
 
-**Fix.** The copies stay, and are made to agree. With a cache, their order is completed before any column is dropped (`plan/src/ties.rs`).
+**Fix.** With a cache the copies stay, and their order is completed before any column is dropped (`plan/src/ties.rs`).
 Without, the planner finds the copies (`query/src/plan/copies.rs`). A sorted `DISTINCT ON` among them breaks ties by all of its columns, and any
-other is planned with no regard to what is read of it, so all get one plan over one epoch.
+other is evaluated once for them all.
 
-**Test.** `sim/tests/sim/ties.rs`, `a_subquery_that_is_read_twice_has_the_same_rows_both_times`.
+**Test.** `sim/tests/sim/ties.rs`, `a_subquery_that_is_read_twice_has_the_same_rows_both_times`, and a plan in `query/tests/query/paths.rs`.
 
-**Cost.** Without a cache, such copies read all of their columns, and an unsorted `DISTINCT ON` among them is not narrowed by the conditions around it.
+**Cost.** Without a cache, such copies read all of their columns and are held in the statement's memory, and an unsorted `DISTINCT ON` among them
+is not narrowed by the conditions around it.

@@ -1,4 +1,4 @@
-//! Keeps the rows of a volatile query that a subquery reads again and again.
+//! Keeps the rows of a volatile query that a subquery reads again and again, or of a `LIMIT` that is named twice.
 //!
 //! They belong to one [`Run`]: that of the innermost subquery whose outer row the query reads, or the
 //! statement's. Two outer rows with the same values are still two runs, and each draws for itself.
@@ -48,9 +48,8 @@ impl<'e> Drawn<'e> {
     }
 
     fn of(&self, once: &Once, run: &Run) -> Kept<'e> {
-        let mut runs = std::iter::successors(Some(run), |run| run.outer);
-        let owner =
-            runs.nth(once.levels_out).expect("the planner counted the subqueries around it");
+        let outer = std::iter::successors(run.outer, |run| run.outer);
+        let owner = outer.take(once.levels_out).last().unwrap_or(run);
         self.kept.lock().entry(owner.id).or_default().entry(once.slot).or_default().clone()
     }
 }

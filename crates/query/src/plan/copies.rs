@@ -1,44 +1,63 @@
 //! Finds the `LIMIT`s and `DISTINCT ON`s that a statement has more than once.
 //!
 //! A `WITH` query is written out wherever it is named, and the binder copies other subqueries too.
-//! Among rows that tie, each copy takes those that it meets first, and that depends on its plan. So
-//! the planner must not let what is demanded of a copy change which rows it takes.
+//! Among rows that tie, each copy would take those that it meets first. That depends on its plan, and
+//! even on where a replica ends a page. So the copies must share one evaluation, or have no ties.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_schema::Rel;
-use tributary_value::Expr;
+use tributary_value::{Expr, Value};
 
-/// Each as [`anywhere`] gives it.
-pub(super) struct Copies(FxHashSet<Rel>);
+use crate::scalar::outer_references;
+
+/// Each as [`anywhere`] gives it, with a slot of its own.
+pub(super) struct Copies(FxHashMap<Rel, usize>);
 
 impl Copies {
     pub fn within(rel: &Rel) -> Self {
         let mut choices = Vec::new();
         find_choices(rel, &mut choices);
-        let (mut seen, mut copies) = (FxHashSet::default(), FxHashSet::default());
+        let (mut seen, mut copies) = (FxHashSet::default(), FxHashMap::default());
         if choices.len() > 1 {
-            copies.extend(choices.into_iter().filter_map(|it| seen.replace(anywhere(it))));
+            for copy in choices.into_iter().filter_map(|it| seen.replace(anywhere(it))) {
+                let slot = copies.len();
+                copies.entry(copy).or_insert(slot);
+            }
         }
         Self(copies)
     }
 
-    /// It may also say so of one that only looks like another, which costs a better plan at most.
-    pub fn include(&self, rel: &Rel) -> bool {
-        !self.0.is_empty() && self.0.contains(&anywhere(rel))
+    /// How many slots they take, from the first.
+    pub fn slots(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Two that were merely written alike have one too. Either's rows will do for the other.
+    pub fn slot_of(&self, rel: &Rel) -> Option<usize> {
+        (!self.0.is_empty()).then(|| self.0.get(&anywhere(rel)).copied())?
     }
 }
 
 fn find_choices<'a>(rel: &'a Rel, choices: &mut Vec<&'a Rel>) {
-    choices.extend(matches!(rel, Rel::Limit { .. } | Rel::DistinctOn { .. }).then_some(rel));
+    let chooses = match rel {
+        Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,
+        // The binder never copies what is volatile, so two of those are two draws.
+        Rel::Limit { .. } | Rel::DistinctOn { .. } => !rel.is_volatile(),
+        _ => false,
+    };
+    choices.extend(chooses.then_some(rel));
     rel.inputs().into_iter().for_each(|(input, _)| find_choices(input, choices));
 }
 
-/// `rel` without what depends on where it stands.
+/// `rel` as if it stood directly in the innermost subquery whose outer row it reads.
 fn anywhere(rel: &Rel) -> Rel {
+    let nearest = outer_references(rel).first().map_or(0, |(depth, _)| *depth);
     let mut rel = rel.clone();
-    rel.each_expression_mut(0, &mut |expr, _| {
+    rel.each_expression_mut(0, &mut |expr, level| {
         *expr = std::mem::replace(expr, Expr::NULL).transform(&mut |node| match node {
-            Expr::Outer { .. } => Expr::Outer { depth: 0, column: 0 },
+            Expr::Outer { depth, column } if depth >= level => {
+                Expr::Outer { depth: depth - nearest, column }
+            }
             other => other,
         });
     });

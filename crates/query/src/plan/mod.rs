@@ -135,13 +135,13 @@ pub(crate) struct Shared {
     pub values: Vec<Expr>,
 }
 
-/// A volatile `input` that is run once, and gives the same rows to all who ask. Unlike [`Shared`],
+/// A volatile or [copied](copies) `input` that is run once, and gives the same rows to all who ask. Unlike [`Shared`],
 /// this is what the query means, so rows that are too many to keep are an error.
 pub(crate) struct Once {
     pub slot: usize,
     pub input: Plan,
     /// It is run again for each run of the subquery so many levels out; 0 is the one that it is in.
-    /// The statement itself is the outermost.
+    /// The statement itself is the outermost, and stands for any level beyond.
     pub levels_out: usize,
 }
 
@@ -223,8 +223,8 @@ impl Planned {
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
         let copies = Copies::within(rel);
-        let mut planner =
-            Planner { catalog, published, copies, depth: 0, slots: 0, alternatives: 64 };
+        let slots = copies.slots();
+        let mut planner = Planner { catalog, published, copies, depth: 0, slots, alternatives: 64 };
         let plan = planner.plan(rel, Demand::all(rel))?;
         Ok(Self { plan, slots: planner.slots })
     }
@@ -267,12 +267,26 @@ impl Planner<'_> {
             Rel::Aggregate { input, groups, aggregates } => {
                 return self.aggregate(rel, input, groups, aggregates, demand);
             }
-            Rel::DistinctOn { input, on } => return self.distinct_on(rel, input, on, demand),
+            Rel::DistinctOn { input, on } => {
+                let Some(slot) = self.copies.slot_of(rel) else {
+                    return self.distinct_on(rel, input, on, demand);
+                };
+                // Without ties, each copy can still be narrowed to the keys that are wanted of it.
+                if let Some(sorted) = sorted_completely(input) {
+                    return self.distinct_on(rel, &sorted, on, demand);
+                }
+                let whole = self.distinct_on(rel, input, on, Demand::all(rel))?;
+                return Ok(self.copy(rel, slot, whole, demand));
+            }
             Rel::Union { inputs } => return self.union(inputs, demand),
             Rel::Sort { input, by } => return self.sort(rel, input, by, demand),
             Rel::Limit { input, .. } if rel.is_once() => return self.once(rel, input, demand),
             Rel::Limit { input, limit, offset } => {
-                return self.limit(rel, input, limit, offset, demand);
+                let Some(slot) = self.copies.slot_of(rel) else {
+                    return self.limit(rel, input, limit, offset, demand);
+                };
+                let whole = self.limit(rel, input, limit, offset, Demand::all(rel))?;
+                return Ok(self.copy(rel, slot, whole, demand));
             }
         };
         Ok(self.filtered(Plan::leaf(leaf, rel), demand.filters))
@@ -318,6 +332,14 @@ impl Planner<'_> {
         let once = Once { slot: self.slots, input, levels_out };
         self.slots += 1;
         Ok(self.filtered(Plan { node: PlanNode::Once(Box::new(once)), traits }, held))
+    }
+
+    /// One of the [copies] of `rel`. Whichever is asked first runs its `input` for them all.
+    fn copy(&mut self, rel: &Rel, slot: usize, input: Plan, demand: Demand) -> Plan {
+        let levels_out = outer_references(rel).first().map_or(usize::MAX, |(depth, _)| *depth);
+        let traits = input.traits;
+        let node = PlanNode::Once(Box::new(Once { slot, input, levels_out }));
+        self.filtered(Plan { node, traits }, demand.filters)
     }
 
     fn project(
@@ -430,15 +452,8 @@ impl Planner<'_> {
         on: &[Expr],
         mut demand: Demand,
     ) -> SqlResult<Plan> {
-        // Copies take the same rows if their order leaves no ties, or if they have the same plan.
-        let is_copy = self.copies.include(rel);
-        let sorted = is_copy.then(|| sorted_completely(input)).flatten();
-        let input = sorted.as_ref().unwrap_or(input);
         let is_key = |column| on.contains(&Expr::Column(column));
-        let held = match is_copy && sorted.is_none() {
-            true => std::mem::replace(&mut demand, Demand::all(input)).filters,
-            false => demand.hold_back(is_key),
-        };
+        let held = demand.hold_back(is_key);
         demand.order.clear();
         demand.rename(|column| is_key(column).then_some(column));
         demand.rows = None;
@@ -495,10 +510,7 @@ impl Planner<'_> {
         };
         let skipped = offset.as_ref().map_or(Some(0), count);
         let rows = limit.as_ref().and_then(count).and_then(|taken| taken.checked_add(skipped?));
-        // With the same demand, copies have the same plan, and so take the same rows.
-        let columns =
-            if self.copies.include(rel) { Demand::all(rel).columns } else { demand.columns };
-        let below = Demand { columns, rows, ..Demand::default() };
+        let below = Demand { columns: demand.columns, rows, ..Demand::default() };
         let input = self.plan(input, below.reading(&held))?;
         let (limit, offset) = (limit.clone(), offset.clone());
         let mut plan = input.under(rel, |input| PlanNode::Limit { input, limit, offset });

@@ -60,6 +60,17 @@ Filter
     Aggregate
       Look up b by key (id)
 
+WITH top AS (SELECT * FROM a ORDER BY y LIMIT 3) SELECT id FROM top UNION ALL SELECT x FROM top
+Union
+  Evaluate once
+    Limit
+      Top-k
+        Scan a on every shard
+  Evaluate once
+    Limit
+      Top-k
+        Scan a on every shard
+
 SELECT * FROM a JOIN c ON c.k = a.y
 Hash join
   Scan a on every shard

@@ -131,6 +131,11 @@ async fn a_subquery_that_is_read_twice_has_the_same_rows_both_times() {
         format!("SELECT count(*) = 9 FROM ({PAGE}) page FULL JOIN posts p ON p.words = page.words"),
         format!("{best} ORDER BY board, score DESC) {SAME_BEST}"),
         format!("{best}) {SAME_BEST}"),
+        // Each outer row has a `top` of its own.
+        "SELECT bool_and((WITH top AS (SELECT id FROM posts WHERE id >= p.id ORDER BY id LIMIT 2) \
+         SELECT min(id) = p.id AND (SELECT min(id) FROM top) = p.id FROM top)) \
+         FROM posts p WHERE board = $1"
+            .into(),
     ] {
         let read = query.replace("$1", "1");
         let uncached = stage.run(&read).await;
