@@ -192,10 +192,13 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stalls = Stalls::new(TICK);
         loop {
-            let (mut ticked, gathering) = (false, self.gathering);
+            let (mut ticked, gathering, glance) = (false, self.gathering, stalls.next_glance());
             tokio::select! {
                 biased;
                 _ = ticks.tick() => ticked = true,
+                Some(()) = async { sleep_until(glance?).await; Some(()) } => {
+                    self.set_stalling(stalls.glance(Instant::now()));
+                }
                 Some(event) = events.recv() => self.handle(event),
                 Some((from, bundle)) = bundles.recv() => self.receive(&from, bundle),
                 () = self.turn.rounds.due() => {}
