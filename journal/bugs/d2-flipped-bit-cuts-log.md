@@ -15,5 +15,5 @@ only what lies beyond may be cut. Damage to the very last appended batch still l
 `entries_that_were_moved_are_checked_and_a_move_that_was_cut_short_is_dropped` and
 `damage_at_the_end_of_an_older_file_and_a_missing_file_are_corruption`. Three more there show that torn writes are still dropped.
 
-**Cost.** 18 bytes in each batch, a small synced file for each 32 MB of log, and one more reading of the two newest files at a start. Earlier
+**Cost.** 18 bytes in each batch, two small synced writes for each 32 MB of log, and one more reading of the two newest files at a start. Earlier
 directories open.

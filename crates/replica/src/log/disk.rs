@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
+use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use tributary_store::{Error, Result, corruption, durable};
 
-use super::files::{Files, Seal};
+use super::files::{Files, InUse, Seal};
 use super::{Log, LogWrite, Writing};
 use crate::GroupId;
 
@@ -23,6 +24,8 @@ const STATE_KEY: &[u8] = b"state";
 const WHOLE_LOG: u64 = u32::MAX as u64;
 const CLUSTER_KEY: &[u8] = b"cluster";
 const SEAL_KEY: &[u8] = b"s";
+/// No room is given back until the files take this much.
+const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(256);
 /// For each group in turn, the index that it is applying or 0, in eight bytes.
 const APPLYING_FILE: &str = "applying";
 
@@ -61,12 +64,13 @@ impl DiskLog {
             // Zero turns compression off: entries are short-lived, and CPU is not spare.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize::mb(32),
-            purge_threshold: ReadableSize::mb(256),
+            purge_threshold: PURGE_THRESHOLD,
             recovery_mode: RecoveryMode::AbsoluteConsistency,
             ..Config::default()
         };
         let engine = Engine::open(config).map_err(convert)?;
         files.sync()?;
+        files.note_progress(in_use(&engine))?;
         let (seal, files) = (files.seal(), Mutex::new(files));
         let log = Self { engine, dir: dir.into(), applying, seal, files };
         log.verify()?;
@@ -168,8 +172,11 @@ impl Log for DiskLog {
 
     fn reclaim(&self) -> Result<()> {
         let Some(mut files) = self.files.try_lock() else { return Ok(()) };
-        self.checked(self.engine.purge_expired_files())?;
-        files.note_progress()
+        if self.engine.get_used_size() as u64 > PURGE_THRESHOLD.0 {
+            files.allow_deletions()?;
+            self.checked(self.engine.purge_expired_files())?;
+        }
+        files.note_progress(in_use(&self.engine))
     }
 
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {
@@ -182,6 +189,10 @@ impl Log for DiskLog {
         let length = self.applying.read_at(&mut note, u64::from(group.0) * 8).map_err(io)?;
         Ok(Some(u64::from_le_bytes(note)).filter(|index| length == note.len() && *index > 0))
     }
+}
+
+fn in_use(engine: &Engine) -> InUse {
+    [LogQueue::Append, LogQueue::Rewrite].map(|queue| engine.file_span(queue))
 }
 
 pub(super) fn io(error: std::io::Error) -> Error {

@@ -9,6 +9,8 @@
 //! - Entries that outlive their file are moved to the *rewrite* queue, many batches to a sync, of
 //!   which a power cut may keep any. A note beside the files says how far that queue is synced.
 //!
+//! The note also says which files are in use, since the engine ignores all before a missing one.
+//!
 //! Invariant: a file is cut only where nothing shows that it had been synced. Damage to the very last
 //! batch cannot be told from a torn write.
 
@@ -39,10 +41,14 @@ pub type Seal = [u8; 8];
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Note {
     seal: Seal,
-    append_file: u64,
+    /// `None` while the engine may be deleting files.
+    in_use: Option<InUse>,
     rewrite_file: u64,
     rewrite_bytes: usize,
 }
+
+/// The first and the last file of the append queue, and of the rewrite queue.
+pub type InUse = [(u64, u64); 2];
 
 /// The directory of a log, and its note.
 pub struct Files {
@@ -55,10 +61,13 @@ impl Files {
     pub fn mend(dir: &Path) -> Result<Files> {
         // An earlier version left none, and then any later batch has to count as proof.
         let note = read_note(dir)?;
-        if let Some(file) = LogFile::newest(dir, APPEND, note.map_or(0, |it| it.append_file))? {
+        if let Some(in_use) = note.and_then(|note| note.in_use) {
+            check_present(dir, in_use)?;
+        }
+        if let Some(file) = LogFile::newest(dir, APPEND)? {
             file.mend_synced_singly(note.map(|note| note.seal))?;
         }
-        match (LogFile::newest(dir, REWRITE, note.map_or(0, |it| it.rewrite_file))?, note) {
+        match (LogFile::newest(dir, REWRITE)?, note) {
             (Some(file), Some(note)) => file.mend_synced_to(note.rewritten_in(&file))?,
             (Some(file), None) => file.mend_synced_singly(None)?,
             (None, _) => {}
@@ -73,29 +82,34 @@ impl Files {
 
     /// For once the engine is open. It does not sync the files that it has just made, nor their
     /// names, nor what a killed process had written.
-    pub fn sync(&mut self) -> Result<()> {
+    pub fn sync(&self) -> Result<()> {
         for queue in [APPEND, REWRITE] {
-            if let Some(file) = LogFile::newest(&self.dir, queue, 0)? {
+            if let Some(file) = LogFile::newest(&self.dir, queue)? {
                 durable::sync(&file.path).map_err(io)?;
             }
         }
-        durable::sync(&self.dir).map_err(io)?;
-        self.note_progress()
+        durable::sync(&self.dir).map_err(io)
+    }
+
+    /// Until the next [`Files::note_progress`], no file is missed after a crash.
+    pub fn allow_deletions(&mut self) -> Result<()> {
+        self.save(Note { in_use: None, ..self.note })
     }
 
     /// For when no move is under way, so that all of the rewrite queue is synced.
-    pub fn note_progress(&mut self) -> Result<()> {
-        let mut note = self.note;
-        note.append_file = LogFile::newest(&self.dir, APPEND, 0)?.map_or(0, |file| file.number);
-        if let Some(file) = LogFile::newest(&self.dir, REWRITE, 0)? {
+    pub fn note_progress(&mut self, in_use: InUse) -> Result<()> {
+        let mut note = Note { in_use: Some(in_use), ..self.note };
+        if let Some(file) = LogFile::newest(&self.dir, REWRITE)? {
             let known = note.rewritten_in(&file).max(FILE_HEADER.len());
             let rest = file.read_from(known)?;
             let moved: usize = file.batches(&rest, 0).map(|batch| batch.len).sum();
             (note.rewrite_file, note.rewrite_bytes) = (file.number, known + moved);
         }
+        self.save(note)
+    }
+
+    fn save(&mut self, note: Note) -> Result<()> {
         if note != self.note {
-            // The name of a file that the engine has only just begun must not be lost after all.
-            durable::sync(&self.dir).map_err(io)?;
             let mut bytes = format::encode(&note);
             bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
             durable::replace(&self.dir.join(NOTE), &bytes).map_err(io)?;
@@ -103,6 +117,19 @@ impl Files {
         }
         Ok(())
     }
+}
+
+/// The engine syncs a new file's name before it uses the file.
+fn check_present(dir: &Path, in_use: InUse) -> Result<()> {
+    for (queue, (first, last)) in [APPEND, REWRITE].into_iter().zip(in_use) {
+        let newest = LogFile::newest(dir, queue)?.map_or(0, |file| file.number);
+        for name in (first..=last.max(newest)).map(|number| format!("{number:016}.{queue}")) {
+            if !dir.join(&name).try_exists().map_err(io)? {
+                return Err(Error::Corrupt(format!("the log's file {name} is missing")));
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Note {
@@ -160,19 +187,13 @@ struct LogFile {
 }
 
 impl LogFile {
-    /// Of one queue, which is known to have reached the file numbered `at_least`.
-    fn newest(dir: &Path, queue: &str, at_least: u64) -> Result<Option<LogFile>> {
+    fn newest(dir: &Path, queue: &str) -> Result<Option<LogFile>> {
         let mut newest = None;
         for entry in fs::read_dir(dir).map_err(io)? {
             let path = entry.map_err(io)?.path();
             let number = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
             let number = number.filter(|_| path.extension().is_some_and(|it| it == queue));
             newest = newest.max(number.map(|number| (number, path)));
-        }
-        if newest.as_ref().map_or(0, |(number, _)| *number) < at_least {
-            return Err(Error::Corrupt(format!(
-                "the log's file {at_least:016}.{queue} is missing"
-            )));
         }
         Ok(newest.map(|(number, path)| LogFile { path, number }))
     }

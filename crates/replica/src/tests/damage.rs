@@ -161,8 +161,31 @@ async fn damage_at_the_end_of_an_older_file_and_a_missing_file_are_corruption() 
 
     _ = std::fs::remove_file(dir.path().join("CORRUPT"));
     std::fs::remove_file(middle).unwrap();
+    assert!(matches!(DiskLog::open(dir.path()), Err(Error::Corrupt(_))));
+
+    // In the directory of an earlier version, only a read can tell.
+    std::fs::remove_file(dir.path().join("synced")).unwrap();
     assert!(matches!(quiet_entries(dir.path()), Err(Error::Corrupt(_))));
     assert!(matches!(DiskLog::open(dir.path()), Err(Error::Corrupt(_))), "it is remembered");
+}
+
+#[tokio::test]
+async fn only_the_files_that_are_in_use_are_missed() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap();
+    log.write(vec![append(QUIET, 1, 1..4)]).await.unwrap();
+    churn(&log).await;
+    // As in a crash: files that were purged keep their names until they are used again.
+    std::mem::forget(log);
+    std::fs::remove_file(dir.path().join("LOCK")).unwrap();
+    let (logs, aside) = (files(dir.path(), "raftlog"), dir.path().join("aside"));
+    for missing in logs.iter().rev().take(2).chain(&files(dir.path(), "rewrite")) {
+        std::fs::rename(missing, &aside).unwrap();
+        assert!(matches!(DiskLog::open(dir.path()), Err(Error::Corrupt(_))), "{missing:?}");
+        std::fs::rename(&aside, missing).unwrap();
+    }
+    std::fs::remove_file(&logs[1]).unwrap();
+    assert_eq!(quiet_entries(dir.path()), Ok(3));
 }
 
 /// Runs the quiet group alone, and returns the index of an entry that it commits.
