@@ -17,7 +17,7 @@ use futures::SinkExt;
 use futures::future::try_join_all;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::client::{PATIENCE, System, Target, connect};
+use crate::client::{PATIENCE, System, Target, allow_batches, connect};
 use crate::data::Data;
 use crate::job::{Query, schema};
 use crate::machine::spawn_local_thread;
@@ -139,6 +139,7 @@ impl Import {
             let (target, model, progress) = (target.clone(), model.clone(), progress.clone());
             spawn_local_thread(None, async move || {
                 let client = connect(&target.sql[index % target.sql.len()]).await?;
+                allow_batches(&client).await;
                 let counter = target.system != System::Tributary;
                 let copier = Copier { client, data: &model.data, counter, progress: &progress };
                 let next = || progress.next_chunk.fetch_add(1, Relaxed) * self.part.of;

@@ -1,7 +1,7 @@
 //! Session tokens: an epoch that a client can carry to another connection.
 //!
 //! A token is `cluster-epoch-checksum` in hexadecimal. The checksum catches mangling, not forgery:
-//! a forged token can only make its own session wait.
+//! a session that is given an epoch which its node lacks asks the sequencer whether it exists.
 
 use crate::membership::mix;
 use crate::{Epoch, TokenError};

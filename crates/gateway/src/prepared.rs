@@ -14,7 +14,7 @@ use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics};
 use tributary_view::{CacheHandle, Views};
 
 use crate::codec::{RowDescription, is_instant};
-use crate::session::{is_private, report_fields};
+use crate::session::{TOKEN, is_private, report_fields};
 
 /// More than an application has. One that writes literals into its text would fill any number.
 const GENERATION_STATEMENTS: usize = 2048;
@@ -127,6 +127,10 @@ impl Prepared {
             params,
             caches,
         })
+    }
+
+    pub fn shows_token(&self) -> bool {
+        matches!(&self.statement, Statement::Show { name } if name == TOKEN)
     }
 
     pub fn changes_catalog(&self) -> bool {

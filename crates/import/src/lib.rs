@@ -55,6 +55,9 @@ impl Report {
 /// Copies the tables of `schema`, on all the `lanes` at once. No table may be there already.
 pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -> Result<Report> {
     let Lane { source, target } = lanes.first().expect("there is a lane");
+    for lane in lanes {
+        lane.target.batch_execute("SET tributary.copy_in_batches = on").await?;
+    }
     source::share_snapshot(lanes, schema).await?;
     let tables = source::tables(source, schema).await?;
     let sequences = source::sequences(source, schema).await?;

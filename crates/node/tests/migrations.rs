@@ -227,8 +227,11 @@ async fn a_snapshot_keeps_the_catalog_of_its_moment() {
     for (seed, ddl) in (30..).zip([unique, swapped, moved]) {
         let (_network, nodes) = start(seed).await;
         let [mut migrator, mut readers @ ..] = sessions::<4>(&nodes);
-        let modes =
-            ["READ ONLY", "ISOLATION LEVEL REPEATABLE READ", "ISOLATION LEVEL SERIALIZABLE"];
+        let modes = [
+            "ISOLATION LEVEL REPEATABLE READ READ ONLY",
+            "ISOLATION LEVEL REPEATABLE READ",
+            "ISOLATION LEVEL SERIALIZABLE",
+        ];
         let ann = "SELECT id FROM u WHERE name = 'ann'";
         for (reader, mode) in readers.iter_mut().zip(modes) {
             assert_eq!(run(reader, &format!("BEGIN {mode}; {ann}")).await, "1");

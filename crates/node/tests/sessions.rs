@@ -172,7 +172,7 @@ async fn a_read_only_transaction_reads_caches_and_tables_at_one_epoch() {
     let (_network, nodes) = start(7).await;
     let [mut writer, mut reader] = [0, 0].map(|node| nodes[node].gateway.session());
     for voter in 0..10 {
-        run(&mut reader, "BEGIN READ ONLY").await;
+        run(&mut reader, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await;
         assert_eq!(
             run(&mut reader, if voter % 2 == 0 { COUNT } else { UNCACHED_COUNT }).await,
             Value::Int(voter)
@@ -280,10 +280,30 @@ async fn large_results_are_refused_while_too_many_are_unsent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_that_fails_leaves_no_row() {
+    let (_network, nodes) = start(11).await;
+    let lines = |count| String::from_iter((0..count).map(|voter| format!("1\t{voter}\n")));
+    for (query, data, state) in [
+        ("COPY votes FROM STDIN\0", lines(30_000) + "x\ty\n", "22P02"),
+        ("COPY votes FROM STDIN; SELECT 1 / 0\0", lines(2), "22012"),
+        ("COPY votes FROM STDIN\0", lines(260_000), "tributary.copy_in_batches"),
+    ] {
+        let mut client = connect(&nodes[2]).await;
+        send(&mut client, b'Q', query).await;
+        assert_eq!(receive(&mut client, b"GE").await.0, b'G');
+        send(&mut client, b'd', &data).await;
+        send(&mut client, b'c', "").await;
+        let (_, error) = receive(&mut client, b"EZ").await;
+        assert!(error.contains(state), "{error}");
+        assert_eq!(run(&mut nodes[2].gateway.session(), UNCACHED_COUNT).await, Value::Int(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_repeats_a_batch_that_was_refused() {
     let (network, nodes) = start(11).await;
     let mut client = connect(&nodes[2]).await;
-    send(&mut client, b'Q', "COPY votes FROM STDIN\0").await;
+    send(&mut client, b'Q', "SET tributary.copy_in_batches = on; COPY votes FROM STDIN\0").await;
     assert_eq!(receive(&mut client, b"GE").await.0, b'G');
     network.isolate(nodes[2].host.address());
     tokio::time::sleep(Duration::from_secs(10)).await;

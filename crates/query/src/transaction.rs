@@ -64,7 +64,7 @@ const MAX_KEPT_QUERY_BYTES: usize = 1 << 20;
 pub struct Transaction {
     engine: Engine,
     isolation: Isolation,
-    /// For good, so that it has a snapshot and nothing that it reads from now on needs a guard.
+    /// For good, so that nothing that it reads from now on needs a guard.
     read_only: bool,
     /// Only until the innermost savepoint ends. It may write after that, so it reads as before.
     writes_suspended: bool,
@@ -244,8 +244,18 @@ impl Transaction {
         self.isolation == Isolation::RepeatableRead && !self.read_only && self.snapshot.is_none()
     }
 
+    /// Whether it has a snapshot that lacks `epoch`.
+    pub fn is_before(&self, epoch: Epoch) -> bool {
+        self.snapshot.is_some_and(|snapshot| snapshot < epoch)
+    }
+
+    /// Whether a write is waiting for its commit.
+    pub fn has_writes(&self) -> bool {
+        self.steps.iter().any(Drafted::is_write)
+    }
+
     fn has_snapshot(&self) -> bool {
-        self.isolation != Isolation::ReadCommitted || self.read_only
+        self.isolation != Isolation::ReadCommitted
     }
 
     /// The epoch for a statement to read at, when the session is at `now`.
@@ -297,9 +307,12 @@ impl Transaction {
 
     /// `LOCK TABLE … IN ACCESS SHARE MODE`: scans will find every table as it is now, however late.
     pub async fn hold_tables(&mut self, context: &Context<'_>) -> SqlResult<()> {
-        if !self.has_snapshot() {
+        if !self.has_snapshot() && self.read_only {
+            // Each statement reads the tables as they are by then, so there is nothing to keep.
+            return Ok(());
+        } else if !self.has_snapshot() {
             let error = SqlError::unsupported("LOCK TABLE in a transaction without a snapshot");
-            return Err(error.with_hint("Use READ ONLY or REPEATABLE READ."));
+            return Err(error.with_hint("Use REPEATABLE READ."));
         }
         self.frozen(context).snapshot().await.map(drop)
     }
@@ -640,7 +653,7 @@ impl Transaction {
     async fn guards(&mut self, catalog: &Catalog, context: &mut Context<'_>) -> SqlResult<Vec<Op>> {
         let mut guards = self.locked.guards().ok_or_else(read_too_much)?.to_vec();
         // If it wrote nothing, it is as if it ran alone at its snapshot.
-        if self.steps.iter().any(Drafted::is_write) || self.overlay.holds_any() {
+        if self.has_writes() || self.overlay.holds_any() {
             if !self.cached.is_empty() {
                 Box::pin(self.witness_cached(context)).await?;
             }

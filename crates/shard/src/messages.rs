@@ -163,6 +163,9 @@ pub(crate) struct Submit {
     /// that number is different, and otherwise queues them for up to `patience`.
     pub locked: usize,
     pub patience: Duration,
+    /// For each write, when the leader must stop proposing it. Its caller gives up soon after, and may
+    /// then write again by way of another node.
+    pub cutoffs: Vec<ClusterTime>,
 }
 
 #[derive(Serialize, Deserialize)]

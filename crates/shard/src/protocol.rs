@@ -101,6 +101,8 @@ pub enum Expect {
     },
     /// For a read of one row. It expects nothing, and is a [`Disturbance::Lock`] of that row.
     Locking,
+    /// What the leader logs on the first op of a write that has come too late, which is then refused.
+    Late,
 }
 
 /// An epoch, and where that is in one shard's log.
@@ -203,7 +205,7 @@ pub enum Failure {
     /// The prepare at `holder` locks a key. Alone among failures this is not final: unless it was
     /// the last try, the same write or prepare runs again if it is proposed again.
     Locked { holder: Position },
-    /// The transaction was refused or aborted before it could prepare here.
+    /// The transaction was refused or aborted before it could prepare here, or the write came too late.
     Refused,
     /// The id is too old to tell whether it was applied. It will not be from now on.
     Expired,

@@ -187,7 +187,7 @@ impl<'a> Client<'a> {
     }
 
     async fn read_a_snapshot(&mut self) -> Verdict {
-        if self.attempt("BEGIN READ ONLY", &[]).await?.is_none() {
+        if self.attempt("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", &[]).await?.is_none() {
             return Ok(());
         }
         let mut snapshot = None;

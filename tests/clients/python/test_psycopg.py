@@ -119,7 +119,7 @@ class Driver(unittest.TestCase):
         self.assertGreater(hits("py_total"), before)
 
     def test_a_transaction_that_has_not_written_reads_caches(self):
-        modes = ["READ ONLY", "ISOLATION LEVEL REPEATABLE READ", "ISOLATION LEVEL SERIALIZABLE"]
+        modes = ["ISOLATION LEVEL REPEATABLE READ READ ONLY", "ISOLATION LEVEL REPEATABLE READ", "ISOLATION LEVEL SERIALIZABLE"]
         for owner, mode in enumerate(modes, 200):
             with self.subTest(mode), psycopg.connect(autocommit=True) as db:
                 reads = lambda: sum(next(r[4:6] for r in query("SHOW CACHES") if r[0] == "py_total"))

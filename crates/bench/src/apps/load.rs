@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use tokio_postgres::Client;
 
 use super::{App, World};
-use crate::client::{Target, connect};
+use crate::client::{Target, allow_batches, connect};
 use crate::machine::spawn_local_thread;
 
 /// What one `COPY` carries.
@@ -23,7 +23,9 @@ pub async fn fill(target: &Target, world: &Arc<World>) -> Result<u64> {
     let copiers = (0..world.app.tables.len()).map(|table| {
         let (address, world) = (target.sql[table % target.sql.len()].clone(), world.clone());
         spawn_local_thread(None, async move || {
-            let copied = copy(&connect(&address).await?, &world, table).await;
+            let client = connect(&address).await?;
+            allow_batches(&client).await;
+            let copied = copy(&client, &world, table).await;
             copied.with_context(|| format!("cannot load {}", world.app.tables[table].name))
         })
     });

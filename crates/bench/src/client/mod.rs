@@ -21,7 +21,7 @@ use tokio_postgres::error::SqlState;
 pub use self::lookaside::connect_redis;
 use self::lookaside::{Assembled, Lookaside};
 use self::sql::Prepared;
-pub use self::sql::{Raw, connect, twin_sql};
+pub use self::sql::{Raw, allow_batches, connect, twin_sql};
 use crate::job::{Line, Query, Read, RowKey, Write};
 
 /// A request that still fails after this long fails the run.

@@ -96,6 +96,11 @@ pub async fn connect(address: &str) -> Result<Client> {
     }
 }
 
+/// Lets a `COPY` be of any size. Other systems, and older versions, may refuse the setting, and need none.
+pub async fn allow_batches(client: &Client) {
+    _ = client.batch_execute("SET tributary.copy_in_batches = on").await;
+}
+
 pub(super) struct Prepared {
     client: Client,
     system: System,

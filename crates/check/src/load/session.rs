@@ -279,7 +279,11 @@ impl Session {
 
     /// Loads parcels, each a line of `lines`. No timeout applies to `COPY`.
     pub async fn copy(&mut self, request: Request, lines: String, in_transaction: bool) -> Reply {
+        let in_batches = matches!(request, Request::Copy { atomic: false, .. });
         let body = async |this: &mut Self| {
+            if in_batches {
+                this.command("SET tributary.copy_in_batches = on").await?;
+            }
             let count = lines.lines().count() as u64;
             let statement = this.prepare("COPY parcels (id, batch, filling) FROM STDIN").await?;
             let mut sink = pin!(this.connection.client.copy_in(&statement).await?);
@@ -301,7 +305,10 @@ impl Session {
     }
 
     pub async fn snapshot(&mut self, open: bool) -> bool {
-        let begins = ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "BEGIN READ ONLY"];
+        let begins = [
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
+            "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY",
+        ];
         let sql = match open {
             true if self.load.upstream.is_some() => UPSTREAM_SNAPSHOT,
             true => begins[self.id as usize % begins.len()],

@@ -246,8 +246,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             let message = format!("invalid value for parameter \"tributary.token\": {error}");
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
         })?;
-        self.epoch = self.epoch.max(epoch);
-        if plain.is_some() {
+        // Anyone can write a token, so an epoch that this node lacks may never come. A barrier shows
+        // all that a real one could.
+        let is_here = epoch <= self.shared().cluster.newest();
+        if is_here {
+            self.epoch = self.epoch.max(epoch);
+        }
+        if plain.is_some() || !is_here {
             self.seen = self.freshness().now();
         }
         Ok(())

@@ -28,6 +28,10 @@ pub struct Block {
     pub migration: Option<Box<Migration>>,
     /// Whether the sequencer was out of reach when it was about to take its snapshot.
     pub is_unconfirmed: bool,
+    /// Whether it has been given a token that is later than its snapshot.
+    pub is_outrun: bool,
+    /// Whether it was begun for a `COPY`, and so has no `statement_timeout` for its commit.
+    pub is_for_copy: bool,
     explicit: bool,
     failed: bool,
     kept_bytes: usize,
@@ -126,6 +130,11 @@ impl Blocks {
         self.open.as_ref().is_some_and(|block| !block.explicit)
     }
 
+    /// Whether the block has writes or DDL that have yet to commit.
+    pub fn has_writes(&self) -> bool {
+        self.open.as_ref().is_some_and(|it| it.migration.is_some() || it.transaction.has_writes())
+    }
+
     pub fn has_failed(&self) -> bool {
         self.open.as_ref().is_some_and(|block| block.failed)
     }
@@ -142,6 +151,8 @@ impl Blocks {
                 pinned: None,
                 migration: None,
                 is_unconfirmed: false,
+                is_outrun: false,
+                is_for_copy: false,
                 explicit: false,
                 failed: false,
                 kept_bytes: 0,

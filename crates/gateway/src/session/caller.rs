@@ -17,6 +17,10 @@ use super::interrupts::Interrupts;
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
 
+/// Longer than a healthy sequencer takes to answer. It adds to the wait of each request on a node
+/// that is cut off, so it is short.
+const TOKEN_PATIENCE: Duration = Duration::from_millis(50);
+
 /// It knows nothing of transactions, statements or output.
 pub struct Caller {
     host: Host,
@@ -96,7 +100,15 @@ impl Caller {
             return Ok(());
         }
         let reached = Box::pin(self.progress.reach(&self.cluster, &self.shards));
-        self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)
+        self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)?
+    }
+
+    /// After `SET tributary.token`, so that a forged one fails that and not the next user of a pooled
+    /// connection. If that cannot be told at once, the next statement finds out.
+    pub async fn check_token(&mut self) -> SqlResult<()> {
+        let deadline = self.locals.deadline.min(Instant::now() + TOKEN_PATIENCE);
+        let reached = Box::pin(self.progress.await_epoch(&self.cluster));
+        self.interrupts.time_limit(deadline, reached).await.unwrap_or(Ok(()))
     }
 
     /// Raises the session past every write that any node has acknowledged as visible. This node cannot

@@ -46,6 +46,10 @@ pub fn epoch_now(
     blocks: &mut Blocks,
     catalog: &Arc<Catalog>,
 ) -> SqlResult<Epoch> {
+    if blocks.open.as_ref().is_some_and(|block| block.is_outrun) {
+        let error = SqlError::refused("the token is later than the transaction's snapshot");
+        return Err(error.with_hint("Set the token before the transaction's first query."));
+    }
     // A node has each catalog before it has its epoch. So one that is still the newest after
     // the epoch was chosen had not been replaced by then.
     let (epoch, cluster) = (caller.read_epoch(), &caller.cluster);

@@ -20,6 +20,9 @@ use crate::codec::{Output, Tag};
 /// How long the reads of a transaction are put off for the sake of writes that it may never make.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long the commit of a `COPY` may take, elections included.
+const COPY_PATIENCE: Duration = Duration::from_secs(30);
+
 /// Begins and ends a session's transaction blocks.
 pub struct Controller<'a> {
     pub shared: &'a Shared,
@@ -46,6 +49,10 @@ impl Controller<'_> {
 
     pub async fn commit_open(&mut self) -> SqlResult<()> {
         let Some(block) = self.blocks.open.take() else { return Ok(()) };
+        if block.is_for_copy {
+            let deadline = &mut self.caller.locals.deadline;
+            *deadline = (Instant::now() + COPY_PATIENCE).max(*deadline);
+        }
         let result = match block.migration {
             Some(migration) => {
                 let committing = migration.commit(block.transaction, self.caller, self.out);

@@ -17,6 +17,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::epoch_for;
 use super::ddl::Definer;
+use super::settings::COPY_IN_BATCHES;
 use crate::Shared;
 use crate::codec::{Output, Signal, Tag, is_instant};
 use crate::prepared::Prepared;
@@ -56,6 +57,9 @@ impl Copier<'_> {
         if self.blocks.open.is_none() {
             let is_locked = |catalog: &Catalog| catalog.lessee(copy.table).is_some();
             self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+            if self.caller.settings().get(COPY_IN_BATCHES) != Some("on") {
+                self.blocks.begin_implicitly(self.caller.settings()).is_for_copy = true;
+            }
         }
         epoch_for(self.caller, self.blocks, catalog).await?;
         let started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;

@@ -73,6 +73,7 @@ pub(crate) use self::report::{reads_tables, report_fields, uncached_rows};
 use self::roles::change_roles;
 pub(crate) use self::set::set_at_startup;
 use self::settings::Settings;
+pub(crate) use self::settings::TOKEN;
 use self::statements::{Binder, Named, same_result};
 pub(crate) use self::statements::{Held, Name};
 use self::write::{Deferred, Writer};
@@ -286,6 +287,19 @@ impl Session {
             && !self.caller.is_overdue()
     }
 
+    /// Like [`Session::run`], for a `SHOW tributary.token` with which any implicit transaction ends.
+    /// That commits first, so that the token covers it.
+    pub(crate) async fn show_final_token(&mut self, call: Call<'_>) -> SqlResult<Done> {
+        if !(self.has_deferred() || self.blocks.is_implicit() && self.blocks.has_writes()) {
+            return self.run(call, true).await;
+        }
+        self.commit_implicit().await?;
+        self.run(call, true).await.map_err(|error| {
+            let message = "the transaction has committed, but there is no token for it yet";
+            SqlError::new(SqlState::OUTCOME_UNKNOWN, message).with_detail(error.message)
+        })
+    }
+
     /// Like [`Session::run`], for a statement whose rows are wanted before its transaction ends.
     pub(crate) async fn run_now(&mut self, call: Call<'_>) -> SqlResult<Tag> {
         if call.prepared.write.is_some() {
@@ -322,6 +336,11 @@ impl Session {
             Statement::Explain(inner) if let Statement::Execute { name, arguments } = &**inner => {
                 self.explain_named(name, arguments, call)?
             }
+            Statement::Show { .. } if call.prepared.shows_token() && self.blocks.has_writes() => {
+                let message = "a token cannot cover writes that have not committed";
+                let error = SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message);
+                return Err(error.with_hint("Ask for it after the transaction has ended."));
+            }
             Statement::ShowCaches
             | Statement::ShowUncachedQueries
             | Statement::Explain(_)
@@ -332,7 +351,12 @@ impl Session {
             }
             Statement::Transaction(control) => self.controller().run(control).await?,
             Statement::Set { name, value, local } => {
-                set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?
+                let tag =
+                    set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?;
+                if name == settings::TOKEN {
+                    self.caller.check_token().await?;
+                }
+                tag
             }
             Statement::ResetAll => set::reset_all(&mut self.caller, &mut self.blocks)?,
             Statement::DiscardAll => self.discard_all()?,

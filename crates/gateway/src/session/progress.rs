@@ -5,7 +5,9 @@
 
 use tributary_epoch::{Cluster, Epoch};
 use tributary_shard::{Commit, Shards};
-use tributary_value::SqlError;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::settings::TOKEN;
 
 #[derive(Default)]
 pub struct Progress {
@@ -32,14 +34,33 @@ impl Progress {
     }
 
     /// May be dropped at any point, and called again.
-    pub async fn reach(&mut self, cluster: &Cluster, shards: &Shards) {
+    pub async fn reach(&mut self, cluster: &Cluster, shards: &Shards) -> SqlResult<()> {
         while let Some(commit) = self.unconfirmed.last() {
             let epoch = shards.visible(*commit).await;
             self.raise(epoch);
             self.unconfirmed.pop();
         }
-        cluster.wait_epoch(self.epoch).await;
+        self.await_epoch(cluster).await?;
         cluster.confirm_floor().await;
+        Ok(())
+    }
+
+    /// Waits until this node has the epoch. Anyone can write a token, so one that is ahead may be for
+    /// an epoch that the sequencer has not made. The session then falls back to the newest, which is
+    /// past all that it can really have seen, and fails this once.
+    pub async fn await_epoch(&mut self, cluster: &Cluster) -> SqlResult<()> {
+        tokio::select! {
+            biased;
+            () = cluster.wait_epoch(self.epoch) => Ok(()),
+            Ok(newest) = cluster.confirmed() => {
+                if newest >= self.epoch {
+                    return Ok(());
+                }
+                self.epoch = newest;
+                let message = format!("invalid value for parameter \"{TOKEN}\": the cluster has not made it");
+                Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
+            }
+        }
     }
 
     /// Notes a commit that the client has been told of before it is visible.

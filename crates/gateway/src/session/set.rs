@@ -1,6 +1,7 @@
 //! `SET` and `set_config`, for the settings that are more than a value: the token, and those that
 //! belong to a transaction.
 
+use tributary_epoch::Epoch;
 use tributary_sql::Modes;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -14,7 +15,7 @@ use crate::codec::Tag;
 /// For a setting in the startup packet.
 pub fn set_at_startup(caller: &mut Caller, name: &str, value: &str) -> SqlResult<()> {
     match name.to_ascii_lowercase() {
-        name if name == TOKEN => merge_token(caller, value),
+        name if name == TOKEN => merge_token(caller, value).map(drop),
         name => caller.locals.settings.set_at_startup(name, value),
     }
 }
@@ -42,7 +43,10 @@ pub fn set(
 ) -> SqlResult<Tag> {
     let settings = &mut caller.locals.settings;
     match (name, value) {
-        (TOKEN, Some(token)) => merge_token(caller, token)?,
+        (TOKEN, Some(token)) => {
+            let epoch = merge_token(caller, token)?;
+            blocks.open.iter_mut().for_each(|it| it.is_outrun |= it.transaction.is_before(epoch));
+        }
         (TOKEN | ISOLATION | READ_ONLY, None) => {}
         (ISOLATION, Some(level)) => {
             blocks.set_modes(
@@ -79,12 +83,12 @@ pub fn reset_all(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<Tag> {
 
 /// Takes effect at once, and for good. If this node is behind the token, it is the next
 /// statement that waits: a client that ignored a failed `SET` would otherwise go backwards.
-fn merge_token(caller: &mut Caller, token: &str) -> SqlResult<()> {
+fn merge_token(caller: &mut Caller, token: &str) -> SqlResult<Epoch> {
     let epoch = caller.cluster.parse_token(token).map_err(|error| {
         let message = format!("invalid value for parameter \"{TOKEN}\": {error}");
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
             .with_hint(format!("Pass on what SHOW {TOKEN} returned, unchanged."))
     })?;
     caller.progress.raise(epoch);
-    Ok(())
+    Ok(epoch)
 }

@@ -18,6 +18,7 @@ use super::interrupts::Canceller;
 use super::login::Login;
 use crate::codec::Output;
 
+pub const COPY_IN_BATCHES: &str = "tributary.copy_in_batches";
 pub const TOKEN: &str = "tributary.token";
 pub const ISOLATION: &str = "transaction_isolation";
 pub const READ_ONLY: &str = "transaction_read_only";
@@ -135,6 +136,7 @@ const DEFINITIONS: &[Definition] = {
         quiet(ISOLATION, "read committed", IsolationLevel),
         quiet(READ_ONLY, "off", Boolean),
         quiet("transaction_timeout", "0", Only(&["0", "0ms", "0s"])),
+        quiet(COPY_IN_BATCHES, "off", Boolean),
         quiet("work_mem", "4MB", Anything),
         quiet("xmloption", "content", Anything),
     ]

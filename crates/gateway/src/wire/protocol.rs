@@ -298,7 +298,11 @@ impl Protocol {
         if let Some(description) = &prepared.description {
             self.session.out.describe(Some(description), &[]);
         }
-        let done = self.session.run(Call { prepared, params, formats: &[] }, true).await?;
+        let call = Call { prepared, params, formats: &[] };
+        let done = match prepared.shows_token() && self.script.iter().all(VecDeque::is_empty) {
+            true => Box::pin(self.session.show_final_token(call)).await?,
+            false => self.session.run(call, true).await?,
+        };
         self.conclude(done);
         Ok(())
     }
@@ -415,7 +419,10 @@ impl Protocol {
         }
         let Some(limit) = limit else {
             let try_hit = matches!(portal.stage, Stage::Bound);
-            let done = self.session.run(portal.call(), try_hit).await?;
+            let done = match portal.statement.0.shows_token() && syncs_next(later) {
+                true => Box::pin(self.session.show_final_token(portal.call())).await?,
+                false => self.session.run(portal.call(), try_hit).await?,
+            };
             portal.stage = Stage::Ran(Bytes::new(), done.tag(&portal.statement.0));
             self.conclude(done);
             return Ok(());

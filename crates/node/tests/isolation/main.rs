@@ -12,6 +12,7 @@ mod common;
 mod effects;
 mod history;
 mod stories;
+mod tokens;
 mod told;
 mod wire;
 mod workload;

@@ -13,7 +13,7 @@ use crate::wire::{self, Connection};
 const SESSIONS: &str = "CREATE TABLE sessions (id int PRIMARY KEY, owner int)";
 
 /// A cluster with [`SESSIONS`], whose first node leads the sequencer.
-async fn sessions() -> (Network, Vec<Node>) {
+pub async fn sessions() -> (Network, Vec<Node>) {
     let (network, mut nodes) = wire::start(0).await;
     Connection::to(&nodes[0]).await.ok(SESSIONS).await;
     sleep(Duration::from_secs(2)).await;

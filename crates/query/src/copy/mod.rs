@@ -1,4 +1,5 @@
-//! `COPY`. Outside a transaction its rows commit in batches; inside one they are buffered.
+//! `COPY`. Without a transaction its rows commit in batches, which a session has to ask for. In one
+//! they are buffered.
 //!
 //! Invariant: once rows have been loaded, no error says `40001`, which would invite a retry.
 

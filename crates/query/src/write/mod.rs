@@ -87,7 +87,10 @@ impl Size {
         let limits = format!("One write may hold {MAX_OPS} rows and {} MiB.", MAX_BYTES >> 20);
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the write is too large")
             .with_detail(limits)
-            .with_hint("Split it up, or load rows with COPY outside a transaction."))
+            .with_hint(
+                "Split it up, or load rows with COPY outside a transaction, \
+                 after SET tributary.copy_in_batches = on.",
+            ))
     }
 
     /// Roughly what it takes in memory.

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
-use tributary_epoch::ShardId;
+use tributary_epoch::{ClusterTime, ShardId};
 
 use super::route::{Leaders, Miss, Route};
 use super::write::{Moved, Routed};
@@ -36,6 +36,9 @@ const STANDING_QUEUE: (usize, Duration) = (64, Duration::from_millis(1500));
 const MAX_SEARCH: Duration = Duration::from_secs(2);
 /// How long a leader may queue a call on a lock, which is less than the call's timeout.
 const PATIENCE: Duration = Duration::from_millis(250);
+
+/// The most by which a leader stops proposing a write before its caller's deadline.
+const MAX_CUTOFF_MARGIN: Duration = Duration::from_millis(500);
 
 /// One outbox for each shard that this node has written to.
 pub(super) struct Outboxes {
@@ -257,7 +260,19 @@ impl Delivery {
             request: self.request.clone(),
             locked: self.locked,
             patience: left.min(PATIENCE),
+            cutoffs: self.cutoffs(),
         }
+    }
+
+    /// A little before each deadline, since the leader's idea of the time may lag.
+    fn cutoffs(&self) -> Vec<ClusterTime> {
+        let (clock, now) = (self.outboxes.leaders.cluster.now(), Instant::now());
+        let cutoff = |waiting: &Option<(Instant, _)>| {
+            let (deadline, _) = waiting.as_ref()?;
+            let margin = (deadline.duration_since(self.started) / 10).min(MAX_CUTOFF_MARGIN);
+            Some(clock + deadline.checked_duration_since(now + margin)?)
+        };
+        self.waiting.iter().map(|it| cutoff(it).unwrap_or(ClusterTime(0))).collect()
     }
 
     fn hear(&mut self, Results { position, results }: Results) {
@@ -283,7 +298,10 @@ impl Delivery {
                     self.locked += 1;
                     continue;
                 }
-                Err(Failure::Locked { .. } | Failure::Refused) => {
+                Err(Failure::Refused) => {
+                    WriteError::Refused("it reached its shard too late").into()
+                }
+                Err(Failure::Locked { .. }) => {
                     WriteError::Refused("a transaction kept its rows locked").into()
                 }
                 Err(Failure::Expired) if self.exposed => WriteError::Unknown.into(),

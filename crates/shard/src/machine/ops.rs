@@ -100,6 +100,9 @@ pub(super) fn locks(ops: &[Op], status: &Status) -> Locks {
 }
 
 fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Failure> {
+    if ops.first().is_some_and(|op| op.expect == Some(Expect::Late)) {
+        return Err(Failure::Refused);
+    }
     for op in ops {
         let table = status.catalog.tables.get(&op.table);
         let table = table.filter(|table| table.revision == op.revision).ok_or(Failure::Stale)?;
@@ -144,7 +147,7 @@ impl Run<'_, '_> {
         let expected = match &self.op.expect {
             None | Some(Expect::Unwritten { .. } | Expect::Locking) => true,
             Some(Expect::Undisturbed { must_count, .. }) => !must_count || self.reply.count == 1,
-            Some(Expect::Never) => false,
+            Some(Expect::Never | Expect::Late) => false,
             Some(Expect::Count(count)) => *count == self.reply.count,
             Some(Expect::Rows(rows)) => *rows == self.reply.rows,
         };

@@ -197,7 +197,10 @@ impl<'a> Leader<'a> {
                     None => return,
                 }
             }
-            write => write,
+            Job::Write(mut write) => {
+                write.refuse_late(self.context.cluster.now());
+                Job::Write(write)
+            }
         };
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &mut job;
         self.rewrites.propose(command, &self.catalog);

@@ -19,7 +19,7 @@ use tributary_epoch::{ClusterTime, Position, ShardId, Transaction, TransactionId
 use tributary_host::Responder;
 
 use crate::messages::{Age, Ballot, Canvass, Declined, Results, Submit};
-use crate::{Command, Failure, Locks, Status};
+use crate::{Command, Expect, Failure, Locks, Status};
 
 /// A write that has met locks this often is starving.
 const MAX_SETBACKS: u32 = 4;
@@ -36,6 +36,7 @@ pub(super) struct Write {
     /// How many of its writes the caller knows to have met locks.
     locked: usize,
     until: Instant,
+    cutoffs: Vec<ClusterTime>,
     setbacks: u32,
     responder: Responder<Submit>,
 }
@@ -53,11 +54,12 @@ pub(super) struct Candidate {
 
 impl Job {
     pub fn write(submit: Submit, responder: Responder<Submit>) -> (ShardId, Job) {
-        let Submit { shard, catalog, request, locked, patience } = submit;
+        let Submit { shard, catalog, request, locked, patience, cutoffs } = submit;
         let now = Instant::now();
         let (last_try, until) = (request.last_try, now.checked_add(patience).unwrap_or(now));
         let command = Command::Write(vec![request]);
-        let write = Write { command, catalog, last_try, locked, until, setbacks: 0, responder };
+        let write =
+            Write { command, catalog, last_try, locked, until, cutoffs, setbacks: 0, responder };
         (shard, Job::Write(write))
     }
 
@@ -95,6 +97,16 @@ impl Job {
             Job::Write(write) => write.responder.reply(Err(why)),
             Job::Vote(candidate) => candidate.responder.reply(Err(why)),
         }
+    }
+}
+
+impl Write {
+    /// Has the log refuse those of its writes that are past their cutoffs, unless they have run before.
+    pub fn refuse_late(&mut self, now: ClusterTime) {
+        let Command::Write(requests) = &mut self.command else { return };
+        let writes = requests.iter_mut().flat_map(|it| &mut it.writes).zip(&self.cutoffs);
+        let late = writes.filter(|(_, cutoff)| now >= **cutoff);
+        late.filter_map(|(ops, _)| ops.first_mut()).for_each(|op| op.expect = Some(Expect::Late));
     }
 }
 

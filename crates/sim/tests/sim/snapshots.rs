@@ -35,7 +35,10 @@ async fn a_snapshot_that_begins_at_a_cache_that_is_too_new_is_of_the_sessions_ep
     let read = async |node: usize| {
         let (mut connection, mut reads) = (fleet.connect(node % 3).unwrap(), Vec::new());
         while !is_over.get() {
-            connection.execute("BEGIN READ ONLY", &[]).await.unwrap();
+            connection
+                .execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", &[])
+                .await
+                .unwrap();
             if let Ok(answer) = connection.execute(QUERY, &[Value::Int(1)]).await {
                 reads.push((connection.epoch(), answer.rows[0][0].clone()));
             }
