@@ -25,6 +25,7 @@ use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::Hold;
 use crate::engine::{Attempts, failed_op, is_outdated, serialization_failure};
 use crate::locks::{Cut, RowLocks, forbid_moves, forbid_rewrites};
+use crate::plan::may_stop_among_ties;
 use crate::scalar::row_size;
 use crate::tables::{
     Evidence, Frozen, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
@@ -205,13 +206,17 @@ impl Transaction {
         args: &[Value],
         now: Epoch,
     ) -> Option<Epoch> {
-        if !self.steps.is_empty() || !self.read_only && picks_any_rows(&cache.query.rel) {
+        if !self.steps.is_empty() {
             return None;
         }
         let is_noted = |(known, key): &(Arc<Cache>, Row)| known.id == cache.id && key == args;
         if !self.read_only && !self.cached.iter().any(is_noted) {
             let size: usize = args.iter().map(Value::heap_size).sum();
             if self.cached.len() == MAX_CACHED_READS || size > MAX_CACHED_KEY_BYTES {
+                return None;
+            }
+            // The tables might give other rows than the cache, and so not show what those rest on.
+            if may_stop_among_ties(&cache.query.rel, &self.engine.cluster().catalog()) {
                 return None;
             }
             self.cached.push((cache.clone(), args.to_vec()));
@@ -667,18 +672,6 @@ impl Transaction {
         self.revisions.revise(&mut guards, catalog)?;
         Ok(guards)
     }
-}
-
-/// Whether a `LIMIT` or an `OFFSET` cuts rows that are in no order. The tables may then give other
-/// rows than a cache did, so reading them again would not show what its answer rests on.
-fn picks_any_rows(rel: &Rel) -> bool {
-    fn is_sorted(rel: &Rel) -> bool {
-        match rel {
-            Rel::Project { input, .. } | Rel::Subquery { input, .. } => is_sorted(input),
-            other => matches!(other, Rel::Sort { .. }),
-        }
-    }
-    rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
 }
 
 fn read_too_much() -> SqlError {

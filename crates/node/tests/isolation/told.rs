@@ -150,11 +150,19 @@ async fn many_searches_over_own_rows_stay_a_small_write() {
 
 #[tokio::test(start_paused = true)]
 async fn two_transactions_do_not_take_the_job_that_a_cache_offers_to_both() {
+    take_jobs("id", "SELECT id FROM jobs WHERE owner = 0 LIMIT 1").await;
+    let tied = "SELECT id FROM jobs WHERE queue = 0 AND owner IS DISTINCT FROM 1 ORDER BY queue DESC LIMIT 1";
+    take_jobs("queue, id", tied).await;
+}
+
+async fn take_jobs(key: &str, next: &str) {
     let (_network, nodes) = sessions().await;
     let mut clients = [Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await];
-    let next = "SELECT id FROM sessions WHERE owner = 0 LIMIT 1";
+    clients[0]
+        .ok(&format!("CREATE TABLE jobs (queue int, id int, owner int, PRIMARY KEY ({key}))"))
+        .await;
     // More than the first pages of a scan hold.
-    clients[0].ok("INSERT INTO sessions SELECT g, 0 FROM generate_series(1, 20000) g").await;
+    clients[0].ok("INSERT INTO jobs SELECT 0, g, 0 FROM generate_series(1, 20000) g").await;
     clients[0].ok(&format!("CREATE CACHE next AS {}", next.replace('0', "$1"))).await;
     for _ in 0..10 {
         let mut jobs = Vec::new();
@@ -163,7 +171,7 @@ async fn two_transactions_do_not_take_the_job_that_a_cache_offers_to_both() {
         }
         let mut taken = Vec::new();
         for (client, job) in clients.iter_mut().zip(&jobs) {
-            let take = format!("UPDATE sessions SET owner = 1 WHERE id = {job}; COMMIT");
+            let take = format!("UPDATE jobs SET owner = 1 WHERE queue = 0 AND id = {job}; COMMIT");
             taken.extend(client.query(&take).await.map(|_| job));
         }
         assert!(!taken.is_empty() && taken.first() != taken.get(1), "{taken:?}");

@@ -26,6 +26,8 @@ pub(crate) struct Access {
     pub columns: BTreeSet<usize>,
     /// About how many rows will be taken.
     pub rows: Option<usize>,
+    /// Whether the path stands in for a sort by less than the whole key.
+    pub leaves_ties: bool,
 }
 
 pub(crate) enum Path {
@@ -107,7 +109,10 @@ impl Planner<'_> {
         let columns =
             demand.columns.into_iter().chain(held.iter().flat_map(Expr::columns)).collect();
         let rows = demand.rows.filter(|_| ordered || demand.order.is_empty());
-        let access = Access { table, width, path, filter: conjoin(filters), columns, rows };
+        let is_sorted_by = |column: &usize| demand.order.iter().any(|(it, _)| it == column);
+        let leaves_ties = ordered && !table.key.iter().skip(path.parts().len()).all(is_sorted_by);
+        let access =
+            Access { table, width, path, filter: conjoin(filters), columns, rows, leaves_ties };
         let traits = Traits { ordered, probed, narrow, correlated };
         let mut plan = Plan { node: PlanNode::Read(access), traits };
         if shared {

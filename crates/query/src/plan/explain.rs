@@ -26,6 +26,23 @@ pub fn scans_a_table(rel: &Rel, catalog: &Catalog) -> bool {
     Planned::new(rel, catalog, &|_| true).is_ok_and(|planned| scans(&planned.plan))
 }
 
+/// Whether evaluating `rel` may end without having read all the rows that tie with one that it took.
+pub(crate) fn may_stop_among_ties(rel: &Rel, catalog: &Catalog) -> bool {
+    fn is_sorted(rel: &Rel) -> bool {
+        match rel {
+            Rel::Project { input, .. } | Rel::Subquery { input, .. } => is_sorted(input),
+            other => matches!(other, Rel::Sort { .. }),
+        }
+    }
+    fn leaves_ties(plan: &Plan) -> bool {
+        matches!(plan.node, PlanNode::Read(Access { leaves_ties: true, .. }))
+            || describe(&plan.node).1.into_iter().any(leaves_ties)
+    }
+    rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
+        || rel.any(&|rel| matches!(rel, Rel::Limit { .. }))
+            && Planned::new(rel, catalog, &|_| false).ok().is_none_or(|it| leaves_ties(&it.plan))
+}
+
 fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {
     let (label, inputs) = describe(&plan.node);
     if let Some(label) = &label {

@@ -16,8 +16,8 @@ mod seed;
 use std::collections::BTreeSet;
 
 pub(crate) use access::{Access, Part, Path, fixed_value};
-pub(crate) use explain::explain;
 pub use explain::scans_a_table;
+pub(crate) use explain::{explain, may_stop_among_ties};
 use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, SortKey, SourceId, SubqueryKind};
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value};
 
