@@ -515,7 +515,12 @@ impl Cluster {
 
     /// Starts a transaction that aborts unless it commits within `timeout`. Nothing is sent.
     pub fn begin(&self, participants: Vec<ShardId>, timeout: Duration) -> Pending {
-        Pending::new(self.0.node.clone(), participants, timeout)
+        Pending::new(self.0.node.clone(), participants, timeout, false)
+    }
+
+    /// The same for one that will be given a [`stake`](Self::stake).
+    pub fn begin_staked(&self, participants: Vec<ShardId>, timeout: Duration) -> Pending {
+        Pending::new(self.0.node.clone(), participants, timeout, true)
     }
 
     /// For a shard's leader, for as long as it leads in one term.

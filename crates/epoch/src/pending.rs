@@ -29,10 +29,11 @@ impl Pending {
         node: Arc<Node>,
         mut participants: Vec<ShardId>,
         timeout: Duration,
+        is_staked: bool,
     ) -> Pending {
         participants.sort_unstable();
         participants.dedup();
-        let id = TransactionId::new(node.id, [node.host.random(), node.host.random()]);
+        let id = TransactionId::new(node.id, is_staked, [node.host.random(), node.host.random()]);
         let (sender, verdict) = oneshot::channel();
         node.undecided.lock().insert(id, sender);
         let timeout = timeout.min(Duration::from_secs(60));

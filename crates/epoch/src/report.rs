@@ -34,8 +34,14 @@ impl std::ops::Add<Duration> for ClusterTime {
 pub struct TransactionId(pub u128);
 
 impl TransactionId {
-    pub(crate) fn new(gateway: NodeId, random: [u64; 2]) -> Self {
-        Self(u128::from(random[0]) << 64 | u128::from(random[1] << 32) | u128::from(gateway.0))
+    pub(crate) fn new(gateway: NodeId, is_staked: bool, random: [u64; 2]) -> Self {
+        let low = random[1] << 33 | u64::from(is_staked) << 32 | u64::from(gateway.0);
+        Self(u128::from(random[0]) << 64 | u128::from(low))
+    }
+
+    /// Whether it must not commit without a change of the catalog, which only the sequencer holds.
+    pub(crate) fn is_staked(self) -> bool {
+        self.0 >> 32 & 1 == 1
     }
 
     /// The node that began it.

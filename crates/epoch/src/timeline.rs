@@ -203,6 +203,12 @@ impl Timeline {
         Some(first.epoch.max(self.oldest))
     }
 
+    /// The transactions that these frames have aborted.
+    pub fn aborted(&self) -> impl Iterator<Item = crate::TransactionId> {
+        let decisions = self.frames.iter().flat_map(|indexed| &indexed.frame.decisions);
+        decisions.filter(|it| !it.committed).map(|it| it.transaction)
+    }
+
     pub fn touches(
         &self,
         source: SourceId,

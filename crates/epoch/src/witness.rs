@@ -7,6 +7,7 @@
 //!
 //! Invariant: a memento is replaced only by one of a later epoch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -62,6 +63,18 @@ impl Testimony {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Recall;
 
+/// Asks the node that began these transactions which of them it has seen aborted. It may have told
+/// their clients so, or tried them again.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recollect(pub BTreeSet<TransactionId>);
+
+impl Recollect {
+    pub fn answer(&self, node: Option<&Node>) -> Vec<TransactionId> {
+        let Some(timeline) = node.map(|node| node.timeline.read()) else { return Vec::new() };
+        timeline.aborted().filter(|id| self.0.contains(id)).collect()
+    }
+}
+
 /// Asks a shard's leader where the shard stands, for a sequencer that is being rebuilt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Audit {
@@ -107,6 +120,15 @@ impl Message for Recall {
 
 impl Request for Recall {
     type Response = Option<State>;
+}
+
+impl Message for Recollect {
+    const NAME: &str = "epoch.recollect";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Request for Recollect {
+    type Response = Vec<TransactionId>;
 }
 
 impl Message for Audit {

@@ -26,8 +26,8 @@ use tributary_host::{Address, Host};
 use super::rebuild::{self, Evidence, Rebuilt};
 use crate::relay::HEARTBEAT;
 use crate::state::State;
-use crate::witness::{Audit, Findings, Recall, Testify, Testimony};
-use crate::{ClusterTime, Epoch, Membership, ShardInfo, Transaction};
+use crate::witness::{Audit, Findings, Recall, Recollect, Testify, Testimony};
+use crate::{ClusterTime, Epoch, Membership, ShardInfo, Transaction, TransactionId};
 
 /// A running node answers from memory.
 const TESTIMONY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -54,6 +54,7 @@ pub(super) struct Inquest<'a> {
     /// The ledger's.
     pub state: State,
     pub clock: ClusterTime,
+    pub aborted: BTreeSet<TransactionId>,
     pub accepts_loss: bool,
     /// An earlier look has found a loss. That stands even if its witness has since died.
     pub has_lost: bool,
@@ -219,8 +220,9 @@ impl Inquest<'_> {
     pub async fn rebuild(&self, basis: State, testimonies: Testimonies) -> Result<Rebuilt, String> {
         let shards = self.audit(&basis, Vec::new()).await?;
         let doubts = shards.iter().flat_map(|it| &it.pending).map(|(_, it)| (it.id, it.clone()));
-        let doubts = doubts.collect::<BTreeMap<_, _>>().into_values().collect();
-        let outcomes = self.audit(&basis, doubts).await?;
+        let doubts: BTreeMap<_, _> = doubts.collect();
+        let aborted = self.find_aborted(&basis.membership, doubts.keys().copied()).await;
+        let outcomes = self.audit(&basis, doubts.into_values().collect()).await?;
         let times = testimonies.values().flat_map(Testimony::postmarks).map(|it| it.time);
         let evidence = Evidence {
             reached: times.fold(self.state.epoch.0, u64::max),
@@ -228,9 +230,25 @@ impl Inquest<'_> {
             heard_clock: testimonies.values().map(|it| it.clock).max().unwrap_or_default(),
             shards: basis.membership.shards().map(|it| it.id).zip(shards).collect(),
             committed: outcomes.into_iter().flat_map(|it| it.committed).collect(),
+            aborted,
             accepts_loss: self.accepts_loss,
         };
         rebuild::plan(basis, &evidence, self.host.random())
+    }
+
+    /// An abort may come before every prepare that it dooms, and then no shard has heard of it.
+    async fn find_aborted(
+        &self,
+        membership: &Membership,
+        doubts: impl Iterator<Item = TransactionId>,
+    ) -> BTreeSet<TransactionId> {
+        let mut by_gateway = BTreeMap::<_, BTreeSet<_>>::new();
+        doubts.for_each(|id| _ = by_gateway.entry(id.gateway()).or_default().insert(id));
+        let calls = by_gateway.into_iter().filter_map(|(gateway, ids)| {
+            Some(self.host.call(membership.address(gateway)?, Recollect(ids), TESTIMONY_TIMEOUT))
+        });
+        let seen = join_all(calls).await.into_iter().flatten().flatten();
+        seen.chain(self.aborted.iter().copied()).collect()
     }
 
     async fn audit(

@@ -191,6 +191,11 @@ impl Ledger {
         Applied { frame, answers }
     }
 
+    /// See [`Transactions::aborted`].
+    pub fn aborted(&self) -> BTreeSet<crate::TransactionId> {
+        self.transactions.aborted().collect()
+    }
+
     /// How many numbers each sequence has handed out.
     pub fn sequences(&self) -> &BTreeMap<SequenceId, u64> {
         &self.sequences

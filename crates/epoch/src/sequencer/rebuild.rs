@@ -34,6 +34,7 @@ const SPARE_NUMBERS: (u64, u64) = (1 << 10, 1 << 16);
 /// More than a shard's clock can have been ahead of the votes that it still takes.
 const VOTE_MEMORY: Duration = Duration::from_secs(60);
 
+#[derive(Default)]
 pub(super) struct Evidence {
     /// The latest epoch that anyone has heard of.
     pub reached: u64,
@@ -44,6 +45,8 @@ pub(super) struct Evidence {
     pub shards: BTreeMap<ShardId, Findings>,
     /// Those of the pending transactions that some shard has committed.
     pub committed: BTreeSet<TransactionId>,
+    /// Those that the ledger, or the node that began them, knows to have been aborted.
+    pub aborted: BTreeSet<TransactionId>,
     pub accepts_loss: bool,
 }
 
@@ -73,7 +76,8 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     for (&id, found) in &evidence.shards {
         let unresolved = found.pending.iter().map(|(prepare, transaction)| {
             let is_committed = known_outcome(transaction, &basis, evidence).unwrap_or_else(|| {
-                let guess = !is_migration(transaction, &basis.schema.catalog);
+                // Committing keeps a write that may have been acknowledged, but not a lost catalog.
+                let guess = !transaction.id.is_staked();
                 guesses.insert(transaction.id, (transaction.clone(), guess));
                 guess
             });
@@ -106,7 +110,7 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
 fn known_outcome(transaction: &Transaction, basis: &State, evidence: &Evidence) -> Option<bool> {
     let unresolved = basis.shards.values().flat_map(|shard| &shard.unresolved);
     let mut decisions = unresolved.filter(|it| it.transaction == transaction.id).peekable();
-    let is_decided = decisions.peek().is_some();
+    let is_decided = decisions.peek().is_some() || evidence.aborted.contains(&transaction.id);
     if evidence.committed.contains(&transaction.id)
         || decisions.any(|it| it.outcome != Outcome::Aborted)
     {
@@ -118,11 +122,6 @@ fn known_outcome(transaction: &Transaction, basis: &State, evidence: &Evidence) 
     };
     let is_open = !is_decided && transaction.deadline >= evidence.logged_clock;
     (!is_open || !transaction.participants.iter().all(is_pending)).then_some(false)
-}
-
-/// Whether it may have been meant to commit together with a catalog, which is lost.
-fn is_migration(transaction: &Transaction, catalog: &Catalog) -> bool {
-    catalog.leases.keys().any(|lease| lease.node == transaction.id.gateway().0)
 }
 
 /// Enters a split that the shard has begun or made, and that the state does not have.
@@ -190,3 +189,6 @@ fn take_tables(catalog: &mut Catalog, newest: &Catalog) {
     catalog.sources = newest.sources.clone();
     catalog.caches = Default::default();
 }
+
+#[cfg(test)]
+mod tests;

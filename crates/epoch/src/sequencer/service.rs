@@ -27,7 +27,7 @@ use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
 use crate::steering::Policy;
 use crate::timeline::Frames;
-use crate::witness::{Recall, Testify, Witness};
+use crate::witness::{Recall, Recollect, Testify, Witness};
 use crate::{ClusterTime, Config, Epoch, NodeId};
 
 /// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
@@ -187,6 +187,10 @@ impl Sequencer {
         let this = sequencer.clone();
         host.on_request(move |_, Recall, responder| {
             responder.reply(this.witness.recall(this.node().as_deref()));
+        });
+        let this = sequencer.clone();
+        host.on_request(move |_, request: Recollect, responder| {
+            responder.reply(request.answer(this.node().as_deref()));
         });
         sequencer
     }
@@ -353,9 +357,19 @@ impl Sequencer {
         let has_lost = self.ruling.lock().has_lost;
         let (acquaintances, applied) = (self.policy.acquaintances(), self.applied.load(Relaxed));
         let ledger = self.ledger.lock();
-        let (state, clock) = (ledger.state().clone(), ledger.clock());
+        let (state, clock, aborted) = (ledger.state().clone(), ledger.clock(), ledger.aborted());
         let (host, accepts_loss) = (&self.host, self.replicas.accepts_loss());
-        Inquest { host, voters, acquaintances, applied, state, clock, accepts_loss, has_lost }
+        Inquest {
+            host,
+            voters,
+            acquaintances,
+            applied,
+            state,
+            clock,
+            aborted,
+            accepts_loss,
+            has_lost,
+        }
     }
 
     /// Voters that are mostly blank elect no leader, unless it will be able to rebuild the ledger.

@@ -143,6 +143,11 @@ impl Transactions {
         self.open.values().filter(|open| !open.aborted).map(|open| &open.transaction)
     }
 
+    /// Those that an epoch has aborted, and that some shard may yet prepare.
+    pub fn aborted(&self) -> impl Iterator<Item = TransactionId> {
+        self.open.values().filter(|open| open.aborted).map(|open| open.transaction.id)
+    }
+
     /// The prepares that the cut has passed and no epoch has decided.
     pub fn undecided(&self) -> impl Iterator<Item = (ShardId, Position)> {
         let prepares = self.open.values().flat_map(|open| &open.prepares);

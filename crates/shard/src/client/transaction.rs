@@ -84,7 +84,10 @@ impl Spanning<'_> {
             if timeout < MIN_TIMEOUT {
                 return Ok(WriteError::Refused("it could not lock its rows in time").into());
             }
-            let pending = cluster.begin(participants.collect(), timeout);
+            let pending = match self.replacement {
+                Some(_) => cluster.begin_staked(participants.collect(), timeout),
+                None => cluster.begin(participants.collect(), timeout),
+            };
             if let Err(error) = self.stake(pending.transaction()).await {
                 return Ok(error.into());
             }

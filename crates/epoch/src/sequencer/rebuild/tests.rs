@@ -1,0 +1,98 @@
+//! What a rebuild makes of each state that a transaction, a split or the catalog can be left in.
+
+use tributary_schema::{Table, TableId};
+
+use super::*;
+use crate::{NodeId, Position, ShardInfo};
+
+const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
+const HALF: u32 = 1 << 31;
+
+fn two_shards() -> (State, Evidence) {
+    let (mut basis, mut evidence) = (State::default(), Evidence::default());
+    for (id, hashes) in SHARDS.into_iter().zip([0..=HALF - 1, HALF..=u32::MAX]) {
+        let (first_end, birth, replication) = (*hashes.end(), Position(0), Replication::default());
+        let shard = ShardInfo { id, hashes, replication, first_end, birth, splitting: None };
+        basis.apply_event(&Event::Membership(Amendment::Shard(shard)));
+        let found =
+            Findings { position: Position(9), extent: (first_end, birth), ..Findings::default() };
+        evidence.shards.insert(id, found);
+    }
+    (basis, evidence)
+}
+
+/// Whether a transaction that is pending on so many shards commits, and whether it is named.
+fn fate(
+    pending_on: usize,
+    is_staked: bool,
+    arrange: impl FnOnce(TransactionId, &mut State, &mut Evidence),
+) -> (bool, bool) {
+    let (mut basis, mut evidence) = two_shards();
+    let id = TransactionId::new(NodeId(1), is_staked, [u64::MAX; 2]);
+    let transaction = Transaction { id, participants: SHARDS.into(), deadline: ClusterTime(100) };
+    for found in evidence.shards.values_mut().take(pending_on) {
+        found.pending.push((Position(5), transaction.clone()));
+    }
+    arrange(id, &mut basis, &mut evidence);
+    let Rebuilt { state, guesses, .. } = plan(basis, &evidence, 7).unwrap();
+    let outcomes =
+        Vec::from_iter(state.shards.values().flat_map(|it| &it.unresolved).map(|it| it.outcome));
+    assert_eq!(
+        outcomes,
+        vec![outcomes[0]; pending_on],
+        "one outcome for each prepare, and the same"
+    );
+    (outcomes[0] != Outcome::Aborted, !guesses.is_empty())
+}
+
+#[test]
+fn an_outcome_that_anyone_knows_is_kept() {
+    assert_eq!(fate(1, true, |id, _, it| _ = it.committed.insert(id)), (true, false));
+    assert_eq!(fate(2, false, |id, _, it| _ = it.aborted.insert(id)), (false, false));
+    for outcome in [Outcome::Committed(Epoch(3)), Outcome::Aborted] {
+        let decide = |transaction, basis: &mut State, _: &mut Evidence| {
+            let unresolved = Unresolved { transaction, prepare: Position(5), outcome };
+            basis.shards.entry(SHARDS[0]).or_default().unresolved.push(unresolved);
+        };
+        assert_eq!(fate(2, false, decide), (outcome != Outcome::Aborted, false));
+    }
+}
+
+#[test]
+fn a_transaction_that_cannot_have_committed_is_aborted() {
+    assert_eq!(fate(1, false, |_, _, _| {}), (false, false));
+    assert_eq!(fate(2, false, |_, _, it| it.logged_clock = ClusterTime(101)), (false, false));
+}
+
+#[test]
+fn one_in_doubt_is_named_and_commits_unless_it_needs_a_lost_catalog() {
+    assert_eq!(fate(2, false, |_, _, _| {}), (true, true));
+    assert_eq!(fate(2, true, |_, _, _| {}), (false, true));
+}
+
+#[test]
+fn splits_that_only_the_shards_know_of_are_entered() {
+    let (basis, mut evidence) = two_shards();
+    let begun = Split { child: ShardId(4), at: u32::MAX - 5 };
+    let made =
+        Findings { extent: (99, Position(6)), children: vec![ShardId(3)], ..Findings::default() };
+    evidence.shards.insert(SHARDS[0], made);
+    evidence.shards.entry(SHARDS[1]).or_default().division = Some(begun);
+    let state = plan(basis, &evidence, 7).unwrap().state;
+    assert_eq!([99, 100].map(|hash| state.membership.shard_of(hash)), [SHARDS[0], ShardId(3)]);
+    assert_eq!(state.position(ShardId(3)), Position(6));
+    assert_eq!(state.membership.shard(SHARDS[1]).unwrap().splitting, Some(begun));
+}
+
+#[test]
+fn a_table_that_only_the_shards_know_of_is_never_dropped() {
+    let (basis, mut evidence) = two_shards();
+    let mut newer = Catalog { version: 1, last_id: 5000, ..Catalog::default() };
+    let table = Table { id: TableId(5000), ..Table::clone(&newer.tables[&TableId::LOCKS]) };
+    newer.tables.insert(table.id, Arc::new(table));
+    evidence.shards.entry(SHARDS[0]).or_default().catalog = Some(Arc::new(newer.clone()));
+    assert!(plan(basis.clone(), &evidence, 7).unwrap_err().contains("runbook"));
+    evidence.accepts_loss = true;
+    let catalog = plan(basis, &evidence, 7).unwrap().state.schema.catalog.clone();
+    assert!(catalog.tables == newer.tables && catalog.version > 1 && catalog.last_id >= 5000);
+}
