@@ -14,7 +14,7 @@ sequencer rebuilt then. It stops only if both sides have changed the catalog. Wh
 
 **Test.** `crates/sim/tests/sim/histories.rs`: `nodes_that_stayed_up_make_up_for_old_disks`, `nodes_that_lost_power_too_make_up_for_old_disks`,
 `writes_across_shards_stay_whole_whenever_the_disks_go`, `a_witness_that_comes_late_is_still_heard`, and
-`two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses`.
+`two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses`, among others. `crates/epoch/src/sequencer/rebuild/tests.rs` has each case of an open transaction.
 
 **Cost.** A new leader takes one more round trip; after a restart of most voters, up to 3.5 s if most of some shard is missing. A block of a sequence takes an epoch. Each node
 syncs its catalog after DDL, and every 10 s under writes, so roles' password verifiers are now on every disk. Frames, Raft packets and log writes grow by 10 to 40 bytes. A rebuild builds

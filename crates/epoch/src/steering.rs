@@ -38,7 +38,7 @@ pub trait Policy: Send + Sync + 'static {
     /// Where the sequencer is thought to be, for a replica whose own log does not say.
     fn voters(&self) -> Vec<Address>;
 
-    /// Other nodes that may be of the cluster, for a replica that has no list of them.
+    /// Other nodes that may be of the cluster, for a replica whose list of them is old or lost.
     fn acquaintances(&self) -> Vec<Address>;
 
     /// For a term in which this replica leads.

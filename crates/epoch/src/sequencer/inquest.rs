@@ -48,6 +48,7 @@ type Testimonies = BTreeMap<Address, Testimony>;
 pub(super) struct Inquest<'a> {
     pub host: &'a Host,
     pub voters: Vec<Address>,
+    /// Nodes that may have joined in epochs that are lost.
     pub acquaintances: Vec<Address>,
     /// The last entry that this replica has applied.
     pub applied: u64,
@@ -127,8 +128,7 @@ impl Inquest<'_> {
         loop {
             let members = latest.iter().chain([&self.state]).flat_map(|it| it.membership.nodes());
             let nodes = members.map(|member| &member.address).chain(&self.voters);
-            let is_blank = self.state.membership.nodes().len() == 0;
-            let nodes = nodes.chain(self.acquaintances.iter().filter(|_| is_blank)).cloned();
+            let nodes = nodes.chain(&self.acquaintances).cloned();
             let nodes: Vec<_> = nodes.filter(|node| asked.insert(node.clone())).collect();
             if nodes.is_empty() {
                 return (testimonies, latest);

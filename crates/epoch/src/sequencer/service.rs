@@ -148,6 +148,8 @@ pub struct Sequencer {
     ruling: Mutex<Ruling>,
     /// A node has asked for something that knows of epochs which the ledger lacks.
     dissent: Notify,
+    /// Those that have, and that the ledger did not list.
+    strangers: Mutex<BTreeSet<Address>>,
     /// The sequencer has to run before its own node can join.
     node: OnceLock<std::sync::Weak<Node>>,
 }
@@ -167,6 +169,7 @@ impl Sequencer {
             applied: Arc::default(),
             ruling: Mutex::default(),
             dissent: Notify::new(),
+            strangers: Mutex::default(),
             replicas,
             policy,
             config,
@@ -314,6 +317,9 @@ impl Sequencer {
                 return responder.reply(Some(self.turn_away(Answer::Unnamed, None)));
             }
             if !ask.postmarks.iter().all(|it| self.ledger.lock().state().descends_from(*it)) {
+                if self.ledger.lock().state().membership.node_at(&ask.from).is_none() {
+                    self.strangers.lock().insert(ask.from.clone());
+                }
                 self.dissent.notify_one();
                 let is_outvoted = self.ruling.lock().outvoted.contains(&ask.from);
                 return responder.reply(is_outvoted.then(|| self.turn_away(Answer::Forked, None)));
@@ -355,7 +361,9 @@ impl Sequencer {
             voters = self.policy.voters();
         }
         let has_lost = self.ruling.lock().has_lost;
-        let (acquaintances, applied) = (self.policy.acquaintances(), self.applied.load(Relaxed));
+        let (mut acquaintances, applied) =
+            (self.policy.acquaintances(), self.applied.load(Relaxed));
+        acquaintances.extend(self.strangers.lock().iter().cloned());
         let ledger = self.ledger.lock();
         let (state, clock, aborted) = (ledger.state().clone(), ledger.clock(), ledger.aborted());
         let (host, accepts_loss) = (&self.host, self.replicas.accepts_loss());

@@ -273,6 +273,27 @@ async fn a_witness_that_comes_late_is_still_heard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_witness_is_heard_that_joined_in_the_lost_epochs() {
+    for is_late in [false, true] {
+        let stage = Stage::with(Layout { nodes: 5, shards: 1, ..Layout::default() }).await;
+        let fleet = &stage.fleet;
+        sleep(Duration::from_secs(1)).await;
+        let disks = Vec::from_iter((0..5).map(|node| fleet.copy_disk(node)));
+        let witness = fleet.add();
+        fleet.until_healthy().await;
+        stage.run("CREATE ROLE clerk").await;
+        if is_late {
+            fleet.kill(witness);
+        }
+        disks.into_iter().enumerate().for_each(|(node, disk)| fleet.swap_disk(node, disk));
+        (0..5).for_each(|node| fleet.boot(node));
+        sleep(Duration::from_secs(10)).await;
+        boot_all(fleet).await;
+        stage.on(witness, "DROP ROLE clerk").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses() {
     let (mut stage, cast) = start_a_second_history().await;
     let fleet = &stage.fleet;
