@@ -300,6 +300,30 @@ async fn a_copy_that_fails_leaves_no_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_has_no_tag_unless_it_has_committed() {
+    let extended = [
+        (b'P', "\0COPY votes FROM STDIN\0\0\0"),
+        (b'B', "\0\0\0\0\0\0\0\0"),
+        (b'E', "\0\0\0\0\0"),
+        (b'S', ""),
+    ];
+    for messages in [&[(b'Q', "COPY votes FROM STDIN\0")][..], &extended] {
+        let (network, nodes) = start(11).await;
+        let mut client = connect(&nodes[2]).await;
+        for (kind, body) in messages {
+            send(&mut client, *kind, body).await;
+        }
+        assert_eq!(receive(&mut client, b"GE").await.0, b'G');
+        network.isolate(nodes[2].host.address());
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        for (kind, body) in [(b'd', "1\t1\n"), (b'c', ""), (b'S', "")] {
+            send(&mut client, kind, body).await;
+        }
+        assert_eq!(receive(&mut client, b"CE").await.0, b'E');
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_repeats_a_batch_that_was_refused() {
     let (network, nodes) = start(11).await;
     let mut client = connect(&nodes[2]).await;

@@ -137,7 +137,7 @@ impl Protocol {
         self.session.caller.resume_clock(spent);
         let result = match (&self.mode, tag) {
             (_, TERMINATE) => return Err(Closed::ByClient),
-            (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body)).await,
+            (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body, later)).await,
             (_, SYNC) => {
                 self.sync().await?;
                 Ok(())
@@ -442,7 +442,7 @@ impl Protocol {
         Ok(())
     }
 
-    async fn copy(&mut self, tag: u8, body: &[u8]) -> SqlResult<()> {
+    async fn copy(&mut self, tag: u8, body: &[u8], later: &[u8]) -> SqlResult<()> {
         let Mode::CopyIn(mut copying) = std::mem::replace(&mut self.mode, Mode::Normal) else {
             unreachable!("only called during COPY")
         };
@@ -457,6 +457,16 @@ impl Protocol {
             _ => Some(format!("unexpected message type 0x{tag:02X}")),
         };
         let tag = self.session.copier().end_copy(*copying, failure.as_deref()).await?;
+        // Drivers take the tag for success and read no further, so a `COPY` with which its implicit
+        // transaction ends commits first. One that began it does not wait to see what comes next.
+        let began_it = self.session.blocks.open.as_ref().is_some_and(|block| block.is_for_copy);
+        let is_last = match &self.script {
+            Some(script) => script.is_empty(),
+            None => syncs_next(later) || later.is_empty() && began_it,
+        };
+        if is_last {
+            self.session.commit_implicit().await?;
+        }
         self.session.out.complete(tag);
         self.run_script().await
     }
