@@ -68,7 +68,7 @@ impl Expr {
             Expr::Const(_) | Expr::Column(_) | Expr::Outer { .. } | Expr::Param(_) => {
                 evaluator.compute(self)
             }
-            // Evaluating changes nothing, wherever it is done. In a log, every replica fails alike.
+            // Evaluating changes nothing, so a cache or a replica's reader can fail and go on.
             _ => panics::contain(|| meter::evaluation(|| evaluator.value(self))),
         }
     }

@@ -47,6 +47,7 @@ use tributary_epoch::{ClusterTime, Epoch, Position};
 use tributary_host::Address;
 use tributary_replica::{EntryId, GroupId, Haste, Machine};
 use tributary_store::{Batch, KeyRange, Result, Store};
+use tributary_value::panics;
 
 use self::apply::Applier;
 use self::derivers::Derivers;
@@ -173,7 +174,8 @@ impl Machine for ShardMachine {
             return Ok(Vec::new());
         }
         let position = Position(entry.index);
-        let replies = Applier::new(&self.shared, &mut self.state, batch, position).run(commands)?;
+        let applier = Applier::new(&self.shared, &mut self.state, batch, position);
+        let replies = panics::never_contain(|| applier.run(commands))?;
         self.state.save(&self.shared.layout, batch);
         Ok(replies)
     }

@@ -4,6 +4,7 @@ mod bounds;
 mod fixture;
 mod generate;
 mod model;
+mod panics;
 mod races;
 mod stories;
 mod world;

@@ -66,6 +66,14 @@ async fn a_panic_that_no_hook_claims_still_fails_a_test() {
     assert!(replies.catch_unwind().await.is_err());
 }
 
+/// Folding leaves what fails for later, which for a write is in the log.
+#[test]
+fn a_panic_is_not_taken_for_an_error_that_may_be_ignored() {
+    claim_panics();
+    let ignoring = || Ok(panics::contain::<()>(|| panic!("on purpose")).ok());
+    assert!(panics::contain(ignoring).unwrap_err().is_panic());
+}
+
 #[test]
 fn a_panic_amid_shared_state_is_not_contained() {
     claim_panics();
