@@ -14,4 +14,4 @@ built in, allowances count steps and not time or sizes in memory, and no hash ta
 **Test.** `crates/value/tests/properties.rs`: `floats_do_not_depend_on_the_machine`, `the_bits_of_a_nan_do_not_depend_on_the_machine` and `floats_are_as_near_as_the_systems`.
 
 **Cost.** A call is priced at 400 steps, or 800 for a power, and was 8. Results differ in the last bit from the GNU C library's for 5% of `log`s
-and under 0.1% of the others. The older version must not apply the same entries beside this one: stop all nodes cleanly to upgrade.
+and under 0.1% of the others. These are new kinds of call, since [what an older version stored](an-upgrade-changed-stored-floats.md) has to keep its bits.

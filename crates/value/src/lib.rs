@@ -2,7 +2,8 @@
 //!
 //! Nothing here does I/O, reads a clock, draws a random number or asks the system's mathematical
 //! library, so every replica that evaluates an expression gets the same answer, to the bit, and the
-//! same verdict on its cost ([`meter`]).
+//! same verdict on its cost ([`meter`]). Only calls that an older version stored still ask that
+//! library ([`MathOp::SystemPower`]).
 //! Text sorts as in the `C` collation and the time zone is UTC,
 //! unless an expression names another.
 

@@ -268,3 +268,23 @@ fn rounding_cannot_take_a_timestamp_past_the_last() {
     }
     assert_eq!(wire::fit(last.clone(), Type::Timestamptz, 6), Ok(last));
 }
+
+/// An older version's log entries and sources must give the bits that they gave it.
+#[test]
+fn a_call_that_an_older_version_stored_still_asks_the_system() {
+    let stored = |op: u8, args: &[f64]| {
+        let op = postcard::from_bytes(&[op]).unwrap();
+        let args: Vec<_> = args.iter().map(|arg| Expr::Const(Value::float(*arg))).collect();
+        let [strict, lenient] = [Function::Math, Function::Attempt]
+            .map(|call| Expr::Call(call(op, Type::Float8), args.clone()))
+            .map(|call| call.eval(&[], &Scope::default()).unwrap());
+        assert_eq!(strict, lenient);
+        strict
+    };
+    for x in (1..20_000).map(|n| std::hint::black_box(f64::from(n) / 100.0)) {
+        assert_eq!(stored(12, &[x, 1.8]), Value::float(x.powf(1.8)));
+        assert_eq!(stored(14, &[x]), Value::float(x.exp()));
+        assert_eq!(stored(15, &[x]), Value::float(x.ln()));
+        assert_eq!(stored(16, &[x]), Value::float(x.log10()));
+    }
+}

@@ -22,17 +22,24 @@ pub enum MathOp {
     Trunc,
     Floor,
     Ceil,
-    Power,
+    /// This and the other `System` ones ask the system's library, and no statement is bound to them.
+    /// They are in what an older version logged or defined, which has to go on giving the same bits:
+    /// a later entry may expect them, and a source finds a row's entry by working them out again.
+    SystemPower,
     Sqrt,
-    Exp,
-    Ln,
-    Log,
+    SystemExp,
+    SystemLn,
+    SystemLog,
     BitAnd,
     BitOr,
     BitXor,
     BitNot,
     ShiftLeft,
     ShiftRight,
+    Power,
+    Exp,
+    Ln,
+    Log,
 }
 
 use MathOp::*;
@@ -106,10 +113,13 @@ impl MathOp {
             Multiply => (a * b, a == 0.0 || b == 0.0),
             Divide if b == 0.0 && !a.is_nan() => return Err(division_by_zero()),
             Divide => (a / b, a == 0.0 || infinite),
-            Power if (a == 0.0 && b < 0.0) || (a < 0.0 && b.is_finite() && b.fract() != 0.0) => {
+            Power | SystemPower
+                if (a == 0.0 && b < 0.0) || (a < 0.0 && b.is_finite() && b.fract() != 0.0) =>
+            {
                 return Err(undefined_power());
             }
             Power => (elementary::power(a, b), a == 0.0 || infinite),
+            SystemPower => (a.powf(b), a == 0.0 || infinite),
             _ => return Err(mistyped(self)),
         };
         cast::float(with_portable_nan(result, [a, b]), ty, infinite, may_be_zero)
@@ -127,15 +137,11 @@ impl MathOp {
             Ceil => a.ceil(),
             Sqrt if a < 0.0 => return Err(undefined_power()),
             Sqrt => a.sqrt(),
-            Exp => {
-                return cast::float(
-                    elementary::exp(a),
-                    Type::Float8,
-                    a.is_infinite(),
-                    a.is_infinite(),
-                );
+            Exp | SystemExp => {
+                let result = if self == Exp { elementary::exp(a) } else { a.exp() };
+                return cast::float(result, Type::Float8, a.is_infinite(), a.is_infinite());
             }
-            Ln | Log if a <= 0.0 => {
+            Ln | Log | SystemLn | SystemLog if a <= 0.0 => {
                 return Err(SqlError::new(
                     SqlState::INVALID_ARGUMENT_FOR_LOG,
                     "cannot take logarithm of zero or a negative number",
@@ -143,6 +149,8 @@ impl MathOp {
             }
             Ln => elementary::ln(a),
             Log => elementary::log10(a),
+            SystemLn => a.ln(),
+            SystemLog => a.log10(),
             _ => return Err(mistyped(self)),
         }))
     }
@@ -154,7 +162,7 @@ impl MathOp {
             Multiply => a.multiply(b),
             Divide => a.divide(b),
             Remainder => a.remainder(b),
-            Power => numeric_power(a, b),
+            Power | SystemPower => numeric_power(a, b),
             _ => Err(mistyped(self)),
         }
     }

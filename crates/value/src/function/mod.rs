@@ -98,7 +98,9 @@ impl Function {
             Function::Text(op) => matches!(op, Repeat | PadStart | PadEnd | Replace | Translate),
             Function::Pattern(PatternOp::Like | PatternOp::LikeAnyCase) => !self.is_total(args),
             Function::Array(op) => matches!(op, ArrayOp::Split | ArrayOp::Join | ArrayOp::Series),
-            Function::Math(op, Type::Numeric) => matches!(op, MathOp::Power | MathOp::Sqrt),
+            Function::Math(op, Type::Numeric) => {
+                matches!(op, MathOp::Power | MathOp::SystemPower | MathOp::Sqrt)
+            }
             Function::Pattern(_) | Function::Template(_) | Function::Json(JsonOp::Contains) => true,
             _ => false,
         }
