@@ -211,3 +211,14 @@ fn padding_to_megabytes_is_neither_total_nor_cheap() {
     assert!(padded(255).is_total() && !padded(255).may_be_costly());
     assert!(!padded(10 << 20).is_total() && padded(10 << 20).may_be_costly());
 }
+
+#[test]
+fn a_float_that_needs_more_digits_pays_for_them() {
+    let print = |float: f64| {
+        let mut meter = Meter::new(u64::MAX);
+        let text = meter.run(|| wire::to_text(&Value::float(float), Type::Float8));
+        (text.unwrap(), meter.used() > 0)
+    };
+    assert_eq!(print(1e22), ("1e+22".into(), false));
+    assert_eq!(print(-1e23), ("-9.999999999999999e+22".into(), true));
+}

@@ -43,6 +43,10 @@ async fn a_sequence_moves_only_where_its_call_is_reached() {
         ("UPDATE users SET name = coalesce(name, nextval('s')::text) WHERE id = 1; SELECT nextval('s')", "4"),
         ("UPDATE users SET name = nextval('s') WHERE id = 2; SELECT nextval('s')", "5"),
         ("BEGIN; UPDATE users SET name = CASE WHEN id = 1 THEN nextval('s') END; COMMIT; SELECT name FROM users", "6"),
+        ("SELECT CASE WHEN id = 2 THEN (SELECT setval('s', 1)) END FROM users", "0A000"),
+        ("SELECT coalesce(name, (SELECT set_config('app.u', 'ann', false))) FROM users", "0A000"),
+        ("SELECT CASE WHEN id = 2 THEN setval('s', (SELECT 1)) END IS NULL FROM users", "t"),
+        ("SELECT coalesce((SELECT setval('s', nextval('s'))), 0)", "7"),
     ])
     .await;
 }

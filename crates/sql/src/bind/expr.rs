@@ -32,6 +32,7 @@ impl Binder<'_> {
             N::CaseExpr(case) => self.without_sets("CASE", |binder| binder.case(case)),
             N::CoalesceExpr(coalesce) => {
                 let args = self.without_sets("COALESCE", |binder| binder.exprs(&coalesce.args))?;
+                self.check_skippable(args.get(1..).unwrap_or_default())?;
                 self.unify("COALESCE", args, Expr::Coalesce)
             }
             N::MinMaxExpr(extreme) => self.extreme(extreme),
@@ -151,6 +152,7 @@ impl Binder<'_> {
         // PostgreSQL gives `ELSE` the first say in the result's type.
         let otherwise = case.defresult.as_deref().map(|node| self.expr(node)).transpose()?;
         results.insert(0, otherwise.unwrap_or(Typed::new(Expr::NULL, Type::Unknown)));
+        self.check_skippable(&results)?;
         self.unify("CASE", results, |mut results| Expr::Case {
             otherwise: Box::new(results.remove(0)),
             arms: conditions.into_iter().zip(results).collect(),

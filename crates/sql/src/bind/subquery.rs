@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use pg_query::protobuf::{BoolExprType, SubLinkType};
 use tributary_schema::{Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind};
-use tributary_value::{Expr, SqlResult, Value};
+use tributary_value::{AmbientCall, Expr, SqlResult, Value};
 
 use super::select::Selection;
 use super::types::{Typed, array_of};
@@ -110,6 +110,25 @@ impl Binder<'_> {
         level.appended.push(new);
         check_list(level.appended.len())?;
         Ok(Expr::Column(APPENDED + level.appended.len() - 1))
+    }
+
+    /// For the arguments that a `CASE` or a `COALESCE` may skip. Their subqueries run all the same,
+    /// which would move a sequence or change a setting that the statement meant to leave alone.
+    pub(super) fn check_skippable(&self, values: &[Typed]) -> SqlResult<()> {
+        let Some(level) = self.levels.last() else { return Ok(()) };
+        let sets = |call| matches!(call, AmbientCall::SetVal | AmbientCall::SetConfig);
+        let has_effect = |column: usize| {
+            let appended = column.checked_sub(APPENDED).and_then(|at| level.appended.get(at));
+            appended.is_some_and(|it| it.query.calls(sets))
+        };
+        if !level.appended.is_empty()
+            && values.iter().flat_map(|value| value.expr.columns()).any(has_effect)
+        {
+            return unsupported(
+                "setval or set_config in a subquery that CASE or COALESCE may skip",
+            );
+        }
+        Ok(())
     }
 
     fn exists(&mut self, query: Rel) -> SqlResult<Expr> {

@@ -3,13 +3,11 @@
 use std::fmt::{Display, LowerExp};
 use std::str::FromStr;
 
-use bigdecimal::BigDecimal;
-
 use super::Buffer;
 use crate::datetime::text as datetime;
 use crate::enumeration::label_of;
 use crate::inet::Inet;
-use crate::{Type, Value};
+use crate::{Type, Value, meter};
 
 /// Null writes nothing.
 #[inline]
@@ -91,19 +89,33 @@ where
 {
     // Beyond this, a halfway point has far more digits than a float is printed with.
     const LARGEST: f64 = 1e41;
+    const STEPS: u64 = 1000;
     let shortest = finite(value, sure);
-    let exact = |float: F| BigDecimal::try_from(float.into()).ok();
+    // All are whole numbers, and far nearer to each other than 2^128. So their low bits decide.
+    let low_bits = |float: F| (float.into().abs() % u128::MAX as f64) as u128;
     let is_halfway = |text: &str| {
-        let mirrored = || Some(text.parse::<BigDecimal>().ok()?.double() - exact(value)?);
-        mirrored().is_some_and(|mirrored| neighbours.map(exact).contains(&Some(mirrored)))
+        let mirrored = low_bits_of(text).wrapping_mul(2).wrapping_sub(low_bits(value));
+        neighbours.map(low_bits).contains(&mirrored)
     };
     if value.into().abs() > LARGEST || !is_halfway(&shortest) {
         return shortest;
     }
-    let mut longer = (1..17).map(|decimals| format!("{value:.decimals$e}"));
+    meter::count(STEPS);
+    // Of those with no more than `sure` digits, only the shortest reads back.
+    let mut longer = (sure as usize..17).map(|decimals| format!("{value:.decimals$e}"));
     let found = longer.find(|text| text.parse().ok() == Some(value) && !is_halfway(text));
     let parts = found.as_ref().and_then(|text| text.split_once('e'));
     parts.map_or(shortest, |(mantissa, exponent)| format!("{mantissa}e+{exponent:0>2}"))
+}
+
+/// The magnitude of a whole number such as `-1.5e+20`, modulo 2^128.
+fn low_bits_of(text: &str) -> u128 {
+    let (mantissa, exponent) = text.split_once('e').unwrap_or_default();
+    let digits = mantissa.chars().filter_map(|letter| letter.to_digit(10));
+    let (units, count) =
+        digits.fold((0, 0), |(units, count), digit| (units * 10 + u128::from(digit), count + 1));
+    let zeros = (exponent.parse::<u32>().unwrap_or(0) + 1).saturating_sub(count);
+    10_u128.wrapping_pow(zeros).wrapping_mul(units)
 }
 
 /// `sure` is how many digits the type always keeps.
