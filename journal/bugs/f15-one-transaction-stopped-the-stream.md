@@ -10,3 +10,7 @@ slot is made again and every table is copied.
 **Test.** `crates/tributary/tests/process/follow/harmless.rs`, `a_transaction_that_cannot_be_sent_does_not_hold_the_log_for_ever`.
 
 **Cost.** A passing fault of the sender, such as a full disk, can also cost a new copy.
+
+**A hole in that fix.** A sender that is killed, as for its memory, only hangs up. That now counts too, if the stream had not yet
+caught up, so three cuts in a row with no progress also cost a new copy. See `follow/tampered.rs`,
+`a_transaction_on_which_the_sender_dies_does_not_hold_the_log_for_ever`.

@@ -16,3 +16,7 @@ commits a logical message, so that a history without its snapshot shows too. Mes
 **Cost.** The position's table has a second row. A new follower reads about a second of the stream again, and more after
 PostgreSQL restarts. An older data directory opens, and copies its tables again once, which also mends what this bug, f4, f12 or
 f14 left there.
+
+**A hole in that fix.** After an older snapshot had been copied again, a newer one was followed with no copy if its slot lay between
+our last commit and our position. A new slot now comes with an `ALTER PUBLICATION` that changes only the publication's identity,
+provided that the cluster's role owns it. See `a_postgresql_that_is_put_back_and_then_forward_is_copied_again`.

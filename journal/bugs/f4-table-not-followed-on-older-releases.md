@@ -16,3 +16,6 @@ first on the path.
 
 **Cost.** On those releases a copy waits twice for running transactions. A table whose owner the
 cluster's role is no member of cannot be copied there, and is read from PostgreSQL.
+
+On any release, `follow/tampered.rs`, `an_older_release_is_reminded_of_a_table_before_it_is_copied`, fakes the version and checks
+the order of the steps.

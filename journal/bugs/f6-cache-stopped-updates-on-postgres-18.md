@@ -10,3 +10,5 @@ published.
 
 **Test.** `crates/tributary/tests/process/follow/harmless.rs`, `a_cache_does_not_stop_updates_of_a_table_with_a_generated_column`.
 It can fail only on 18 or later: put its `pg_config` first on the path.
+
+On any release, `follow/tampered.rs`, `a_table_that_version_18_could_not_update_is_not_published`, lowers the version in the survey.

@@ -47,6 +47,7 @@ const BOUND_HERE: &[&str] = &[
     "obj_description",
     "regclass",
     "regnamespace",
+    "regproc",
     "regtype",
     "shobj_description",
 ];

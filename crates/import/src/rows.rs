@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{SinkExt, TryStreamExt};
 
-use crate::source::Table;
+use crate::source::{Part, Table, is_still_at};
 use crate::{Lane, reason};
 
 /// 8 MiB, at PostgreSQL's usual size of a block.
@@ -25,7 +25,7 @@ pub struct Progress {
 
 /// What to `COPY`, so that each row is given once. The last of a part has no upper end. A query is
 /// planned, and that can run a stranger's functions, where copying a table by its name cannot.
-fn pieces(table: &Table) -> impl Iterator<Item = String> {
+fn pieces(table: &Table) -> impl Iterator<Item = (&Part, String)> {
     let columns: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
     let columns = columns.join(", ");
     table.parts.iter().flat_map(move |part| {
@@ -39,11 +39,12 @@ fn pieces(table: &Table) -> impl Iterator<Item = String> {
         let last = if part.stranger.is_some() { 0 } else { part.blocks / PIECE_BLOCKS };
         (0..=last).map(move |piece| {
             let (start, end) = (piece * PIECE_BLOCKS, (piece + 1) * PIECE_BLOCKS);
-            match piece {
+            let what = match piece {
                 _ if last == 0 => whole.clone(),
                 _ if piece == last => format!("({select} WHERE ctid >= '({start},0)')"),
                 _ => format!("({select} WHERE ctid >= '({start},0)' AND ctid < '({end},0)')"),
-            }
+            };
+            (part, what)
         })
     })
 }
@@ -73,10 +74,13 @@ pub async fn copy(
     let work = RefCell::new(numbered.flat_map(|(at, it)| pieces(it).map(move |piece| (at, piece))));
     let next = || work.borrow_mut().find(|(at, _)| counts.borrow()[*at].is_ok());
     let run = async |lane: &Lane| {
-        while let Some((at, piece)) = next() {
-            let copied = match pipe(lane, &piece, &tables[at].name, &sent).await {
-                Ok((sent, taken)) if sent == taken => Ok(taken),
-                Ok((sent, taken)) => Err(format!("{sent} rows were sent, but {taken} were taken")),
+        while let Some((at, (part, piece))) = next() {
+            let copied = match pipe(lane, part, &piece, &tables[at].name, &sent).await {
+                Ok(None) => Err("another table has taken its name".into()),
+                Ok(Some((sent, taken))) if sent == taken => Ok(taken),
+                Ok(Some((sent, taken))) => {
+                    Err(format!("{sent} rows were sent, but {taken} were taken"))
+                }
                 Err(error) => {
                     // An error in the source would otherwise spoil the snapshot for other tables.
                     _ = lane.source.batch_execute("ROLLBACK TO piece").await;
@@ -91,14 +95,18 @@ pub async fn copy(
     counts.into_inner()
 }
 
-/// Returns how many rows were sent, and how many were taken.
+/// Returns how many rows were sent, and how many were taken, unless the part has lost its name.
 async fn pipe(
     Lane { source, target }: &Lane,
+    part: &Part,
     piece: &str,
     table: &str,
     progress: impl Fn(u64),
-) -> Result<(u64, u64), tokio_postgres::Error> {
+) -> Result<Option<(u64, u64)>, tokio_postgres::Error> {
     source.batch_execute("SAVEPOINT piece").await?;
+    if !is_still_at(source, part.oid, &part.path).await? {
+        return Ok(None);
+    }
     let mut lines = pin!(source.copy_out(&format!("COPY {piece} TO STDOUT")).await?);
     let mut sink = pin!(target.copy_in::<_, Bytes>(&format!("COPY {table} FROM STDIN")).await?);
     let (mut message, mut sent, mut reported) = (BytesMut::new(), 0, 0);
@@ -115,5 +123,5 @@ async fn pipe(
     progress(sent - reported);
     let taken = sink.finish().await?;
     source.batch_execute("RELEASE piece").await?;
-    Ok((sent, taken))
+    Ok(Some((sent, taken)))
 }

@@ -28,16 +28,15 @@ const WITH_TABLES: &str = "
             SELECT FROM pg_partition_ancestors(c.oid) JOIN pg_class a ON a.oid = relid
             WHERE a.oid <> c.oid AND a.relnamespace = c.relnamespace))";
 
-/// The strangers' tables that may be read by queries, for being large or having a generated column,
-/// if we can keep their indexes as they are.
+/// The strangers' tables that only a query can read, for having a generated column, if we can keep
+/// their indexes as they are.
 const QUERIED: &str = "
     SELECT string_agg(path, ', ' ORDER BY name) FROM tables t
     WHERE NOT pg_is_in_recovery() AND has_table_privilege(oid, 'UPDATE') AND EXISTS (
         SELECT FROM pg_class c
         WHERE oid IN (SELECT t.oid UNION SELECT relid FROM pg_partition_tree(t.oid))
             AND NOT pg_has_role(relowner, current_user, 'MEMBER')
-            AND (pg_relation_size(oid) > 1 << 20
-                OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')))";
+            AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))";
 
 pub struct Table {
     pub name: String,
@@ -51,9 +50,11 @@ pub struct Table {
 
 /// A relation that holds rows.
 pub struct Part {
+    pub oid: u32,
     /// With its schema.
     pub path: String,
-    /// How many blocks it has, if a range of them can be read cheaply.
+    /// How many blocks it has, if a range of them can be read cheaply and safely. A stranger who owns
+    /// it or its schema could give it an index meanwhile, or put another table under its name.
     pub blocks: i64,
     /// Whether only a query can read it whole: it is foreign or partitioned, or has a generated column.
     pub needs_query: bool,
@@ -188,7 +189,11 @@ pub async fn tables(client: &Client, schema: &str) -> Result<Vec<Table>> {
 async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
     let select = "
         SELECT format('%s.%I', relnamespace::regnamespace, relname),
-            CASE WHEN current_setting('server_version_num')::int < 140000 THEN 0
+            CASE WHEN current_setting('server_version_num')::int < 140000 OR EXISTS (
+                    SELECT FROM pg_namespace n, pg_database, unnest(ARRAY[relowner,
+                        CASE nspowner::regrole::text WHEN 'pg_database_owner' THEN datdba ELSE nspowner END]) owner
+                    WHERE n.oid = relnamespace AND datname = current_database()
+                        AND NOT pg_has_role(owner, current_user, 'MEMBER')) THEN 0
                  ELSE pg_relation_size(oid) / current_setting('block_size')::int END,
             relkind = 'f' OR EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped),
@@ -204,11 +209,12 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
                 UNION ALL SELECT typowner FROM pg_type t
                 WHERE (t.tableoid, t.oid) = (refclassid, refobjid) AND typtype <> 'e'
              ) used (owner) WHERE NOT pg_has_role(owner, current_user, 'MEMBER')),
-            relkind = 'p', has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid)
+            relkind = 'p', has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid), oid
         FROM pg_class c
         WHERE oid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid))
         ORDER BY oid <> $1::oid, oid";
     let part = |row: &Row| Part {
+        oid: row.get(6),
         path: row.get(0),
         blocks: row.get(1),
         needs_query: row.get(2),
@@ -253,13 +259,24 @@ async fn columns(client: &Client, schema: &str, table: u32) -> Result<Vec<Column
     Ok(print(client, schema, &select).await?.iter().map(column).collect())
 }
 
+/// Locks what `path` now names, and plans nothing. A table that has taken another relation's place
+/// has other rows, and planning a query of it would run the functions in its indexes.
+pub async fn is_still_at(
+    client: &Client,
+    oid: u32,
+    path: &str,
+) -> Result<bool, tokio_postgres::Error> {
+    let statement = client.prepare(&format!("SELECT tableoid FROM ONLY {path}")).await?;
+    Ok(statement.columns()[0].table_oid() == Some(oid))
+}
+
 /// Sequences are outside every snapshot, so each is at or past all its values in ours.
 pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let select = "
         SELECT quote_ident(c.relname), seqincrement,
             seqcycle OR seqmax NOT IN (-1, 32767, 2147483647, 9223372036854775807),
             t.name, quote_ident(attname), coalesce(deptype = 'i', false), format('%I.%I', $1, c.relname),
-            seqstart
+            seqstart, c.oid
         FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
         LEFT JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, c.oid)
             AND deptype IN ('a', 'i')
@@ -269,6 +286,8 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let mut sequences = Vec::new();
     for row in query(client, schema, select).await? {
         let (name, increment, first): (String, i64, i64) = (row.get(0), row.get(1), row.get(7));
+        let is_there = is_still_at(client, row.get(8), row.get(6)).await?;
+        ensure!(is_there, "the source's sequences are being changed; try again");
         let state = format!("SELECT last_value, is_called FROM {}", row.get::<_, &str>(6));
         let state = client.query_one(&state, &[]).await?;
         let next = state.get::<_, i64>(0).saturating_add(if state.get(1) { increment } else { 0 });

@@ -61,6 +61,6 @@ impl Slot {
         let replication = promptly(Replication::start(replication, &name, position)).await?;
         self.advanced = position;
         self.next_stop = Instant::now() + PERIOD.max(began.elapsed() * RUN_PER_STOP);
-        Ok(Some(Stream::start(node, replication)))
+        Ok(Some(Stream::start(node, replication, Lsn(0))))
     }
 }

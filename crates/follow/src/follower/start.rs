@@ -7,7 +7,8 @@
 //! with the same system id and timeline. So the stream is *retraced* from the slot to the position,
 //! and must end in the very commit that we last applied, or have none if that is older than the slot.
 //! Had the histories parted, it would be after the slot's place, and either history's commits since
-//! would show. A table's copy adds a commit of its own, so that it is covered too.
+//! would show. A table's copy adds a commit of its own, so that it is covered too. That holds only
+//! for the slot that we have been moving, so a new slot comes with a new identity for the publication.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -121,13 +122,14 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     promptly(end_earlier_copies(&mut connection, &name, term)).await?;
 
     let mut surveyor = promptly(Surveyor::new(connection, &name)).await?;
-    let publication = promptly(publish(&mut surveyor, &name)).await?;
-    let lineage = format!("{system}/{timeline}/{publication}/{RULES}");
+    let mut publication = promptly(publish(&mut surveyor, &name)).await?;
+    let lineage = |publication: &str| format!("{system}/{timeline}/{publication}/{RULES}");
+    let end = end.parse()?;
     let confirmed = promptly(free_slot(&mut surveyor.connection, &name)).await?;
-    let may_be_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage
+    let may_be_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage(&publication)
         && node.desk.stream_failures.load(Relaxed) < STREAM_ATTEMPTS
         // An earlier follower may have gone on since the server told us where its log ends.
-        && (position.lsn <= end.parse()?
+        && (position.lsn <= end
             || position.lsn <= promptly(surveyor.probe(&Default::default())).await?.inserted);
     let from = match confirmed.filter(|it| may_be_continuous && *it <= position.lsn) {
         Some(confirmed) => confirmed,
@@ -136,6 +138,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
             // The lineage is blank until the position belongs to the new slot.
             begin_lineage(node, term, "").await?;
             promptly(drop_slot(&mut surveyor.connection, &name)).await?;
+            publication = promptly(renew_publication(&mut surveyor, &name)).await?;
             let waiting = "the new slot waits for older transactions";
             node.desk.report.lock().trouble = Some(waiting.into());
             let create =
@@ -144,13 +147,13 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
             let (start, last) = (start.parse()?, Commit::default());
             epoch = write(node, position.swap(start, last)).await?.1;
             (position.lsn, position.last) = (start, last);
-            begin_lineage(node, term, &lineage).await?;
+            begin_lineage(node, term, &lineage(&publication)).await?;
             node.desk.stream_failures.store(0, Relaxed);
             start
         }
     };
     let replication = promptly(Replication::start(replication, &name, from)).await?;
-    let mut stream = Stream::start(node, replication);
+    let mut stream = Stream::start(node, replication, end);
     let next = verify_history(node, &mut stream, from, &position).await?;
     tracing::info!(slot = name, from = %position.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;
@@ -214,6 +217,20 @@ async fn publish(surveyor: &mut Surveyor, name: &str) -> SqlResult<String> {
     if surveyor.connection.query_row(&is_whole).await? != Some(["t".into()]) {
         let create = format!("DROP PUBLICATION IF EXISTS {name}; CREATE PUBLICATION {name}");
         surveyor.connection.query(&create).await?;
+    }
+    Ok(surveyor.probe(&Default::default()).await?.publication)
+}
+
+/// Changes the publication's identity and nothing else. An earlier copy of PostgreSQL's disk, whose
+/// slot has the same name and may be anywhere, is then of another lineage. Returns the identity.
+async fn renew_publication(surveyor: &mut Surveyor, name: &str) -> SqlResult<String> {
+    let is_ours = format!(
+        "SELECT FROM pg_publication WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE')"
+    );
+    if !surveyor.connection.query(&is_ours).await?.is_empty() {
+        let alter =
+            format!("ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')");
+        surveyor.connection.query(&alter).await?;
     }
     Ok(surveyor.probe(&Default::default()).await?.publication)
 }

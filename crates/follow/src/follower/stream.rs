@@ -62,12 +62,14 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn start(node: &Arc<Node>, replication: Replication) -> Stream {
+    /// `backlog_end` is where PostgreSQL's log ended beforehand.
+    pub fn start(node: &Arc<Node>, replication: Replication, backlog_end: Lsn) -> Stream {
         let (sender, transactions) = mpsc::unbounded_channel();
         let released = watch::Sender::new(Lsn(0));
         let reader = Reader {
             node: node.clone(),
             replication,
+            backlog_end: Some(backlog_end),
             released: released.subscribe(),
             sender: sender.clone(),
         };
@@ -111,6 +113,8 @@ impl Stream {
 struct Reader {
     node: Arc<Node>,
     replication: Replication,
+    /// Until it has been reached.
+    backlog_end: Option<Lsn>,
     released: watch::Receiver<Lsn>,
     sender: mpsc::UnboundedSender<SqlResult<Transaction>>,
 }
@@ -144,6 +148,7 @@ impl Reader {
                 tokio::task::coop::consume_budget().await;
                 continue;
             };
+            self.backlog_end.take_if(|end| *end <= whole.end);
             let size = (whole.bytes + size_of::<Transaction>()) as u32;
             whole._room = loop {
                 tokio::select! {
@@ -171,9 +176,10 @@ impl Reader {
     }
 
     /// Counts the errors that may be the log's own, as opposed to a connection's or an operator's.
+    /// A sender that is killed, as for its memory, only hangs up, and each time before it has caught up.
     fn note(&self, error: &SqlError) {
-        let is_passing =
-            error.state == SqlState::CONNECTION_FAILURE || error.state.as_str().starts_with("57");
+        let is_lost = error.state == SqlState::CONNECTION_FAILURE && self.backlog_end.is_none();
+        let is_passing = is_lost || error.state.as_str().starts_with("57");
         self.node.desk.stream_failures.fetch_add((!is_passing).into(), Relaxed);
     }
 

@@ -34,6 +34,10 @@ const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
+/// Inside a transaction, PostgreSQL takes in other sessions' changes of rights and names only when it
+/// gets a lock that it did not have. This takes and frees one, on a table that does not exist.
+const REFRESH: &str =
+    "pg_catalog.pg_relation_size(1::pg_catalog.regclass, 'main')::pg_catalog.text";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
 pub struct Vetted {
@@ -65,7 +69,7 @@ pub fn question(upstream: &Upstream) -> String {
         )
     });
     format!(
-        "VALUES ('{SERVER}', {INCARNATION}), {}",
+        "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), {}",
         settings.chain(tables).collect::<Vec<_>>().join(", ")
     )
 }

@@ -232,6 +232,59 @@ async fn an_import_runs_nothing_that_a_user_of_the_source_has_defined() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_import_runs_nothing_that_is_planted_while_it_is_under_way() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(2));
+    let source = connect(&url_of(&postgres)).await.unwrap();
+    let planted = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app;
+        CREATE FUNCTION trap(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_user <> 'app' THEN RAISE LOG 'sprung by %', current_user; END IF; RETURN 1; END $$;
+        CREATE TABLE large AS SELECT n, repeat('x', 1000) FROM generate_series(1, 9000) n;
+        CREATE TABLE doubles (n int, twice int GENERATED ALWAYS AS (2 * n) STORED);
+        CREATE SEQUENCE s; RESET ROLE; ALTER DATABASE postgres OWNER TO app;
+        CREATE ROLE reader LOGIN IN ROLE pg_read_all_data; SET ROLE app";
+    source.batch_execute(planted).await.unwrap();
+    let index = "CREATE INDEX ON large ((n + trap(1)))";
+    let swap = "CREATE TABLE s AS SELECT 1::int8 last_value, true is_called;
+        CREATE INDEX ON s ((last_value + trap(1)))";
+    let undo = "ALTER SEQUENCE held RENAME TO s";
+    let swap_schema = "ALTER SCHEMA public RENAME TO old; CREATE SCHEMA public;
+        ALTER SEQUENCE old.s SET SCHEMA public;
+        CREATE TABLE doubles (n int, twice int); CREATE INDEX ON doubles ((n + old.trap(1)))";
+    let plants = [
+        ("reader", format!("{undo}; {index}")),
+        ("postgres", swap.into()),
+        ("postgres", format!("{undo}; {swap_schema}")),
+    ];
+    for (user, plant) in plants {
+        // The import takes its snapshot, and then waits here. It must not wait for a vacuum's lock.
+        let hold =
+            "BEGIN; ALTER SEQUENCE s RENAME TO held; LOCK large IN SHARE UPDATE EXCLUSIVE MODE";
+        source.batch_execute(hold).await.unwrap();
+        let from = url_of(&postgres).replace("postgres@", &format!("{user}@"));
+        let mut import = tributary(&format!("import {from} --into {}", cluster.url(0)));
+        let import = std::thread::spawn(move || import.output().unwrap());
+        let waiting = "SELECT relation::regclass FROM pg_locks WHERE NOT granted";
+        while rows(&source, waiting).await.is_empty() && !import.is_finished() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert_eq!(rows(&source, waiting).await, ["held"]);
+        source.batch_execute(&format!("{plant}; COMMIT")).await.unwrap();
+        let output = import.join().unwrap();
+        assert!(!postgres.log().contains(&format!("sprung by {user}")), "{}", postgres.log());
+        assert_eq!(output.status.success(), user == "reader", "{output:?}");
+        cluster
+            .connect(0)
+            .await
+            .batch_execute("DROP TABLE IF EXISTS large, doubles")
+            .await
+            .unwrap();
+        if plant == swap {
+            source.batch_execute(&format!("DROP TABLE s; {undo}")).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_import_takes_or_names_what_reaches_beyond_its_schema() {
     let (postgres, cluster) = (Postgres::start(), Cluster::start(2));
     let (source, target) = (connect(&url_of(&postgres)).await.unwrap(), cluster.connect(0).await);

@@ -341,3 +341,29 @@ async fn a_node_does_not_decide_by_itself_that_postgresql_is_gone() {
     signal(Signal::CONT);
     assert_ne!(late, "7");
 }
+
+#[tokio::test]
+async fn a_right_ends_in_an_open_transaction_too() {
+    let pair = Pair::start(1).await;
+    let owner = pair.through(0, "app").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE ROLE guest LOGIN; CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+    run(&owner, setup).await;
+    // A read that is sent upstream would lock the table, and PostgreSQL might then miss the change too.
+    until("a transaction whose read a cache answers", async || {
+        run(&owner, "GRANT SELECT ON t TO guest").await;
+        let guest = pair.through(0, "guest").await;
+        pair.expect_cached(&guest, READ, "7").await;
+        run(&guest, "BEGIN").await;
+        run(&guest, "SELECT 1").await;
+        let before = pair.cached_reads(0);
+        assert_eq!(answer(&guest, READ).await, "7");
+        if pair.cached_reads(0) == before {
+            return false;
+        }
+        run(&owner, "REVOKE SELECT ON t FROM guest").await;
+        assert_eq!(answer(&guest, READ).await, "42501");
+        true
+    })
+    .await;
+}

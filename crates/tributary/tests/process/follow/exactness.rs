@@ -339,6 +339,7 @@ async fn what_the_binder_takes_for_granted_is_not_taken_for_granted_upstream() {
     let queries = [
         "SELECT id FROM t WHERE tenant = current_schema()::text",
         &format!("SELECT col_description({oid}, id) FROM t WHERE id = 1"),
+        "SELECT id FROM t WHERE tenant = 'abs'::regproc::text",
         "SELECT net::json FROM t WHERE id = 1",
         "SELECT id FROM t ORDER BY json_build_object('a', c) ->> 'a'",
         "SELECT id FROM t ORDER BY chr(ascii(c))",

@@ -84,6 +84,53 @@ async fn a_postgresql_that_is_put_back_is_copied_again_and_one_that_restarts_is_
     }
 }
 
+/// Moves the log on by whole files, with commits that the stream does not carry.
+async fn move_on(pair: &Pair, files: usize) {
+    let admin = pair.direct("postgres").await;
+    for _ in 0..files {
+        run(&admin, "SELECT pg_switch_wal()").await;
+        run(&admin, "CREATE TABLE other (n int); DROP TABLE other").await;
+    }
+}
+
+#[tokio::test]
+async fn a_postgresql_that_is_put_back_and_then_forward_is_copied_again() {
+    let pair = with_table().await;
+    let on_disk = |command| {
+        pair.postgres.stop();
+        pair.postgres.shell(command);
+        pair.postgres.resume();
+    };
+    on_disk("cp -a data older");
+    run(&pair.through(0, "app").await, "UPDATE t SET n = 7").await;
+    agree(&pair).await;
+    pair.cluster.down();
+    move_on(&pair, 2).await;
+    // As the follower would leave it, after a time in which no cached table was written.
+    let admin = pair.direct("postgres").await;
+    let active = "SELECT active FROM pg_replication_slots";
+    until("the slot to be free", async || answer(&admin, active).await == "f").await;
+    let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())";
+    run(&admin, &format!("{advance} FROM pg_replication_slots")).await;
+
+    on_disk("mv data newer && mv older data");
+    pair.cluster.up();
+    agree(&pair).await;
+    pair.cluster.down();
+    move_on(&pair, 3).await;
+    let admin = pair.direct("postgres").await;
+    let end = answer(&admin, "SELECT pg_current_wal_lsn()").await;
+    pair.cluster.up();
+    let is_past = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+    until("the position to be stored", async || answer(&admin, &is_past).await == "t").await;
+
+    pair.cluster.down();
+    on_disk("rm -r data && mv newer data");
+    move_on(&pair, 3).await;
+    pair.cluster.up();
+    agree(&pair).await;
+}
+
 #[tokio::test]
 async fn a_new_address_ends_the_old_sessions_and_names_the_old_slot() {
     let (pair, other) = (with_table().await, Postgres::start_with("wal_level = logical"));

@@ -10,6 +10,7 @@ mod history;
 mod migrations;
 mod operations;
 mod relay;
+mod tampered;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -1,0 +1,110 @@
+//! What this machine's PostgreSQL cannot be made to do, played by a proxy in front of it.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread::spawn;
+
+use super::{Pair, answer, run};
+use crate::cluster::succeed;
+
+const READ: &str = "SELECT n FROM t WHERE id = 1";
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+const CACHE: &str = "CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
+
+/// Is given the tag and the body of each message, either way. `false` cuts the connection.
+type Tamper = fn(u8, &mut [u8]) -> bool;
+
+async fn start(tamper: Tamper) -> Pair {
+    let pair = Pair::prepare(1, "").await;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (ours, theirs) = (listener.local_addr().unwrap(), pair.postgres.port());
+    spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(("127.0.0.1", theirs)) else { continue };
+            for (from, to, is_client) in [(&near, &far, true), (&far, &near, false)] {
+                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                spawn(move || {
+                    _ = pass_on(&from, &to, is_client, tamper);
+                    _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+                });
+            }
+        }
+    });
+    let url = format!("postgres://follower@{ours}/app?sslmode=disable");
+    succeed(pair.cluster.up_command().args(["--follow", &url]));
+    pair
+}
+
+fn pass_on(
+    mut from: &TcpStream,
+    mut to: &TcpStream,
+    is_client: bool,
+    tamper: Tamper,
+) -> io::Result<()> {
+    to.set_nodelay(true)?;
+    // A client's first message has no tag.
+    let mut start = usize::from(is_client);
+    loop {
+        let mut header = [0; 5];
+        from.read_exact(&mut header[start..])?;
+        let [tag, length @ ..] = header;
+        let mut body = vec![0; u32::from_be_bytes(length) as usize - 4];
+        from.read_exact(&mut body)?;
+        if !tamper(tag, &mut body) {
+            return Ok(());
+        }
+        to.write_all(&[&header[std::mem::take(&mut start)..], &body].concat())?;
+    }
+}
+
+fn find(body: &[u8], text: &str) -> Option<usize> {
+    body.windows(text.len()).position(|window| window == text.as_bytes())
+}
+
+/// As when the sender is killed for the memory that a value takes.
+#[tokio::test]
+async fn a_transaction_on_which_the_sender_dies_does_not_hold_the_log_for_ever() {
+    let pair = start(|tag, body| tag != b'd' || find(body, "deadly").is_none()).await;
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("{TABLE}; ALTER TABLE t ADD note text; {CACHE}")).await;
+    run(&client, "UPDATE t SET note = 'deadly'; UPDATE t SET note = NULL, n = 1").await;
+    pair.expect_cached(&client, READ, "1").await;
+}
+
+#[tokio::test]
+async fn an_older_release_is_reminded_of_a_table_before_it_is_copied() {
+    let pair = start(|tag, body| {
+        // The reply to `SHOW server_version_num`.
+        if let (b'D', [0, 1, 0, 0, 0, 6, version @ ..]) = (tag, body) {
+            version.copy_from_slice(b"150012");
+        }
+        true
+    })
+    .await;
+    run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("{TABLE}; {CACHE}; UPDATE t SET n = 1")).await;
+    pair.expect_cached(&client, READ, "1").await;
+    let log = pair.postgres.log();
+    let steps = ["ADD TABLE ONLY", "backend_xid", "FOR TABLE ONLY", "backend_xid", "TO STDOUT"];
+    let rest = steps.iter().try_fold(&*log, |rest, step| Some(rest.split_once(step)?.1));
+    assert!(rest.is_some(), "{log}");
+}
+
+#[tokio::test]
+async fn a_table_that_version_18_could_not_update_is_not_published() {
+    let pair = start(|tag, body| {
+        // The survey compares the server's version with this.
+        if let Some(at) = find(body, ">= 180000").filter(|_| tag == b'Q') {
+            body[at..at + 9].copy_from_slice(b">= 130000");
+        }
+        true
+    })
+    .await;
+    let client = pair.through(0, "app").await;
+    let generated =
+        "ALTER TABLE t ADD twice int GENERATED ALWAYS AS (2 * n) STORED, REPLICA IDENTITY FULL";
+    run(&client, &format!("{TABLE}; {generated}; {CACHE}")).await;
+    assert_eq!(answer(&client, "SELECT count(*) FROM pg_publication_rel").await, "0");
+    pair.expect_relayed(&client, READ, "0", "generated column").await;
+}
