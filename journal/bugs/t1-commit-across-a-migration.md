@@ -18,4 +18,4 @@ looks its names up again.
 `a_lock_that_had_to_wait_is_on_the_table_that_has_the_name_by_then`.
 
 **Cost.** Open writers retry after DDL that they used to outlast, such as `ADD COLUMN`. A lone rename or change of
-columns takes a round trip to every shard, and warns after 15 s if one is out of reach.
+columns takes a round trip to every shard that has a majority.

@@ -155,6 +155,11 @@ impl Cluster {
         self.node().catalog_version.load(Acquire)
     }
 
+    /// The changes of the catalog that took rights from a role.
+    pub fn revocations(&self) -> &crate::Revocations {
+        &self.node().revocations
+    }
+
     /// Whether the catalog of this version is sure not to have been replaced by `epoch`. A node has
     /// each catalog before it has its epoch, so it is enough to have that epoch and no later catalog.
     #[inline]

@@ -26,6 +26,7 @@ use crate::grid::Grid;
 use crate::relay::messages::{Down, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
+use crate::revocations::Revocations;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::timeline::{Frames, Indexed, Timeline};
@@ -149,6 +150,7 @@ pub(crate) struct Node {
     pub membership: Shared<Membership>,
     pub schema: Shared<Schema>,
     pub catalog_version: AtomicU64,
+    pub revocations: Revocations,
     /// The transactions that this node began and that no epoch has decided.
     pub undecided: Mutex<FxHashMap<TransactionId, oneshot::Sender<Outcome>>>,
     pub gap_found: Notify,
@@ -204,6 +206,7 @@ impl Node {
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
             catalog_version: AtomicU64::new(state.schema.catalog.version),
+            revocations: Revocations::default(),
             timeline: RwLock::new(Timeline::new(state)),
             undecided: Mutex::default(),
             gap_found: Notify::new(),
@@ -466,6 +469,8 @@ impl Node {
     fn announce_newest(&self) {
         let timeline = self.timeline.read();
         let state = timeline.state();
+        let old = self.schema.current.load();
+        self.revocations.note(&old.catalog, &state.schema.catalog, &state.membership);
         let changed = (self.membership.set(&state.membership), self.schema.set(&state.schema));
         self.catalog_version.store(state.schema.catalog.version, Ordering::Release);
         self.newest.raise(state.epoch);

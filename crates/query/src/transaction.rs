@@ -249,6 +249,11 @@ impl Transaction {
         self.isolation == Isolation::RepeatableRead && !self.read_only && self.snapshot.is_none()
     }
 
+    /// Whether its commit notices any row that its searches missed.
+    pub fn checks_searches(&self) -> bool {
+        self.isolation == Isolation::Serializable
+    }
+
     /// Whether it has a snapshot that lacks `epoch`.
     pub fn is_before(&self, epoch: Epoch) -> bool {
         self.snapshot.is_some_and(|snapshot| snapshot < epoch)

@@ -38,6 +38,9 @@ const GATHERING_SHARE: u32 = 4;
 const MAX_REPORTS_PER_SHARD: usize = 256;
 /// Bounds the requests, and the aborts, that wait for an epoch. Those turned away are repeated.
 const MAX_WAITING: usize = 1 << 12;
+/// How long other changes of the catalog wait for a migration's commit, which they would abort. Their
+/// callers wait longer.
+const RIGHT_OF_WAY: Duration = Duration::from_secs(1);
 /// Every node has to receive the frame that is made of it, so further reports wait for the next.
 const MAX_COMMAND_WEIGHT: usize = 8 << 20;
 
@@ -50,6 +53,8 @@ pub(super) struct Leader<Caller> {
     reports: BTreeMap<ShardId, BTreeMap<Position, Arc<ShardReport>>>,
     aborts: BTreeMap<TransactionId, Transaction>,
     requests: Vec<(Request, Option<Caller>)>,
+    /// Since when changes of the catalog among those have been giving way.
+    yielding_since: Option<Instant>,
     ingestion: BTreeMap<(SourceId, ShardId), Ingestion>,
     /// When next to work out `needed` from that.
     next_audit: Instant,
@@ -137,6 +142,7 @@ impl<Caller> Leader<Caller> {
             reports: BTreeMap::new(),
             aborts: BTreeMap::new(),
             requests: vec![(Request::Mark(mark), None)],
+            yielding_since: None,
             ingestion: BTreeMap::new(),
             next_audit: now,
             needed: Epoch(0),
@@ -264,7 +270,8 @@ impl<Caller> Leader<Caller> {
         }
         let reports = self.contiguous_reports(state);
         let ordered = !orders.amendments.is_empty() || !orders.publish.is_empty();
-        let asked = !self.requests.is_empty() || !self.aborts.is_empty();
+        let requests = self.due_requests(ledger, now);
+        let asked = !requests.is_empty() || !self.aborts.is_empty();
         if reports.is_empty() && !ordered && !asked && !overdue {
             return None;
         }
@@ -278,8 +285,21 @@ impl<Caller> Leader<Caller> {
             self.crowd += (plain.min(BUSY_REPORTS as usize) as f32 - self.crowd) / 8.0;
         }
         let aborts = std::mem::take(&mut self.aborts).into_values().collect();
-        let (requests, callers) = self.requests.drain(..).unzip();
+        let (requests, callers) = requests.into_iter().unzip();
         Some((Command { now: clock, reports, aborts, orders, requests }, callers))
+    }
+
+    /// Takes the requests that need not give way. A commit takes longer than a swap, so without
+    /// that it could lose every race for the catalog, and hold its locks all the while.
+    fn due_requests(&mut self, ledger: &Ledger, now: Instant) -> Vec<(Request, Option<Caller>)> {
+        let is_swap = |request: &Request| matches!(request, Request::SwapCatalog { .. });
+        let is_stake = |request: &Request| matches!(request, Request::Stake(..));
+        let any = |test: &dyn Fn(&Request) -> bool| self.requests.iter().any(|it| test(&it.0));
+        let since = self.yielding_since.unwrap_or(now);
+        let yields =
+            any(&is_swap) && (any(&is_stake) || ledger.is_staked()) && now < since + RIGHT_OF_WAY;
+        self.yielding_since = yields.then_some(since);
+        self.requests.extract_if(.., |(request, _)| !(yields && is_swap(request))).collect()
     }
 
     /// Takes the reports that continue the cut, and drops those that never can. Shards take turns,

@@ -143,6 +143,11 @@ impl Ledger {
         self.transactions.any_expired(now)
     }
 
+    /// Whether a change of the catalog would abort a transaction.
+    pub fn is_staked(&self) -> bool {
+        self.transactions.any_staked(self.state.schema.catalog.version)
+    }
+
     /// The undecided transactions of gateways that are down, and so will not collect their votes.
     pub fn orphans(&self) -> impl Iterator<Item = &Transaction> {
         self.transactions.in_doubt().filter(|it| !self.state.membership.is_live(it.id.gateway()))

@@ -138,6 +138,12 @@ impl Transactions {
         self.open.values().any(|open| !open.aborted && now > open.expires)
     }
 
+    /// Whether one that can still commit would change the catalog of this version.
+    pub fn any_staked(&self, catalog: u64) -> bool {
+        let stakes = self.open.values().filter(|open| !open.doomed).flat_map(|open| &open.stake);
+        stakes.map(|stake| stake.expected).any(|expected| expected == catalog)
+    }
+
     /// Those that no epoch has committed or aborted.
     pub fn in_doubt(&self) -> impl Iterator<Item = &Transaction> {
         self.open.values().filter(|open| !open.aborted).map(|open| &open.transaction)

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Bug, Host};
 use tributary_query::{Context, Engine, Outcome, SessionState};
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, TableId};
 use tributary_shard::Shards;
 use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
 
@@ -20,6 +20,9 @@ use super::settings::{NO_TIMEOUT, Settings};
 /// Longer than a healthy sequencer takes to answer. It adds to the wait of each request on a node
 /// that is cut off, so it is short.
 const TOKEN_PATIENCE: Duration = Duration::from_millis(50);
+
+/// How long the reads of a transaction are put off for the sake of writes that it may never make.
+pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// It knows nothing of transactions, statements or output.
 pub struct Caller {
@@ -118,6 +121,29 @@ impl Caller {
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
         self.progress.raise(confirmed.map_err(refused)?);
         Ok(())
+    }
+
+    /// Raises the session past the last writes for the former names and columns of `tables`, or else
+    /// of all, and returns that epoch. A shard takes those until it has logged the change, which may be
+    /// after others have seen it. A copy or a backfill would leave them behind.
+    pub async fn fence_changes(
+        &mut self,
+        tables: Option<&[TableId]>,
+        deadline: Instant,
+    ) -> SqlResult<Epoch> {
+        let epoch = self.interrupts.guard(deadline, self.shards.fence_changes(tables)).await?;
+        self.progress.raise(epoch);
+        Ok(epoch)
+    }
+
+    /// Before a snapshot at which a transaction may go on to search for rows to write. If this
+    /// takes too long, it can still do all else.
+    pub async fn prepare_snapshot(&mut self) -> SqlResult<()> {
+        let deadline = self.locals.deadline.min(Instant::now() + SNAPSHOT_PATIENCE);
+        match self.fence_changes(None, deadline).await {
+            Err(error) if error.state != SqlState::REFUSED => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Releases the result of a write once all that it reveals is settled, be it an error.

@@ -12,13 +12,10 @@ use tributary_sql::{Control, Modes};
 use tributary_value::{SqlResult, SqlState};
 
 use super::block::Blocks;
-use super::caller::Caller;
+use super::caller::{Caller, SNAPSHOT_PATIENCE};
 use super::cursors::Cursors;
 use crate::Shared;
 use crate::codec::{Output, Tag};
-
-/// How long the reads of a transaction are put off for the sake of writes that it may never make.
-const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How long the commit of a `COPY` may take, elections included.
 const COPY_PATIENCE: Duration = Duration::from_secs(30);
@@ -140,8 +137,11 @@ impl Controller<'_> {
         let deadline = self.caller.locals.deadline.min(Instant::now() + SNAPSHOT_PATIENCE);
         let confirmed = self.caller.confirm(deadline).await;
         block.is_unconfirmed = confirmed.is_err();
-        confirmed
-            .or_else(|error| if error.state == SqlState::REFUSED { Ok(()) } else { Err(error) })
+        match confirmed {
+            Ok(()) => self.caller.prepare_snapshot().await,
+            Err(error) if error.state == SqlState::REFUSED => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn begin(&mut self, modes: &Modes) -> SqlResult<()> {

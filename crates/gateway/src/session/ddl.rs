@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tributary_schema::{CacheId, Catalog, Delta, LeaseId, SourceId, Unfinished};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState};
@@ -24,7 +24,8 @@ use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, contended, fence, leave_as_it_is, swap,
+    MAX_ATTEMPTS, PATIENCE, await_earlier_writes, await_finished, await_published, contended,
+    enforce_revocations, fence, leave_as_it_is, swap,
 };
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -109,6 +110,8 @@ impl Definer<'_> {
                     return Ok(extra);
                 }
             } else if swap(self.caller, &current, next).await? {
+                drop(turn);
+                enforce_revocations(self.caller, &current, self.out).await;
                 return Ok(extra);
             }
         }
@@ -184,23 +187,10 @@ impl Definer<'_> {
         self.notify(notices);
         match follow_up {
             Some(follow_up) => self.follow_up(&follow_up, owner).await?,
-            None if reshapes => self.await_earlier_writes().await,
+            None if reshapes => await_earlier_writes(self.caller, self.out).await,
             None => {}
         }
         self.await_built(&indexes).await
-    }
-
-    /// A shard takes writes for the old definition until it has logged the new one. A copy or a
-    /// backfill that follows this statement, on any connection, has to see them.
-    async fn await_earlier_writes(&mut self) {
-        let cluster = &self.shared.cluster;
-        let fenced = fence(self.caller, &cluster.catalog()).await;
-        let settled = timeout(PATIENCE, cluster.wait_settled(self.caller.progress.epoch()));
-        // It is too late to fail.
-        if fenced.is_err() || settled.await.is_err() {
-            let message = "writes from before the change may still be on their way to a shard";
-            self.out.warning(SqlState::WARNING, message);
-        }
     }
 
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.

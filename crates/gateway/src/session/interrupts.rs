@@ -74,7 +74,7 @@ impl Interrupts {
         tokio::select! {
             biased;
             output = work => Ok(output),
-            () = &mut self.timer => Err(SqlError::refused("canceling statement due to statement timeout")),
+            () = &mut self.timer => Err(timed_out()),
             () = self.canceller.waits.notified() => Err(cancelled()),
         }
     }
@@ -97,6 +97,10 @@ impl Interrupts {
             () = self.canceller.waits.notified() => Err(cancelled()),
         }
     }
+}
+
+pub fn timed_out() -> SqlError {
+    SqlError::refused("canceling statement due to statement timeout")
 }
 
 fn cancelled() -> SqlError {

@@ -20,7 +20,8 @@ use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published, contended, leave_as_it_is, swap,
+    MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published, contended, enforce_revocations,
+    leave_as_it_is, swap,
 };
 use crate::codec::Output;
 use crate::leases::Tenancy;
@@ -41,6 +42,8 @@ pub struct Migration {
     pub lease: Lease,
     /// The tables that it has locked for `TRUNCATE`, and for nothing else.
     pub only_emptied: BTreeSet<TableId>,
+    /// Whether it has run no DDL and no `LOCK TABLE`, so that its commit has a timeout like any other.
+    pub is_only_writes: bool,
     steps: Vec<Alteration>,
     /// The cluster's catalog that `private` was made from.
     pub base: Arc<Catalog>,
@@ -110,12 +113,23 @@ impl Alteration {
 impl Migration {
     pub fn new(tenancy: Tenancy, base: Arc<Catalog>, frozen: bool) -> Migration {
         let (lease, only_emptied, steps) = Default::default();
-        Migration { tenancy, lease, only_emptied, steps, private: base.clone(), base, frozen }
+        let private = base.clone();
+        Migration {
+            tenancy,
+            lease,
+            only_emptied,
+            is_only_writes: true,
+            steps,
+            private,
+            base,
+            frozen,
+        }
     }
 
     /// Adds a statement, which has made `private` of the private catalog.
     pub fn push(&mut self, step: Alteration, private: Catalog) {
         self.only_emptied.retain(|table| !step.tables.contains(table));
+        self.is_only_writes = false;
         self.steps.push(step);
         self.adopt(private);
     }
@@ -218,7 +232,9 @@ impl Migration {
         out: &mut Output,
     ) -> SqlResult<()> {
         for _ in 0..MAX_ATTEMPTS {
-            caller.locals.deadline = Instant::now() + PATIENCE;
+            if !self.is_only_writes {
+                caller.locals.deadline = Instant::now() + PATIENCE;
+            }
             let id = self.tenancy.id;
             let is_taken = |catalog: &Catalog| {
                 transaction.involves(|table| catalog.lessee(table).is_some_and(|it| it != id))
@@ -234,6 +250,8 @@ impl Migration {
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
             let committed = match caller.acknowledge(outcome).await? {
+                // No definition has changed, and what is left of its lease ends with its tenancy.
+                Amended::Committed(_) | Amended::Needless if self.is_only_writes => return Ok(()),
                 Amended::Committed(epoch) => {
                     await_everywhere(caller, epoch).await.map(|()| true)?
                 }
@@ -244,6 +262,7 @@ impl Migration {
                 Amended::Needless => swap(caller, current, next).await?,
             };
             if committed {
+                enforce_revocations(caller, current, out).await;
                 // It is too late to fail.
                 if let Err(error) = await_published(caller, out, &sources).await {
                     let message = format!("an index or cache is not ready: {}", error.message);

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -13,6 +13,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::outdated;
+use super::interrupts::timed_out;
 use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
 use super::swap::{MAX_ATTEMPTS, PATIENCE, await_finished, contended, fence, swap};
@@ -115,7 +116,11 @@ impl<'a> Migrator<'a> {
         catalog: &Catalog,
     ) -> SqlResult<()> {
         let new = tables - &self.migrate()?.lease.locked;
-        self.lock_tables(tables, catalog).await?;
+        // It is a write, and so has a timeout. A lease that comes later ends with the transaction.
+        let deadline = self.caller.locals.deadline;
+        let locked = timeout_at(deadline, self.lock_tables(tables, catalog)).await;
+        locked.map_err(|_| timed_out())??;
+        self.caller.locals.deadline = deadline;
         let migration = self.migrate()?;
         migration.only_emptied.extend(new.intersection(&migration.lease.locked));
         Ok(())
@@ -248,7 +253,9 @@ impl<'a> Migrator<'a> {
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         }
         self.lock_tables(tables, catalog).await?;
-        self.migrate()?.only_emptied.retain(|table| !tables.contains(table));
+        let migration = self.migrate()?;
+        migration.only_emptied.retain(|table| !tables.contains(table));
+        migration.is_only_writes = false;
         Ok(Tag::plain("LOCK TABLE"))
     }
 }

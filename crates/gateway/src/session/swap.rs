@@ -67,6 +67,28 @@ pub async fn fence(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
     Ok(())
 }
 
+/// After a change of the catalog, so that whatever is read next, on any connection, has the last
+/// writes from before it. A shard without a majority takes none.
+pub async fn await_earlier_writes(caller: &mut Caller, out: &mut Output) {
+    let Caller { cluster, shards, progress, interrupts, .. } = caller;
+    let fenced = async {
+        progress.raise(shards.fence_available(&cluster.catalog()).await);
+        cluster.wait_settled(progress.epoch()).await;
+    };
+    // It is too late to fail.
+    if interrupts.guard(Instant::now() + PATIENCE, fenced).await.is_err() {
+        let message = "writes from before the change may still be on their way to a shard";
+        out.warning(SqlState::WARNING, message);
+    }
+}
+
+/// If a role has lost rights since `old`, waits until no shard has a leader that has not heard.
+pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut Output) {
+    if caller.cluster.revocations().last() > old.version {
+        await_earlier_writes(caller, out).await;
+    }
+}
+
 /// Waits until every node that is up has the change that the session has just committed.
 pub async fn await_everywhere(caller: &mut Caller, epoch: Epoch) -> SqlResult<()> {
     let known = tokio::time::timeout(PATIENCE, caller.cluster.wait_everywhere(epoch));

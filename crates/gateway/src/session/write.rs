@@ -26,6 +26,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::{catch_up_to_bind, epoch_for, is_outdated};
 use super::ddl::{Definer, restart};
+use super::migration::overtaken;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::statements::Common;
@@ -237,7 +238,23 @@ impl Writer<'_> {
             }
             _ => {}
         }
+        self.fence_search(analysed(prepared)).await?;
         epoch_for(self.caller, self.blocks, catalog).await
+    }
+
+    /// See [`Caller::fence_changes`]. A table that is held has been fenced already.
+    async fn fence_search(&mut self, write: &PreparedWrite) -> SqlResult<()> {
+        let transaction = &self.blocks.open.as_ref().expect("a block is open").transaction;
+        let mut tables = write.tables_searched();
+        tables.retain(|table| !transaction.holds(*table));
+        if tables.is_empty() || transaction.checks_searches() {
+            return Ok(());
+        }
+        let fenced = self.caller.fence_changes(Some(&tables), self.caller.locals.deadline).await?;
+        match transaction.is_before(fenced) {
+            true => Err(overtaken().with_detail("A table that it reads has just been altered.")),
+            false => Ok(()),
+        }
     }
 
     pub async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
@@ -284,6 +301,14 @@ impl Writer<'_> {
                 Ok(catalog) => catalog,
                 Err(error) => return (Err(error), 0),
             };
+            let tables: Vec<_> =
+                deferred.writes.iter().flat_map(|it| it.0.tables_searched()).collect();
+            let deadline = self.caller.locals.deadline;
+            if !tables.is_empty()
+                && let Err(error) = self.caller.fence_changes(Some(&tables), deadline).await
+            {
+                return (Err(error), 0);
+            }
             let epoch = self.caller.read_epoch();
             let mut context = self.caller.locals.context(&catalog, epoch);
             let (outcome, culprit) =

@@ -1,5 +1,8 @@
 //! What becomes of the transactions, reads and logins that are under way when the catalog changes.
 
+use tributary_fleet::Init;
+use tributary_host::memory::Conditions;
+
 use super::*;
 
 const REFUSED: Result<String, SqlState> = Err(SqlState::REFUSED);
@@ -159,4 +162,128 @@ async fn a_change_of_a_role_is_not_applied_to_another_of_its_name() {
     run(&mut first, "BEGIN; CREATE ROLE y; GRANT admin TO y").await;
     run(&mut second, "CREATE ROLE z").await;
     run(&mut first, "COMMIT").await;
+}
+
+/// Delays all that goes to or from `slow`.
+fn slow_down(network: &Network, nodes: &[Node], slow: &Node) {
+    let conditions = Conditions { delay: Duration::from_millis(60), ..Conditions::default() };
+    for node in nodes.iter().filter(|node| node.host.address() != slow.host.address()) {
+        network.set_link_conditions(node.host.address(), slow.host.address(), conditions);
+        network.set_link_conditions(slow.host.address(), node.host.address(), conditions);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_does_not_wait_for_a_lone_rename_to_return_misses_no_row() {
+    let copy = "INSERT INTO other SELECT * FROM retired";
+    let snapshot = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {copy}; COMMIT");
+    for (slow, copy) in (0..3).flat_map(|slow| [(slow, copy), (slow, &snapshot)]) {
+        let (network, nodes) = start(70).await;
+        let quick = &nodes[(slow + 1) % 3];
+        let [mut renamer, mut copier] = [(); 2].map(|()| quick.gateway.session());
+        run(&mut renamer, OTHER).await;
+        slow_down(&network, &nodes, &nodes[slow]);
+        let writes = (10..110).map(async |id| {
+            sleep(Duration::from_millis(2 * id)).await;
+            let insert = format!("INSERT INTO u VALUES ({id})");
+            drop(attempt(&mut nodes[slow].gateway.session(), &insert).await);
+        });
+        let rename = async {
+            sleep(Duration::from_millis(100)).await;
+            run(&mut renamer, "ALTER TABLE u RENAME TO retired").await
+        };
+        let copying = async {
+            let mut schema = quick.cluster.watch_schema();
+            drop(schema.wait_for(|it| it.catalog.table_named("retired").is_some()).await);
+            insist(&mut copier, copy).await
+        };
+        tokio::join!(biased; futures::future::join_all(writes), rename, copying);
+        let missed = "SELECT id FROM retired WHERE id NOT IN (SELECT id FROM other)";
+        assert_eq!(run(&mut renamer, missed).await, "", "{slow}: {copy}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_shard_holds_up_no_lone_change_of_columns_and_no_search_of_other_shards() {
+    let init = Init { nodes: 5, shards: Some(10), replicas: 3 };
+    let (network, nodes) = common::start_with(71, init).await;
+    let mut session = nodes[0].gateway.session();
+    run(&mut session, "CREATE TABLE t (k int, id int, PRIMARY KEY (k, id))").await;
+    run(&mut session, "INSERT INTO t SELECT k, 1 FROM generate_series(1, 20) k").await;
+    nodes[3..].iter().for_each(|node| network.kill(node.host.address()));
+    sleep(Duration::from_secs(5)).await;
+    let mut reachable = Vec::new();
+    for k in 1..=20 {
+        let written = attempt(&mut session, &format!("INSERT INTO t VALUES ({k}, 2)")).await;
+        reachable.extend(written.map(|_| k));
+    }
+    assert!((1..20).contains(&reachable.len()), "{reachable:?}");
+    timeout(Duration::from_secs(1), run(&mut session, "ALTER TABLE t ADD n int")).await.unwrap();
+    for (k, level) in reachable.iter().zip(["REPEATABLE READ", "READ COMMITTED"]) {
+        let fill = format!("BEGIN ISOLATION LEVEL {level}; UPDATE t SET n = 1 WHERE k = {k}");
+        run(&mut session, &format!("{fill}; COMMIT")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_not_heard_that_a_role_is_dropped_commits_nothing_for_it() {
+    let many = "INSERT INTO u VALUES (3), (4), (5), (6), (7), (8)";
+    for (away, write) in (0..3).flat_map(|at| [(at, "INSERT INTO u VALUES (3)"), (at, many)]) {
+        let (network, nodes) = start(72).await;
+        let [mut admin, mut doomed] = [away + 1, away].map(|at| nodes[at % 3].gateway.session());
+        run(&mut admin, "CREATE ROLE x IN ROLE admin").await;
+        doomed.log_in("x", &nodes[away].cluster.catalog());
+        network.isolate(nodes[away].host.address());
+        sleep(Duration::from_millis(1200)).await;
+        insist(&mut admin, "DROP ROLE x").await;
+        let heal = async {
+            sleep(Duration::from_millis(10)).await;
+            network.heal()
+        };
+        let (told, ()) = tokio::join!(biased; attempt(&mut doomed, write), heal);
+        sleep(Duration::from_secs(5)).await;
+        let count = run(&mut admin, "SELECT count(*) FROM u").await;
+        assert_eq!(count, "2", "{away}: {write}: {told:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_in_a_transaction_and_its_commit_keep_to_the_timeout() {
+    let (network, nodes) = start(73).await;
+    let [mut emptier, mut holder] = sessions(&nodes);
+    let in_time = async |session: &mut Session, script| {
+        let told = timeout(Duration::from_millis(600), attempt(session, script)).await;
+        assert!(matches!(told, Ok(Err(SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN))), "{script}");
+    };
+    run(&mut holder, "BEGIN; LOCK u").await;
+    run(&mut emptier, "SET statement_timeout = 500; BEGIN").await;
+    in_time(&mut emptier, "TRUNCATE u").await;
+    run(&mut holder, "ROLLBACK").await;
+    run(&mut emptier, "ROLLBACK; BEGIN; TRUNCATE u; INSERT INTO u VALUES (3, 'eve')").await;
+    nodes[1..].iter().for_each(|node| network.pause(node.host.address()));
+    in_time(&mut emptier, "COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_commit_is_not_starved_by_ddl_on_other_tables() {
+    for change in ["TRUNCATE u", "ALTER TABLE u ADD n int; UPDATE u SET n = 1"] {
+        let (network, nodes) = start(74).await;
+        let [mut migrator, mut other] = sessions(&nodes);
+        run(&mut migrator, &format!("BEGIN; {change}")).await;
+        let conditions = Conditions { delay: Duration::from_millis(10), ..Conditions::default() };
+        network.set_conditions(conditions);
+        let churn = async {
+            loop {
+                insist(&mut other, "CREATE VIEW v AS SELECT 1").await;
+                insist(&mut other, "DROP VIEW v").await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = churn => {}
+            told = timeout(Duration::from_secs(4), attempt(&mut migrator, "COMMIT")) => {
+                assert_eq!(told, Ok(Ok(String::new())), "{change}")
+            }
+        }
+    }
 }

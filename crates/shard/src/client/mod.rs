@@ -40,7 +40,7 @@ use tributary_epoch::{Advance, Epoch, Span};
 use tributary_fleet::Fleet;
 use tributary_host::Host;
 use tributary_replica::Replicas;
-use tributary_schema::{Blob, Catalog, Definition, KeyHash, Source, SourceId, Window};
+use tributary_schema::{Blob, Catalog, Definition, KeyHash, Source, SourceId, TableId, Window};
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
@@ -77,6 +77,7 @@ struct Parts {
     fetcher: Arc<Fetcher>,
     lookups: Arc<Lookups>,
     writer: Writer,
+    fences: fence::Fences,
 }
 
 impl Shards {
@@ -106,7 +107,7 @@ impl Shards {
         Gatherer::start(lookups.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
-        Shards(Arc::new(Parts { fetcher, lookups, writer }))
+        Shards(Arc::new(Parts { fetcher, lookups, writer, fences: Default::default() }))
     }
 
     /// Where this node's fills and uncached reads wait for their turn.
@@ -192,7 +193,18 @@ impl Shards {
     /// An epoch that shows every write that any shard took before it had `catalog`. This waits for
     /// as long as a shard is out of reach, so the caller bounds it.
     pub async fn fence(&self, catalog: &Catalog) -> Epoch {
-        fence::fence(&self.0.fetcher, catalog).await
+        fence::fence(&self.0.fetcher, catalog, false).await.0
+    }
+
+    /// The same for the shards that have a majority.
+    pub async fn fence_available(&self, catalog: &Catalog) -> Epoch {
+        fence::fence(&self.0.fetcher, catalog, true).await.0
+    }
+
+    /// An epoch that shows what those shards took for `tables`, or else for any table, before it was
+    /// last [rewritten](Catalog::rewritten). Only this node's first call after that has to ask them.
+    pub async fn fence_changes(&self, tables: Option<&[TableId]>) -> Epoch {
+        self.0.fences.of_changes(&self.0.fetcher, tables).await
     }
 
     /// Applies `ops`, which were planned against `catalog`, in order and all or nothing.

@@ -15,10 +15,10 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
-use tributary_epoch::{ClusterTime, ShardId};
+use tributary_epoch::{ClusterTime, Revocations, ShardId};
 
 use super::route::{Leaders, Miss, Route};
-use super::write::{Moved, Routed};
+use super::write::{Moved, REVOKED, Routed};
 use super::{Commit, WriteError, Written};
 use crate::messages::{Results, Submit};
 use crate::{Failure, Op, Request, RequestId};
@@ -113,8 +113,9 @@ impl Outboxes {
 
     /// Sends what is queued, if there is room.
     fn launch(self: &Arc<Self>, shard: ShardId, outbox: &Arc<Mutex<Outbox>>) {
+        let revocations = self.leaders.cluster.revocations();
         loop {
-            let Some((sequence, batch)) = outbox.lock().take_batch() else { return };
+            let Some((sequence, batch)) = outbox.lock().take_batch(revocations) else { return };
             self.leaders
                 .host
                 .spawn(Delivery::new(self.clone(), shard, outbox.clone(), sequence, batch).run());
@@ -129,12 +130,15 @@ impl Outbox {
             || self.queue.len() >= length && now > self.queue[0].arrived + age
     }
 
-    fn take_batch(&mut self) -> Option<(u64, Vec<Queued>)> {
+    fn take_batch(&mut self, revocations: &Revocations) -> Option<(u64, Vec<Queued>)> {
         let (mut batch, mut ops) = (Vec::new(), 0);
         while self.leading < MAX_LEADING_FLIGHTS && ops < MAX_OPS_PER_FLIGHT {
             let Some(write) = self.queue.pop_front() else { break };
             self.departed += 1;
-            if !write.caller.is_closed() {
+            // The leader sees only the newest catalog of a batch.
+            if revocations.refuses(write.catalog) {
+                _ = write.caller.send(Ok(REVOKED.into()));
+            } else if !write.caller.is_closed() {
                 ops += write.ops.len();
                 batch.push(write);
             }

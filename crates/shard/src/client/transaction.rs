@@ -16,7 +16,7 @@ use tributary_epoch::{Epoch, Gone, Outcome, Pending, ShardId, Transaction};
 use tributary_host::Counter;
 
 use super::route::{Leaders, Route, TIME_PER_OP};
-use super::write::{Moved, Replacement, Routed};
+use super::write::{Moved, REVOKED, Replacement, Routed};
 use super::{Commit, WriteError, Written};
 use crate::messages::{Age, Ballot, Canvass};
 use crate::{Failure, Locks, Op, Prepare, Reply};
@@ -78,6 +78,9 @@ impl Spanning<'_> {
                 participants.clone().try_for_each(|s| self.leaders.check_reachable(s))
             {
                 return Ok(error.into());
+            }
+            if self.replacement.is_none() && cluster.revocations().refuses(self.catalog) {
+                return Ok(REVOKED.into());
             }
             let (started, left) = (Instant::now(), self.time_left());
             let timeout = allowance.min(left.saturating_sub(hearing.max(left / 4)));

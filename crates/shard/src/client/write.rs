@@ -14,6 +14,10 @@ use super::transaction::{Part, Spanning};
 use super::{WriteError, planted};
 use crate::{Locks, Op, Reply};
 
+/// See [`tributary_epoch::Revocations`].
+pub(super) const REVOKED: WriteError =
+    WriteError::Refused("a role lost rights while it was on its way");
+
 /// A place in time at which a write, or the state that made it fail, can be seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Commit {
@@ -124,7 +128,9 @@ impl Writer {
         replacement: Option<Replacement<'_>>,
         deadline: Instant,
     ) -> Routed {
-        let (count, version) = (ops.len(), catalog.version);
+        // Shards judge revocations by this. A long load keeps its catalog, but checks its login anew.
+        let version = catalog.version.max(self.leaders.cluster.catalog_version());
+        let count = ops.len();
         match self.place(catalog, ops, replacement.is_some()) {
             Ok(destination)
                 if replacement.is_none() && planted::is_to_miswrite(&self.leaders.host) =>

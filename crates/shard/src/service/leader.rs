@@ -198,7 +198,7 @@ impl<'a> Leader<'a> {
                 }
             }
             Job::Write(mut write) => {
-                write.refuse_late(self.context.cluster.now());
+                write.refuse_late(self.context.cluster.now(), self.context.cluster.revocations());
                 Job::Write(write)
             }
         };
@@ -212,10 +212,12 @@ impl<'a> Leader<'a> {
     }
 
     /// Whether a prepare could only hold its locks until it is aborted.
-    fn is_doomed(&self, Candidate { transaction, .. }: &Candidate) -> bool {
+    fn is_doomed(&self, Candidate { transaction, catalog, .. }: &Candidate) -> bool {
         let (cluster, mut shards) = (&self.context.cluster, transaction.participants.iter());
         let membership = cluster.membership();
-        cluster.now() > transaction.deadline || !shards.all(|shard| membership.is_available(*shard))
+        cluster.now() > transaction.deadline
+            || cluster.revocations().refuses(*catalog)
+            || !shards.all(|shard| membership.is_available(*shard))
     }
 
     fn on_reply(&mut self, reply: Result<Applied, ProposeError>, purpose: Purpose) {

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use tributary_epoch::{ClusterTime, Position, ShardId, Transaction, TransactionId};
+use tributary_epoch::{ClusterTime, Position, Revocations, ShardId, Transaction, TransactionId};
 use tributary_host::Responder;
 
 use crate::messages::{Age, Ballot, Canvass, Declined, Results, Submit};
@@ -45,7 +45,7 @@ pub(super) struct Candidate {
     /// Its prepare, until that is given up for a refusal.
     pub command: Command,
     pub transaction: Transaction,
-    catalog: u64,
+    pub catalog: u64,
     age: Age,
     locks: Locks,
     patient: bool,
@@ -102,10 +102,12 @@ impl Job {
 
 impl Write {
     /// Has the log refuse those of its writes that are past their cutoffs, unless they have run before.
-    pub fn refuse_late(&mut self, now: ClusterTime) {
+    /// So too all that were sent in ignorance of a role's having lost rights.
+    pub fn refuse_late(&mut self, now: ClusterTime, revocations: &Revocations) {
+        let is_revoked = revocations.refuses(self.catalog);
         let Command::Write(requests) = &mut self.command else { return };
         let writes = requests.iter_mut().flat_map(|it| &mut it.writes).zip(&self.cutoffs);
-        let late = writes.filter(|(_, cutoff)| now >= **cutoff);
+        let late = writes.filter(|(_, cutoff)| is_revoked || now >= **cutoff);
         late.filter_map(|(ops, _)| ops.first_mut()).for_each(|op| op.expect = Some(Expect::Late));
     }
 }

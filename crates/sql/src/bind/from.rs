@@ -75,7 +75,6 @@ impl Binder<'_> {
 
     fn stored(&mut self, relation: &pg::RangeVar) -> SqlResult<Named> {
         let (schema, name) = (relation.schemaname.as_str(), relation.relname.as_str());
-        // Own tables are in whatever database a client names, but a PostgreSQL's are in one.
         let followed = self.catalog.upstream.as_ref().map(|it| &it.server.database);
         let database = followed.map_or(tributary_schema::DATABASE, |name| name);
         if !relation.catalogname.is_empty() && relation.catalogname != database {
