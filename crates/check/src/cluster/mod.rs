@@ -97,6 +97,8 @@ pub struct Cluster {
     pub postgres: Option<Postgres>,
     /// A node has ended without an excuse, so the run has already failed.
     pub has_crashed: bool,
+    /// Whether nodes are started with `--accept-data-loss`.
+    pub accepts_loss: bool,
 }
 
 /// What `tributary status --json` prints, with our numbers in place of the cluster's node ids.
@@ -181,6 +183,7 @@ impl Cluster {
             proxies,
             postgres: None,
             has_crashed: false,
+            accepts_loss: false,
         };
         for _ in 0..count {
             cluster.add().await?;
@@ -240,6 +243,13 @@ impl Cluster {
         self.config.dir.join(format!("node{node}.log"))
     }
 
+    /// How often the nodes have logged this.
+    pub fn count_logged(&self, text: &str) -> Result<usize> {
+        let count =
+            |node| Ok(String::from_utf8_lossy(&fs::read(self.log(node))?).matches(text).count());
+        self.members().into_iter().map(count).sum()
+    }
+
     pub fn launch(&mut self, number: usize) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log(number))?;
         let peers: Vec<_> = self.nodes.keys().map(|&node| self.config.peer(node)).collect();
@@ -250,6 +260,7 @@ impl Cluster {
         }
         command.args(["--advertise", &self.config.peer(number), "--join", &peers.join(",")]);
         command.args(["--threads", "2", "--cache-memory", &self.config.cache_memory]);
+        command.args(self.accepts_loss.then_some("--accept-data-loss"));
         command.env("LD_PRELOAD", &self.shim).env("CHECK_KNOBS", &self.nodes[&number].knobs.path);
         command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         // In our own group, a paused node would have us all hung up on if the shell left.

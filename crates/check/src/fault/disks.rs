@@ -10,11 +10,14 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use tokio::process::Command;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::{Kind, POLL, Saboteur, both_ways, swap_disk};
+use super::{HEALING, Kind, POLL, Saboteur, both_ways, swap_disk};
 use crate::cluster::{Status, network, output};
 use crate::history::Effect;
+
+/// What a node logs when the cluster has stopped and needs an operator.
+const STOPPED: &str = "see \"Two histories\" in the runbook";
 
 impl Saboteur<'_> {
     pub(super) async fn swap_disks(
@@ -27,7 +30,7 @@ impl Saboteur<'_> {
         let (harmed, spared): (Vec<_>, Vec<_>) =
             status.sequencer.replicas.iter().partition(|voter| nodes.contains(voter));
         eprintln!("            nodes {nodes:?}, with voters {harmed:?} and not {spared:?}");
-        let start = self.now();
+        let (start, stops) = (self.now(), self.cluster.count_logged(STOPPED)?);
         if kind == Kind::OldDisks {
             self.copy_disks(&nodes).await?;
             // Then no voter's disk will have what is published from here on. The first fault does
@@ -51,7 +54,41 @@ impl Saboteur<'_> {
         }
         self.cluster.revive()?;
         self.record(&nodes, self.load.recorder.since(start), Effect::Other, true);
+        let is_stopped = |this: &Self| Ok(this.cluster.count_logged(STOPPED)? > stops);
+        match self.await_health_unless(is_stopped).await? {
+            true => Ok(()),
+            false => self.take_the_way_out().await,
+        }
+    }
+
+    /// What the runbook says to do about two histories. It is judged like all else, so whatever the
+    /// flag is called, no acknowledged write may be lost.
+    async fn take_the_way_out(&mut self) -> Result<()> {
+        eprintln!("            the cluster has stopped, and all restart with --accept-data-loss");
+        for accepts_loss in [true, false] {
+            self.cluster.accepts_loss = accepts_loss;
+            self.restart_all().await?;
+            self.await_health_unless(|_| Ok(false)).await?;
+        }
         Ok(())
+    }
+
+    /// Says whether the cluster has healed, which it must unless it `is_stopped`.
+    async fn await_health_unless(
+        &mut self,
+        is_stopped: impl Fn(&Self) -> Result<bool>,
+    ) -> Result<bool> {
+        let (since, deadline) = (self.now(), Instant::now() + HEALING);
+        while let Err(error) = self.check_health(since).await {
+            if is_stopped(self)? {
+                return Ok(false);
+            }
+            if Instant::now() > deadline || self.cluster.has_crashed {
+                return Err(error.context(format!("recovery from {}", self.name)));
+            }
+            sleep(POLL).await;
+        }
+        Ok(true)
     }
 
     /// Of many such sets, one with the most voters of the sequencer, and if possible the node aimed at.
