@@ -135,6 +135,13 @@ impl Group {
     pub fn survives(&self, losing: &[usize]) -> bool {
         2 * self.replicas.iter().filter(|node| losing.contains(node)).count() < self.replicas.len()
     }
+
+    /// The same, counting also the nodes that are to get one of its replicas.
+    pub fn survives_while_moving(&self, losing: &[usize]) -> bool {
+        let wanted = self.wanted.as_deref().unwrap_or_default();
+        let holds = |node: &&usize| self.replicas.contains(node) || wanted.contains(node);
+        2 * losing.iter().filter(holds).count() < self.replicas.len()
+    }
 }
 
 impl Status {

@@ -13,7 +13,7 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
 use super::{HEALING, Kind, POLL, Saboteur, both_ways, swap_disk};
-use crate::cluster::{Status, network, output};
+use crate::cluster::{Group, Status, network, output};
 use crate::history::Effect;
 
 /// What a node logs when the cluster has stopped and needs an operator.
@@ -42,7 +42,7 @@ impl Saboteur<'_> {
             sleep(Duration::from_secs(4)).await;
         }
         self.cluster.kill(&nodes).await?;
-        for &node in &nodes {
+        for node in self.still_a_minority(&nodes).await? {
             let data = &self.cluster.node(node).data;
             swap_disk(
                 data,
@@ -98,19 +98,26 @@ impl Saboteur<'_> {
         let draw = |_| {
             members.shuffle(&mut self.rng);
             members.sort_by_key(|node| !voters.contains(node));
-            let mut nodes = Vec::new();
-            for &node in &members {
-                nodes.push(node);
-                if !status.shards.iter().all(|shard| shard.survives(&nodes)) {
-                    nodes.pop();
-                }
-            }
-            nodes
+            most_that_can_fail(&members, &status.shards)
         };
         let harm = |nodes: &Vec<usize>| {
             (nodes.iter().filter(|node| voters.contains(node)).count(), nodes.contains(&aimed))
         };
         (0..200).map(draw).max_by_key(harm).unwrap_or_default()
+    }
+
+    /// Replicas move by themselves, and may have moved to these nodes since they were chosen. Those
+    /// that would then make a majority, by any survivor's account, keep their disks.
+    async fn still_a_minority(&self, dead: &[usize]) -> Result<Vec<usize>> {
+        let mut shards = Vec::new();
+        for witness in self.cluster.members().into_iter().filter(|node| !dead.contains(node)) {
+            shards.extend(self.cluster.status(witness).await?.shards);
+        }
+        let nodes = most_that_can_fail(dead, &shards);
+        if nodes != dead {
+            eprintln!("            replicas have moved, so only {nodes:?} lose their disks");
+        }
+        Ok(nodes)
     }
 
     /// All at one moment, as for a snapshot of the volume that they share.
@@ -120,10 +127,24 @@ impl Saboteur<'_> {
         sleep(POLL).await;
         for &node in nodes {
             let data = self.cluster.node(node).data.clone();
+            // A node that kept its disk last time still has that copy.
+            _ = std::fs::remove_dir_all(data.with_extension("old"));
             output(Command::new("cp").arg("-a").args([&data, &data.with_extension("old")])).await?;
         }
         nodes.iter().try_for_each(|&node| self.cluster.signal(node, Signal::CONT))?;
         self.record(nodes, self.load.recorder.since(start), Effect::Paused, true);
         Ok(())
     }
+}
+
+/// Takes each candidate in turn, unless some shard would then lose its majority.
+fn most_that_can_fail(candidates: &[usize], shards: &[Group]) -> Vec<usize> {
+    let mut nodes = Vec::new();
+    for &node in candidates {
+        nodes.push(node);
+        if !shards.iter().all(|shard| shard.survives_while_moving(&nodes)) {
+            nodes.pop();
+        }
+    }
+    nodes
 }
