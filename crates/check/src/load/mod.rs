@@ -130,7 +130,7 @@ impl Load {
         for shape in Shape::cacheable().chain(extras.joined()) {
             connection.text(&shape.create_cache()).await?;
             for cached in [true, false] {
-                let plan = explain(&connection, shape, cached).await?;
+                let plan = explain_when_current(&connection, shape, cached).await?;
                 // An uncached plan may name the cache too, as the nearest one.
                 let heading = format!("Served by cache {}", shape.cache_name());
                 let served = plan.concat().contains(&heading);
@@ -343,6 +343,25 @@ impl Load {
 
 async fn explain(connection: &Connection, shape: Shape, cached: bool) -> Result<Vec<Vec<String>>> {
     connection.text(&format!("EXPLAIN {}", shape.sql(cached))).await
+}
+
+/// In front of a PostgreSQL, the bulk loads of the set-up can leave the caches behind for a moment,
+/// and a plan then says only that.
+async fn explain_when_current(
+    connection: &Connection,
+    shape: Shape,
+    cached: bool,
+) -> Result<Vec<Vec<String>>> {
+    let poll = async {
+        loop {
+            let plan = explain(connection, shape, cached).await?;
+            if !plan.concat().concat().contains("Sent to PostgreSQL: the caches are") {
+                return Ok(plan);
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(WIND_DOWN, poll).await.context("the caches stay behind")?
 }
 
 async fn shard_of(connection: &Connection, id: i64) -> Result<u32> {
