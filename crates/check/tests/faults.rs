@@ -142,6 +142,27 @@ survives! {
     a_transaction_too_large_for_one_write: "--follow --fault huge-write --huge-rows 120000",
 }
 
+/// Few shards let most of the sequencer's voters be a minority of each. Nothing is written while the
+/// sequencer is rebuilt, so these need longer to do enough.
+fn outlives_the_sequencers_disks(arguments: &str) {
+    check(&format!("--seconds 20 {arguments}"), None, "every promise was kept");
+}
+
+#[test]
+fn old_disks_under_the_sequencer() {
+    outlives_the_sequencers_disks("--fault old-disks --seed 0 --nodes 8 --shards 2");
+}
+
+#[test]
+fn old_disks_under_the_sequencer_among_relays() {
+    outlives_the_sequencers_disks("--fault old-disks --seed 1 --nodes 12 --shards 4");
+}
+
+#[test]
+fn empty_disks_under_the_sequencer() {
+    outlives_the_sequencers_disks("--fault empty-disks --seed 2 --nodes 8 --shards 2");
+}
+
 macro_rules! catches {
     ($($name:ident: $bug:literal under $fault:literal breaks $promise:literal,)*) => {$(
         #[test]
