@@ -23,6 +23,7 @@ A release build, with new seeds. General load does not find the known bugs.
 | history | 27052 | 5 | 80 | `--secure --backups --migrations` | 78 | kept |
 | history | 27122 | 12 | 80 | `--migrations` | 68 | kept |
 | outside | 27121 | 12 | 50 | `--search` | 49 | kept |
+| history | 27012 | 1 | 30 | `--fault mixed --migrations --joins` | 47 | kept |
 
 ## `cad0be8`, under the new traps and faults
 
@@ -30,6 +31,7 @@ The same build. These runs are meant to fail: they show that the check now catch
 
 | tool | seed | nodes | seconds | options | load | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
+| history | 27124 | 12 | 15 | `--traps truncate,rename --fault none` | 68 | **Migrations**. Cached sums by old names |
 | history | 2 | 3 | 10 | `--traps --fault isolate` | 91 | **Durable, OwnWrites, Migrations, Searches, Constraints, Minority, Converges**. All traps but `sum` caught their bugs |
 | history | 1 | 3 | 10 | `--traps rename --fault none` | 76 | **Migrations**. Sums of the column that had lost its name |
 | history | 1 | 3 | 20 | `--traps sum --fault none` | 75 | kept. The trap missed: one writer |
@@ -40,7 +42,75 @@ The same build. These runs are meant to fail: they show that the check now catch
 | history | 1 | 3 | 15 | `--traps sum --fault none --cache-memory 16MiB` | 51 | **Prefix**. Four writers of each row. 38 sums lacked a payment that was never touched |
 | history | 2 | 3 | 15 | `--traps sum --fault none` | 46 | **Prefix**. The same |
 | history | 2 | 3 | 12 | `--traps constrain --fault kill --backups` | 49 | **Constraints, Backup**. The same, but for Heals |
-| history | 1 | 12 | 20 | `--shards 4 --fault old-disks` | 42 | **Heals, Enough** |
+| history | 1 | 12 | 20 | `--shards 4 --fault old-disks` | 42 | **Heals, Enough**. The same, at the second fault |
+| history | 0 | 12 | 10 | `--shards 4 --fault empty-disks` | 31 | **Heals, Enough**. It stays stopped |
+| history | 0 | 3 | 10 | `--fault kill --traps migrate,truncate,rename` | 46 | **Durable, OwnWrites, Migrations, Converges**. As in `scripts/test` |
+| history | 2 | 3 | 10 | `--fault kill --traps constrain` | 46 | **Constraints**. As in `scripts/test` |
+| history | 1 | 3 | 10 | `--fault isolate --traps search,sum` | 46 | **Prefix, Searches, Minority, Converges**. As in `scripts/test` |
 
 In the first run with `--backups`, one `tributary restore` failed with "the peer could not be reached". It had been started as soon as `tributary init` returned.
 A node begins to serve backups a little after that, and the command asks its first question only once. The cause is from reading the code; the failure was seen once.
+
+## The fixes, as they arrived
+
+Debug builds. `5fa114d` was an early form of the sequencer's rebuilding. Numbers in brackets are explained below.
+
+| server | tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `5fa114d` | history | 0 | 8 | 50 | `--shards 2 --fault old-disks` | 82 | **Heals, Enough**. Stopped at the third fault (3). The check did not yet take the way out |
+| `7f44422` | history | 27124 | 12 | 15 | `--traps truncate,rename --fault none` | 71 | kept |
+| `1d67625` | history | 27037 | 3 | 100 | `--follow --joins` | 45 | kept |
+| `5fa114d` | history | 1 | 8 | 100 | `--shards 2 --fault old-disks --migrations` | 45 | kept. The way out was needed once in seven faults (3) |
+| `1d67625` | outside | 27013 | 1 | 40 | `--search --faults proc,io,power` | 45 | kept |
+| `1d67625` | outside | 27056 | 5 | 90 | `--search` | 45 | **E3-late=6**. (1) |
+| `1d67625` | outside | 27038 | 3 | 70 | `--search --rude` | 55 | **E3-late=1**. (1) |
+| `bdfa94a` | history | 27014 | 1 | 40 | `--traps --joins` | 51 | kept |
+| `bdfa94a` | history | 27039 | 3 | 90 | `--traps search,sum,constrain,migrate --migrations --joins` | 51 | kept |
+| `bdfa94a` | history | 0 | 12 | 40 | `--shards 4 --fault empty-disks --migrations` | 46 | kept |
+| `bdfa94a` | history | 1 | 12 | 60 | `--shards 4 --fault old-disks --traps search,constrain` | 60 | kept |
+| `2e036d7` | history | 0 | 8 | 10 | `--fault old-disks --shards 2` | 64 | **Copy**. (4) |
+| `2e036d7` | history | 27081 | 8 | 150 | `--shards 4 --fault old-disks --migrations --traps sum` | 64 | **Copy, Heals, Enough**. (4), (5). The way out was needed once (3) |
+| `2e036d7` | history | 1 | 12 | 10 | `--fault old-disks --shards 4` | 76 | **Copy**. (4) |
+| `2e036d7` | history | 2 | 8 | 10 | `--fault empty-disks --shards 2` | 88 | **Copy**. (4) |
+| `2e036d7` | history | 0 | 8 | 10 | `--fault old-disks --shards 2` | 78 | **Copy**. (4) |
+| `2e036d7` | history | 1 | 12 | 10 | `--fault old-disks --shards 4` | 76 | **Copy**. (4) |
+| `2e036d7` | history | 2 | 8 | 10 | `--fault empty-disks --shards 2` | 91 | **Copy**. (4) |
+| `2dcf284` | history | 27081 | 8 | 80 | `--shards 4 --fault old-disks --traps search` | 34 | **Copy**. (4) |
+| `bdfa94a` | history | 0 | 8 | 10 | `--fault old-disks --shards 2` | 34 | **Errors**. (6) |
+| `bdfa94a` | history | 1 | 12 | 10 | `--fault old-disks --shards 4` | 45 | **Errors**. (6) |
+| `07f728d` | history | 0 | 8 | 10 | `--fault old-disks --shards 2` | 58 | kept |
+| `07f728d` | history | 27040 | 3 | 60 | `--follow --joins --huge-rows 20000` | 58 | **did not finish**. (7) |
+| `07f728d` | history | 27057 | 5 | 60 | `--secure --backups --traps search,sum,constrain` | 76 | **Resumes**. (9) |
+| `07f728d` | history | 1 | 12 | 10 | `--fault old-disks --shards 4` | 89 | kept |
+| `07f728d` | history | 27040 | 3 | 60 | `--follow --joins --huge-rows 20000` | 98 | kept. With the set-up mended |
+| `07f728d` | history | 2 | 8 | 10 | `--fault empty-disks --shards 2` | 101 | **Enough**. 170 forum writes of 200 (8) |
+| `07f728d` | history | 0 | 8 | 10 | `--fault old-disks --shards 2` | 106 | kept |
+| `07f728d` | history | 1 | 12 | 10 | `--fault old-disks --shards 4` | 102 | kept |
+| `07f728d` | history | 2 | 8 | 10 | `--fault empty-disks --shards 2` | 94 | kept |
+| `07f728d` | history | 27126 | 12 | 60 | `--joins` | 86 | kept |
+| `07f728d` | outside | 27125 | 12 | 50 | `--search` | 87 | **E3-late=2**. (1) |
+| `abacc11` | history | 2 | 3 | 25 | `--traps migrate,truncate,rename,constrain --fault kill --backups` | 47 | kept |
+| `abacc11` | history | 27034 | 3 | 200 | `--traps migrate,truncate,rename,constrain --migrations` | 32 | kept |
+| `403df0d` | history | 27035 | 3 | 25 | `--traps migrate,truncate,rename,constrain,sum --fault none` | 29 | kept |
+| `403df0d` | history | 27055 | 5 | 200 | `--traps migrate,truncate,rename,constrain,sum --backups` | 11 | kept |
+| `7f44422` | history | 27036 | 3 | 25 | `--traps --fault isolate` | 41 | kept |
+| `7f44422` | history | 0 | 3 | 10 | `--fault kill --traps migrate,truncate,rename` | 51 | kept |
+| `7f44422` | history | 2 | 3 | 10 | `--fault kill --traps constrain` | 51 | kept |
+| `7f44422` | history | 1 | 3 | 10 | `--fault isolate --traps search,sum` | 60 | kept |
+| `7f44422` | history | 0 | 3 | 10 | `--fault kill --traps migrate,truncate,rename` | 56 | kept |
+| `7f44422` | history | 2 | 3 | 10 | `--fault kill --traps constrain` | 56 | kept |
+| `7f44422` | history | 1 | 3 | 10 | `--fault isolate --traps search,sum` | 53 | kept |
+| `7f44422` | history | 27123 | 12 | 150 | `--traps` | 44 | **Heals, Enough**. No rename committed in 120 s (2) |
+
+1. **`TRUNCATE` in a transaction, and that transaction's commit, outlived `statement_timeout`,** by up to 6.5 s. The fix for a `TRUNCATE` that erased later writes had made it a
+   migration, which has no timeout. A script showed it without any load, and not at `cad0be8`.
+2. **A migration can starve under others' DDL, while it holds its locks.** On twelve nodes with too few cores, renames starved at `cad0be8` too. But there 60 truncations and 121 of 212 writes to their
+   table committed, and at `7f44422`, in a shorter run, 2 and 3 of 24. No answer was wrong. The likely cause is that a migration's commit starts again after any other DDL.
+3. **Old disks under the sequencer can end in "two histories" although every node runs.** The likely cause is that a leader which is cut off keeps an uncommitted change of the catalog, and commits it once it leads
+   again. The cluster then stops and names the way out. Each time that the check took it, no write was lost.
+4. **A `COPY` was answered before it had committed,** so the driver reported success for rows that were then refused. It came with `5d43cd5`, needed no fault, and `07f728d` fixed it.
+5. **The fault was wrong.** A replica moved to a chosen node while the fault ran, so two disks of one shard went back, and the shard rightly stopped. The fault now asks again before it swaps disks.
+6. The checker was newer than the server, and sent a setting that did not exist yet.
+7. **The set-up was wrong.** It demanded a plan from a cache just after its bulk loads, when the caches may be behind and say so. It now waits for them.
+8. Three clusters shared four cores. The tests of these faults now run for 20 s and not 10, with the same demands.
+9. **Not explained for certain.** One shard took 5.9 s to acknowledge a write after two nodes were killed, and the rest 1.7 s. Three clusters shared four cores, and most writes to *every* shard outlasted their timeout of 0.5 s, so overload is the likely cause.
