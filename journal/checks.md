@@ -89,6 +89,17 @@ Debug builds. `5fa114d` was an early form of the sequencer's rebuilding. Numbers
 | `07f728d` | history | 2 | 8 | 10 | `--fault empty-disks --shards 2` | 94 | kept |
 | `07f728d` | history | 27126 | 12 | 60 | `--joins` | 86 | kept |
 | `07f728d` | outside | 27125 | 12 | 50 | `--search` | 87 | **E3-late=2**. (1) |
+| `07f728d` | history | 27042 | 3 | 50 | `--traps` | 97 | kept |
+| `07f728d` | outside | 27041 | 3 | 50 | `--search` | 93 | kept |
+| `07f728d` | history | 27016 | 1 | 20 | `--traps` | 94 | kept |
+| `07f728d` | outside | 27015 | 1 | 30 | `--search --faults proc,io,power` | 94 | kept |
+| `07f728d` | outside | 27058 | 5 | 50 | `--search` | 93 | kept |
+| `054a197` | history | 0 | 8 | 20 | `--fault old-disks --shards 2` | 74 | kept |
+| `054a197` | history | 1 | 12 | 20 | `--fault old-disks --shards 4` | 74 | kept |
+| `054a197` | history | 2 | 8 | 20 | `--fault empty-disks --shards 2` | 76 | kept |
+| `054a197` | history | 0 | 3 | 10 | `--fault kill --traps migrate,truncate,rename` | 77 | kept |
+| `054a197` | history | 2 | 3 | 10 | `--fault kill --traps constrain` | 77 | kept |
+| `054a197` | history | 1 | 3 | 10 | `--fault isolate --traps search,sum` | 79 | kept |
 | `abacc11` | history | 2 | 3 | 25 | `--traps migrate,truncate,rename,constrain --fault kill --backups` | 47 | kept |
 | `abacc11` | history | 27034 | 3 | 200 | `--traps migrate,truncate,rename,constrain --migrations` | 32 | kept |
 | `403df0d` | history | 27035 | 3 | 25 | `--traps migrate,truncate,rename,constrain,sum --fault none` | 29 | kept |
