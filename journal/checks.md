@@ -100,6 +100,9 @@ Debug builds. `5fa114d` was an early form of the sequencer's rebuilding. Numbers
 | `054a197` | history | 0 | 3 | 10 | `--fault kill --traps migrate,truncate,rename` | 77 | kept |
 | `054a197` | history | 2 | 3 | 10 | `--fault kill --traps constrain` | 77 | kept |
 | `054a197` | history | 1 | 3 | 10 | `--fault isolate --traps search,sum` | 79 | kept |
+| `6ef0ea0` | history | 0 | 3 | 10 | `--fault kill --traps migrate,truncate,rename` | 75 | kept |
+| `6ef0ea0` | outside | 27125 | 12 | 50 | `--search` | 75 | kept |
+| `6ef0ea0` | history | 3 | 3 | 10 | `--fault kill --migrations` | 72 | kept |
 | `abacc11` | history | 2 | 3 | 25 | `--traps migrate,truncate,rename,constrain --fault kill --backups` | 47 | kept |
 | `abacc11` | history | 27034 | 3 | 200 | `--traps migrate,truncate,rename,constrain --migrations` | 32 | kept |
 | `403df0d` | history | 27035 | 3 | 25 | `--traps migrate,truncate,rename,constrain,sum --fault none` | 29 | kept |
@@ -114,7 +117,7 @@ Debug builds. `5fa114d` was an early form of the sequencer's rebuilding. Numbers
 | `7f44422` | history | 27123 | 12 | 150 | `--traps` | 44 | **Heals, Enough**. No rename committed in 120 s (2) |
 
 1. **`TRUNCATE` in a transaction, and that transaction's commit, outlived `statement_timeout`,** by up to 6.5 s. The fix for a `TRUNCATE` that erased later writes had made it a
-   migration, which has no timeout. A script showed it without any load, and not at `cad0be8`.
+   migration, which has no timeout. A script showed it without any load, and not at `cad0be8`. `48d0898` fixed it.
 2. **A migration can starve under others' DDL, while it holds its locks.** On twelve nodes with too few cores, renames starved at `cad0be8` too. But there 60 truncations and 121 of 212 writes to their
    table committed, and at `7f44422`, in a shorter run, 2 and 3 of 24. No answer was wrong. The likely cause is that a migration's commit starts again after any other DDL.
 3. **Old disks under the sequencer can end in "two histories" although every node runs.** The likely cause is that a leader which is cut off keeps an uncommitted change of the catalog, and commits it once it leads
