@@ -6,11 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, Membership};
-use tributary_host::{Address, Host, Request, requests};
+use tributary_host::{Address, CallError, Host, Request, requests};
 use tributary_schema::{Catalog, SequenceId};
 
 use crate::file::Rows;
+
+/// How long a node may take to start serving, once it has been admitted.
+const START_UP: Duration = Duration::from_secs(10);
+const START_UP_PAUSE: Duration = Duration::from_millis(50);
 
 /// The error is for the operator to read.
 pub type Reply<T> = Result<T, String>;
@@ -59,6 +64,42 @@ pub async fn ask<R, T>(host: &Host, node: &Address, request: R, patience: Durati
 where
     R: Request<Response = Reply<T>>,
 {
-    let reply = host.call(node, request, patience).await.map_err(|error| error.to_string());
-    reply.flatten().map_err(|why| anyhow!("{node}: {why}"))
+    explain(node, host.call(node, request, patience).await)
+}
+
+/// A command's first question. `init` returns a moment before the nodes take any.
+pub async fn first_survey(host: &Host, node: &Address, patience: Duration) -> Result<Surveyed> {
+    let deadline = Instant::now() + START_UP;
+    loop {
+        match host.call(node, Survey, patience).await {
+            Err(CallError::NotDelivered) if Instant::now() < deadline => {
+                sleep(START_UP_PAUSE).await
+            }
+            reply => return explain(node, reply),
+        }
+    }
+}
+
+fn explain<T>(node: &Address, reply: Result<Reply<T>, CallError>) -> Result<T> {
+    reply.map_err(|error| error.to_string()).flatten().map_err(|why| anyhow!("{node}: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_host::memory::Network;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_waits_for_a_node_that_is_about_to_serve() {
+        let network = Network::new(1);
+        let (node, operator) = (network.start("a:1"), network.start("b:1"));
+        let starting = async {
+            sleep(Duration::from_secs(1)).await;
+            node.on_request(|_, Survey, responder| responder.reply(Err("asked".into())));
+        };
+        let (answer, ()) =
+            tokio::join!(first_survey(&operator, node.address(), START_UP), starting);
+        assert_eq!(answer.err().unwrap().to_string(), "a:1: asked");
+    }
 }

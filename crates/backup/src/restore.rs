@@ -19,7 +19,7 @@ use tributary_host::{Address, Host, Request};
 use tributary_schema::{Catalog, SequenceId};
 
 use crate::file::{Manifest, Reader, Rows, Totals, check};
-use crate::messages::{Install, Load, Reply, Survey, Surveyed, ask};
+use crate::messages::{Install, Load, Reply, Survey, Surveyed, ask, first_survey};
 use crate::service::PATIENCE;
 
 const LOADS_IN_FLIGHT: usize = 8;
@@ -46,7 +46,7 @@ pub async fn restore<R: Read>(
 ) -> Result<(Manifest, Totals)> {
     let (manifest, totals) = check(open()?)?;
     let (staged, finished) = (staged(&manifest), manifest.definitions.catalog()?);
-    let found = ask(host, peer, Survey, PATIENCE).await?;
+    let found = first_survey(host, peer, PATIENCE).await?;
     // An id is never used twice in a cluster, and the backup's tables come with theirs.
     ensure!(
         found.catalog.last_id == 0 || is_same(&found.catalog, &staged),

@@ -13,7 +13,7 @@ use tributary_value::row;
 
 use crate::file::{Manifest, Rows, Totals, Writer};
 use crate::format::{Definitions, rows};
-use crate::messages::{Survey, Surveyed, ask};
+use crate::messages::{Surveyed, first_survey};
 use crate::service::PATIENCE;
 
 const FREEZE_ATTEMPTS: usize = 5;
@@ -42,7 +42,7 @@ async fn freeze(host: &Host, peer: &Address) -> Result<(Manifest, Snapshot)> {
     let mut attempts = 0;
     loop {
         let Surveyed { cluster, epoch, membership, catalog, drawn, .. } =
-            ask(host, peer, Survey, PATIENCE + RETRY).await?;
+            first_survey(host, peer, PATIENCE + RETRY).await?;
         let definitions = Definitions::of(&catalog, &drawn);
         let tables = definitions.table_ids().collect();
         let manifest = Manifest { id: host.random(), cluster, epoch: epoch.0, definitions };
