@@ -5,7 +5,7 @@ and were then lost.
 
 **Cause.** Boots had random numbers and no order, so whichever spoke last was taken for the member, and both could hold a vote.
 
-**Fix.** A boot has a rank (`host/src/boots.rs`): above any that it hears of while it joins, and then the epoch of its admission. Neither clocks nor
+**Fix.** A boot has a rank (`host/src/boots.rs`): above any that it hears of while it joins, and then the term and epoch of its admission. Neither clocks nor
 disks come into it. Every connection carries the ranks that its sender knows ahead of its other packets, so each node that helps a new boot to recover
 has shut out the old one first. The old one is told, and exits with status 3. A machine whose memory is put back to a snapshot, with no boot in
 between, is still not noticed.

@@ -67,8 +67,8 @@ impl Cluster {
         let Some((began, request)) = &self.0.unanswered else { return };
         self.wait_epoch(began.next()).await;
         loop {
-            if let Ok(Answer::Done(epoch)) = self.ask(request.clone()).await {
-                self.node().host.set_admitted(epoch.0);
+            if let Ok((Answer::Done(epoch), term)) = self.ask_with_term(request.clone()).await {
+                self.node().host.set_admitted(term, epoch.0);
                 self.wait_epoch(epoch).await;
                 return self.node().raise_floor(epoch);
             }
@@ -280,6 +280,10 @@ impl Cluster {
     }
 
     pub(crate) async fn ask(&self, request: Request) -> Result<Answer, Unreachable> {
+        Ok(self.ask_with_term(request).await?.0)
+    }
+
+    async fn ask_with_term(&self, request: Request) -> Result<(Answer, u64), Unreachable> {
         let retrying = async {
             loop {
                 let reply = self.node().sequencer.ask(&self.node().voters(), &request).await;
@@ -289,7 +293,7 @@ impl Cluster {
                     if matches!(reply.answer, Answer::Allocated(_)) {
                         self.wait_epoch(reply.epoch).await;
                     }
-                    return reply.answer;
+                    return (reply.answer, reply.term);
                 }
                 sleep(HEARTBEAT / 2).await;
             }

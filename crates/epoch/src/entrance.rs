@@ -107,7 +107,7 @@ impl Entrance {
         });
         let (state, unanswered) = match reply.answer {
             Answer::Done(epoch) => {
-                host.set_admitted(epoch.0);
+                host.set_admitted(reply.term, epoch.0);
                 peers.insert(0, reply.leader.clone());
                 (fetch::first_state(host, reply.donor.as_ref(), &peers, epoch).await?, None)
             }

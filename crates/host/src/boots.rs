@@ -2,8 +2,8 @@
 //!
 //! A machine that was replaced may come back, and a cloned one was never away. Both would vote. So a
 //! boot has a *rank*. While it is joining, it raises that above any that it hears of for its name.
-//! Once admitted, it takes the epoch of its admission, which is above the rank of every boot that
-//! ended before, and never raises it again. No clock is involved, and nothing on a disk.
+//! Once admitted, it takes the term and epoch of its admission, which are above the rank of every boot
+//! that ended before, and never raises it again. No clock is involved, and nothing on a disk.
 //!
 //! Invariants:
 //! - Whatever a node sends is preceded, on the same connection, by every rank that it knew then.
@@ -12,6 +12,10 @@
 //! A new boot votes only after a majority has taken an entry that was made since it was heard from,
 //! or every member has answered it. By the first rule those all know its rank, and by the second the
 //! earlier boot then has no majority. To Raft it has crashed, which recovery allows for.
+//!
+//! Ranks are in memory, so nodes that all restart while a boot is cut off forget it, and may go on with
+//! the one that it replaced. It then lacks what that one acknowledged. So if a node has dealt with a
+//! boot, and hears only then of a later one that was admitted before itself, the first one stays.
 //!
 //! A simulated network has one boot at each address, and needs none of this.
 
@@ -26,10 +30,18 @@ use crate::{Address, Host};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Rank {
-    epoch: u64,
+    /// The sequencer's term, and the epoch. Epochs go back when a loss is accepted, but terms leap.
+    admission: (u64, u64),
     raises: u64,
     /// Random, and the same for all of one boot's ranks.
     boot: u64,
+}
+
+impl Rank {
+    /// A boot that is joining has no admission, or has raised another's.
+    fn is_admitted(self) -> bool {
+        self.admission > (0, 0) && self.raises == 0
+    }
 }
 
 /// Who the sender is from here on, and the ranks that it has learnt since it last said.
@@ -61,6 +73,8 @@ struct State {
     /// The highest rank of each name, and the version that brought it. A node hears of ranks before
     /// it knows its cluster, so they are kept apart by cluster.
     latest: BTreeMap<(u64, Address), (Rank, u64)>,
+    /// The boot of each name that was last heard from at first hand, and heeded.
+    met: BTreeMap<Address, u64>,
 }
 
 impl State {
@@ -69,12 +83,25 @@ impl State {
         Some(*latest).filter(|latest| latest.boot != rank.boot && *latest > rank)
     }
 
-    fn learn(&mut self, key: (u64, Address), rank: Rank, version: u64) -> bool {
-        let is_news = self.latest.get(&key).is_none_or(|(known, _)| *known < rank);
-        if is_news {
-            self.latest.insert(key, (rank, version));
+    fn learn(&mut self, key: (u64, Address), mut rank: Rank, version: u64) -> bool {
+        match self.latest.get(&key) {
+            Some((known, _)) if *known >= rank => return false,
+            Some((known, _)) if self.has_stood_in(&key.1, *known, rank) => {
+                rank = Rank { admission: self.own.admission, ..*known };
+            }
+            _ => {}
         }
-        is_news
+        self.latest.insert(key, (rank, version));
+        true
+    }
+
+    /// Whether the boot that is `known` has been at work while a `later` one was forgotten. If it had
+    /// not been forgotten, the leader that admitted this node would have told of it.
+    fn has_stood_in(&self, name: &Address, known: Rank, later: Rank) -> bool {
+        [self.own, known, later].into_iter().all(Rank::is_admitted)
+            && later.boot != known.boot
+            && later.admission < self.own.admission
+            && self.met.get(name) == Some(&known.boot)
     }
 }
 
@@ -147,15 +174,24 @@ impl Boots {
     /// Whether a later boot has the name of the peer who last sent these. One without a cluster has no
     /// replica open, and promises nothing.
     pub fn is_outranked(&self, peer: &Address, tidings: &Tidings) -> bool {
-        tidings.cluster != 0 && self.state.lock().outranks(peer, tidings.own).is_some()
+        if tidings.cluster == 0 {
+            return false;
+        }
+        let mut state = self.state.lock();
+        let is_outranked = state.outranks(peer, tidings.own).is_some();
+        if !is_outranked {
+            state.met.insert(peer.clone(), tidings.own.boot);
+        }
+        is_outranked
     }
 }
 
 impl Host {
-    /// Notes that the cluster has admitted this boot at `epoch`, which is later for each admission.
-    pub fn set_admitted(&self, epoch: u64) {
+    /// Notes that the cluster has admitted this boot in the sequencer's `term`, at `epoch`. The two
+    /// are later for each admission.
+    pub fn set_admitted(&self, term: u64, epoch: u64) {
         self.0.boots.change(|state, _| {
-            state.own = state.own.max(Rank { epoch, raises: 0, ..state.own });
+            state.own = state.own.max(Rank { admission: (term, epoch), raises: 0, ..state.own });
             state.is_admitted = true;
             true
         });

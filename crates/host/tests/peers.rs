@@ -236,7 +236,7 @@ async fn an_earlier_boot_is_shut_out_by_whoever_has_heard_from_one_who_met_a_lat
     let (a, c) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
     [&a, &c].iter().for_each(|host| host.set_cluster_id(1));
     let old = boot_as("b:1").await;
-    old.set_admitted(5);
+    old.set_admitted(1, 5);
     for peer in [&a, &c] {
         assert_eq!(old.call(peer.address(), echo(1), PATIENCE).await, Ok(echo(1)));
     }
@@ -251,15 +251,35 @@ async fn an_earlier_boot_is_shut_out_by_whoever_has_heard_from_one_who_met_a_lat
 }
 
 #[tokio::test]
+async fn a_boot_that_was_forgotten_gives_way_to_the_one_that_stood_in_for_it() {
+    let (old, forgotten) = (boot_as("b:1").await, boot_as("b:1").await);
+    old.set_admitted(1, 5);
+    forgotten.set_admitted(1, 6);
+    let restarted = echoing(listen("127.0.0.1").await);
+    restarted.set_cluster_id(1);
+    restarted.set_admitted(1, 7);
+    let to = restarted.address();
+    assert_eq!(old.call(to, echo(1), PATIENCE).await, Ok(echo(1)));
+    assert_eq!(forgotten.call(to, echo(2), PATIENCE).await, Err(CallError::NotDelivered));
+    tokio::time::timeout(PATIENCE, forgotten.superseded()).await.unwrap();
+    assert_eq!(old.call(to, echo(3), PATIENCE).await, Ok(echo(3)));
+
+    // One that starts now takes the name as ever.
+    let new = boot_as("b:1").await;
+    assert_eq!(new.call(to, echo(4), PATIENCE).await, Err(CallError::NotDelivered));
+    assert_eq!(new.call(to, echo(5), PATIENCE).await, Ok(echo(5)));
+}
+
+#[tokio::test]
 async fn late_word_of_a_boot_that_never_joined_does_not_stop_its_successor() {
     let (a, c) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
     [&a, &c].iter().for_each(|host| host.set_cluster_id(1));
     let (first, second, third) = (boot_as("b:1").await, boot_as("b:1").await, boot_as("b:1").await);
-    first.set_admitted(5);
+    first.set_admitted(1, 5);
     for boot in [&first, &second, &second] {
         _ = boot.call(a.address(), echo(1), PATIENCE).await;
     }
-    third.set_admitted(6);
+    third.set_admitted(1, 6);
     for (from, to) in [(&third, &c), (&a, &c), (&third, &c), (&third, &a)] {
         assert_eq!(from.call(to.address(), echo(2), PATIENCE).await, Ok(echo(2)));
     }

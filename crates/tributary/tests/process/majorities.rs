@@ -1,8 +1,11 @@
 //! Real processes with one of them missing, and a cluster of one that is asked to grow.
 
-use std::process::Stdio;
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Ports, connect, succeed, tributary};
@@ -73,6 +76,47 @@ async fn two_of_three_serve_after_a_clean_restart_and_on_request_after_a_power_c
     assert_eq!(write_and_count(&cluster, 1, 2).await, 60);
     cluster.up();
     assert_eq!(write_and_count(&cluster, 2, 3).await, 80);
+    cluster.down();
+    nodes.into_iter().for_each(|mut node| _ = node.wait());
+}
+
+#[tokio::test]
+async fn a_node_that_wakes_from_a_history_that_was_given_up_stops_nobody_else() {
+    let cluster = with_table(3).await;
+    let disks = [0, 1].map(|node| cluster.describe(node, "data_dir"));
+    cluster.down();
+    for disk in &disks {
+        succeed(Command::new("cp").args(["-a", disk, &format!("{disk}.old")]));
+    }
+    cluster.up();
+    // The third node will remember a boot of the first that was admitted after all these epochs.
+    let client = cluster.connect(2).await;
+    for id in 0..200 {
+        let insert = format!("INSERT INTO t VALUES ({id}) ON CONFLICT DO NOTHING");
+        while client.batch_execute(&insert).await.is_err() {
+            assert!(!client.is_closed());
+        }
+    }
+    cluster.kill(0);
+    cluster.up();
+    cluster.signal(2, Signal::STOP);
+    for (node, disk) in disks.iter().enumerate() {
+        cluster.kill(node);
+        fs::remove_dir_all(disk).and_then(|()| fs::rename(format!("{disk}.old"), disk)).unwrap();
+    }
+
+    let mut nodes = [0, 1].map(|node| cluster.start_node(node));
+    let resume = format!("resume --disks-are-current --peer {}", cluster.describe(0, "peer"));
+    eventually(async || tributary(&resume).output().unwrap().status.success()).await;
+    assert_eq!(write_and_count(&cluster, 0, 0).await, 20);
+    cluster.signal(2, Signal::CONT);
+    let lock = File::open(Path::new(&cluster.describe(2, "data_dir")).join("lock")).unwrap();
+    eventually(async || {
+        assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
+        lock.try_lock_shared().is_ok()
+    })
+    .await;
+    assert_eq!(write_and_count(&cluster, 0, 1).await, 40);
     cluster.down();
     nodes.into_iter().for_each(|mut node| _ = node.wait());
 }
