@@ -29,7 +29,7 @@ pub struct Postmark {
     pub history: u64,
 }
 
-/// What has yet to be refilled of a log that was found blank, or that did not meet the store.
+/// What has yet to be refilled of a log that was found blank or cut short, or that did not meet the store.
 #[derive(Serialize, Deserialize)]
 struct Losses {
     /// There may be groups that have not even been opened since.
@@ -52,8 +52,13 @@ impl Notes {
         let stored = log.state(POSTMARK).and_then(|bytes| format::decode(&bytes).ok());
         let postmark = Mutex::new((stored.unwrap_or_default(), false));
         let stored = log.state(LOSSES).and_then(|bytes| format::decode(&bytes).ok());
-        let losses = stored.unwrap_or(Losses { is_refilling: true, groups: BTreeSet::new() });
-        let losses = Mutex::new((losses, false));
+        let mut losses = stored.unwrap_or(Losses { is_refilling: true, groups: BTreeSet::new() });
+        if log.fell_short() {
+            // Nothing says whose entries those were.
+            losses.is_refilling = true;
+            losses.groups.extend(groups(log));
+        }
+        let losses = Mutex::new((losses, log.fell_short()));
         Notes { postmark, memento: Mutex::default(), losses, is_due: Notify::new() }
     }
 

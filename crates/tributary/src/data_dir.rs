@@ -56,10 +56,11 @@ impl DataDir {
         &self,
         storage_cache: usize,
         has_peers: bool,
+        accepts_loss: bool,
     ) -> Result<(RocksStore, DiskLog)> {
         let open = || {
             let store = RocksStore::open(&self.path.join(STORE), storage_cache)?;
-            Ok((store, DiskLog::open(&self.path.join(LOG))?))
+            Ok((store, DiskLog::open_with(&self.path.join(LOG), has_peers || accepts_loss)?))
         };
         let disks = match open() {
             Err(Error::Corrupt(reason)) if has_peers => {

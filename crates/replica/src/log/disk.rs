@@ -15,7 +15,8 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use tributary_store::{Error, Result, corruption, durable};
 
-use super::files::{Files, InUse, Seal};
+use super::files::{Files, InUse, Seal, start_of};
+use super::mark::{Mark, Position};
 use super::{Log, LogWrite, Writing};
 use crate::GroupId;
 
@@ -37,6 +38,10 @@ pub struct DiskLog {
     seal: Seal,
     /// Held while the engine moves entries.
     files: Mutex<Files>,
+    /// Of the append queue. Held while a batch is written and synced.
+    end: Mutex<Position>,
+    mark: Mark,
+    fell_short: bool,
 }
 
 struct Entries;
@@ -52,9 +57,19 @@ impl MessageExt for Entries {
 impl DiskLog {
     /// Opens or creates a log, in a directory of its own.
     pub fn open(dir: &Path) -> Result<Self> {
+        Self::open_with(dir, false)
+    }
+
+    /// If it `may_fall_short`, also opens one that has lost its last writes, and is otherwise sound.
+    /// That is an old disk, which is of more use to its groups than an empty one.
+    pub fn open_with(dir: &Path, may_fall_short: bool) -> Result<Self> {
         durable::private_dir(dir).map_err(io)?;
         corruption::check(dir)?;
-        let mut files = Files::mend(dir)?;
+        let mark = Mark::open(dir)?;
+        let synced = mark.get()?;
+        let mut files = Files::mend(dir, synced, may_fall_short)?;
+        // The mark stays where it is until the next batch, which records the loss.
+        let (end, fell_short) = (Mutex::new(files.end), files.end < synced);
         let mut options = File::options();
         let applying = options.read(true).write(true).create(true).open(dir.join(APPLYING_FILE));
         let applying = applying.map_err(io)?;
@@ -72,9 +87,14 @@ impl DiskLog {
         files.sync()?;
         files.note_progress(in_use(&engine))?;
         let (seal, files) = (files.seal(), Mutex::new(files));
-        let log = Self { engine, dir: dir.into(), applying, seal, files };
+        let log = Self { engine, dir: dir.into(), applying, seal, files, end, mark, fell_short };
         log.verify()?;
         Ok(log)
+    }
+
+    /// Makes the knowledge of how far the log is synced outlive a power cut. It may block.
+    pub fn sync_mark(&self) -> Result<()> {
+        self.mark.sync()
     }
 
     /// The engine has checked its index, but not the entries that it points to.
@@ -96,7 +116,7 @@ impl DiskLog {
         corruption::noting(&self.dir, result.map_err(convert))
     }
 
-    fn write_synced(&self, writes: Vec<LogWrite>) -> raft_engine::Result<()> {
+    fn write_synced(&self, writes: Vec<LogWrite>) -> Result<()> {
         let mut batch = LogBatch::default();
         for write in writes {
             let group = write.group.0.into();
@@ -106,18 +126,23 @@ impl DiskLog {
             if let Some(index) = write.discard_through {
                 batch.add_command(group, Command::Compact { index: index + 1 });
             }
-            batch.add_entries::<Entries>(group, &write.entries)?;
+            batch.add_entries::<Entries>(group, &write.entries).map_err(convert)?;
             if let Some(state) = write.state {
-                batch.put(group, STATE_KEY.to_vec(), state)?;
+                batch.put(group, STATE_KEY.to_vec(), state).map_err(convert)?;
             }
         }
         self.commit(batch)
     }
 
     /// Every batch ends with the seal, and is synced before the next is begun.
-    fn commit(&self, mut batch: LogBatch) -> raft_engine::Result<()> {
-        batch.put(WHOLE_LOG, SEAL_KEY.to_vec(), self.seal.to_vec())?;
-        self.engine.write(&mut batch, true).map(drop)
+    fn commit(&self, mut batch: LogBatch) -> Result<()> {
+        batch.put(WHOLE_LOG, SEAL_KEY.to_vec(), self.seal.to_vec()).map_err(convert)?;
+        let mut end = self.end.lock();
+        let written = self.engine.write(&mut batch, true).map_err(convert)?;
+        // Only a write begins a new file, and it does that first.
+        *end = start_of(self.engine.file_span(LogQueue::Append).1).max(*end);
+        end.bytes += written as u64;
+        self.mark.set(*end)
     }
 }
 
@@ -129,7 +154,11 @@ impl Log for DiskLog {
     fn set_cluster(&self, id: u64) -> Result<()> {
         let mut batch = LogBatch::default();
         batch.put(WHOLE_LOG, CLUSTER_KEY.to_vec(), id.to_le_bytes().to_vec()).map_err(convert)?;
-        self.commit(batch).map_err(convert)
+        self.commit(batch)
+    }
+
+    fn fell_short(&self) -> bool {
+        self.fell_short
     }
 
     fn groups(&self) -> Vec<GroupId> {
@@ -164,7 +193,7 @@ impl Log for DiskLog {
     fn write(&self, writes: Vec<LogWrite>) -> Writing<'_> {
         // The engine panics if an fsync fails.
         let written = match catch_unwind(AssertUnwindSafe(|| self.write_synced(writes))) {
-            Ok(written) => written.map_err(convert),
+            Ok(written) => written,
             Err(_) => Err(Error::Io("the log could not be synced".into())),
         };
         Box::pin(std::future::ready(written))

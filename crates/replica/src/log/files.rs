@@ -5,14 +5,15 @@
 //!
 //! - In the *append* queue, each batch is synced before the next is written. So a bad batch had been
 //!   synced if there is a later one. That must end with this log's secret *seal*, or a row that looks
-//!   like a batch could turn a power cut into the loss of every disk.
+//!   like a batch could turn a power cut into the loss of every disk. For the last batches, the
+//!   [mark](super::mark) is the proof.
 //! - Entries that outlive their file are moved to the *rewrite* queue, many batches to a sync, of
 //!   which a power cut may keep any. A note beside the files says how far that queue is synced.
 //!
 //! The note also says which files are in use, since the engine ignores all before a missing one.
 //!
-//! Invariant: a file is cut only where nothing shows that it had been synced. Damage to the very last
-//! batch cannot be told from a torn write.
+//! Invariant: a file is cut only where nothing shows that it had been synced, unless the caller can
+//! do without its end. That is then kept aside, and the caller is told.
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tributary_store::{Error, Result, durable};
 
 use super::disk::io;
+use super::mark::Position;
 use crate::format;
 
 const APPEND: &str = "raftlog";
@@ -54,26 +56,33 @@ pub type InUse = [(u64, u64); 2];
 pub struct Files {
     dir: PathBuf,
     note: Note,
+    /// Where the append queue ended, once mended.
+    pub end: Position,
 }
 
 impl Files {
-    /// Drops the torn ends, if that is all that is wrong with the newest files.
-    pub fn mend(dir: &Path) -> Result<Files> {
+    /// Drops the torn ends, if that is all that is wrong with the newest files. The append queue has
+    /// to reach `synced`, unless it `may_fall_short`.
+    pub fn mend(dir: &Path, synced: Position, may_fall_short: bool) -> Result<Files> {
         // An earlier version left none, and then any later batch has to count as proof.
         let note = read_note(dir)?;
         if let Some(in_use) = note.and_then(|note| note.in_use) {
             check_present(dir, in_use)?;
         }
-        if let Some(file) = LogFile::newest(dir, APPEND)? {
-            file.mend_synced_singly(note.map(|note| note.seal))?;
-        }
+        let end = match LogFile::newest(dir, APPEND)? {
+            Some(file) if file.number >= synced.file => {
+                file.mend_synced_singly(note.map(|note| note.seal), synced, may_fall_short)?
+            }
+            None if synced.file == 0 => start_of(1),
+            _ => return Err(missing(&format!("{:016}.{APPEND}", synced.file))),
+        };
         match (LogFile::newest(dir, REWRITE)?, note) {
             (Some(file), Some(note)) => file.mend_synced_to(note.rewritten_in(&file))?,
-            (Some(file), None) => file.mend_synced_singly(None)?,
+            (Some(file), None) => _ = file.mend_synced_singly(None, Position::default(), false)?,
             (None, _) => {}
         }
         let seal = RandomState::new().hash_one(dir).to_le_bytes();
-        Ok(Files { dir: dir.into(), note: note.unwrap_or(Note { seal, ..Note::default() }) })
+        Ok(Files { dir: dir.into(), note: note.unwrap_or(Note { seal, ..Note::default() }), end })
     }
 
     pub fn seal(&self) -> Seal {
@@ -125,11 +134,20 @@ fn check_present(dir: &Path, in_use: InUse) -> Result<()> {
         let newest = LogFile::newest(dir, queue)?.map_or(0, |file| file.number);
         for name in (first..=last.max(newest)).map(|number| format!("{number:016}.{queue}")) {
             if !dir.join(&name).try_exists().map_err(io)? {
-                return Err(Error::Corrupt(format!("the log's file {name} is missing")));
+                return Err(missing(&name));
             }
         }
     }
     Ok(())
+}
+
+fn missing(name: &str) -> Error {
+    Error::Corrupt(format!("the log's file {name} is missing"))
+}
+
+/// Where the first batch of a file goes.
+pub fn start_of(file: u64) -> Position {
+    Position { file, bytes: FILE_HEADER.len() as u64 }
 }
 
 impl Note {
@@ -148,7 +166,7 @@ fn read_note(dir: &Path) -> Result<Option<Note>> {
 }
 
 /// The bytes before a checksum, if it is theirs.
-fn checked(bytes: &[u8], signature: u32) -> Option<&[u8]> {
+pub fn checked(bytes: &[u8], signature: u32) -> Option<&[u8]> {
     let (bytes, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(bytes) ^ signature == u32::from_le_bytes(*checksum)).then_some(bytes)
 }
@@ -233,14 +251,38 @@ impl LogFile {
         end
     }
 
-    fn mend_synced_singly(&self, seal: Option<Seal>) -> Result<()> {
+    /// Returns where the file then ends.
+    fn mend_synced_singly(
+        &self,
+        seal: Option<Seal>,
+        synced: Position,
+        may_fall_short: bool,
+    ) -> Result<Position> {
         let bytes = self.read_from(0)?;
         let end = self.sound_bytes(&bytes, usize::MAX);
         let mut later = (end + 1..bytes.len()).filter_map(|start| Batch::at(&bytes, start));
         if later.any(|it| seal.is_none_or(|seal| it.has_seal(seal)) && self.has_written(&it)) {
             return Err(self.damaged(end));
         }
-        self.cut(end, bytes.len())
+        let found = Position { file: self.number, bytes: end.max(FILE_HEADER.len()) as u64 };
+        if found < synced {
+            self.give_up(end, &bytes[end..], may_fall_short)?;
+        }
+        self.cut(end, bytes.len()).map(|()| found)
+    }
+
+    /// Keeps aside the `rest` of the file from `end` on, which is unreadable but had been synced.
+    fn give_up(&self, end: usize, rest: &[u8], is_allowed: bool) -> Result<()> {
+        let file = self.path.display();
+        if !is_allowed {
+            return Err(Error::Corrupt(format!(
+                "{file} is damaged or cut short at byte {end}, which had been synced \
+                 (--accept-data-loss goes on without the writes from there on)"
+            )));
+        }
+        tracing::error!(%file, end, "the log has lost its last writes, and counts as an old one");
+        let aside = self.path.with_file_name(format!("damaged-{}-{end}", self.number));
+        if rest.is_empty() { Ok(()) } else { durable::replace(&aside, rest).map_err(io) }
     }
 
     fn mend_synced_to(&self, synced: usize) -> Result<()> {

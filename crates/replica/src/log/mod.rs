@@ -4,6 +4,7 @@
 
 mod disk;
 mod files;
+mod mark;
 mod memory;
 
 use std::ops::Range;
@@ -26,6 +27,11 @@ pub trait Log: Send + Sync + 'static {
 
     /// Records that durably, while nothing else is being written. It may block.
     fn set_cluster(&self, id: u64) -> Result<()>;
+
+    /// Whether it was found to lack its last writes, although they had been synced.
+    fn fell_short(&self) -> bool {
+        false
+    }
 
     /// The groups that have a state record, in order.
     fn groups(&self) -> Vec<GroupId>;

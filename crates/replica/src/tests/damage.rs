@@ -11,11 +11,13 @@ use tributary_store::{Error, MemoryStore, Result};
 use super::cluster::{SECOND, simulate};
 use super::disk::append;
 use super::replay::Fragile;
+use crate::notes::Notes;
 use crate::storage::LogState;
 use crate::{DiskLog, EntryId, Goal, GroupId, Log, LogWrite, Options, Replicas, format};
 
 const QUIET: GroupId = GroupId(1);
 const BUSY: GroupId = GroupId(2);
+const MARK: &str = "end";
 
 fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
@@ -79,9 +81,65 @@ async fn damage_before_the_last_batch_is_an_error_and_cuts_nothing() {
 }
 
 #[tokio::test]
+async fn damage_to_the_last_batches_is_an_error_once_they_have_been_synced() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap();
+    log.write(vec![holding(BUSY, 1, vec![7; 32 << 20])]).await.unwrap();
+    for index in 1..4 {
+        log.write(vec![append(QUIET, 1, index..index + 1)]).await.unwrap();
+    }
+    drop(log);
+    let (path, whole) = newest(dir.path(), "raftlog");
+    for at in (0..whole.len()).rev().step_by(12) {
+        let (mut flipped, mut zeroed) = (whole.clone(), whole.clone());
+        flipped[at] ^= 4;
+        zeroed[at..].fill(0);
+        for damaged in [flipped, zeroed, whole[..at].to_vec()].iter().filter(|it| **it != whole) {
+            std::fs::write(&path, damaged).unwrap();
+            let found = quiet_entries(dir.path());
+            assert!(matches!(found, Err(Error::Corrupt(_))), "byte {at}: {found:?}");
+            assert!(std::fs::read(&path).unwrap() == *damaged, "byte {at}: the file has changed");
+            _ = std::fs::remove_file(dir.path().join("CORRUPT"));
+        }
+    }
+    std::fs::remove_file(&path).unwrap();
+    assert!(matches!(DiskLog::open_with(dir.path(), true), Err(Error::Corrupt(_))));
+    std::fs::write(&path, whole).unwrap();
+    assert_eq!(quiet_entries(dir.path()), Ok(3));
+}
+
+#[tokio::test]
+async fn a_log_that_goes_on_without_its_last_batch_remembers_the_loss() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = LogWrite { state: Some(vec![1]), ..append(QUIET, 1, 1..2) };
+    DiskLog::open(dir.path()).unwrap().write(vec![first]).await.unwrap();
+    let start = write_singly(dir.path(), 2..3).await[0];
+    let open = || DiskLog::open_with(dir.path(), true).unwrap();
+    assert!(!Notes::load(&open()).is_lost(QUIET));
+    let (path, mut damaged) = newest(dir.path(), "raftlog");
+    damaged[start + 20] ^= 4;
+    std::fs::write(path, &damaged).unwrap();
+
+    // The first start dies before it has written anything.
+    drop(open());
+    let (log, mut writes) = (open(), Vec::new());
+    Notes::load(&log).add_to(&mut writes);
+    log.write(writes).await.unwrap();
+    drop(log);
+    assert_eq!(quiet_entries(dir.path()), Ok(1));
+    assert!(Notes::load(&open()).is_lost(QUIET));
+    let kept = std::fs::read(dir.path().join(format!("damaged-1-{start}"))).unwrap();
+    assert_eq!(kept, damaged[start..]);
+}
+
+#[tokio::test]
 async fn a_torn_last_batch_is_dropped_whichever_part_of_it_is_missing() {
     let dir = tempfile::tempdir().unwrap();
-    let start = write_singly(dir.path(), 1..4).await[2];
+    write_singly(dir.path(), 1..3).await;
+    let mark = std::fs::read(dir.path().join(MARK)).unwrap();
+    let start = write_singly(dir.path(), 3..4).await[0];
+    // The power failed before the batch was synced.
+    std::fs::write(dir.path().join(MARK), mark).unwrap();
     let (path, whole) = newest(dir.path(), "raftlog");
     for at in (start + 8..whole.len()).step_by(12) {
         let zeroed = |range: std::ops::Range<usize>| {
@@ -115,7 +173,9 @@ async fn a_row_that_looks_like_a_batch_proves_nothing() {
     write_singly(dir.path(), 1..3).await;
     let start = newest(dir.path(), "raftlog").1.len();
     let forged = holding(QUIET, 3, newest(other.path(), "raftlog").1);
+    let mark = std::fs::read(dir.path().join(MARK)).unwrap();
     DiskLog::open(dir.path()).unwrap().write(vec![forged]).await.unwrap();
+    std::fs::write(dir.path().join(MARK), mark).unwrap();
     let (path, mut torn) = newest(dir.path(), "raftlog");
     torn[start..start + 16].fill(0);
     std::fs::write(path, torn).unwrap();

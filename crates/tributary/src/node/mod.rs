@@ -23,6 +23,7 @@ use tracing_subscriber::EnvFilter;
 use tributary_host::workers::Workers;
 use tributary_host::{Address, Counter, Host, tcp};
 use tributary_node::Node;
+use tributary_replica::DiskLog;
 use tributary_security::NodeSecrets;
 use tributary_store::{RocksStore, Store};
 
@@ -45,6 +46,8 @@ const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
 /// The scrub takes 0.2% of a core, in turns too short to hold up a read.
 const SCRUB_TURN: Duration = Duration::from_micros(400);
 const SCRUB_PAUSE: Duration = Duration::from_millis(250);
+/// A power cut forgets that the log's writes of this long before it were synced.
+const MARK_PERIOD: Duration = Duration::from_millis(250);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 /// So that a supervisor can leave the node off. Started again, it would replace its successor.
 const SUPERSEDED_STATUS: i32 = 3;
@@ -153,12 +156,14 @@ async fn serve(
     let accepting =
         host.spawn(clients::accept(sql, workers, process.clone(), options.max_connections));
 
-    let (store, log) = directory.open_disks(options.block_cache(), has_peers)?;
+    let (store, log) =
+        directory.open_disks(options.block_cache(), has_peers, options.accept_data_loss)?;
     let (store, log) = (Arc::new(store), Arc::new(log));
     if !options.no_polling {
         host.spawn(polling::poll_while_busy(host.clone(), workers));
     }
     host.spawn(scrub(host.clone(), store.clone()));
+    host.spawn(sync_marks(host.clone(), log.clone()));
     tracing::info!(peer = %host.address(), version = env!("CARGO_PKG_VERSION"), "waiting to join a cluster");
     let run = async {
         let starting =
@@ -220,6 +225,17 @@ async fn scrub(host: Host, store: Arc<RocksStore>) {
         match host.blocking(move || store.verify(&next, SCRUB_TURN)).await {
             Ok(following) => next = following,
             Err(error) => return host.fail(error),
+        }
+    }
+}
+
+/// So that damage to the end of the log is told from a torn write after a power cut too.
+async fn sync_marks(host: Host, log: Arc<DiskLog>) {
+    loop {
+        tokio::time::sleep(MARK_PERIOD).await;
+        let log = log.clone();
+        if let Err(error) = host.blocking(move || log.sync_mark()).await {
+            return host.fail(error);
         }
     }
 }

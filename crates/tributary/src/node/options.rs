@@ -60,7 +60,7 @@ pub struct Options {
     rebuild_after: u64,
     /// Go on from what is left when a majority of a group's disks are lost. Read the runbook first
     #[arg(long, env = "TRIBUTARY_ACCEPT_DATA_LOSS")]
-    accept_data_loss: bool,
+    pub accept_data_loss: bool,
     /// Leave out a log entry that every replica dies of. Read the runbook first
     #[arg(
         long,

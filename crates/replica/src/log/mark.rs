@@ -1,0 +1,64 @@
+//! How far the log had been synced, kept beside it, since its own end cannot say so.
+//!
+//! Without that, a log whose last batches are damaged, or that was cut short, looks like one that a
+//! power cut tore. The mark moves after each sync, and before anything is acknowledged. It is
+//! synced itself only now and then, so that a write waits for one sync and not two.
+//!
+//! Invariant: the mark is never ahead of what was synced. A power cut can only put it back.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tributary_store::Result;
+
+use super::disk::io;
+use super::files::checked;
+
+const NAME: &str = "end";
+
+/// A place in the append queue.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub file: u64,
+    pub bytes: u64,
+}
+
+pub struct Mark {
+    file: File,
+    has_moved: AtomicBool,
+}
+
+impl Mark {
+    pub fn open(dir: &Path) -> Result<Mark> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).open(dir.join(NAME));
+        Ok(Mark { file: file.map_err(io)?, has_moved: false.into() })
+    }
+
+    /// A mark that is torn, or that an earlier version did not leave, shows nothing.
+    pub fn get(&self) -> Result<Position> {
+        let mut record = [0; 20];
+        let length = self.file.read_at(&mut record, 0).map_err(io)?;
+        Ok(match checked(&record[..length], 0).map(<[u8]>::as_chunks) {
+            Some(([file, bytes], _)) => {
+                Position { file: u64::from_le_bytes(*file), bytes: u64::from_le_bytes(*bytes) }
+            }
+            _ => Position::default(),
+        })
+    }
+
+    pub fn set(&self, synced: Position) -> Result<()> {
+        let mut record = [synced.file, synced.bytes].map(u64::to_le_bytes).concat();
+        record.extend(crc32fast::hash(&record).to_le_bytes());
+        self.file.write_all_at(&record, 0).map_err(io)?;
+        self.has_moved.store(true, Ordering::Release);
+        Ok(())
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        let has_moved = self.has_moved.swap(false, Ordering::Acquire);
+        if has_moved { self.file.sync_data().map_err(io) } else { Ok(()) }
+    }
+}
