@@ -125,7 +125,7 @@ impl<'a> Operator<'a, '_> {
 
     pub(super) fn shared(self, shared: &'a Shared) -> Batches<'a> {
         let slot = &self.execution.slots[shared.slot];
-        if !slot.asked.swap(true, Ordering::Relaxed) {
+        if !shared.is_steady && !slot.asked.swap(true, Ordering::Relaxed) {
             return self.run(&shared.input, &[]);
         }
         let rows = async move {

@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use futures::TryStreamExt;
+use futures::stream::Fuse;
+use futures::{StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 use tributary_value::{Row, SqlResult, Value, key, meter};
 
@@ -28,6 +29,27 @@ struct Joining<'a, 'e> {
     block: Option<Stretch<'a>>,
 }
 
+/// The driver's rows in full batches, however they were cut before.
+struct Evened<'a> {
+    rows: Fuse<Batches<'a>>,
+    waiting: Vec<Row>,
+    charge: Charge<'a>,
+}
+
+impl Cursor for Evened<'_> {
+    async fn next(&mut self) -> SqlResult<Option<Vec<Row>>> {
+        while self.waiting.len() < BATCH_ROWS
+            && let Some(batch) = self.rows.try_next().await?
+        {
+            self.charge.add_rows(&batch)?;
+            self.waiting.extend(batch);
+        }
+        self.charge.clear();
+        let batch: Vec<Row> = self.waiting.drain(..self.waiting.len().min(BATCH_ROWS)).collect();
+        Ok((!batch.is_empty()).then_some(batch))
+    }
+}
+
 struct Stretch<'a> {
     rows: Vec<Row>,
     by_key: FxHashMap<Vec<u8>, Vec<usize>>,
@@ -42,8 +64,12 @@ struct Stretch<'a> {
 
 impl<'a> Operator<'a, '_> {
     pub(super) fn join(self, join: &'a Join, probe: &[Row]) -> Batches<'a> {
-        let driver = Some(self.run(&join.driver, probe));
-        batches(Joining { operator: self, join, driver, block: None })
+        let mut driver = self.run(&join.driver, probe);
+        if join.is_steady {
+            let charge = self.statement().budget.charge();
+            driver = batches(Evened { rows: driver.fuse(), waiting: Vec::new(), charge });
+        }
+        batches(Joining { operator: self, join, driver: Some(driver), block: None })
     }
 }
 

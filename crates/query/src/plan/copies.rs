@@ -1,8 +1,9 @@
-//! Finds the `LIMIT`s and `DISTINCT ON`s that a statement has more than once.
+//! Finds the `LIMIT`s and `DISTINCT ON`s that a statement would evaluate more than once.
 //!
-//! A `WITH` query is written out wherever it is named, and the binder copies other subqueries too.
+//! A `WITH` query is written out wherever it is named, and the binder copies other subqueries too. A
+//! plan also runs a subquery for each outer row and for its seed, and one side of a join for each block.
 //! Among rows that tie, each copy would take those that it meets first. That depends on its plan, and
-//! even on where a replica ends a page. So the copies must share one evaluation, or have no ties.
+//! even on where a page or a batch ends. So the copies must share one evaluation, or have no ties.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_schema::Rel;
@@ -11,24 +12,43 @@ use tributary_value::{Expr, Value};
 use crate::scalar::outer_references;
 
 /// Each as [`anywhere`] gives it, with a slot of its own.
+#[derive(Default)]
 pub(super) struct Copies(FxHashMap<Rel, usize>);
 
 impl Copies {
-    pub fn within(rel: &Rel) -> Self {
-        let mut choices = Vec::new();
-        find_choices(rel, &mut choices);
-        let (mut seen, mut copies) = (FxHashSet::default(), FxHashMap::default());
+    /// Adds those that `rel` has twice. Like the others, it takes its slots from the count of `slots`.
+    pub fn add_written_twice(&mut self, rel: &Rel, slots: &mut usize) {
+        let (choices, mut seen) = (choices(rel), FxHashSet::default());
         if choices.len() > 1 {
-            for copy in choices.into_iter().filter_map(|it| seen.replace(anywhere(it))) {
-                let slot = copies.len();
-                copies.entry(copy).or_insert(slot);
-            }
+            let copies = choices.into_iter().filter_map(|(it, _)| seen.replace(anywhere(it)));
+            copies.for_each(|copy| self.add(copy, slots));
         }
-        Self(copies)
     }
 
-    /// How many slots they take, from the first.
-    pub fn slots(&self) -> usize {
+    /// Adds those of a subquery that are the same for all of its outer rows.
+    pub fn add_of_subquery(&mut self, query: &Rel, slots: &mut usize) {
+        for (choice, level) in choices(query) {
+            if outer_references(choice).first().is_none_or(|(depth, _)| *depth > level) {
+                self.add(anywhere(choice), slots);
+            }
+        }
+    }
+
+    /// Adds the `LIMIT`s of a join's side, outside its subqueries. A `DISTINCT ON` is left to be
+    /// narrowed to each block's keys.
+    pub fn add_of_side(&mut self, side: &Rel, slots: &mut usize) {
+        for (choice, level) in choices(side) {
+            if level == 0 && matches!(choice, Rel::Limit { .. }) {
+                self.add(anywhere(choice), slots);
+            }
+        }
+    }
+
+    fn add(&mut self, copy: Rel, slots: &mut usize) {
+        self.0.entry(copy).or_insert_with(|| std::mem::replace(slots, *slots + 1));
+    }
+
+    pub fn count(&self) -> usize {
         self.0.len()
     }
 
@@ -38,15 +58,24 @@ impl Copies {
     }
 }
 
-fn find_choices<'a>(rel: &'a Rel, choices: &mut Vec<&'a Rel>) {
+/// Each with the number of subqueries between `rel` and it.
+fn choices(rel: &Rel) -> Vec<(&Rel, usize)> {
+    let mut choices = Vec::new();
+    find_choices(rel, 0, &mut choices);
+    choices
+}
+
+fn find_choices<'a>(rel: &'a Rel, level: usize, choices: &mut Vec<(&'a Rel, usize)>) {
     let chooses = match rel {
         Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,
         // The binder never copies what is volatile, so two of those are two draws.
         Rel::Limit { .. } | Rel::DistinctOn { .. } => !rel.is_volatile(),
         _ => false,
     };
-    choices.extend(chooses.then_some(rel));
-    rel.inputs().into_iter().for_each(|(input, _)| find_choices(input, choices));
+    choices.extend(chooses.then_some((rel, level)));
+    for (input, deeper) in rel.inputs() {
+        find_choices(input, level + deeper, choices);
+    }
 }
 
 /// `rel` as if it stood directly in the innermost subquery whose outer row it reads.

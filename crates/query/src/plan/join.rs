@@ -90,6 +90,7 @@ impl Planner<'_> {
             condition,
             keeps_order,
             reads_once,
+            is_steady: self.is_steady && !keeps_order,
         };
         Ok(self.filtered(Plan { node: PlanNode::Join(Box::new(join)), traits }, above))
     }
@@ -106,9 +107,18 @@ impl Planner<'_> {
             self.alternatives -= 1;
             let driver = self.plan(right.rel, right.demand.clone())?;
             if driver.traits.narrow {
-                return Ok((driver, self.plan(left.rel, left.driven())?, true));
+                return Ok((driver, self.driven(left)?, true));
             }
         }
-        Ok((driver, self.plan(right.rel, right.driven())?, false))
+        Ok((driver, self.driven(right)?, false))
+    }
+
+    /// A side that is probed is run again for each batch of the driver's rows.
+    fn driven(&mut self, side: &Side) -> SqlResult<Plan> {
+        let (plan, known) = (self.plan(side.rel, side.driven())?, self.copies.count());
+        if plan.is_probed() {
+            self.copies.add_of_side(side.rel, &mut self.slots);
+        }
+        if self.copies.count() == known { Ok(plan) } else { self.plan(side.rel, side.driven()) }
     }
 }

@@ -108,6 +108,8 @@ pub(crate) struct Join {
     pub keeps_order: bool,
     /// Whether all of the driver must be one block, since the other side would not be the same again.
     pub reads_once: bool,
+    /// Whether its blocks must be the same in each run, since the order of its rows follows them.
+    pub is_steady: bool,
 }
 
 /// Runs `query` for each input row.
@@ -133,6 +135,8 @@ pub(crate) struct Shared {
     pub input: Plan,
     pub keys: Vec<Expr>,
     pub values: Vec<Expr>,
+    /// Whether the first who asks must get the kept rows too, since another scan may order them otherwise.
+    pub is_steady: bool,
 }
 
 /// A volatile or [copied](copies) `input` that is run once, and gives the same rows to all who ask. Unlike [`Shared`],
@@ -222,9 +226,10 @@ impl Planned {
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
-        let copies = Copies::within(rel);
-        let slots = copies.slots();
-        let mut planner = Planner { catalog, published, copies, depth: 0, slots, alternatives: 64 };
+        let (copies, is_steady, depth, slots) = Default::default();
+        let mut planner =
+            Planner { catalog, published, copies, is_steady, depth, slots, alternatives: 64 };
+        planner.copies.add_written_twice(rel, &mut planner.slots);
         let plan = planner.plan(rel, Demand::all(rel))?;
         Ok(Self { plan, slots: planner.slots })
     }
@@ -234,6 +239,8 @@ struct Planner<'a> {
     catalog: &'a Catalog,
     published: &'a dyn Fn(SourceId) -> bool,
     copies: Copies,
+    /// Whether each run must give its rows in the same order. See [`Planner::alike`].
+    is_steady: bool,
     /// How many subqueries enclose the operator being planned.
     depth: usize,
     slots: usize,
@@ -269,23 +276,29 @@ impl Planner<'_> {
             }
             Rel::DistinctOn { input, on } => {
                 let Some(slot) = self.copies.slot_of(rel) else {
-                    return self.distinct_on(rel, input, on, demand);
+                    return self.alike(rel, |it| it.distinct_on(rel, input, on, demand));
                 };
                 // Without ties, each copy can still be narrowed to the keys that are wanted of it.
                 if let Some(sorted) = sorted_completely(input) {
                     return self.distinct_on(rel, &sorted, on, demand);
                 }
-                let whole = self.distinct_on(rel, input, on, Demand::all(rel))?;
+                let whole =
+                    self.alike(rel, |it| it.distinct_on(rel, input, on, Demand::all(rel)))?;
                 return Ok(self.copy(rel, slot, whole, demand));
             }
             Rel::Union { inputs } => return self.union(inputs, demand),
             Rel::Sort { input, by } => return self.sort(rel, input, by, demand),
             Rel::Limit { input, .. } if rel.is_once() => return self.once(rel, input, demand),
             Rel::Limit { input, limit, offset } => {
-                let Some(slot) = self.copies.slot_of(rel) else {
+                // Where the rows are only counted, any of them will do.
+                if demand.columns.is_empty() && demand.filters.is_empty() {
                     return self.limit(rel, input, limit, offset, demand);
+                }
+                let Some(slot) = self.copies.slot_of(rel) else {
+                    return self.alike(rel, |it| it.limit(rel, input, limit, offset, demand));
                 };
-                let whole = self.limit(rel, input, limit, offset, Demand::all(rel))?;
+                let whole =
+                    self.alike(rel, |it| it.limit(rel, input, limit, offset, Demand::all(rel)))?;
                 return Ok(self.copy(rel, slot, whole, demand));
             }
         };
@@ -309,7 +322,7 @@ impl Planner<'_> {
         let outer = |expr: &Expr| is_correlated(expr) && is_fixed(expr);
         let (keys, values) = filters.iter().filter_map(|f| equality(f, inner, outer)).unzip();
         let traits = Traits { correlated: true, ..input.traits };
-        let shared = Shared { slot: self.slots, input, keys, values };
+        let shared = Shared { slot: self.slots, input, keys, values, is_steady: self.is_steady };
         self.slots += 1;
         Plan { node: PlanNode::Shared(Box::new(shared)), traits }
     }
@@ -334,10 +347,24 @@ impl Planner<'_> {
         Ok(self.filtered(Plan { node: PlanNode::Once(Box::new(once)), traits }, held))
     }
 
+    /// Plans a choice among rows, which outer rows with the same values must make alike. So the
+    /// order in which it meets them must not depend on where a page or a batch happens to end.
+    fn alike(
+        &mut self,
+        rel: &Rel,
+        plan: impl FnOnce(&mut Self) -> SqlResult<Plan>,
+    ) -> SqlResult<Plan> {
+        let is_correlated = self.depth > 0 && !outer_references(rel).is_empty();
+        let before = std::mem::replace(&mut self.is_steady, is_correlated);
+        let plan = plan(self);
+        self.is_steady = before;
+        plan
+    }
+
     /// One of the [copies] of `rel`. Whichever is asked first runs its `input` for them all.
     fn copy(&mut self, rel: &Rel, slot: usize, input: Plan, demand: Demand) -> Plan {
         let levels_out = outer_references(rel).first().map_or(usize::MAX, |(depth, _)| *depth);
-        let traits = input.traits;
+        let traits = Traits { correlated: levels_out != usize::MAX, ..input.traits };
         let node = PlanNode::Once(Box::new(Once { slot, input, levels_out }));
         self.filtered(Plan { node, traits }, demand.filters)
     }
@@ -388,6 +415,9 @@ impl Planner<'_> {
             Combine::Column(kind) => seed::Seed::find(kind, query, width, &held),
             Combine::Lateral { .. } => None,
         };
+        if seed.is_some() || !references.is_empty() {
+            self.copies.add_of_subquery(query, &mut self.slots);
+        }
         let input = self.seeded(input, demand, seed)?;
 
         let (wanted, on) = match &combine {
