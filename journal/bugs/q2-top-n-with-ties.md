@@ -13,4 +13,4 @@ different rows then tie, so every window gives the same first rows.
 **Test.** `sim/tests/sim/ties.rs`, `the_best_two_of_a_group_stay_two_through_writes` and `pages_of_tied_rows_show_each_once`.
 
 **Cost.** Rows under a limit carry those keys even if the query does not show them, so a source may be a column wider. One of the recorded plans
-lost a shared source that way. A cache keeps the plan that it was made with, so one from an earlier version has to be dropped and made again.
+lost a shared source that way. A cache from an earlier version is [planned again](older-caches-keep-a-wrong-plan.md).

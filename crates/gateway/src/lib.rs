@@ -117,6 +117,7 @@ impl Gateway {
             writes: latency("write"),
         };
         let follow = Follow::start(host.clone(), cluster.clone(), shards.clone());
+        host.spawn(session::renew_older_plans(cluster.clone()));
         Gateway(Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
             relaying: relay::Relaying::new(&host, follow),

@@ -54,6 +54,9 @@ pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> S
     }
     let ranked = translate::translate(catalog, &query)?;
     let mut catalog = catalog.clone();
+    if catalog.caches.is_empty() {
+        catalog.vouch_for_plans();
+    }
     let mut sources = access::Sources::new(&mut catalog);
     let plan = lower::lower(&mut sources, ranked, query.params.len());
     let sources = sources.into_used();
@@ -61,6 +64,15 @@ pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> S
     let cache = Cache { id, name: name.into(), sql: sql.into(), query, plan, sources };
     catalog.caches.insert(id, Arc::new(cache));
     Ok(catalog)
+}
+
+/// The catalog with `cache` made again, if that gives it another plan. The sources that both read stay.
+pub fn plan_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Option<Catalog>> {
+    let mut without = catalog.clone();
+    without.caches.remove(&cache.id);
+    let mut next = create_cache(&without, &cache.name, &cache.sql, cache.query.clone())?;
+    next.drop_unused_sources();
+    Ok(next.cache_named(&cache.name).is_some_and(|new| new.plan != cache.plan).then_some(next))
 }
 
 /// The catalog without a cache, and without the sources that only it read.

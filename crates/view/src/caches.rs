@@ -31,13 +31,16 @@ impl Caches {
         Self { host, cluster, published: papaya::HashMap::default() }
     }
 
-    /// `None` until all of the cache's sources are published, and again once it is dropped.
+    /// `None` until its plan is vouched for and its sources are published, and again once it is dropped.
     pub fn handle_of(&self, id: CacheId) -> Option<CacheHandle> {
         let caches = self.published.pin();
         if let Some(handle) = caches.get(&id) {
             return Some(handle.clone());
         }
         let schema = self.cluster.schema();
+        if schema.catalog.has_older_plans() {
+            return None;
+        }
         let definition = schema.catalog.caches.get(&id)?.clone();
         let published = schema.published(&definition.sources)?;
         let handle = caches.get_or_insert(id, Arc::new(Published::new(definition, published)));

@@ -1,9 +1,12 @@
 //! Rows that tie under a `LIMIT`. Any of them may be taken, but it must be the same ones throughout.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tributary_schema::Catalog;
 
 use crate::stage::Stage;
 
@@ -144,4 +147,65 @@ async fn a_subquery_that_is_read_twice_has_the_same_rows_both_times() {
         wrong.extend((uncached != "t" || cached != "t").then_some((query, uncached, cached)));
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_that_a_plan_runs_again_takes_the_same_rows() {
+    // The order of this join's rows depends on how its scan is cut into batches.
+    const JOBS: &str = "SELECT j.id FROM jobs j JOIN users u ON u.id = j.owner";
+    let stage = Stage::new().await;
+    stage
+        .run(
+            "CREATE TABLE jobs (id int PRIMARY KEY, owner int, queue int);
+             INSERT INTO users SELECT n, 'name' FROM generate_series(1, 3000) n;
+             INSERT INTO jobs SELECT n, 1 + n * 7 % 3000, 0 FROM generate_series(1, 3000) n",
+        )
+        .await;
+    let mut wrong = Vec::new();
+    for query in [
+        format!("SELECT count(*) = 10 FROM jobs WHERE id IN ({JOBS} LIMIT 10)"),
+        format!("SELECT count(*) = 10 FROM jobs WHERE id IN ({JOBS} ORDER BY queue LIMIT 10)"),
+        format!(
+            "SELECT count(DISTINCT (SELECT max(id) FROM ({JOBS} WHERE queue = n / 99 LIMIT 10) few)) = 1 \
+             FROM generate_series(1, 12) n"
+        ),
+        String::from(
+            "SELECT count(DISTINCT (SELECT id FROM (SELECT DISTINCT ON (queue) j.id, queue FROM jobs j \
+             JOIN users u ON u.id = j.owner) best WHERE queue + id > -n)) = 1 FROM generate_series(1, 4) n",
+        ),
+        format!(
+            "SELECT (SELECT count(few.id) = 10 FROM generate_series(1, 3000) n LEFT JOIN \
+             (users p JOIN ({JOBS} LIMIT 10) few ON few.id = p.id) ON p.id = n)"
+        ),
+    ] {
+        let answer = stage.run(&query).await;
+        wrong.extend((answer != "t").then_some((query, answer)));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+    stage.run(&format!("DELETE FROM jobs WHERE id IN ({JOBS} LIMIT 10)")).await;
+    stage.expect("SELECT count(*) FROM jobs", "2990").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_with_an_older_versions_plan_is_planned_again() {
+    const TOP: &str = "SELECT id FROM users WHERE name = $1 ORDER BY id LIMIT 2";
+    const COUNT: &str = "SELECT count(*) FROM users WHERE name = $1";
+    let stage = Stage::new().await;
+    stage.run("INSERT INTO users SELECT n, 'a' FROM generate_series(1, 9) n").await;
+    stage.run(&format!("CREATE CACHE top AS {TOP}; CREATE CACHE total AS {COUNT}")).await;
+    let cluster = stage.fleet.node(0).unwrap().cluster;
+    let mut older = Catalog::clone(&cluster.catalog());
+    let total = older.cache_named("total").unwrap().id;
+    let top = older.cache_named("top").unwrap().id;
+    Arc::make_mut(older.caches.get_mut(&top).unwrap()).plan.ranking.offset =
+        Some(tributary_value::Expr::Const(tributary_value::Value::Int(1)));
+    older.texts.constraints = Default::default();
+    cluster.swap_catalog(older.version, older).await.unwrap();
+
+    for _ in 0..20 {
+        stage.expect(&TOP.replace("$1", "'a'"), "1 2").await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    stage.expect("SELECT hits > 0 FROM tributary.caches WHERE name = 'top'", "t").await;
+    assert_eq!(cluster.catalog().cache_named("total").unwrap().id, total, "it was right as it was");
 }
