@@ -23,6 +23,7 @@ pub struct Config {
     pub cache_memory: usize,
     /// See [`tributary_view::Config`].
     pub eager_results: usize,
+    pub thresholds: tributary_view::Thresholds,
     /// The memory that serves lookups, in bytes. Mirrors take what they need of it, and the rest
     /// caches whole buckets of the store.
     pub lookup_memory: usize,
@@ -38,6 +39,7 @@ impl Default for Config {
         Config {
             cache_memory: 256 << 20,
             eager_results: 24,
+            thresholds: Default::default(),
             lookup_memory: 256 << 10,
             survey_every: MirrorConfig::default().survey_every,
             cluster: Default::default(),
@@ -80,6 +82,7 @@ impl Node {
         let views = tributary_view::Config {
             budget: config.cache_memory,
             eager_results: config.eager_results,
+            thresholds: config.thresholds,
         };
         let views = Views::start(host.clone(), cluster.clone(), shards.clone(), views);
         let gateway = Gateway::new(

@@ -11,10 +11,21 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Blob, Change, Definition, Entry, KeyHash, SourceId, Window};
 
+#[cfg(feature = "narrow-hashes")]
+thread_local!(static KEPT_BITS: std::cell::Cell<u32> = const { std::cell::Cell::new(u32::MAX) });
+
 impl KeyHash {
+    /// From now on, the hashes made on this thread have only the bits of `mask` in their lower half.
+    #[cfg(feature = "narrow-hashes")]
+    pub fn narrow(mask: u32) {
+        KEPT_BITS.set(mask);
+    }
+
     /// Its upper half is the key's shard hash, so a notice also says where the key lives.
     pub fn of(source: SourceId, key: &[u8]) -> Self {
         let low = xxh3_64_with_seed(key, source.0.into()) as u32;
+        #[cfg(feature = "narrow-hashes")]
+        let low = low & KEPT_BITS.get();
         Self(u64::from(key::shard_hash_encoded(key)) << 32 | u64::from(low))
     }
 

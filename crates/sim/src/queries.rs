@@ -151,13 +151,37 @@ const QUERIES: &[(&str, &[Domain], &str)] = &[
     ("total", &[], "SELECT sum(balance), count(*) FROM accounts"),
 ];
 
+/// These may stand in for the queries of the same names. A sum, unlike a count, shows it if a group's
+/// changes were applied out of order.
+const SUMS: [(&str, &str); 3] = [
+    (
+        "vote_count",
+        "SELECT sum(user_id + 1), avg(user_id), count(*) FROM votes WHERE thread_id = $1",
+    ),
+    (
+        "karma",
+        "SELECT sum(v.user_id + 1), count(*) FILTER (WHERE v.user_id > 0) FROM follows f \
+         JOIN votes v ON v.thread_id = f.followee_id WHERE f.follower_id = $1",
+    ),
+    (
+        "active_span",
+        "SELECT sum(followee_id + 1), bool_or(followee_id > 0) FROM follows WHERE follower_id = $1",
+    ),
+];
+
+/// Where those are among [`all`].
+pub fn sums() -> impl Iterator<Item = usize> {
+    (0..CACHEABLE).filter(|at| SUMS.iter().any(|(name, _)| *name == QUERIES[*at].0))
+}
+
 /// The first so many of [`all`] may get caches. The rest scan one table each.
 pub const CACHEABLE: usize = QUERIES.len();
 
-pub fn all(limit: usize) -> Vec<Query> {
+pub fn all(limit: usize, has_sums: bool) -> Vec<Query> {
+    let sum = |name| SUMS.iter().find(|it| has_sums && it.0 == name).map(|it| it.1);
     let cacheable = QUERIES.iter().map(|(name, params, sql)| Query {
         name: (*name).into(),
-        sql: sql.replace("LIMIT k", &format!("LIMIT {limit}")),
+        sql: sum(*name).unwrap_or(sql).replace("LIMIT k", &format!("LIMIT {limit}")),
         params,
     });
     let scans = TABLES.iter().map(|table| Query {

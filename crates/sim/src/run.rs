@@ -13,6 +13,7 @@ use futures::stream::{FuturesUnordered, TryStreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_host::memory::Stalls;
 use tributary_host::{Bug, watch};
+use tributary_schema::KeyHash;
 
 use crate::client::Client;
 use crate::dice::Dice;
@@ -109,6 +110,7 @@ async fn simulate(seed: u64, bug: Option<Bug>) -> Report {
     let mut dice = Dice::new(seed);
     let mut scenario = Scenario::draw(seed, &mut dice);
     scenario.layout.bug = bug;
+    KeyHash::narrow(scenario.hash_mask);
     tracing::info!("{scenario:?}");
     let fleet = match timeout(calm::PATIENCE, Fleet::start(seed, scenario.layout.clone())).await {
         Ok(Ok(fleet)) => fleet,
@@ -116,7 +118,7 @@ async fn simulate(seed: u64, bug: Option<Bug>) -> Report {
         Err(_) => return Report::failed(seed, "the cluster does not start"),
     };
     let (queries, history, cues) =
-        (queries::all(scenario.limit), Default::default(), Default::default());
+        (queries::all(scenario.limit, scenario.has_sums), Default::default(), Default::default());
     let world = World { scenario, fleet, queries, history, cues };
     let verdict = judge(&world, &mut dice).await;
     if verdict.is_err() {

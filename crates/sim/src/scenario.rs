@@ -2,6 +2,7 @@
 //!
 //! Each seed takes only some of the faults and queries, and so spends longer on how those combine.
 //! Seeds from [`UPHEAVALS`] on all go where the rarest bugs were: moves, splits and lost disks at once.
+//! Those from [`CRAMPED`] on make a few results take the paths that otherwise need very many.
 
 use std::time::Duration;
 
@@ -11,10 +12,11 @@ use tributary_node::Config;
 use crate::Layout;
 use crate::dice::Dice;
 use crate::faults::Fault;
-use crate::queries::CACHEABLE;
+use crate::queries::{self, CACHEABLE};
 use crate::tables::Scale;
 
 const UPHEAVALS: u64 = 1_000_000_000;
+const CRAMPED: u64 = 2_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -38,12 +40,17 @@ pub struct Scenario {
     pub changes_caches: bool,
     pub loads_in_bulk: bool,
     pub split_chance: f64,
+    /// Whether some queries are [sums](crate::queries) instead of counts.
+    pub has_sums: bool,
+    /// The bits that are kept of the half of a key's hash that does not choose its shard.
+    pub hash_mask: u32,
 }
 
 impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            CRAMPED.. => scenario.into_cramped(dice),
             UPHEAVALS.. => scenario.into_upheaval(dice),
             _ if seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 => scenario.into_large(dice),
             _ => scenario,
@@ -75,6 +82,27 @@ impl Scenario {
         let Layout { nodes, shards, replicas, config, .. } = &mut self.layout;
         (*nodes, *shards, *replicas) = (dice.pick(&[3, 4, 4, 5, 6, 7]), dice.pick(&[1, 1, 2]), 3);
         config.cluster.rebuild_after = Duration::from_millis(dice.pick(&[100, 500, 1500]));
+        self
+    }
+
+    /// Low thresholds, hashes that collide, and few rows, so that groups empty while they are filled.
+    fn into_cramped(mut self, dice: &mut Dice) -> Scenario {
+        let config = &mut self.layout.config;
+        config.eager_results = dice.pick(&[0, 1, 24, 24]);
+        let thresholds = &mut config.thresholds;
+        thresholds.routes_per_eager = dice.pick(&[0, 0, 1]);
+        thresholds.longest_log = dice.pick(&[2, 16, 256]);
+        (thresholds.few_put_off, thresholds.most_put_off) =
+            dice.pick(&[(0, 2), (2, 8), (64, 4096)]);
+        (self.has_sums, self.hash_mask) = (true, dice.pick(&[0, 1, 7, u32::MAX]));
+        if dice.chance(0.5) {
+            config.lookup_memory = 0;
+            self.queries.truncate(1);
+            self.queries.extend(queries::sums());
+            self.scale = Scale { users: dice.pick(&[2, 3, 6]), threads: dice.pick(&[2, 4]) };
+            (self.duration, self.clients) = (dice.millis(1000..3000), 8 + dice.below(12));
+            (self.rest_millis, self.write_share) = (dice.pick(&[2, 10]), 0.5);
+        }
         self
     }
 
@@ -113,6 +141,8 @@ impl Scenario {
             changes_caches: dice.chance(0.5),
             loads_in_bulk: dice.chance(0.06),
             split_chance: 0.5,
+            has_sums: false,
+            hash_mask: u32::MAX,
         }
     }
 }

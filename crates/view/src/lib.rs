@@ -53,9 +53,29 @@ pub use crate::stats::CacheStats;
 pub struct Config {
     /// In bytes. It covers all view state on this node.
     pub budget: usize,
-    /// How many results each thread steps at once without their having been asked for. Eight times
-    /// as many may have routes from one key. With none, all maintenance is in the background.
+    /// How many results each thread steps at once without their having been asked for. With none,
+    /// all maintenance is in the background.
     pub eager_results: usize,
+    pub thresholds: Thresholds,
+}
+
+/// Where maintenance turns to its rarer ways. No answer depends on these, so a simulation lowers them.
+#[derive(Clone, Copy, Debug)]
+pub struct Thresholds {
+    /// So many times [`Config::eager_results`] may have routes from one key. The rest form a crowd.
+    pub routes_per_eager: usize,
+    /// A member of a crowd that is more changes behind than these is filled again.
+    pub longest_log: usize,
+    /// A result may always put off this many changes. After that, only while they cost less than a fill.
+    pub few_put_off: usize,
+    /// With this many, it takes them in the background.
+    pub most_put_off: usize,
+}
+
+impl Default for Thresholds {
+    fn default() -> Self {
+        Self { routes_per_eager: 8, longest_log: 256, few_put_off: 64, most_put_off: 4096 }
+    }
 }
 
 /// One node's views. It answers hits itself, and hands all else to its parts. Clones are cheap.

@@ -20,6 +20,13 @@ fn hundreds_of_seeds_keep_every_promise() {
 }
 
 #[test]
+fn low_thresholds_and_colliding_hashes_change_no_answer() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(2_000_000_000..2_000_000_040, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     for seed in 1000..1012 {
         assert_eq!(run(seed, None), run(seed, None));

@@ -42,7 +42,7 @@ use crate::parking::CaughtUp;
 use crate::policy::Saving;
 use crate::resident::{HOT, Key, Resident};
 use crate::serve::FillFlight;
-use crate::{CacheHandle, Config, Keeping};
+use crate::{CacheHandle, Config, Keeping, Thresholds};
 
 /// What any result costs: its entries in three tables, its key, a version and a page.
 pub const RESULT_OVERHEAD: usize = 512;
@@ -187,10 +187,11 @@ pub struct Maintainer {
 impl Maintainer {
     pub fn new(keeping: Arc<Keeping>, caches: Arc<Caches>, config: Config, offers: Offers) -> Self {
         let (host, cluster) = (&keeping.host, &keeping.cluster);
+        let Thresholds { routes_per_eager, longest_log, .. } = config.thresholds;
         Self {
             inventory: Inventory::new(
                 keeping.residents.clone(),
-                Routes::new(8 * config.eager_results),
+                Routes::new(routes_per_eager * config.eager_results, longest_log),
             ),
             offers,
             schema: cluster.schema().clone(),

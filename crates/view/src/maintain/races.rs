@@ -64,7 +64,10 @@ impl Writer {
     /// With the result as of epoch 1.
     fn new(cache: CacheHandle) -> Self {
         let residents = Arc::new(Residents::new(1 << 20, Epoch(2)));
-        let inventory = Inventory::new(residents.clone(), Routes::new(0));
+        let inventory = Inventory::new(
+            residents.clone(),
+            Routes::new(0, crate::Thresholds::default().longest_log),
+        );
         let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0 };
         writer.admit(1);
         writer

@@ -21,8 +21,6 @@ use super::inventory::Slot;
 use crate::parking::Signal;
 
 /// A member that is further behind than a log goes is filled again.
-const LONGEST_LOG: usize = 256;
-/// The same bound for wide changes.
 const MOST_LOG_BYTES: usize = 256 << 10;
 /// A guess at what an empty crowd takes.
 const CROWD_SIZE: usize = 160;
@@ -32,6 +30,7 @@ pub struct Routes {
     crowds: FxHashMap<KeyHash, Crowd>,
     /// About this many readers of one key get routes.
     most_routes: usize,
+    longest_log: usize,
     /// Of the crowds.
     bytes: usize,
 }
@@ -60,8 +59,9 @@ impl Crowd {
 }
 
 impl Routes {
-    pub fn new(most_routes: usize) -> Self {
-        Self { routes: BTreeSet::new(), crowds: FxHashMap::default(), most_routes, bytes: 0 }
+    pub fn new(most_routes: usize, longest_log: usize) -> Self {
+        let (routes, crowds) = Default::default();
+        Self { routes, crowds, most_routes, longest_log, bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -133,7 +133,7 @@ impl Routes {
                 self.bytes += size_of_changes(changes);
                 signals.push((crowd.signal.clone(), *epoch));
             }
-            self.bytes -= crowd.trim(LONGEST_LOG);
+            self.bytes -= crowd.trim(self.longest_log);
         }
         for (_, hash) in &changes.lost_keys {
             let Some(crowd) = self.crowds.get_mut(hash) else { continue };

@@ -23,6 +23,7 @@ use super::changes::{Backlog, Upqueries};
 use super::inventory::Slot;
 use super::job::{Job, JobResult, Update, run_all};
 use super::step::{Arrival, Arrivals, Work};
+use crate::Thresholds;
 use crate::history::Step;
 use crate::policy::Price;
 
@@ -35,10 +36,6 @@ const PATIENCE: Duration = Duration::from_millis(20);
 const CALL_PATIENCE: Duration = Duration::from_millis(2);
 /// Less work than this is not worth waking another thread for.
 const LEAST_SHARE: Price = Price(200.0);
-/// A result may always put off this many changes. After that, only while they cost less than a fill.
-const FEW_PUT_OFF: usize = 64;
-/// With this many, it takes them in the background.
-const MOST_PUT_OFF: usize = 4096;
 /// A reader waits for a job in the background as long as this many fills would take, within limits.
 const FILLS_WAITED: f32 = 16.0;
 /// A bound on that, since a fill's cost is only an estimate.
@@ -154,10 +151,11 @@ impl Maintainer {
 
     fn when(&self, slot: Slot, work: &Work) -> When {
         let held = &self.inventory.results()[slot];
+        let Thresholds { few_put_off, most_put_off, .. } = self.config.thresholds;
         let (put_off, rows) = held.put_off();
         let (put_off, rows) = (put_off + work.backlog.len(), rows + work.backlog.rows());
         let Some(state) = &held.state else {
-            return if put_off > 2 * MOST_PUT_OFF { When::Never } else { When::OnceWanted };
+            return if put_off > 2 * most_put_off { When::Never } else { When::OnceWanted };
         };
         let price = held.price_of(state, rows);
         match put_off {
@@ -165,9 +163,9 @@ impl Maintainer {
             0 => When::Now,
             _ if work.is_wanted => When::Now,
             _ if held.is_in_use() && price <= self.most_awaited() => When::Perhaps,
-            1..=FEW_PUT_OFF => When::OnceWanted,
+            _ if put_off <= few_put_off => When::OnceWanted,
             _ if !held.is_worth(price) => When::Outrun,
-            MOST_PUT_OFF.. => When::InBackground,
+            _ if put_off >= most_put_off => When::InBackground,
             _ => When::OnceWanted,
         }
     }
