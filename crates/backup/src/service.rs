@@ -110,7 +110,9 @@ impl Service {
         let mut batches = BTreeMap::<ShardId, Vec<Op>>::new();
         for stored in &page.rows {
             let mut row = rows::decode(stored).ok_or("a row of the backup is malformed")?;
-            row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
+            // It stays as short as it was stored. The columns that were added later may be far larger.
+            let keyed = table.columns.iter().take(table.key.iter().max().map_or(0, |it| it + 1));
+            row.extend(keyed.skip(row.len()).map(|column| column.missing.clone()));
             let shard = membership.shard_of(key::shard_hash(&row[table.key[0]]));
             let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Nothing };
             batches.entry(shard).or_default().push(Op { loading: true, ..Op::new(table, insert) });

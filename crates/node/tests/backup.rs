@@ -443,3 +443,31 @@ async fn a_backup_does_not_rest_on_one_replica_while_others_are_up() {
     let (file, ()) = tokio::join!(world.backup(NonZeroU64::new(2000)), faults);
     file.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_stores_no_default_that_was_added_after_its_row() {
+    let (source, target) = (World::start(80, 3, 2).await, World::start(81, 3, 2).await);
+    source.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+    source.query("INSERT INTO t SELECT generate_series(1, 100)").await;
+    source.query("ALTER TABLE t ADD note text NOT NULL DEFAULT repeat('y', 60000)").await;
+    source.query("ALTER TABLE t ALTER note SET DEFAULT 'z'").await;
+    source.query("INSERT INTO t VALUES (0)").await;
+    source.query("CREATE CACHE c AS SELECT id FROM t WHERE note = $1").await;
+    let file = source.backup(None).await.unwrap();
+    target.restore(&file, || {}).await.unwrap();
+    assert_eq!(target.number("SELECT sum(length(note)) FROM t").await, 6_000_001);
+    assert_eq!(target.query("SELECT id FROM t WHERE note = repeat('y', 60000)").await.len(), 100);
+    assert!(target.backup(None).await.unwrap().len() < 2 * file.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_an_added_default_takes_over_the_limit_is_restored() {
+    let (source, target) = (World::start(82, 3, 1).await, World::start(83, 3, 1).await);
+    source.query("CREATE TABLE t (id int PRIMARY KEY, body text)").await;
+    source.query("INSERT INTO t VALUES (1, repeat('x', 64 * 1024 * 1024 - 4096))").await;
+    source.query("ALTER TABLE t ADD note text DEFAULT repeat('y', 60000)").await;
+    let file = source.backup(None).await.unwrap();
+    source.network.shut_down();
+    target.restore(&file, || {}).await.unwrap();
+    assert_eq!(target.number("SELECT length(note) FROM t").await, 60_000);
+}

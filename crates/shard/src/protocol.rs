@@ -36,6 +36,8 @@ pub struct Op {
 /// one means every row of the shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Verb {
+    /// In a load that skips duplicates, `row` may end anywhere after its key, as a stored row does that
+    /// is older than some columns.
     Insert {
         row: Row,
         on_duplicate: OnDuplicate,

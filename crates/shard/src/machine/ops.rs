@@ -200,7 +200,13 @@ impl Run<'_, '_> {
     }
 
     fn insert(&mut self, row: &Row, on_duplicate: &OnDuplicate) -> OpResult<()> {
-        let key = self.check(row)?;
+        let key = match self.table.columns.get(row.len()..) {
+            Some(added @ [_, ..]) if self.op.loading && *on_duplicate == OnDuplicate::Nothing => {
+                let missing = added.iter().map(|column| &column.missing);
+                self.check(&row.iter().chain(missing).cloned().collect())?
+            }
+            _ => self.check(row)?,
+        };
         if self.starts_run {
             self.edits.look_ahead(&key)?;
         }
