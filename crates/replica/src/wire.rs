@@ -22,6 +22,15 @@ impl tributary_host::Message for Bundle {
     const LANE: Lane = Lane::Control;
 }
 
+/// The same on another lane. It arrives as a [`Bundle`].
+#[derive(Serialize, Deserialize)]
+pub struct BulkBundle(pub Bundle);
+
+impl tributary_host::Message for BulkBundle {
+    const NAME: &str = Bundle::NAME;
+    const LANE: Lane = Lane::Bulk;
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
     pub group: GroupId,

@@ -18,6 +18,12 @@ use crate::{
     Selection, Target, WriteResult,
 };
 
+/// The bytes that `value` takes in a message or a log.
+pub(crate) fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("message types can be encoded")
+}
+
 /// A question that any replica of a shard can answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -54,6 +60,12 @@ pub(crate) enum Question {
         catalog: u64,
         through: Position,
     },
+    /// The changes of the start of `span`. The caller waits long enough for `room` bytes.
+    Portion {
+        span: Span,
+        selection: Selection,
+        room: usize,
+    },
 }
 
 impl Question {
@@ -63,6 +75,7 @@ impl Question {
             self,
             Question::Scan { .. }
                 | Question::Extract { .. }
+                | Question::Portion { .. }
                 | Question::Changes { selection: Selection::Hashes { .. }, .. }
         )
     }
@@ -75,7 +88,14 @@ pub(crate) enum Answer {
     Scan(Page),
     Extract(Epoch, Extract),
     Changes(Vec<KeyChanges>),
-    Fence { applied: Position, visible: Position },
+    Fence {
+        applied: Position,
+        visible: Position,
+    },
+    /// With what is left of the span.
+    Portion(Vec<KeyChanges>, Option<Span>),
+    /// The portion needs this much room.
+    Oversized(usize),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 mod election;
 mod farewell;
 mod fork;
+mod freight;
 mod inbound;
 mod lead;
 mod outbound;
@@ -98,6 +99,7 @@ struct Peer {
     /// The last term and index that we acknowledged to it during this tick.
     acknowledged: Option<EntryId>,
     transfer: Option<Transfer>,
+    freight: freight::Freight,
     /// It has been slow to save entries, and is not asked to lead before this tick.
     straggles_until: u64,
 }
@@ -135,6 +137,7 @@ impl Peer {
             barrier: None,
             acknowledged: None,
             transfer: None,
+            freight: Default::default(),
             straggles_until: 0,
         }
     }

@@ -10,13 +10,14 @@ use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, Messa
 use tributary_host::Address;
 use tributary_store::{Error, Result};
 
+use super::freight::Way;
 use super::{Replica, Unsynced};
 use crate::apply::{Committed, Job, Role};
 use crate::driver::Turn;
 use crate::membership::{Seat, Seating, raft_id};
 use crate::recovery::Rule;
 use crate::shared::Waiter;
-use crate::wire::{Body, Envelope, RaftMessage};
+use crate::wire::{Body, BulkBundle, Bundle, Envelope, RaftMessage};
 use crate::{EntryId, ProposeError, format, storage};
 
 /// More than this would hold a core for too long at once.
@@ -76,10 +77,16 @@ impl Replica {
             if promises { ready.take_persisted_messages() } else { ready.take_messages() };
         for message in messages {
             let waits = promises && message.msg_type != MessageType::MsgHeartbeatResponse;
+            let way = self.way(&message);
             let Some((to, envelope)) = self.seal(message) else { continue };
-            match self.unsynced.back_mut() {
-                Some(unsynced) if waits => unsynced.messages.push((to, envelope)),
-                _ => turn.send(to, envelope),
+            match (self.unsynced.back_mut(), way) {
+                (_, Way::Withheld) => {}
+                (Some(unsynced), _) if waits => unsynced.messages.push((to, envelope)),
+                (_, Way::Usual) => turn.send(to, envelope),
+                (_, Way::Bulk) => {
+                    let bundle = Bundle(vec![envelope], self.node.notes.postmark());
+                    self.node.host.send(&to, BulkBundle(bundle));
+                }
             }
         }
         let (number, committed) = (ready.number(), ready.take_committed_entries());
@@ -89,6 +96,12 @@ impl Replica {
             None => self.raft.on_persist_ready(number),
         }
         committed.into_iter().try_for_each(|entry| self.hand_to_applier(entry, turn))
+    }
+
+    fn way(&mut self, message: &Message) -> Way {
+        let matched = self.raft.raft.prs().get(message.to).map_or(0, |progress| progress.matched);
+        let Some(peer) = self.peers.get_mut(&message.to) else { return Way::Usual };
+        peer.freight.way(message, peer.boot, matched, self.now)
     }
 
     fn seal(&mut self, mut message: Message) -> Option<(Address, Envelope)> {

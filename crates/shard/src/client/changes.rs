@@ -11,6 +11,9 @@ use super::{Fetcher, ReadClass, ReadError};
 use crate::messages::{Answer, Question};
 use crate::{KeyChanges, Selection};
 
+/// The size of a portion that needs no more time than any bulky read.
+pub(super) const USUAL_ROOM: usize = 8 << 20;
+
 /// What successive advances of one shard say about some keys.
 pub(crate) struct Trail {
     /// Covers them all. The advances in between have no notice for the keys, so it does no harm
@@ -89,4 +92,21 @@ pub(crate) async fn pull(
     let question = Question::Changes { span: span.clone(), selection };
     let mut answers = fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?;
     answers.remove(0).into_changes()
+}
+
+/// Like [`pull`], but of only as much of `span` as makes one message. It also returns what is left.
+pub(crate) async fn pull_portion(
+    fetcher: &Fetcher,
+    span: &Span,
+    selection: Selection,
+) -> Result<(Vec<KeyChanges>, Option<Span>), ReadError> {
+    let mut room = USUAL_ROOM;
+    loop {
+        let question = Question::Portion { span: span.clone(), selection: selection.clone(), room };
+        match fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?.remove(0) {
+            Answer::Portion(changes, rest) => return Ok((changes, rest)),
+            Answer::Oversized(bytes) if bytes > room => room = bytes,
+            _ => return Err(ReadError::Unavailable),
+        }
+    }
 }

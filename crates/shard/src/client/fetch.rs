@@ -16,7 +16,9 @@ use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{Cluster, NodeId, NodeState, ShardId};
 use tributary_host::{CallError, Counter, Host};
 
+use super::changes::USUAL_ROOM;
 use super::cover::{Cover, Covers};
+use super::route::time_for;
 use super::{Health, ReadClass, ReadError};
 use crate::ReadFailure;
 use crate::messages::{Answer, Question, Read, Unanswered};
@@ -178,7 +180,11 @@ struct Search<'a> {
 impl Search<'_> {
     async fn run(mut self, answers: &mut [Option<Answer>]) -> Result<(), ReadError> {
         let bulky = self.open.iter().any(|inquiry| inquiry.question.is_bulky());
-        let patience = if bulky { BULKY } else { Patience::brief(self.fetcher.health.patience()) };
+        let patience = if bulky {
+            self.bulky_patience()
+        } else {
+            Patience::brief(self.fetcher.health.patience())
+        };
         let deadline = Instant::now() + patience.total;
         let mut calls = FuturesUnordered::new();
         loop {
@@ -204,6 +210,16 @@ impl Search<'_> {
                 return Err(ReadError::Unavailable);
             }
         }
+    }
+
+    /// An unusually large portion is neither hedged nor given up while it can still be on its way.
+    fn bulky_patience(&self) -> Patience {
+        let excess = |inquiry: &Inquiry| match *inquiry.question {
+            Question::Portion { room, .. } if room > USUAL_ROOM => room,
+            _ => 0,
+        };
+        let more = time_for(0, self.open.iter().map(excess).sum());
+        Patience { hedge: BULKY.hedge + more, call: BULKY.call + more, total: BULKY.total + more }
     }
 
     fn unanswered(&self) -> impl Iterator<Item = &Inquiry> {

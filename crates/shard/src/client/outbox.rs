@@ -20,13 +20,15 @@ use tributary_epoch::{ClusterTime, Revocations, ShardId};
 use super::route::{Leaders, Miss, Route};
 use super::write::{Moved, REVOKED, Routed};
 use super::{Commit, WriteError, Written};
-use crate::messages::{Results, Submit};
+use crate::messages::{Results, Submit, encoded_size};
 use crate::{Failure, Op, Request, RequestId};
 
 /// One request can travel while another is being logged. More would only make each smaller.
 const MAX_LEADING_FLIGHTS: usize = 2;
 /// A request is one entry of the log, which holds up the shard while it is applied.
 const MAX_OPS_PER_FLIGHT: usize = 4096;
+/// A write that is larger than this goes alone.
+const MAX_BYTES_PER_FLIGHT: usize = 4 << 20;
 /// Writes beyond this many for one shard, queued or in flight, are refused.
 const MAX_WRITES: usize = 16_384;
 /// Behind a queue that is this long, and has stood for this long, a write is refused at once rather
@@ -61,6 +63,7 @@ struct Outbox {
 
 struct Queued {
     ops: Vec<Op>,
+    bytes: usize,
     catalog: u64,
     arrived: Instant,
     deadline: Instant,
@@ -89,13 +92,13 @@ impl Outboxes {
         }
         let outbox = self.get(shard);
         let (caller, mut written) = oneshot::channel();
-        let now = Instant::now();
+        let (now, bytes) = (Instant::now(), encoded_size(&ops));
         let ticket = {
             let mut state = outbox.lock();
             if state.is_full(now) {
                 return Ok(WriteError::Refused("too many writes are waiting for a shard").into());
             }
-            state.queue.push_back(Queued { ops, catalog, arrived: now, deadline, caller });
+            state.queue.push_back(Queued { ops, bytes, catalog, arrived: now, deadline, caller });
             state.departed + state.queue.len() as u64
         };
         self.launch(shard, &outbox);
@@ -131,15 +134,18 @@ impl Outbox {
     }
 
     fn take_batch(&mut self, revocations: &Revocations) -> Option<(u64, Vec<Queued>)> {
-        let (mut batch, mut ops) = (Vec::new(), 0);
+        let (mut batch, mut ops, mut bytes) = (Vec::new(), 0, 0);
         while self.leading < MAX_LEADING_FLIGHTS && ops < MAX_OPS_PER_FLIGHT {
-            let Some(write) = self.queue.pop_front() else { break };
+            let fits =
+                |it: &mut Queued| batch.is_empty() || bytes + it.bytes <= MAX_BYTES_PER_FLIGHT;
+            let Some(write) = self.queue.pop_front_if(fits) else { break };
             self.departed += 1;
             // The leader sees only the newest catalog of a batch.
             if revocations.refuses(write.catalog) {
                 _ = write.caller.send(Ok(REVOKED.into()));
             } else if !write.caller.is_closed() {
                 ops += write.ops.len();
+                bytes += write.bytes;
                 batch.push(write);
             }
         }
@@ -161,6 +167,7 @@ struct Delivery {
     outbox: Arc<Mutex<Outbox>>,
     catalog: u64,
     request: Request,
+    bytes: usize,
     /// For each write that has no final result yet, its deadline and its caller.
     waiting: Vec<Option<(Instant, oneshot::Sender<Routed>)>>,
     started: Instant,
@@ -181,6 +188,7 @@ impl Delivery {
         batch: Vec<Queued>,
     ) -> Self {
         let catalog = batch.iter().map(|write| write.catalog).max().unwrap_or(0);
+        let bytes = batch.iter().map(|write| write.bytes).sum();
         let split = |write: Queued| (write.ops, Some((write.deadline, write.caller)));
         let (writes, waiting) = batch.into_iter().map(split).unzip();
         let (gateway, issued) = (outboxes.gateway, outboxes.leaders.cluster.newest());
@@ -191,6 +199,7 @@ impl Delivery {
             outbox,
             catalog,
             request: Request { id, low_water: 0, last_try: false, writes },
+            bytes,
             waiting,
             started: Instant::now(),
             leading: true,
@@ -217,7 +226,7 @@ impl Delivery {
     async fn deliver(&mut self) -> WriteError {
         let outboxes = self.outboxes.clone();
         let ops = self.request.writes.iter().map(Vec::len).sum();
-        let mut route = Route::new(&outboxes.leaders, self.shard, ops);
+        let mut route = Route::new(&outboxes.leaders, self.shard, ops, self.bytes);
         while let Some(first_deadline) = self.deadlines().min() {
             // Early enough for the caller to be told for certain.
             let last_call = self.started + first_deadline.duration_since(self.started) * 4 / 5;
@@ -324,5 +333,33 @@ impl Delivery {
             self.outbox.lock().leading -= 1;
             self.outboxes.launch(self.shard, &self.outbox);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flight_is_bounded_in_bytes_and_a_large_write_goes_alone() {
+        let (mut outbox, now, mut listening) = (Outbox::default(), Instant::now(), Vec::new());
+        for megabytes in [1, 2, 90, 90, 3, 1, 1] {
+            let ((caller, written), bytes) = (oneshot::channel(), megabytes << 20);
+            let ops = Vec::new();
+            outbox.queue.push_back(Queued {
+                ops,
+                bytes,
+                catalog: 0,
+                arrived: now,
+                deadline: now,
+                caller,
+            });
+            listening.push(written);
+        }
+        let next = || {
+            outbox.leading = 0;
+            Some(outbox.take_batch(&Revocations::default())?.1.len())
+        };
+        assert_eq!(std::iter::from_fn(next).collect::<Vec<_>>(), [2, 1, 1, 2, 1]);
     }
 }

@@ -20,11 +20,20 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 /// Past a statement's default timeout, so only bulk work gets this far.
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// What one op may add to the time that a shard takes.
-pub(super) const TIME_PER_OP: Duration = Duration::from_micros(50);
+const TIME_PER_OP: Duration = Duration::from_micros(50);
+/// What one byte may add: it travels to the leader and on to each follower, and all of them save it.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 /// Between calls that fail, and between looks at who leads.
 const PAUSE: Duration = Duration::from_millis(20);
 /// The probe is answered from memory, so missing this means that the link is at fault.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// How much longer than a trifle so many ops and bytes may take.
+pub(super) fn time_for(ops: usize, bytes: usize) -> Duration {
+    let times =
+        |time: Duration, count: usize| time.saturating_mul(count.try_into().unwrap_or(u32::MAX));
+    times(TIME_PER_OP, ops) + times(TIME_PER_BYTE, bytes)
+}
 
 /// Why a call brought no result.
 pub(super) enum Miss {
@@ -84,10 +93,8 @@ pub(super) struct Route<'a> {
 }
 
 impl<'a> Route<'a> {
-    pub fn new(leaders: &'a Leaders, shard: ShardId, ops: usize) -> Self {
-        let timeout =
-            FIRST_TIMEOUT + TIME_PER_OP.saturating_mul(ops.try_into().unwrap_or(u32::MAX));
-        let timeout = timeout + 2 * leaders.cluster.leeway();
+    pub fn new(leaders: &'a Leaders, shard: ShardId, ops: usize, bytes: usize) -> Self {
+        let timeout = FIRST_TIMEOUT + time_for(ops, bytes) + 2 * leaders.cluster.leeway();
         Self {
             leaders,
             shard,

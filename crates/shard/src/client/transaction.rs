@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::{Epoch, Gone, Outcome, Pending, ShardId, Transaction};
 use tributary_host::Counter;
 
-use super::route::{Leaders, Route, TIME_PER_OP};
+use super::route::{Leaders, Route, time_for};
 use super::write::{Moved, REVOKED, Replacement, Routed};
 use super::{Commit, WriteError, Written};
 use crate::messages::{Age, Ballot, Canvass};
@@ -37,6 +37,8 @@ const GRACE: Duration = Duration::from_millis(50);
 pub(super) struct Part {
     pub shard: ShardId,
     pub ops: Vec<Op>,
+    /// Of the ops, encoded.
+    pub bytes: usize,
     /// The position of each op in the whole write.
     pub indexes: Vec<usize>,
     pub locks: Locks,
@@ -69,7 +71,8 @@ impl Spanning<'_> {
         let age = Age { began: cluster.now(), tiebreak: host.random() };
         let sweeping = self.parts.iter().any(|part| part.locks == Locks::All);
         let first_timeout = if sweeping { SWEEP_TIMEOUT } else { FIRST_TIMEOUT };
-        let mut allowance = first_timeout + TIME_PER_OP * self.ops.try_into().unwrap_or(u32::MAX);
+        let bytes = self.parts.iter().map(|part| part.bytes).sum();
+        let mut allowance = first_timeout + time_for(self.ops, bytes);
         let hearing = LONGEST_HEARING.min(self.time_left() / 4);
         let mut contested = None;
         loop {
@@ -188,7 +191,7 @@ impl Spanning<'_> {
         age: Age,
         patient: bool,
     ) -> Ballot {
-        let mut route = Route::new(self.leaders, part.shard, part.ops.len());
+        let mut route = Route::new(self.leaders, part.shard, part.ops.len(), part.bytes);
         loop {
             let (transaction, ops) = (transaction.clone(), part.ops.clone());
             let canvass = Canvass {

@@ -12,6 +12,7 @@ use super::outbox::Outboxes;
 use super::route::Leaders;
 use super::transaction::{Part, Spanning};
 use super::{WriteError, planted};
+use crate::messages::encoded_size;
 use crate::{Locks, Op, Reply};
 
 /// See [`tributary_epoch::Revocations`].
@@ -184,7 +185,7 @@ impl Writer {
         }
         let parts = shares.into_iter().map(|(shard, (indexes, ops))| {
             let locks = Locks::of(indexes.iter().map(|&index| hashes[index]));
-            Part { shard, ops, indexes, locks }
+            Part { shard, bytes: encoded_size(&ops), ops, indexes, locks }
         });
         Ok(Destination::Several(parts.collect()))
     }

@@ -21,7 +21,8 @@ const TAIL_BYTES: usize = 128 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Record {
-    /// The size of all earlier records, trimmed or not. First, so that it can be decoded alone.
+    /// The size of all earlier records, trimmed or not. First, so that it and the position can be
+    /// decoded alone.
     pub offset: u64,
     pub position: Position,
     /// Visible once the cut covers `position`.
@@ -113,6 +114,14 @@ impl Tail {
         let start = tail.records.partition_point(|(position, ..)| *position <= after);
         let records = tail.records.range(start..).take_while(|(position, ..)| *position <= through);
         Some(records.map(|(_, record, _)| record.clone()).collect())
+    }
+
+    /// The encoded size of the same. Only the newest record can be large.
+    pub fn bytes_between(&self, after: Position, through: Position) -> Option<usize> {
+        let tail = self.0.read();
+        let start = tail.records.partition_point(|(position, ..)| *position <= after);
+        let records = tail.records.range(start..).take_while(|(position, ..)| *position <= through);
+        (after >= tail.after).then(|| records.map(|(.., bytes)| bytes).sum())
     }
 }
 

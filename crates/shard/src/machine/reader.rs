@@ -27,6 +27,9 @@ use super::status::{Stage, Status};
 use super::undo::Undo;
 use crate::{KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Target, WriteResult};
 
+/// How much of the change log one pull for an index reads.
+const PORTION_BYTES: usize = 4 << 20;
+
 /// Bounds a replica's undo under a bulk write. Ordinary writes are let go by age long before.
 const UNDO_BYTES: usize = 32 << 20;
 /// An index is read at its newest label, so its undo need only outlast one lookup.
@@ -267,6 +270,56 @@ impl Reader {
             }
             Ok(net)
         })
+    }
+
+    /// Cuts `span` after about [`PORTION_BYTES`] of records, and at least one. It gives their size, the
+    /// first piece, and the rest if there is any. Both are in the order of the log, which is the order
+    /// in which changes apply.
+    pub(crate) fn first_portion(&self, span: &Span) -> Answer<(usize, Span, Option<Span>)> {
+        let last = span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare));
+        let outside = span.prepares.iter().filter(|it| **it <= span.after || **it > span.through);
+        let mut runs: Vec<_> = outside.map(|it| (Position(it.0.saturating_sub(1)), *it)).collect();
+        runs.push((span.after, span.through));
+        runs.sort_unstable();
+        let (bytes, cut) = self.serve(last, |_| self.measure(&runs))?;
+        let Some(cut) = cut.filter(|cut| *cut < last) else {
+            return Ok((bytes, span.clone(), None));
+        };
+        let (early, late) = span.prepares.iter().partition(|prepare| **prepare <= cut);
+        let middle = cut.max(span.after).min(span.through);
+        let first = Span { through: middle, prepares: early, ..*span };
+        Ok((bytes, first, Some(Span { after: middle, prepares: late, ..*span })))
+    }
+
+    /// The size of the first records in these runs of the log, and where they came to a portion, if
+    /// they did.
+    fn measure(&self, runs: &[(Position, Position)]) -> Answer<(usize, Option<Position>)> {
+        let (mut bytes, mut cut) = (0, None);
+        for &(after, through) in runs.iter().filter(|(after, through)| after < through) {
+            match self.0.tail.bytes_between(after, through) {
+                Some(more) => bytes += more,
+                None => {
+                    let range = self.0.layout.records(after, through);
+                    self.0.store.scan(
+                        &range.start,
+                        &range.end,
+                        Order::Forward,
+                        &mut |_, record| {
+                            bytes += record.len();
+                            if bytes < PORTION_BYTES {
+                                return ControlFlow::Continue(());
+                            }
+                            cut = Some(decode::<(u64, Position)>(record));
+                            ControlFlow::Break(())
+                        },
+                    )?;
+                }
+            }
+            if bytes >= PORTION_BYTES {
+                return Ok((bytes, Some(cut.transpose()?.map_or(through, |(_, at)| at))));
+            }
+        }
+        Ok((bytes, None))
     }
 
     /// The next report after a position that is not behind the cut, or `None` if nothing there is

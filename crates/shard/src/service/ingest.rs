@@ -4,6 +4,9 @@
 //! shard's hash range, pulls what does not ride inline, and logs the changes with the new label.
 //! Nobody waits for this, since a lookup rolls from the label, so batches are lazy.
 //!
+//! A batch is bounded in bytes too. Spans are pulled in portions, and what does not fit is owed, so a
+//! backlog of any size is taken in steps.
+//!
 //! Invariant: one shard's changes are ingested in order. Once a span of it is owed, its later spans
 //! are owed too, until the earlier ones are repaid. A shard's changes carry on from those
 //! that its ancestors made before it was born, so the same holds across a split.
@@ -22,6 +25,7 @@ use tributary_schema::{KeyHash, SourceId, SourceKind};
 
 use super::Context;
 use crate::client::{Trail, changes};
+use crate::messages::encoded_size;
 use crate::{Command, Debt, Ingest, KeyChanges, Progress, ReadError, Selection};
 
 /// Between batches while an index is changing.
@@ -43,6 +47,12 @@ const BULK_WEIGHT: usize = 2048;
 const MAX_DEBT_KEYS: usize = 1024;
 /// For each shard in one batch.
 const MAX_REPAYMENTS: usize = 4;
+/// What one index pulls for a batch, shared among the shards that changed it. Each shard's largest
+/// portion comes on top, so that one large write leaves no debt.
+const PULL_BYTES: usize = 32 << 20;
+/// An index takes no further shard's changes that would bring a batch past this, and one entry of the
+/// log takes no further index's.
+const MAX_BYTES: usize = 128 << 20;
 
 pub(super) struct Ingester {
     pub context: Context,
@@ -90,6 +100,21 @@ struct Haul {
     owed: Option<Debt>,
     /// What is owed if `changes` cannot be taken.
     news: Option<Debt>,
+}
+
+/// How much more may be pulled from one shard.
+struct Room {
+    limit: usize,
+    taken: usize,
+    largest: usize,
+}
+
+/// How far the pull of a span got.
+enum Pulled {
+    Nothing,
+    /// With what is left.
+    Part(Span),
+    All,
 }
 
 /// How long to wait before the next batch, of all the indexes and of those that are not published.
@@ -215,7 +240,10 @@ impl Ingester {
             return pauses;
         }
         let before = self.context.reader.status();
-        let logged = self.log(ingests).await;
+        let mut logged = true;
+        for entry in entries(ingests) {
+            logged = logged && self.log(entry).await;
+        }
         // The machine turns a batch down if the index owes too much already.
         let (old, new) = (&before.sources, &self.context.reader.status().sources);
         let taken = indexes.iter().any(|index| old.get(&index.source) != new.get(&index.source));
@@ -263,13 +291,18 @@ impl Ingester {
     ) -> Result<Ingest, PastRetention> {
         let creditors = index.progress.debts.iter().map(|debt| debt.span.shard);
         let shards: BTreeSet<_> = creditors.chain(news.keys().copied()).collect();
-        let hauls = shards.into_iter().map(|shard| self.haul(index, shard, news.remove(&shard)));
-        let mut unpaid: Vec<Span> = Vec::new();
+        let share = PULL_BYTES / shards.len().max(1);
+        let hauls = shards.into_iter().map(|it| self.haul(index, it, news.remove(&it), share));
+        let (mut unpaid, mut total) = (Vec::<Span>::new(), 0);
         // In order of id, so ancestors come first.
         for haul in join_all(hauls).await {
             let Haul { shard, mut changes, mut repaid, mut owed, news } = haul?;
-            if unpaid.iter().any(|span| self.precedes(span, shard)) {
+            let bytes = encoded_size(&changes);
+            let overflows = !ingest.changes.is_empty() && total + bytes > MAX_BYTES;
+            if overflows || unpaid.iter().any(|span| self.precedes(span, shard)) {
                 (changes, repaid, owed) = (Vec::new(), Vec::new(), news);
+            } else {
+                total += bytes;
             }
             let debts = index.progress.debts.iter().filter(|debt| debt.span.shard == shard);
             unpaid.extend(debts.chain(&owed).nth(repaid.len()).map(|debt| debt.span.clone()));
@@ -327,43 +360,67 @@ impl Ingester {
         index: &Ingesting,
         shard: ShardId,
         news: Option<News>,
+        limit: usize,
     ) -> Result<Haul, PastRetention> {
-        let mut haul =
-            Haul { shard, changes: Vec::new(), repaid: Vec::new(), owed: None, news: None };
+        let (news, mut inline) = news.map(News::into_debt).unzip();
+        let mut haul = Haul { shard, changes: Vec::new(), repaid: Vec::new(), owed: None, news };
         let debts = index.progress.debts.iter().filter(|debt| debt.span.shard == shard);
-        for Debt { span, .. } in debts.clone().take(MAX_REPAYMENTS) {
-            let Some(changes) = self.pull(index.source, span).await? else { break };
-            haul.changes.extend(changes);
-            haul.repaid.push(span.clone());
+        let due: Vec<Debt> = debts.clone().chain(&haul.news).cloned().collect();
+        let (old, mut room, mut paid) = (debts.count(), Room { limit, taken: 0, largest: 0 }, 0);
+        while paid < due.len() && (paid < MAX_REPAYMENTS || paid == old) {
+            if paid == old
+                && let Some(Some(inline)) = inline.take()
+            {
+                haul.changes.extend(inline);
+            } else {
+                match self.pull(index.source, &due[paid].span, &mut room, &mut haul.changes).await?
+                {
+                    Pulled::Nothing => break,
+                    Pulled::All => {}
+                    Pulled::Part(span) => {
+                        // Debts are kept in order and are limited in number, so the rest of this one
+                        // takes in all that come after it.
+                        let rest = Debt { span, ..due[paid].clone() };
+                        haul.owed = Some(due[paid + 1..].iter().fold(rest, joined));
+                        haul.repaid = due[..old].iter().map(|debt| debt.span.clone()).collect();
+                        return Ok(haul);
+                    }
+                }
+            }
+            paid += 1;
         }
-        let Some(News { first, trail: Trail { span, inline }, keys }) = news else {
-            return Ok(haul);
-        };
-        let changes = match inline {
-            _ if haul.repaid.len() < debts.count() => None,
-            Some(inline) => Some(inline),
-            None => self.pull(index.source, &span).await?,
-        };
-        haul.news = Some(Debt { epoch: first, span, keys: keys.map(Vec::from_iter) });
-        match changes {
-            Some(changes) => haul.changes.extend(changes),
-            None => haul.owed.clone_from(&haul.news),
-        }
+        haul.repaid = due[..paid.min(old)].iter().map(|debt| debt.span.clone()).collect();
+        haul.owed = haul.news.clone().filter(|_| paid < due.len());
         Ok(haul)
     }
 
-    /// `None` if the shard cannot be reached.
+    /// Adds the changes of `span` to `changes`, for as long as there is room and its shard answers.
     async fn pull(
         &self,
         source: SourceId,
         span: &Span,
-    ) -> Result<Option<Vec<KeyChanges>>, PastRetention> {
-        let range = self.hashes();
-        let selection = Selection::Hashes { sources: vec![source], range };
-        match changes::pull(&self.context.fetcher, span, selection).await {
-            Err(ReadError::TooOld) => Err(PastRetention),
-            changes => Ok(changes.ok()),
+        room: &mut Room,
+        changes: &mut Vec<KeyChanges>,
+    ) -> Result<Pulled, PastRetention> {
+        let mut left: Option<Span> = None;
+        while room.taken - room.largest <= room.limit {
+            let selection = Selection::Hashes { sources: vec![source], range: self.hashes() };
+            let next = left.as_ref().unwrap_or(span);
+            let (portion, rest) =
+                match changes::pull_portion(&self.context.fetcher, next, selection).await {
+                    Ok(pulled) => pulled,
+                    Err(ReadError::TooOld) => return Err(PastRetention),
+                    Err(_) => break,
+                };
+            let bytes = encoded_size(&portion);
+            (room.taken, room.largest) = (room.taken + bytes, room.largest.max(bytes));
+            changes.extend(portion);
+            left = rest;
+            if left.is_none() {
+                return Ok(Pulled::All);
+            }
         }
+        Ok(left.map_or(Pulled::Nothing, Pulled::Part))
     }
 
     /// Has the index built afresh from its tables, under a new id.
@@ -383,6 +440,42 @@ impl Ingester {
 
 fn is_index(source: &tributary_schema::Source) -> bool {
     source.definition.kind == SourceKind::Index
+}
+
+/// Divides a batch among entries of the log. One index's part does not depend on another's.
+fn entries(ingests: Vec<Ingest>) -> Vec<Vec<Ingest>> {
+    let (mut entries, mut total) = (Vec::<Vec<Ingest>>::new(), 0);
+    for ingest in ingests {
+        let bytes = encoded_size(&ingest);
+        total += bytes;
+        match entries.last_mut() {
+            Some(entry) if total <= MAX_BYTES => entry.push(ingest),
+            _ => {
+                total = bytes;
+                entries.push(vec![ingest]);
+            }
+        }
+    }
+    entries
+}
+
+/// One debt for `debt` and the next of its shard. The writes between them did not change the index
+/// here, so it does no harm that it covers them.
+fn joined(mut debt: Debt, later: &Debt) -> Debt {
+    debt.span.through = later.span.through;
+    debt.span.prepares.extend(&later.span.prepares);
+    debt.span.prepares.sort_unstable();
+    let keys = debt.keys.zip(later.keys.clone()).map(|(ours, theirs)| [ours, theirs].concat());
+    let keys = keys.map(BTreeSet::from_iter).filter(|keys| keys.len() <= MAX_DEBT_KEYS);
+    Debt { keys: keys.map(Vec::from_iter), ..debt }
+}
+
+impl News {
+    /// What is owed if it cannot be taken, and its changes if they all rode inline.
+    fn into_debt(self) -> (Debt, Option<Vec<KeyChanges>>) {
+        let News { first, trail: Trail { span, inline }, keys } = self;
+        (Debt { epoch: first, span, keys: keys.map(Vec::from_iter) }, inline)
+    }
 }
 
 impl Gleaning {

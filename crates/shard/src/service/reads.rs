@@ -88,7 +88,7 @@ impl ReadCounters {
                 lookups.add(ranges.len() as u64);
             }
             Question::Scan { .. } => lookups.increment(),
-            Question::Changes { .. } => self.pulls.increment(),
+            Question::Changes { .. } | Question::Portion { .. } => self.pulls.increment(),
             Question::Extract { .. } | Question::Fence { .. } => {}
         }
     }
@@ -261,6 +261,10 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
         Question::Changes { span, selection } => {
             reader.changes(span, selection).map(Answer::Changes)
         }
+        Question::Portion { span, selection, room } => match reader.first_portion(span)? {
+            (bytes, ..) if bytes > *room => Ok(Answer::Oversized(bytes)),
+            (_, first, rest) => Ok(Answer::Portion(reader.changes(&first, selection)?, rest)),
+        },
         Question::Fence { catalog, through } => {
             let Status { applied, visible, catalog: known, pending, .. } = &*reader.status();
             let resolved = applied >= through && pending.range(..=through).next().is_none();

@@ -8,9 +8,11 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Epoch, ShardId};
 use tributary_fleet::Config;
+use tributary_host::memory::Conditions;
 use tributary_schema::SourceKind;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
 use tributary_shard::{KeyRange, ReadClass, ReadError};
+use tributary_value::{Expr, Value};
 
 use crate::audit::Books;
 use crate::bank::*;
@@ -250,4 +252,41 @@ async fn inline_changes_do_not_overtake_a_debt() {
     cluster.network.heal();
     sleep(Duration::from_secs(10)).await;
     audit(&node, node.cluster.newest()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_takes_a_large_backlog_in_steps() {
+    let mut wide = ranking(SourceKind::Index);
+    wide.columns.push(Expr::Const(Value::text("x".repeat(100_000))));
+    let setup = Setup { nodes: 4, shards: 4, replicas: 1, ..Setup::default() };
+    let (mut cluster, bank) = Bank::open(setup, 1, vec![wide.clone()]).await;
+    let node = cluster.node(0).await;
+    let branch = (1..BRANCHES).find(|it| leader(&node, home(&node, *it)) != 0).unwrap();
+    let (lost, index) = (home(&node, branch), bank.source(&wide));
+    let victim = leader(&node, lost);
+    cluster.network.kill(&TestCluster::address(victim));
+    sleep(Duration::from_secs(5)).await;
+
+    // Each transfer moves entries that earlier writes made, alone or in a transaction.
+    let ids = (0..).filter(|id| id % BRANCHES == branch && home(&node, *id) != lost);
+    let ids: Vec<i64> = ids.take(1200).collect();
+    for (write, some) in ids.chunks(10).enumerate() {
+        bank.commit(&node, vec![bank.open_account(some[0])]).await;
+        bank.commit(&node, some[1..].iter().map(|id| bank.open_account(*id)).collect()).await;
+        bank.commit(&node, bank.transfer(write as i64, ids[write / 2], some[1], 1)).await;
+    }
+    let delay = Duration::from_millis(2);
+    cluster.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    cluster.restart(victim);
+
+    let (back, mut pulls) = (cluster.node(victim).await, 0.0);
+    sleep(Duration::from_secs(10)).await;
+    for other in (0..4).filter(|it| *it != victim) {
+        pulls += cluster.node(other).await.host.metrics().total("tributary_pulls_total");
+    }
+    assert!(pulls >= 15.0, "over 120 MB came in {pulls} pulls");
+    let (epoch, all) = (back.cluster.newest(), [whole_key(&[branch])]);
+    let found = back.shards.lookup(&index, epoch, &all, ReadClass::Fill).await.unwrap();
+    assert_eq!(found[0].entries.len(), ids.len());
+    assert_eq!(node.cluster.catalog(), bank.catalog, "it was not built again");
 }

@@ -8,8 +8,8 @@ use tributary_epoch::ShardId;
 use tributary_host::Address;
 use tributary_host::memory::{Conditions, Network};
 use tributary_shard::testing::{Setup, TestCluster};
-use tributary_shard::{Expect, Op, Verb, WriteError};
-use tributary_value::{SqlError, SqlState};
+use tributary_shard::{Commit, Expect, Op, Verb, WriteError};
+use tributary_value::{Expr, SqlError, SqlState, Value};
 
 use crate::audit::Books;
 use crate::bank::*;
@@ -259,4 +259,25 @@ async fn transactions_that_queue_behind_a_paused_node_are_not_held_up_further() 
         let slowest = slowest.into_iter().max().unwrap();
         assert!(slowest < Duration::from_secs(1), "seed {seed}: {slowest:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_is_given_time_to_travel_and_is_logged_once() {
+    let setup = Setup { shards: 1, replicas: 1, ..Setup::default() };
+    let (cluster, bank) = Bank::open(setup, 2, Vec::new()).await;
+    let leader = leader(&cluster.node(0).await, ShardId(1));
+    let gateway = (leader + 1) % 3;
+    let node = cluster.node(gateway).await;
+    let position = async |op| match bank.write(&node, vec![op]).await.commit {
+        Some(Commit::Logged { position, .. }) => position.0,
+        other => panic!("{other:?}"),
+    };
+    let before = position(bank.deposit(0, 1)).await;
+    let (from, to) = (TestCluster::address(leader), TestCluster::address(gateway));
+    let slow = Conditions { delay: Duration::from_millis(700), ..NEAR };
+    cluster.network.set_link_conditions(&from, &to, slow);
+    position(bank.update(1, (2, Expr::Const(Value::text("x".repeat(20 << 20)))))).await;
+    cluster.network.set_link_conditions(&from, &to, NEAR);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(position(bank.deposit(0, 1)).await, before + 2);
 }
