@@ -1,7 +1,7 @@
 //! `INSERT`, `UPDATE` and `DELETE`, bound to the catalog.
 
 use serde::{Deserialize, Serialize};
-use tributary_value::{Expr, Type};
+use tributary_value::{AmbientCall, Expr, Type};
 
 use crate::{Field, Rel, TableId};
 
@@ -15,6 +15,23 @@ pub struct Mutation {
     pub returning: Vec<(Field, Expr)>,
     /// Whether it has a subquery with `FOR UPDATE` or `FOR SHARE`.
     pub locks: bool,
+}
+
+impl Mutation {
+    /// Whether it has an ambient call that passes `test`.
+    pub fn calls(&self, test: impl Fn(AmbientCall) -> bool + Copy) -> bool {
+        let in_set = |set: &[(usize, Expr)]| set.iter().any(|(_, expr)| expr.calls(test));
+        let in_upsert =
+            |it: &Upsert| in_set(&it.set) || it.condition.iter().any(|expr| expr.calls(test));
+        let in_action = match &self.action {
+            Action::Insert { rows, on_conflict } => {
+                rows.calls(test) || on_conflict.iter().flat_map(|it| &it.update).any(in_upsert)
+            }
+            Action::Update { target, set } => target.calls(test) || in_set(set),
+            Action::Delete { target } => target.calls(test),
+        };
+        in_action || self.returning.iter().any(|(_, expr)| expr.calls(test))
+    }
 }
 
 /// Expressions that produce a column's value already hold the cast to its type.

@@ -34,6 +34,7 @@ impl SqlState {
     pub const INVALID_ROW_COUNT_IN_OFFSET: Self = Self(*b"2201X");
     pub const CHARACTER_NOT_IN_REPERTOIRE: Self = Self(*b"22021");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
+    pub const INVALID_USE_OF_ESCAPE_CHARACTER: Self = Self(*b"2200C");
     pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
     pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
     pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");

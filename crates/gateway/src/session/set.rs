@@ -47,15 +47,17 @@ pub fn set(
             let epoch = merge_token(caller, token)?;
             blocks.open.iter_mut().for_each(|it| it.is_outrun |= it.transaction.is_before(epoch));
         }
-        (TOKEN | ISOLATION | READ_ONLY, None) => {}
-        (ISOLATION, Some(level)) => {
+        (TOKEN, None) => {}
+        // These are reset to PostgreSQL's own defaults, whatever the session's are.
+        (ISOLATION, level) => {
+            let level = level.unwrap_or("read committed");
             blocks.set_modes(
                 &Modes { isolation: Some(normalize(name, level)?), read_only: None },
                 settings,
             )?;
         }
-        (READ_ONLY, Some(on)) => {
-            let read_only = Some(normalize(name, on)? == "on");
+        (READ_ONLY, on) => {
+            let read_only = Some(normalize(name, on.unwrap_or("off"))? == "on");
             blocks.set_modes(&Modes { isolation: None, read_only }, settings)?;
         }
         _ => {

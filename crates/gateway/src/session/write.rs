@@ -130,7 +130,8 @@ impl Writer<'_> {
         common.rebound(old, self.caller.settings(), |new| Ok(Arc::new(new)))
     }
 
-    /// Only a transaction keeps to a snapshot, and checks what a write found there.
+    /// Only a transaction keeps to a snapshot, and checks what a write found there. And only there is
+    /// a `set_config`, which can fail, carried out before the commit.
     pub fn may_defer(&self, prepared: &Prepared) -> bool {
         let Some((write, _)) = &prepared.write else { return false };
         // A `TRUNCATE` would erase what others wrote after the search, so it needs its lock.
@@ -138,6 +139,7 @@ impl Writer<'_> {
             && (self.deferred.searches || !write.is_self_contained());
         self.blocks.open.is_none()
             && !needs_lock
+            && !write.sets_config()
             && restarts(prepared).is_none()
             && (write.is_self_contained()
                 || self.caller.settings().isolation() == Isolation::ReadCommitted)
@@ -331,8 +333,7 @@ impl Writer<'_> {
                 || catalog.version == self.blocks.catalog_version()
                 || Instant::now() >= self.caller.locals.deadline
             {
-                let result = self.caller.acknowledge(outcome).await;
-                return (apply_set_config(self.caller, self.blocks, result), culprit);
+                return (self.caller.acknowledge(outcome).await, culprit);
             }
         }
     }

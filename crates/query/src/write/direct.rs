@@ -90,7 +90,7 @@ impl RowWrite {
             let mut size = Size::default();
             for row in rows {
                 let row = statement.eval_all(row, &[], &Scope::new(params))?;
-                size = size.plus(Size { ops: 1, bytes: row_size(&row) })?;
+                size = size.plus(Size::new(1, row_size(&row)))?;
                 let on_duplicate = on_duplicate(on_conflict.as_ref(), params, statement)?;
                 let first_claim = ops.ops.len() + 1;
                 self.target.insert(row, on_duplicate, returning, &mut ops.ops);

@@ -66,12 +66,12 @@ impl Draft {
     pub fn add_row(&mut self, table: TableId, key: Vec<u8>, row: Row) -> SqlResult<()> {
         self.bytes += key.len() + row_size(&row);
         self.edits.push(Edit::Row { table, key, row: Some(row), provisional: false });
-        Size { ops: self.edits.len(), bytes: self.bytes }.plus(Size::default()).map(drop)
+        Size::new(self.edits.len(), self.bytes).plus(Size::default()).map(drop)
     }
 
     pub fn size(&self) -> Size {
         let sent = Size::of(&self.ops).bytes + Size::of(&self.locks.guards).bytes;
-        Size { ops: self.ops.len(), bytes: self.bytes.max(sent).max(self.returned) }
+        Size::new(self.ops.len(), self.bytes.max(sent).max(self.returned))
     }
 }
 
@@ -163,7 +163,7 @@ impl<'a> Writer<'a> {
     /// Between rows.
     async fn pace(&mut self) -> SqlResult<()> {
         self.sent = self.sent.plus(Size::of(&self.draft.ops[self.sent.ops..]))?;
-        Size::default().plus(Size { ops: 0, bytes: self.draft.bytes + self.waiting })?;
+        Size::default().plus(Size::new(0, self.draft.bytes + self.waiting))?;
         self.statement.pace(4).await
     }
 
@@ -243,7 +243,7 @@ impl<'a> Writer<'a> {
         if self.is_guarded() && !returning.is_empty() {
             let values = self.statement.eval_all(returning, row, &Scope::new(self.params))?;
             self.draft.returned += row_size(&values);
-            Size::default().plus(Size { ops: 0, bytes: self.draft.returned })?;
+            Size::default().plus(Size::new(0, self.draft.returned))?;
             self.draft.affected.rows.push(values);
         }
         Ok(())

@@ -15,8 +15,8 @@ pub(crate) use revise::Revisions;
 use tributary_schema::{
     Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
 };
-use tributary_shard::{OnDuplicate, Op, Reply, Verb};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter};
+use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
+use tributary_value::{AmbientCall, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter};
 
 use crate::exec::Statement;
 use crate::plan::{self, fixed_value};
@@ -57,6 +57,7 @@ struct RowWrite {
     key: Option<Vec<Expr>>,
     direct: Option<direct::Direct>,
     locks: bool,
+    sets_config: bool,
 }
 
 /// A table that is written, with the tables that hold its claims.
@@ -71,17 +72,28 @@ pub(crate) struct Target {
 pub(crate) struct Size {
     ops: usize,
     bytes: usize,
+    /// Of the rows that its checks expect. They have an allowance of their own, so that the largest
+    /// row can be both checked and written.
+    expected: usize,
 }
 
 impl Size {
+    pub fn new(ops: usize, bytes: usize) -> Size {
+        Size { ops, bytes, expected: 0 }
+    }
+
     /// Fails if no write can have so many ops.
     pub fn check(ops: usize) -> SqlResult<()> {
-        Size { ops, bytes: 0 }.plus(Size::default()).map(drop)
+        Size::new(ops, 0).plus(Size::default()).map(drop)
     }
 
     pub fn plus(self, other: Size) -> SqlResult<Size> {
-        let sum = Size { ops: self.ops + other.ops, bytes: self.bytes + other.bytes };
-        if sum.ops <= MAX_OPS && sum.bytes <= MAX_BYTES {
+        let sum = Size {
+            ops: self.ops + other.ops,
+            bytes: self.bytes + other.bytes,
+            expected: self.expected + other.expected,
+        };
+        if sum.ops <= MAX_OPS && sum.bytes.max(sum.expected) <= MAX_BYTES {
             return Ok(sum);
         }
         let limits = format!("One write may hold {MAX_OPS} rows and {} MiB.", MAX_BYTES >> 20);
@@ -95,7 +107,7 @@ impl Size {
 
     /// Roughly what it takes in memory.
     pub fn footprint(self) -> usize {
-        self.bytes + self.ops * size_of::<Op>()
+        self.bytes + self.expected + self.ops * size_of::<Op>()
     }
 
     pub fn is_small(self) -> bool {
@@ -104,7 +116,7 @@ impl Size {
 
     /// A transaction keeps a statement even if it has no ops.
     pub fn with_statement(self, bytes: usize) -> Size {
-        Size { ops: self.ops.max(1), bytes: self.bytes + bytes }
+        Size { ops: self.ops.max(1), bytes: self.bytes + bytes, ..self }
     }
 
     pub fn of(ops: &[Op]) -> Size {
@@ -112,17 +124,28 @@ impl Size {
         let of_rows = |row: &Option<Row>| row.as_deref().map_or(0, row_size);
         let of_filter = |filter: &Option<Expr>| filter.as_ref().map_or(0, Expr::weight);
         let of_set = |set: &[(usize, Expr)]| set.iter().map(|(_, it)| it.weight()).sum::<usize>();
+        let of_key = |key: &Row| key.iter().map(Value::weight).sum::<usize>();
         let bytes = |op: &Op| match &op.verb {
             Verb::Insert { row, on_duplicate: OnDuplicate::Update(upsert) } => {
                 row_size(row) + of_set(&upsert.set) + of_filter(&upsert.condition)
             }
             Verb::Insert { row, .. } => row_size(row),
-            Verb::Swap { old, new, .. } => of_rows(old).max(of_rows(new)),
-            Verb::Put { row, .. } => of_rows(row),
-            Verb::Update { set, filter, .. } => of_set(set) + of_filter(filter),
-            Verb::Delete { filter, .. } | Verb::Read { filter, .. } => of_filter(filter),
+            Verb::Swap { key, old, new } => of_rows(old).max(of_rows(new)).max(of_key(key)),
+            Verb::Put { key, row } => of_rows(row).max(of_key(key)),
+            Verb::Update { key, set, filter } => of_key(key) + of_set(set) + of_filter(filter),
+            Verb::Delete { key, filter } | Verb::Read { key, filter } => {
+                of_key(key) + of_filter(filter)
+            }
         };
-        Size { ops: ops.len(), bytes: ops.iter().map(bytes).sum() }
+        let expected = |op: &Op| match &op.expect {
+            Some(Expect::Rows(rows)) => rows.iter().map(|row| row_size(row)).sum(),
+            _ => 0,
+        };
+        Size {
+            ops: ops.len(),
+            bytes: ops.iter().map(bytes).sum(),
+            expected: ops.iter().map(expected).sum(),
+        }
     }
 }
 
@@ -184,9 +207,11 @@ impl PreparedWrite {
             let value = |column: &usize| terms.iter().find_map(|term| fixed_value(*column, term));
             target.table.key.iter().map(value).collect()
         });
+        let sets_config = mutation.calls(|call| call == AmbientCall::SetConfig);
         let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
         let Mutation { action, locks, .. } = mutation;
-        let mut write = RowWrite { target, action, returning, filter, key, direct: None, locks };
+        let mut write =
+            RowWrite { target, action, returning, filter, key, direct: None, locks, sets_config };
         write.direct = write.analyse();
         Ok(Arc::new(Self(Kind::Rows(Box::new(write)))))
     }
@@ -238,6 +263,11 @@ impl PreparedWrite {
         let Kind::Rows(write) = &self.0 else { return true };
         write.key.is_some()
             || matches!(write.action, Action::Insert { rows: Rel::Values { .. }, .. })
+    }
+
+    /// Whether it calls `set_config`, which its caller carries out once it has run.
+    pub fn sets_config(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if write.sets_config)
     }
 
     /// Whether it finds rows by reading. No op can notice a row that it missed, so it has to read at

@@ -82,7 +82,7 @@ async fn small_answers_are_postgresqls() {
         ("SELECT array_to_string(ARRAY[true, NULL, false], '|'), array_to_string('{::1}'::inet[], '')", "t|f,::1"),
         ("SELECT array_to_string('{a,b}'::char(3)[], '|')", "a  |b  "),
         ("SELECT row_to_json(r) FROM (SELECT (SELECT * FROM (SELECT 1 AS total) x)::text) r", r#"{"total":"1"}"#),
-        ("SELECT substring('abc', '1', '1')", "0A000"),
+        ("SELECT substring('abc', '1', '1') IS NULL", "t"),
         ("SELECT substring('abc', '2', 1), substr('abc', '2', '1')", "b,b"),
         ("SELECT 57472088::real, 1e23::float8, 1e22::float8", "5.7472088e+07,9.999999999999999e+22,1e+22"),
         ("SELECT ('{a' || chr(11) || '}')::text[], (chr(11) || '1')::int", "{a},1"),
@@ -179,5 +179,70 @@ async fn an_error_names_its_constraint() {
     ] {
         let replies = stage.converse(&[&format!("INSERT INTO t VALUES {row}")]).await;
         assert!(replies.replace('\0', " ").contains(&format!(" {fields}  Z")), "{replies:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn substring_takes_two_untyped_arguments_for_a_pattern_and_its_escape() {
+    expect_all(&[
+        ("SELECT substring('abc', NULL, NULL) IS NULL, substring('abc', '1', NULL) IS NULL", "t,t"),
+        ("SELECT substring('abc' FROM 'a_c' FOR '#'), substring('a.c', 'a.%', '')", "abc,a.c"),
+        (r#"SELECT substring('foobar' FROM '%#"o_b#"%' FOR '#')"#, "oob"),
+        (r#"SELECT substring('foobar' FROM '#"o_b#"%' FOR '#') IS NULL"#, "t"),
+        (r#"SELECT substring('abcdefg', 'a*#"%#"g*', '#')"#, "abcdefg"),
+        (r#"SELECT substring('abcdefg', 'a|b#"%#"g', '#')"#, "bcdef"),
+        (r#"SELECT substring('éab', '_#"(a|ab)', '#'), substring('_%', '[_]#%', '#')"#, "ab,_%"),
+        (r#"SELECT substring('abc', 'a#"b#"c#"', '#')"#, "2200C"),
+        ("SELECT substring('abc', '1', '10')", "22025"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_set_config_fails_leaves_nothing() {
+    let stage = Stage::new().await;
+    for call in ["'app.a', repeat('x', 100000)", "'tributary.token', 'nonsense'"] {
+        let call = format!("set_config({call}, false)");
+        for write in [
+            format!("INSERT INTO users VALUES (1, left({call}, 1))"),
+            format!("INSERT INTO users SELECT 1, left({call}, 1)"),
+            format!("INSERT INTO users VALUES (1, 'a') RETURNING length({call})"),
+        ] {
+            assert!(stage.converse(&[&write]).await.contains("ERROR"), "{write}");
+            stage.expect("SELECT count(*) FROM users", "0").await;
+        }
+    }
+    let write = "INSERT INTO users VALUES (1, set_config('app.a', 'b', false))";
+    assert_eq!(stage.run(&format!("{write}; SELECT current_setting('app.a')")).await, "b");
+    stage.expect("SELECT name FROM users", "b").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reset_ends_the_modes_of_a_transaction() {
+    let insert = "INSERT INTO users VALUES (1, 'a') RETURNING id";
+    expect_all(&[
+        (&format!("BEGIN READ ONLY; RESET transaction_read_only; {insert}"), "1"),
+        ("BEGIN READ ONLY; SET transaction_read_only TO DEFAULT; SHOW transaction_read_only", "off"),
+        ("BEGIN READ ONLY; SELECT 1 FROM users; RESET transaction_read_only", "25001"),
+        (
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; RESET transaction_isolation; SHOW transaction_isolation",
+            "read committed",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_char_above_127_is_refused_and_not_cut_short() {
+    expect_all(&[(r#"SELECT '\310'::"char""#, "0A000")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_count_in_the_size_of_a_write() {
+    let stage = Stage::new().await;
+    stage.run("CREATE TABLE k (id text PRIMARY KEY, n int)").await;
+    for verb in ["DELETE FROM k", "UPDATE k SET n = 1"] {
+        let write = format!("{verb} WHERE id = repeat('x', 34000000);");
+        assert!(stage.converse(&[&write.repeat(3)]).await.contains("54000"), "{verb}");
     }
 }

@@ -110,10 +110,6 @@ impl Binder<'_> {
         mut args: Vec<Typed>,
     ) -> SqlResult<(Typed, bool)> {
         let types: Vec<_> = args.iter().map(|arg| arg.ty).collect();
-        // PostgreSQL takes these for a pattern of `SIMILAR TO` and its escape, not for positions.
-        let is_similar =
-            matches!((name, &types[..]), ("substring", [_, Type::Unknown, Type::Unknown]));
-        refuse(&[(is_similar, "substring with two arguments of no known type")])?;
         let signature = match (resolve::function(name, &types), Type::from_name(name)) {
             // `date(x)` is a cast.
             (Err(error), Some(ty))

@@ -9,6 +9,7 @@ mod like;
 mod math;
 mod pattern;
 mod regex;
+mod similar;
 mod template;
 mod text;
 mod time;

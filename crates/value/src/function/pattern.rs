@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::like::{is_linear, like, with_backslashes};
 use super::regex::{Regex, check_one_match};
-use super::{check_size, mistyped};
+use super::{check_size, mistyped, similar};
 use crate::{Expr, SqlError, SqlResult, Value, meter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum PatternOp {
     Extract,
     /// `regexp_replace`.
     Substitute,
+    /// `substring(text from pattern for escape)`.
+    ExtractSimilar,
 }
 
 use PatternOp::*;
@@ -45,6 +47,10 @@ impl PatternOp {
             Substitute => {
                 let part = |index: usize| rest.get(index).and_then(Value::as_str).unwrap_or("");
                 substitute(text, pattern, part(0), part(1))?.into()
+            }
+            ExtractSimilar => {
+                let escape = rest.first().and_then(Value::as_str).ok_or_else(|| mistyped(self))?;
+                similar::extract(text, pattern, escape)?.into()
             }
             Extract => {
                 let regex = Regex::get(pattern, false)?;

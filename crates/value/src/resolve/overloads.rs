@@ -304,6 +304,7 @@ impl Table<'_> {
         self.add("substring substr", &[Text, Int4], Text, Substring);
         self.add("substring substr", &[Text, Int4, Int4], Text, Substring);
         self.add("substring", &[Text, Text], Text, PatternOp::Extract);
+        self.add("substring", &[Text; 3], Text, PatternOp::ExtractSimilar);
         self.add("like_escape", &[Text, Text], Text, PatternOp::LikeEscape);
         for (name, op) in [("btrim", Trim), ("ltrim", TrimStart), ("rtrim", TrimEnd)] {
             self.add(name, &[Text], Text, op);
