@@ -8,10 +8,9 @@ asked nobody, unless a timer said that the node was cut off.
 
 **Fix.** A write that searches first has the sequencer name the newest epoch, through its log (`epoch/src/confirm.rs`), and reads at
 that or later. Statements that wait together share a question. `BEGIN` asks for a `REPEATABLE READ` transaction, whose snapshot may be
-taken by a cached read; if it cannot, that transaction may not search for rows to write. DDL that finds nothing to do asks too, and so
-does a lone write before it reports a constraint that only this node has found broken. Writes under `synchronous_commit = local` that
-are not yet visible are still not covered, and nor is the snapshot of a `REPEATABLE READ` transaction that began with a read and
-without `BEGIN`.
+taken by a cached read. DDL that finds nothing to do asks too, and so does a lone write before it reports a constraint that only this
+node has found broken. `FOR UPDATE` and other snapshots [came later](locks-and-snapshots-of-a-lagging-node.md). Another session's write
+under `synchronous_commit = local` is found only once it is visible, as that setting says.
 
 **Test.** `crates/node/tests/isolation/told.rs`: `a_node_that_was_just_cut_off_acknowledges_no_write_that_finds_nothing`,
 `a_node_that_lags_writes_all_the_rows_that_were_acknowledged`.

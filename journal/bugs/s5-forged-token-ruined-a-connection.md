@@ -10,6 +10,7 @@ past that too, it falls back to that epoch, which is past all that it can have s
 for this, so that it is the one to fail. In front of a PostgreSQL, a token that is ahead of the node makes the session wait for a
 barrier instead.
 
-**Test.** `crates/node/tests/isolation/tokens.rs`: `a_forged_token_costs_one_statement`.
+**Test.** `crates/node/tests/isolation/tokens.rs`: `a_forged_token_costs_one_statement`;
+`crates/tributary/tests/process/follow/relay.rs`: `a_forged_token_does_not_keep_a_session_from_the_caches`.
 
 **Cost.** On a node that is behind a token, `SET` takes up to 50 ms.

@@ -522,6 +522,11 @@ impl Cluster {
         self.node().clock()
     }
 
+    /// The same, but it runs on while this node is paused, cut off, or hears the sequencer late.
+    pub fn steady_now(&self) -> ClusterTime {
+        self.node().steady_clock()
+    }
+
     /// Starts a transaction that aborts unless it commits within `timeout`. Nothing is sent.
     pub fn begin(&self, participants: Vec<ShardId>, timeout: Duration) -> Pending {
         Pending::new(self.0.node.clone(), participants, timeout, false)

@@ -558,6 +558,10 @@ impl Node {
         self.core.lock().relay.clock(Instant::now())
     }
 
+    pub fn steady_clock(&self) -> ClusterTime {
+        self.core.lock().relay.steady_clock(Instant::now())
+    }
+
     /// How long ago this node joined.
     pub fn age(&self) -> Duration {
         self.started.elapsed()

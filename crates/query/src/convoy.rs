@@ -106,7 +106,9 @@ impl Engine {
         for op in ops {
             let hash = op.shard_hash(catalog.tables.get(&op.table)?)?;
             all.insert(hash);
-            pinned.extend(matches!(op.verb, Verb::Read { .. } | Verb::Swap { .. }).then_some(hash));
+            let pins =
+                matches!(op.verb, Verb::Read { .. } | Verb::Swap { .. } | Verb::Vacate { .. });
+            pinned.extend(pins.then_some(hash));
         }
         // A shard owns a range of hashes.
         let membership = self.cluster().membership();

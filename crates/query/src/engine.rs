@@ -207,13 +207,14 @@ impl Engine {
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
             let stored = self.stored(catalog, epoch);
+            let mut cut = Cut::before(write, self.cluster(), epoch);
             let draft = ambience.draft(write, params, (&stored, &nothing), assurance).await;
             let Draft { mut ops, counted, affected, .. } = match draft {
                 Ok(draft) => draft,
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
             if let Some(table) = write.searched_table() {
-                forbid_moves(&mut ops, table, &mut Cut::new(self.cluster(), epoch));
+                forbid_moves(&mut ops, table, &mut cut);
             }
             let Written { result, commit } = self.send(catalog, ops, deadline).await;
             let result = match result {

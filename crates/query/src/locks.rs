@@ -17,6 +17,7 @@ use tributary_schema::{Catalog, Table, TableId};
 use tributary_shard::{Disturbance, Expect, OnDuplicate, Op, Since, Verb};
 use tributary_value::{Row, SqlResult, Value, key};
 
+use crate::PreparedWrite;
 use crate::tables::{Overlay, encoded_key, table_of};
 use crate::write::Draft;
 
@@ -74,10 +75,23 @@ impl<'a> Cut<'a> {
         Self { cluster, membership, epoch, known: BTreeMap::new() }
     }
 
-    /// For the shard that has this hash. If that is younger than the epoch, or this node has
-    /// forgotten the epoch, it is the start of the log, since which everything has happened.
+    /// For `write`, before it reads. A search may take longer than this node remembers the epoch.
+    pub fn before(write: &PreparedWrite, cluster: &'a Cluster, epoch: Epoch) -> Self {
+        let mut cut = Self::new(cluster, epoch);
+        if write.searches() {
+            cut.membership.clone().shards().for_each(|shard| _ = cut.of_shard(shard.id));
+        }
+        cut
+    }
+
     fn at(&mut self, hash: u32) -> Since {
-        let (shard, epoch) = (self.membership.shard_of(hash), self.epoch);
+        self.of_shard(self.membership.shard_of(hash))
+    }
+
+    /// If the shard is younger than the epoch, or this node has forgotten the epoch, it is the start
+    /// of the log, since which everything has happened.
+    fn of_shard(&mut self, shard: ShardId) -> Since {
+        let epoch = self.epoch;
         *self.known.entry(shard).or_insert_with(|| match self.cluster.moment(shard, epoch) {
             Ok(moment) => Since { shard, position: moment.position, epoch },
             Err(_) => Since { shard, position: Position(0), epoch: Epoch(0) },
@@ -168,7 +182,11 @@ fn undisturbed(since: Since, by: Disturbance) -> Expect {
 /// follows a row to its new key.
 pub(crate) fn forbid_moves(ops: &mut [Op], table: TableId, cut: &mut Cut) {
     for Op { verb, expect, .. } in ops.iter_mut().filter(|op| op.table == table) {
-        if let Verb::Update { key, .. } | Verb::Delete { key, .. } | Verb::Swap { key, .. } = verb {
+        if let Verb::Update { key, .. }
+        | Verb::Delete { key, .. }
+        | Verb::Swap { key, .. }
+        | Verb::Vacate { key, .. } = verb
+        {
             let (since, must_count) = (cut.of_key(key), expect.is_some());
             *expect = Some(Expect::Undisturbed { since, by: Disturbance::Move, must_count });
         }
@@ -184,7 +202,7 @@ pub(crate) fn forbid_rewrites(draft: &mut Draft, cut: &mut Cut) {
         Expect::Unwritten { shard, position, epoch }
     };
     for Op { verb, expect, .. } in &mut draft.ops {
-        if let Verb::Swap { key, old: Some(_), .. } = verb {
+        if let Verb::Swap { key, old: Some(_), .. } | Verb::Vacate { key, .. } = verb {
             *expect = Some(unwritten(key));
         }
     }

@@ -8,12 +8,14 @@
 //! Each level adds guards of its own. `READ COMMITTED` has those of [`RowLocks`]. `REPEATABLE READ`
 //! writes only rows that nobody has written since its snapshot. `SERIALIZABLE` checks all that it read.
 
+mod confirm;
 mod hold;
 mod repeat;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use confirm::Confirmation;
 pub use hold::Amended;
 use repeat::{Repeatable, Work};
 use tributary_epoch::Epoch;
@@ -74,6 +76,7 @@ pub struct Transaction {
     queried: bool,
     /// The epoch of its first statement since it has had to read at one.
     snapshot: Option<Epoch>,
+    confirmation: Confirmation,
     /// Every table at the snapshot, once it has been asked to last.
     frozen: Option<Arc<Frozen>>,
     steps: Vec<Drafted>,
@@ -135,6 +138,7 @@ impl Engine {
             started: clock(self.host()),
             queried: false,
             snapshot: None,
+            confirmation: Confirmation::None,
             frozen: None,
             steps: Vec::new(),
             hold: None,
@@ -363,7 +367,7 @@ impl Transaction {
         let ambience = Ambience::new(&self.engine, context, self.started.clone(), tape);
         let rows = ambience.query_into(rel, params, &tables, outlet).await;
         let (mut draft, reach) = (Draft::of_guards(tables.take_guards()), tables.reach());
-        let tape = ambience.into_tape();
+        let mut tape = ambience.into_tape();
         draft
             .locks
             .take_pinned(locked.guards().unwrap_or_default(), (&self.overlay, context.catalog))?;
@@ -373,7 +377,10 @@ impl Transaction {
             self.room_for_queries = None;
         }
         let rows = rows?;
-        self.watch_rows(&mut draft, None, epoch);
+        if locks {
+            Box::pin(self.check_locked((rel, params), &rows, &mut tape, context)).await?;
+        }
+        self.watch_rows(&mut draft, None, &mut Cut::new(self.engine.cluster(), epoch));
         if reach == Reach::OtherRows {
             self.rely_on_locks();
         }
@@ -428,7 +435,8 @@ impl Transaction {
         self.rely_on_locks();
     }
 
-    /// Buffers a statement. It reads at the context's epoch or earlier, and an error changes nothing.
+    /// Buffers a statement. It reads at the context's epoch, which it may raise, or earlier. An error
+    /// changes nothing.
     pub async fn write(
         &mut self,
         write: &Arc<PreparedWrite>,
@@ -437,7 +445,14 @@ impl Transaction {
     ) -> SqlResult<Affected> {
         self.check_writable(write.command())?;
         let epoch = self.epoch(context.epoch);
-        self.draft_told(write.clone(), params.to_vec(), Tape::default(), epoch, context).await
+        let mut tape = Tape::default();
+        let mut draft = self.draft((write, params), &mut tape, epoch, context).await;
+        if let Err(error) = &draft
+            && self.doubts(error, context).await?
+        {
+            draft = Box::pin(self.draft((write, params), &mut tape, context.epoch, context)).await;
+        }
+        self.tell(write.clone(), params.to_vec(), tape, draft)
     }
 
     /// What a write does, when it follows the steps so far.
@@ -459,6 +474,8 @@ impl Transaction {
             Isolation::Serializable => (true, Assurance::Guarded),
         };
         let (catalog, stored) = (context.catalog, self.engine.stored(context.catalog, epoch));
+        let engine = self.engine.clone();
+        let mut cut = Cut::before(write, engine.cluster(), epoch);
         let ambience =
             Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape));
         let mut evidence = Evidence::default();
@@ -481,15 +498,15 @@ impl Transaction {
         }
         write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
         let mut draft = draft?;
+        Box::pin(self.check_search((write, params), &draft, tape, context)).await?;
         self.settle(&mut draft);
-        self.watch_rows(&mut draft, write.searched_table(), epoch);
+        self.watch_rows(&mut draft, write.searched_table(), &mut cut);
         Ok(draft)
     }
 
-    /// Has the shards watch the rows that `draft` read at `epoch`, as far as the level needs. It found
+    /// Has the shards watch the rows that `draft` read at the `cut`, as far as the level needs. It found
     /// those of the `searched` table by searching.
-    fn watch_rows(&self, draft: &mut Draft, searched: Option<TableId>, epoch: Epoch) {
-        let cut = &mut Cut::new(self.engine.cluster(), epoch);
+    fn watch_rows(&self, draft: &mut Draft, searched: Option<TableId>, cut: &mut Cut) {
         match self.isolation {
             Isolation::ReadCommitted => {
                 draft.locks.date(cut);

@@ -69,6 +69,11 @@ pub enum Verb {
         key: Row,
         filter: Option<Expr>,
     },
+    /// A swap for nothing, of a row that the same write inserts under another key.
+    Vacate {
+        key: Row,
+        old: Row,
+    },
 }
 
 /// What an insert does if its primary key is taken.
@@ -157,9 +162,11 @@ impl Op {
             Verb::Insert { .. } => None,
             Verb::Update { .. } => counts.then_some(Disturbance::Write),
             Verb::Delete { .. } => (counts || self.is_truncation()).then_some(Disturbance::Removal),
-            Verb::Swap { new: row, .. } | Verb::Put { row, .. } => {
-                Some(if row.is_some() { Disturbance::Write } else { Disturbance::Move })
+            Verb::Swap { new: Some(_), .. } | Verb::Put { row: Some(_), .. } => {
+                Some(Disturbance::Write)
             }
+            Verb::Swap { new: None, .. } => Some(Disturbance::Removal),
+            Verb::Put { row: None, .. } | Verb::Vacate { .. } => Some(Disturbance::Move),
         }
     }
 
@@ -182,6 +189,7 @@ impl Op {
             | Verb::Delete { key, .. }
             | Verb::Swap { key, .. }
             | Verb::Put { key, .. }
+            | Verb::Vacate { key, .. }
             | Verb::Read { key, .. } => key.first(),
         };
         value.map(key::shard_hash)

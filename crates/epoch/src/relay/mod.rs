@@ -11,6 +11,7 @@ mod children;
 mod compressed;
 pub(crate) mod messages;
 mod pace;
+mod steady;
 mod tree;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub(crate) use self::compressed::Bundle;
 use self::messages::{Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up};
 use self::pace::Pace;
 pub(crate) use self::pace::leeway;
+use self::steady::SteadyClock;
 use self::tree::Tree;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
@@ -78,6 +80,7 @@ pub(crate) struct Relay {
     pulse: Pulse,
     /// When `pulse` was new.
     pulsed: Instant,
+    steady: SteadyClock,
     leading: bool,
     parent: Option<Parent>,
     tree: Tree,
@@ -108,6 +111,7 @@ impl Relay {
             schema: state.schema.epoch,
             pulse,
             pulsed: now,
+            steady: SteadyClock::new(pulse.term, pulse.now, now),
             leading: false,
             parent: None,
             tree: Tree::of(&state.membership),
@@ -166,6 +170,10 @@ impl Relay {
         self.pulse.now + self.silence(now).min(CUT_OFF)
     }
 
+    pub fn steady_clock(&self, now: Instant) -> ClusterTime {
+        self.steady.read(now)
+    }
+
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> {
         self.outputs.drain(..)
     }
@@ -189,6 +197,7 @@ impl Relay {
         let everywhere = everywhere.max(self.pulse.everywhere);
         self.pulse = Pulse { term, beat, root: self.me, now: clock, everywhere, ..self.pulse };
         (self.pulsed, self.leading) = (now, true);
+        self.steady.hear(term, clock, now);
         if elected {
             self.leave_parent();
             self.beat(now);
@@ -218,6 +227,7 @@ impl Relay {
             let settled = old.settled.max(down.pulse.settled);
             let everywhere = old.everywhere.max(down.pulse.everywhere);
             (self.pulse, self.pulsed) = (Pulse { settled, everywhere, ..down.pulse }, now);
+            self.steady.hear(down.pulse.term, down.pulse.now, now);
         }
         let astray = self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
         if down.pulse.term > old.term {

@@ -116,11 +116,10 @@ impl Caller {
 
     /// Raises the session past every write that any node has acknowledged as visible. This node cannot
     /// tell that by itself: it may have been cut off a moment ago.
-    pub async fn confirm(&mut self, deadline: Instant) -> SqlResult<()> {
+    pub async fn confirm(&mut self, deadline: Instant) -> SqlResult<Epoch> {
         let confirmed = self.interrupts.guard(deadline, Box::pin(self.cluster.confirmed())).await?;
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
-        self.progress.raise(confirmed.map_err(refused)?);
-        Ok(())
+        confirmed.map_err(refused).inspect(|epoch| self.progress.raise(*epoch))
     }
 
     /// Raises the session past the last writes for the former names and columns of `tables`, or else

@@ -130,7 +130,7 @@ impl Controller<'_> {
     }
 
     /// A cached read may take the snapshot, and that cannot wait for the sequencer. So this does. If
-    /// it fails, the transaction can still do all but search for rows to write.
+    /// it fails, a statement that searches for rows to write or lock asks again.
     async fn confirm_snapshot(&mut self) -> SqlResult<()> {
         let block = self.blocks.open.as_mut().filter(|it| it.transaction.will_trust_snapshot());
         let Some(block) = block else { return Ok(()) };
@@ -138,7 +138,10 @@ impl Controller<'_> {
         let confirmed = self.caller.confirm(deadline).await;
         block.is_unconfirmed = confirmed.is_err();
         match confirmed {
-            Ok(()) => self.caller.prepare_snapshot().await,
+            Ok(epoch) => {
+                block.transaction.confirm(epoch);
+                self.caller.prepare_snapshot().await
+            }
             Err(error) if error.state == SqlState::REFUSED => Ok(()),
             Err(error) => Err(error),
         }

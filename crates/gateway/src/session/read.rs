@@ -237,7 +237,10 @@ impl Reader<'_> {
     ) -> SqlResult<Vec<Row>> {
         self.blocks.start_query(self.caller.settings());
         if locks {
-            self.blocks.begin_implicitly(self.caller.settings());
+            // It looks for rows to write, and no commit can notice one that it missed.
+            let block = self.blocks.begin_implicitly(self.caller.settings());
+            block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
+            block.is_unconfirmed = false;
         }
         let mut reports = Reports { shared: self.shared, caller: self.caller };
         let query = &*reports.with_caches_listed(query, catalog).await?;

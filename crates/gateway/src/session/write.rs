@@ -203,11 +203,7 @@ impl Writer<'_> {
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
         if analysed(prepared).searches() {
-            if block.is_unconfirmed && block.pinned.is_some() {
-                let message = "the transaction began while this node could not reach the sequencer";
-                return Err(SqlError::refused(message));
-            }
-            self.caller.confirm(self.caller.locals.deadline).await?;
+            block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
             block.is_unconfirmed = false;
         }
         let mut rebound = None;
@@ -224,6 +220,7 @@ impl Writer<'_> {
         let block = self.blocks.open.as_mut().expect("a block was just opened");
         let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
+        self.caller.progress.raise(context.epoch);
         apply_set_config(self.caller, self.blocks, affected)
     }
 

@@ -44,6 +44,35 @@ async fn a_write_that_timed_out_does_not_land_on_a_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_hears_everything_late_still_knows_that_a_write_is_too_late() {
+    let (network, nodes) = sessions().await;
+    let mut in_doubt = 0;
+    Connection::to(&nodes[0]).await.ok("INSERT INTO sessions SELECT generate_series(1, 8)").await;
+    // Each of these nodes may lead the row's shard.
+    for (late, id) in [1, 2].into_iter().flat_map(|late| (1..=8).map(move |id| (late, id))) {
+        let slow_down = |millis| {
+            for node in [0, 3 - late] {
+                let (from, to) = (nodes[node].host.address(), nodes[late].host.address());
+                network.set_link_conditions(from, to, delayed(millis));
+            }
+        };
+        let (mut first, mut second) =
+            (Connection::to(&nodes[0]).await, Connection::to(&nodes[late]).await);
+        first.ok("SET statement_timeout = 100").await;
+        let set = |owner| format!("UPDATE sessions SET owner = {owner} WHERE id = {id}");
+        slow_down(250);
+        sleep(Duration::from_millis(600)).await;
+        in_doubt +=
+            usize::from(first.query(&set(1)).await.is_err_and(|it| it.starts_with("40003")));
+        second.ok(&set(2)).await;
+        slow_down(0);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(second.ok(&format!("SELECT owner FROM sessions WHERE id = {id}")).await, ["2"]);
+    }
+    assert!(in_doubt > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_token_covers_the_writes_before_it_or_is_refused() {
     let (_network, nodes) = sessions().await;
     let mut client = Connection::to(&nodes[0]).await;

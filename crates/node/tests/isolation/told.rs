@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::Node;
 
@@ -71,6 +71,68 @@ async fn a_node_that_lags_writes_all_the_rows_that_were_acknowledged() {
     }
 }
 
+/// Two clients, and the second's node hears late of what the first does.
+async fn with_a_lag() -> (Network, Vec<Node>, Connection, Connection) {
+    let (network, nodes) = sessions().await;
+    let (mut near, mut far) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[2]).await);
+    near.ok("INSERT INTO sessions VALUES (0, 0)").await;
+    far.ok("SET statement_timeout = '30s'").await;
+    let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
+    network.set_link_conditions(nodes[0].host.address(), nodes[2].host.address(), late);
+    (network, nodes, near, far)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_nobody_confirmed_hides_no_row_from_a_write() {
+    let level = "'repeatable read'";
+    for (setting, begin) in [
+        (format!("default_transaction_isolation = {level}"), String::new()),
+        ("application_name = ''".into(), format!("BEGIN; SET transaction_isolation = {level};")),
+    ] {
+        for (write, left) in [
+            ("DELETE FROM sessions WHERE owner = 7", "1"),
+            ("INSERT INTO sessions SELECT -id, random() FROM sessions WHERE owner = 7", "3"),
+            ("SELECT id FROM sessions WHERE owner = 7 FOR UPDATE", "2"),
+        ] {
+            let (_network, _nodes, mut near, mut far) = with_a_lag().await;
+            far.ok(&format!("SET {setting}")).await;
+            near.ok("INSERT INTO sessions VALUES (1, 7)").await;
+            let script = format!("{begin} SELECT 1; {write}; COMMIT");
+            let answer = far.query(&script).await;
+            assert!(answer.is_err_and(|it| it.starts_with("40001")), "{script}");
+            // A later write to a row that it does not look for is no conflict.
+            far.ok("ROLLBACK").await;
+            near.ok("UPDATE sessions SET owner = 1 WHERE id = 0").await;
+            far.ok(&script).await;
+            assert_eq!(far.ok("SELECT count(*) FROM sessions").await, [left], "{script}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lags_locks_all_the_rows_that_were_acknowledged() {
+    for (begin, filter) in [("BEGIN;", "owner = 7"), ("", "id = 1")] {
+        let (_network, _nodes, mut near, mut far) = with_a_lag().await;
+        near.ok("INSERT INTO sessions VALUES (1, 7)").await;
+        let locking = format!("{begin} SELECT id FROM sessions WHERE {filter} FOR UPDATE");
+        assert_eq!(far.ok(&locking).await, ["1"], "{locking}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lags_finds_no_duplicate_in_a_row_that_is_gone() {
+    for is_copy in [false, true] {
+        let (_network, _nodes, mut near, mut far) = with_a_lag().await;
+        near.ok("DELETE FROM sessions WHERE id = 0").await;
+        match is_copy {
+            true => far.copy("COPY sessions FROM STDIN", "0\t1\n").await.unwrap(),
+            false => far.ok("BEGIN; INSERT INTO sessions VALUES (0, 1); COMMIT").await,
+        };
+        let again = far.query("BEGIN; INSERT INTO sessions VALUES (0, 1)").await;
+        assert!(again.is_err_and(|it| it.starts_with("23505")));
+    }
+}
+
 /// Runs `ours` 20 times on a table of 2,000 rows, while `theirs` gives another client statements.
 async fn beside(ours: &str, theirs: impl Fn(usize) -> String) -> Vec<String> {
     let (_network, nodes) = sessions().await;
@@ -105,6 +167,51 @@ async fn a_wide_update_follows_a_row_to_its_new_key() {
         beside(update, |nth| format!("DELETE FROM sessions WHERE id = {nth}")).await,
         ["20"]
     );
+}
+
+/// Runs `ours` while `theirs` gives another client statements. Time passes whenever it gives way.
+async fn slowly(nodes: &[Node], ours: &str, theirs: impl Fn(usize) -> String) {
+    let (mut a, mut b) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    let ticking = async {
+        loop {
+            advance(Duration::from_millis(20)).await;
+        }
+    };
+    let theirs = async {
+        for nth in 1.. {
+            _ = b.query(&theirs(nth)).await;
+        }
+    };
+    tokio::select! { biased; _ = a.ok(ours) => {} () = ticking => {} () = theirs => {} }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_is_deleted_in_any_way_does_not_count_as_moved() {
+    for delete in [
+        "DELETE FROM sessions WHERE id IN (SELECT g FROM generate_series(#, #) g)",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM sessions WHERE id = #; COMMIT",
+    ] {
+        let (_network, nodes) = sessions().await;
+        let fill = "INSERT INTO sessions SELECT g, 0 FROM generate_series(1, 20000) g";
+        Connection::to(&nodes[0]).await.ok(fill).await;
+        let update = "SET statement_timeout = '20s'; UPDATE sessions SET owner = owner + 1";
+        slowly(&nodes, update, |nth| delete.replace('#', &nth.to_string())).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_may_take_longer_than_its_node_remembers_epochs() {
+    let (_network, nodes) = sessions().await;
+    let mut a = Connection::to(&nodes[0]).await;
+    a.ok("CREATE TABLE other (id serial PRIMARY KEY); INSERT INTO sessions VALUES (0, 0)").await;
+    a.ok("UPDATE sessions SET id = 1").await;
+    a.ok("UPDATE sessions SET id = 0").await;
+    let update = "SET statement_timeout = '100s'; UPDATE sessions \
+                  SET owner = (SELECT count(*) FROM generate_series(1, 3000) x, \
+                  generate_series(1, 2000) y WHERE x + y > owner)";
+    let epoch = nodes[0].cluster.newest();
+    slowly(&nodes, update, |_| "INSERT INTO other DEFAULT VALUES".into()).await;
+    assert!(nodes[0].cluster.oldest().0 > epoch.0 + 10, "the search was too quick");
 }
 
 #[tokio::test(start_paused = true)]

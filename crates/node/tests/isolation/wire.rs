@@ -31,6 +31,15 @@ impl Connection {
         self.query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 
+    /// A `COPY … FROM STDIN`, with its data.
+    pub async fn copy(&mut self, sql: &str, data: &str) -> Answer {
+        self.send(b'Q', &format!("{sql}\0")).await;
+        self.receive(b"GE").await?;
+        self.send(b'd', data).await;
+        self.send(b'c', "").await;
+        self.receive(b"Z").await
+    }
+
     /// One statement of a pipeline, which goes on until [`Connection::sync`].
     pub async fn pipe(&mut self, sql: &str) -> Answer {
         self.send(b'P', &format!("\0{sql}\0\0\0")).await;

@@ -40,8 +40,7 @@ pub(super) enum Work {
 }
 
 impl Transaction {
-    /// Adds a write whose answer, or error, goes to the client before the commit.
-    pub(super) async fn draft_told(
+    async fn draft_told(
         &mut self,
         write: Arc<PreparedWrite>,
         params: Vec<Value>,
@@ -49,7 +48,19 @@ impl Transaction {
         epoch: Epoch,
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
-        match self.draft((&write, &params), &mut tape, epoch, context).await {
+        let draft = self.draft((&write, &params), &mut tape, epoch, context).await;
+        self.tell(write, params, tape, draft)
+    }
+
+    /// Adds a write whose answer, or error, goes to the client before the commit.
+    pub(super) fn tell(
+        &mut self,
+        write: Arc<PreparedWrite>,
+        params: Vec<Value>,
+        tape: Tape,
+        draft: SqlResult<Draft>,
+    ) -> SqlResult<Affected> {
+        match draft {
             Ok(draft) => self
                 .push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)
                 .cloned(),

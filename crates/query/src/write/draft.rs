@@ -381,7 +381,7 @@ impl<'a> Writer<'a> {
                 self.edit(table, encoded, None, false);
             }
             (None, _, Some(row)) if moves => {
-                self.draft.ops.push(op(Verb::Swap { key, old: Some(old.clone()), new: None }));
+                self.draft.ops.push(op(Verb::Vacate { key, old: old.clone() }));
                 self.edit(table, encoded, None, false);
                 self.waiting += row_size(&row);
                 arrivals.push(Arrival { table, row });

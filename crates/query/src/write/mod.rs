@@ -136,6 +136,7 @@ impl Size {
             Verb::Delete { key, filter } | Verb::Read { key, filter } => {
                 of_key(key) + of_filter(filter)
             }
+            Verb::Vacate { key, old } => row_size(old).max(of_key(key)),
         };
         let expected = |op: &Op| match &op.expect {
             Some(Expect::Rows(rows)) => rows.iter().map(|row| row_size(row)).sum(),

@@ -279,7 +279,7 @@ impl Delivery {
 
     /// A little before each deadline, since the leader's idea of the time may lag.
     fn cutoffs(&self) -> Vec<ClusterTime> {
-        let (clock, now) = (self.outboxes.leaders.cluster.now(), Instant::now());
+        let (clock, now) = (self.outboxes.leaders.cluster.steady_now(), Instant::now());
         let cutoff = |waiting: &Option<(Instant, _)>| {
             let (deadline, _) = waiting.as_ref()?;
             let margin = (deadline.duration_since(self.started) / 10).min(MAX_CUTOFF_MARGIN);

@@ -93,6 +93,7 @@ fn carried(op: &Op) -> usize {
     let written = match &op.verb {
         Verb::Insert { row, .. } => bytes(row),
         Verb::Swap { old, new, .. } => old.iter().chain(new).map(bytes).sum(),
+        Verb::Vacate { old, .. } => bytes(old),
         Verb::Put { row, .. } => row.iter().map(bytes).sum(),
         Verb::Update { set, .. } => {
             set.iter().filter_map(|(_, expr)| expr.as_const()).map(Value::weight).sum()

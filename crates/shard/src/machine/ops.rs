@@ -164,6 +164,7 @@ impl Run<'_, '_> {
         match &self.op.verb {
             Verb::Insert { row, on_duplicate } => self.insert(row, on_duplicate),
             Verb::Swap { key, old, new } => self.swap(key, old.as_ref(), new.as_ref()),
+            Verb::Vacate { key, old } => self.swap(key, Some(old), None),
             Verb::Put { key, row } => self.overwrite(key, row.as_ref()),
             Verb::Update { key, filter, set } => {
                 self.find(key, filter.as_ref())?.into_iter().try_for_each(|found| {

@@ -52,6 +52,7 @@ fn row_key(op: &Op, table: &Table) -> Option<Vec<u8>> {
         | Verb::Delete { key, .. }
         | Verb::Swap { key, .. }
         | Verb::Put { key, .. }
+        | Verb::Vacate { key, .. }
         | Verb::Read { key, .. } => key.get(at),
     };
     let values: Vec<_> = table.key.iter().enumerate().map(value).collect::<Option<_>>()?;

@@ -198,7 +198,8 @@ impl<'a> Leader<'a> {
                 }
             }
             Job::Write(mut write) => {
-                write.refuse_late(self.context.cluster.now(), self.context.cluster.revocations());
+                let cluster = &self.context.cluster;
+                write.refuse_late(cluster.steady_now(), cluster.revocations());
                 Job::Write(write)
             }
         };

@@ -84,6 +84,7 @@ fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4
         | Verb::Delete { key, .. }
         | Verb::Swap { key, .. }
         | Verb::Put { key, .. }
+        | Verb::Vacate { key, .. }
         | Verb::Read { key, .. } => Some(key.iter().collect()),
     }
 }

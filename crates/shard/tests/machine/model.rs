@@ -106,6 +106,7 @@ fn effects(rows: &[Row], table: &Table, verb: &Verb, at: usize) -> Result<Vec<Ef
             find(key, filter).into_iter().map(|old| (None, Some(old))).collect()
         }
         Verb::Put { .. } => unreachable!("the model takes no leases"),
+        Verb::Vacate { .. } => unreachable!("to a replica it is a swap"),
         Verb::Swap { key, old, .. } if find(key, &None).pop() != *old => {
             return Err(Failed::Conflict(at));
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, NoTls};
+use tributary_epoch::steering::mix;
 use tributary_testkit::Postgres;
 
 use super::{Pair, answer, run, until};
@@ -169,6 +170,29 @@ async fn a_session_sees_its_writes_and_never_goes_back() {
     pair.expect_relayed(&client, READ, &last, "this transaction").await;
     run(&client, "COMMIT").await;
     pair.expect_cached(&client, READ, "-2").await;
+}
+
+#[tokio::test]
+async fn a_forged_token_does_not_keep_a_session_from_the_caches() {
+    const READ: &str = "SELECT n FROM t WHERE id = 1";
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(
+        &client,
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+        CREATE CACHE c AS SELECT n FROM t WHERE id = $1",
+    )
+    .await;
+    pair.expect_cached(&client, READ, "0").await;
+    let token = answer(&client, "SHOW tributary.token").await;
+    let cluster = u64::from_str_radix(token.split('-').next().unwrap(), 16).unwrap();
+    let epoch = 1 << 40;
+    let forged = format!("{cluster:x}-{epoch:x}-{:08x}", mix(mix(cluster) ^ epoch) as u32);
+    // It cannot be told from a real one that is ahead, so it covers all that has committed.
+    run(&direct, "UPDATE t SET n = 1").await;
+    run(&client, &format!("SET tributary.token = '{forged}'")).await;
+    pair.expect_cached(&client, READ, "1").await;
+    assert_ne!(answer(&client, "SHOW tributary.token").await, forged);
 }
 
 #[tokio::test]

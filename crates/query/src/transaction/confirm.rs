@@ -1,0 +1,116 @@
+//! Keeps what a lagging node has yet to hear of from deciding what a transaction writes or locks.
+//!
+//! A statement that searches for such rows is preceded by a question to the sequencer. That is too
+//! late for a snapshot that a plain read has taken without one. `SERIALIZABLE` checks its searches
+//! at the commit. Under `REPEATABLE READ` the statement is evaluated at the confirmed epoch as well,
+//! and fails if that makes a difference.
+//!
+//! Invariant: nothing that is read for such a comparison reaches the client or the shards.
+
+use std::collections::BTreeMap;
+
+use tokio::time::timeout_at;
+use tributary_epoch::Epoch;
+use tributary_schema::{Rel, TableId};
+use tributary_value::{Row, SqlError, SqlResult, Value};
+
+use super::{Isolation, Transaction};
+use crate::ambient::{Ambience, Tape};
+use crate::engine::serialization_failure;
+use crate::tables::{Edit, Overlaid};
+use crate::write::{Assurance, Draft};
+use crate::{Context, PreparedWrite};
+
+/// What is known of whether a snapshot has all that was acknowledged before it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Confirmation {
+    None,
+    /// The sequencer was asked before it was taken.
+    InTime,
+    /// The sequencer was asked afterwards, and first named this epoch.
+    Late(Epoch),
+}
+
+impl Transaction {
+    /// Notes that the sequencer has just confirmed `epoch`, which the session has reached.
+    pub fn confirm(&mut self, epoch: Epoch) {
+        if !self.is_before(epoch) {
+            self.confirmation = Confirmation::InTime;
+        } else if self.confirmation == Confirmation::None {
+            self.confirmation = Confirmation::Late(epoch);
+        }
+    }
+
+    fn second_opinion(&self) -> Option<Epoch> {
+        match (self.confirmation, self.isolation) {
+            (Confirmation::Late(epoch), Isolation::RepeatableRead) => Some(epoch),
+            _ => None,
+        }
+    }
+
+    /// Fails if `write` made this `draft` only because the snapshot is behind.
+    pub(super) async fn check_search(
+        &self,
+        (write, params): (&PreparedWrite, &[Value]),
+        draft: &Draft,
+        tape: &mut Tape,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let Some(epoch) = self.second_opinion().filter(|_| write.searches()) else { return Ok(()) };
+        let stored = self.engine.stored(context.catalog, epoch);
+        let ambience = Ambience::new(&self.engine, context, self.started(), std::mem::take(tape));
+        let other = ambience.draft(write, params, (&stored, &self.overlay), Assurance::Exact).await;
+        *tape = ambience.into_tape();
+        let agrees = other.is_ok_and(|other| written(&other) == written(draft));
+        agrees.then_some(()).ok_or_else(serialization_failure)
+    }
+
+    /// The same for the `rows` of a `SELECT … FOR UPDATE`.
+    pub(super) async fn check_locked(
+        &self,
+        (rel, params): (&Rel, &[Value]),
+        rows: &[Row],
+        tape: &mut Tape,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let Some(epoch) = self.second_opinion() else { return Ok(()) };
+        let stored = self.engine.stored(context.catalog, epoch);
+        let ambience = Ambience::new(&self.engine, context, self.started(), std::mem::take(tape));
+        let other = ambience.query(rel, params, &Overlaid::new(&stored, &self.overlay)).await;
+        *tape = ambience.into_tape();
+        let digest = |rows: &[Row]| {
+            rows.iter().map(|row| self.engine.digester().of_member(row)).fold(0, u128::wrapping_add)
+        };
+        let agrees = other.is_ok_and(|other| digest(&other) == digest(rows));
+        agrees.then_some(()).ok_or_else(serialization_failure)
+    }
+
+    /// A constraint may be broken only in this node's past. Moves the context to a confirmed epoch, and
+    /// says true, if a statement that failed with `error` should be drafted again there.
+    pub(super) async fn doubts(
+        &self,
+        error: &SqlError,
+        context: &mut Context<'_>,
+    ) -> SqlResult<bool> {
+        if self.has_snapshot() || !error.state.0.starts_with(b"23") {
+            return Ok(false);
+        }
+        let cluster = self.engine.cluster();
+        let confirmed = timeout_at(context.deadline, Box::pin(cluster.confirmed())).await;
+        let epoch = confirmed.ok().and_then(Result::ok);
+        let epoch = epoch.ok_or_else(|| SqlError::refused("the sequencer cannot be reached"))?;
+        let is_news = epoch > context.epoch && cluster.describes(context.catalog.version, epoch);
+        if is_news {
+            context.epoch = epoch;
+        }
+        Ok(is_news)
+    }
+}
+
+fn written(draft: &Draft) -> BTreeMap<(TableId, &[u8]), &Option<Row>> {
+    let rows = draft.edits.iter().filter_map(|edit| match edit {
+        Edit::Row { table, key, row, .. } => Some(((*table, &key[..]), row)),
+        Edit::Clear(_) | Edit::Hold(_) => None,
+    });
+    rows.collect()
+}
