@@ -139,7 +139,12 @@ async fn a_commit_fails_only_if_what_the_client_saw_has_changed() {
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_stays_and_read_committed_moves_on() {
     let database = bank(0).await;
-    let levels = [("", "7"), ("READ ONLY", "7"), ("ISOLATION LEVEL REPEATABLE READ", "1000")];
+    let levels = [
+        ("", "7"),
+        ("READ ONLY", "7"),
+        ("ISOLATION LEVEL REPEATABLE READ", "1000"),
+        ("ISOLATION LEVEL REPEATABLE READ READ ONLY", "1000"),
+    ];
     for (level, expected) in levels {
         database.connect(0).ok("UPDATE a SET n = 1000").await;
         let mut me = database.connect(0);
