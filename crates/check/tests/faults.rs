@@ -11,7 +11,8 @@ use std::{env, fs, thread};
 use parking_lot::{Condvar, Mutex};
 
 const CHECK: &str = env!("CARGO_BIN_EXE_tributary-check");
-const CORES_PER_RUN: usize = 3;
+/// How many a run has unless it says.
+const USUAL_NODES: usize = 3;
 
 /// Builds the server as `cargo test --workspace` does, so that little is left to compile.
 static SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -38,27 +39,31 @@ fn is_unprivileged() -> bool {
     env::var_os("CHECK_UNPRIVILEGED").is_some()
 }
 
-/// A share of the machine.
-struct Turn;
+/// A share of the machine: a core for each node, since several promises are about time.
+struct Turn {
+    cores: usize,
+}
 
-static RUNNING: Mutex<usize> = Mutex::new(0);
+static TAKEN: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
 impl Turn {
-    fn take() -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let most = if is_unprivileged() { 1 } else { (cores / CORES_PER_RUN).max(1) };
-        let mut running = RUNNING.lock();
-        ENDED.wait_while(&mut running, |running| *running >= most);
-        *running += 1;
-        Self
+    fn take(arguments: &str) -> Self {
+        let nodes = arguments.split(' ').skip_while(|word| *word != "--nodes").nth(1);
+        let nodes = nodes.map_or(USUAL_NODES, |nodes| nodes.parse().unwrap());
+        let all = thread::available_parallelism().map_or(1, usize::from);
+        let cores = if is_unprivileged() { all } else { nodes.min(all) };
+        let mut taken = TAKEN.lock();
+        ENDED.wait_while(&mut taken, |taken| *taken + cores > all);
+        *taken += cores;
+        Self { cores }
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        *RUNNING.lock() -= 1;
-        ENDED.notify_one();
+        *TAKEN.lock() -= self.cores;
+        ENDED.notify_all();
     }
 }
 
@@ -70,7 +75,7 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) {
     command.arg("--binary").arg(&*SERVER).arg("--dir").arg(dir.path());
     command.args(is_unprivileged().then_some("--unprivileged"));
     command.envs(bug.map(|bug| ("TRIBUTARY_PLANTED_BUG", bug)));
-    let _turn = Turn::take();
+    let _turn = Turn::take(arguments);
     let output = command.output().unwrap();
     let [report, log] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     if is_unprivileged() && log.contains("needs a firewall") {
