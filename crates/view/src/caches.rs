@@ -16,6 +16,7 @@ use crate::{CacheHandle, CacheStats, Published};
 const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
 const MISSES: (&str, &str) =
     ("tributary_cache_misses_total", "Reads that found no resident result.");
+const FILLS: (&str, &str) = ("tributary_cache_fills_total", "Results computed from the shards.");
 
 pub struct Caches {
     host: Host,
@@ -25,7 +26,7 @@ pub struct Caches {
 
 impl Caches {
     pub fn new(host: Host, cluster: Cluster) -> Self {
-        for (name, help) in [HITS, MISSES] {
+        for (name, help) in [HITS, MISSES, FILLS] {
             host.metrics().counter(name, help);
         }
         Self { host, cluster, published: papaya::HashMap::default() }
@@ -91,8 +92,9 @@ fn was_dropped(id: CacheId, catalog: &Catalog) -> bool {
 }
 
 /// Each with its name and help among the metrics.
-fn counters(cache: &Published) -> [(MetricName, &'static str, &Counter); 2] {
-    [(HITS, &cache.hits), (MISSES, &cache.misses)].map(|((family, help), counter)| {
+fn counters(cache: &Published) -> [(MetricName, &'static str, &Counter); 3] {
+    let counters = [(HITS, &cache.hits), (MISSES, &cache.misses), (FILLS, &cache.fills)];
+    counters.map(|((family, help), counter)| {
         (MetricName::labelled(family, &[("cache", &cache.definition.name)]), help, counter)
     })
 }

@@ -122,6 +122,7 @@ pub struct Published {
     oversized: Oversized,
     hits: Counter,
     misses: Counter,
+    fills: Counter,
     /// Key lookups that fills made, for each of the definition's sources.
     upqueries: Vec<Counter>,
     keys: AtomicUsize,
@@ -142,6 +143,7 @@ impl Published {
             oversized: Oversized::default(),
             hits: Counter::default(),
             misses: Counter::default(),
+            fills: Counter::default(),
             upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),
             keys: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),

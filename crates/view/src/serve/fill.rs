@@ -323,6 +323,7 @@ impl Filler {
         let (circuit, page) = opened.inspect_err(|error| {
             cache.oversized.record(Key::new(cache, args), error, took.price().time());
         })?;
+        cache.fills.increment();
         let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
         if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {
             cache.fill_cost.record_parts(parts.len(), lookups, bytes);

@@ -1,12 +1,19 @@
 //! The herd: everyone reads one feed, and it is evicted every second.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
+use tokio_postgres::Client;
 
 use super::scene::{Common, evict, p99};
 use crate::client::{Link, connect};
 use crate::engine::{Mix, Reads};
 use crate::job::{Query, Read, WRITE_SHARE};
 use crate::series::{highest, median};
+
+const FILLS: [&str; 1] = [r#"tributary_cache_fills_total{cache="feed"}"#];
+/// A node with few readers may never want a copy of its own.
+const COPYING: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -38,10 +45,14 @@ impl Options {
         let (mut engine, client) = (scene.engine(mix).await?, connect(&target.sql[0]).await?);
         engine.set_rate(f64::from(self.rate) / (1.0 - WRITE_SHARE));
         scene.second().await;
+        until_everywhere(&client, scene.facts.nodes).await?;
         scene.take(&mut engine);
+        let [mut filled] = scene.servers.totals(FILLS).await;
         let (mut before, mut failed) = (scene.servers.counters().await, 0);
         for _ in 0..self.duration {
             tokio::join!(evict(&client, read), scene.second()).0?;
+            until_everywhere(&client, scene.facts.nodes).await?;
+            let [fills] = scene.servers.totals(FILLS).await;
             let (sample, now) = (scene.take(&mut engine), scene.servers.counters().await);
             let counted = now.since(std::mem::replace(&mut before, now));
             failed += sample.retries + sample.dropped;
@@ -49,6 +60,7 @@ impl Options {
                 ("reads/s", sample.per_second(sample.read_count())),
                 ("p99_ms", p99(&sample)),
                 ("misses", counted.misses),
+                ("fills", fills - std::mem::replace(&mut filled, fills)),
                 ("upqueries_per_source_key", counted.upqueries / source_keys),
             ]);
         }
@@ -62,12 +74,24 @@ impl Options {
         scene.at_least("upqueries per source key, usual eviction", usual, 1.0);
         scene.at_most("upqueries per source key, worst eviction", most, scene.facts.nodes as f64);
         // One fill looks up a key more or fewer than another, by which parts a mirror lends it.
-        scene.at_most(
-            "fills, worst eviction",
-            (most * 10.0).round() / 10.0,
-            scene.facts.nodes as f64,
-        );
+        // So only this count is exact.
+        let fills = scene.series.column("fills");
+        let (most, usual) = (highest(fills), median(fills));
+        scene.at_least("fills, usual eviction", usual, 1.0);
+        scene.at_most("fills, worst eviction", most, scene.facts.nodes as f64);
         scene.at_most("requests refused or dropped", failed as f64, 0.0);
         scene.close().await
     }
+}
+
+/// Waits for every node to hold the feed, so that no late fill is blamed on the next eviction.
+async fn until_everywhere(client: &Client, nodes: usize) -> Result<()> {
+    let copies = "SELECT keys::int8 FROM tributary.caches WHERE name = 'feed'";
+    let deadline = Instant::now() + COPYING;
+    while client.query_one(copies, &[]).await?.try_get::<_, i64>(0)? < nodes as i64
+        && Instant::now() < deadline
+    {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    Ok(())
 }
