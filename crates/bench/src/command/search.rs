@@ -101,6 +101,9 @@ impl Search<'_> {
         tokio::time::sleep(SECOND / 2).await;
         let before = self.servers.counters().await;
         self.take();
+        if !give_up {
+            eprintln!("measuring for {seconds} s");
+        }
         let mut sample = Sample::default();
         let glances = (SECOND * seconds as u32).div_duration_f64(GLANCE) as u64;
         for glance in 1..=glances {

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, Ports, succeed, tributary};
@@ -19,6 +20,14 @@ fn report(command: &mut Command) -> Value {
 
 fn hosts(cluster: &Cluster) -> String {
     format!("--hosts 127.0.0.1:{},127.0.0.1:{}", cluster.port(0), cluster.port(1))
+}
+
+/// Every benchmark pins itself to the first cores that it may use, so those that run side by side
+/// crowd the same few, however idle the rest. This flag gives a generator the last two.
+pub fn spare_cores() -> String {
+    let allowed = sched_getaffinity(None).unwrap();
+    let last = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).rev().take(2);
+    format!("--cpus {}", last.map(|cpu| cpu.to_string()).collect::<Vec<_>>().join(","))
 }
 
 /// PostgreSQL vouches for the model, which in turn vouches for Tributary.
@@ -99,18 +108,21 @@ async fn machines_share_the_loading_and_the_traffic() {
 #[tokio::test]
 async fn a_node_that_crashes_under_load_costs_no_write_and_no_answer() {
     let cluster = Cluster::start(3);
-    let flags = "--rate 8000 --warmup 1 --duration 6 --json";
+    let flags = format!("--rate 8000 --warmup 1 --duration 6 --json {}", spare_cores());
     let mut bench = tributary(&format!("bench {} {SMALL} {flags}", hosts(&cluster)));
     let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
-    assert!(progress.any(|line| line.unwrap().starts_with("warmed up")));
+    // Retries are reported only from here on, which may be long after the warm-up has ended.
+    assert!(progress.any(|line| line.unwrap().starts_with("measuring")));
     // A new id is 1024 times the microsecond of its writing, so this waits for a second of load.
     let client = cluster.connect(1).await;
     let newest = async || {
         client.query_one("SELECT max(id) FROM comments", &[]).await.unwrap().get::<_, i64>(0)
     };
     let before = newest().await;
-    while newest().await < before + (1_000_000 << 10) {}
+    while newest().await < before + (1_000_000 << 10) {
+        assert!(bench.try_wait().unwrap().is_none(), "the load wrote no comment after a second");
+    }
     cluster.kill(0);
     cluster.up();
     let output = bench.wait_with_output().unwrap();
@@ -162,7 +174,7 @@ fn play(scenario: &str, exact: &[&str]) {
 
 #[test]
 fn a_herd_makes_one_fill_on_each_node() {
-    play("herd --rate 2000 --duration 3", &["fills, worst"]);
+    play("herd --rate 2000 --duration 3", &["fills, usual", "fills, worst"]);
 }
 
 #[test]

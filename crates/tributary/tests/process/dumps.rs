@@ -79,6 +79,8 @@ async fn a_dump_loads_and_means_what_its_source_does() {
     let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
     let (source, copy) = (cluster.connect(0).await, connect(&url_of(&postgres)).await.unwrap());
     copy.batch_execute("SET TIME ZONE 'UTC'").await.unwrap();
+    // One case inserts 20,000 rows, which can outlast the usual timeout on a busy machine.
+    source.batch_execute("SET statement_timeout = '120s'").await.unwrap();
     let mut differences = Vec::new();
     for case in DUMPED {
         for client in [&source, &copy] {
