@@ -12,6 +12,7 @@ use crate::dice::Dice;
 use crate::faults::Cue;
 use crate::history::{Read, WriteId};
 use crate::run::World;
+use crate::tables::VOTES;
 use crate::writes::{Drafter, Write};
 use crate::{Connection, Verdict};
 
@@ -66,6 +67,10 @@ impl<'a> Client<'a> {
                 self.evict().await?;
             } else if self.dice.chance(0.03) {
                 self.read_a_snapshot().await?;
+            } else if scenario.is_hectic && self.dice.chance(0.4) {
+                self.write(|drafter| drafter.change_a_row_of(VOTES)).await?;
+            } else if scenario.is_hectic && self.dice.chance(0.1) {
+                self.evict().await?;
             } else if self.dice.chance(scenario.write_share) {
                 self.write(|drafter| drafter.anything()).await?;
             } else {
@@ -142,7 +147,8 @@ impl<'a> Client<'a> {
         };
         self.unconfirmed.clear();
         self.connection = next;
-        self.commits_locally = self.dice.chance(0.2);
+        self.commits_locally =
+            self.dice.chance(if self.world.scenario.is_hectic { 0.9 } else { 0.2 });
         let commit = if self.commits_locally { "local" } else { "on" };
         let timeout = self.dice.pick(&[100, 400, 400, 1000, 5000]);
         self.attempt(&format!("SET tributary.token = '{token}'"), &[]).await?;

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub split_chance: f64,
     /// Whether some queries are [sums](crate::queries) instead of counts.
     pub has_sums: bool,
+    /// Whether most writes are of votes and wait for no other node, and evictions are frequent.
+    pub is_hectic: bool,
     /// The bits that are kept of the half of a key's hash that does not choose its shard.
     pub hash_mask: u32,
 }
@@ -96,12 +98,15 @@ impl Scenario {
             dice.pick(&[(0, 2), (2, 8), (64, 4096)]);
         (self.has_sums, self.hash_mask) = (true, dice.pick(&[0, 1, 7, u32::MAX]));
         if dice.chance(0.5) {
-            config.lookup_memory = 0;
+            // Without mirrors, and with few replicas at hand, a fill outlasts several epochs.
+            (config.lookup_memory, self.is_hectic) = (0, true);
+            self.layout.nodes = self.layout.nodes.max(6);
+            self.conditions.jitter = Duration::from_millis(dice.pick(&[3, 8, 20]));
             self.queries.truncate(1);
             self.queries.extend(queries::sums());
-            self.scale = Scale { users: dice.pick(&[2, 3, 6]), threads: dice.pick(&[2, 4]) };
+            self.scale = Scale { users: dice.pick(&[2, 3]), threads: dice.pick(&[2, 4]) };
             (self.duration, self.clients) = (dice.millis(1000..3000), 8 + dice.below(12));
-            (self.rest_millis, self.write_share) = (dice.pick(&[2, 10]), 0.5);
+            (self.rest_millis, self.write_share) = (dice.pick(&[2, 10]), 0.1);
         }
         self
     }
@@ -142,6 +147,7 @@ impl Scenario {
             loads_in_bulk: dice.chance(0.06),
             split_chance: 0.5,
             has_sums: false,
+            is_hectic: false,
             hash_mask: u32::MAX,
         }
     }

@@ -118,6 +118,10 @@ impl<'a> Drafter<'a> {
 
     fn change_a_row(&mut self) {
         let index = self.dice.below(ACCOUNTS);
+        self.change_a_row_of(index);
+    }
+
+    pub fn change_a_row_of(&mut self, index: usize) {
         let table = &TABLES[index];
         let row = table.draw(self.scale, self.dice);
         let place = (index, table.key(&row).to_vec());
