@@ -10,6 +10,7 @@ with no conflict, so `lastval()` was not the new row's id. `currval` above a sub
 once its row is known, and only in the branch that is taken. A query that can see its own effects goes a row at a time. Volatile aggregates
 are apart, unless `ORDER BY` repeats one. `currval` or `lastval` in the `RETURNING` of several new rows that draw numbers is refused with `0A000`.
 So is `setval` or `set_config` in a subquery that `CASE` or `COALESCE` may skip, which ran all the same and could rewind a sequence.
+That includes each `WHEN` after the first, which was at first overlooked.
 
 **Test.** `crates/sim/tests/sim/answers.rs`: `a_call_with_an_effect_is_made_though_its_value_is_not_read`, `a_sequence_moves_only_where_its_call_is_reached`,
 `an_effect_shows_to_what_is_evaluated_next` and `volatile_aggregates_are_apart_unless_one_is_sorted_by`.

@@ -44,9 +44,13 @@ async fn a_sequence_moves_only_where_its_call_is_reached() {
         ("UPDATE users SET name = nextval('s') WHERE id = 2; SELECT nextval('s')", "5"),
         ("BEGIN; UPDATE users SET name = CASE WHEN id = 1 THEN nextval('s') END; COMMIT; SELECT name FROM users", "6"),
         ("SELECT CASE WHEN id = 2 THEN (SELECT setval('s', 1)) END FROM users", "0A000"),
+        ("SELECT CASE WHEN id = 1 THEN 1 WHEN (SELECT setval('s', 1)) > 0 THEN 2 END FROM users", "0A000"),
+        ("SELECT CASE id WHEN 1 THEN 1 WHEN (SELECT setval('s', 1)) THEN 2 END FROM users", "0A000"),
         ("SELECT coalesce(name, (SELECT set_config('app.u', 'ann', false))) FROM users", "0A000"),
         ("SELECT CASE WHEN id = 2 THEN setval('s', (SELECT 1)) END IS NULL FROM users", "t"),
         ("SELECT coalesce((SELECT setval('s', nextval('s'))), 0)", "7"),
+        ("SELECT CASE WHEN (SELECT setval('s', 9)) = 9 THEN 1 WHEN true THEN 2 END", "1"),
+        ("SELECT CASE (SELECT setval('s', 9)) WHEN 8 THEN 1 WHEN 9 THEN 2 END", "2"),
     ])
     .await;
 }

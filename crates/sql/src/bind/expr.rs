@@ -32,7 +32,7 @@ impl Binder<'_> {
             N::CaseExpr(case) => self.without_sets("CASE", |binder| binder.case(case)),
             N::CoalesceExpr(coalesce) => {
                 let args = self.without_sets("COALESCE", |binder| binder.exprs(&coalesce.args))?;
-                self.check_skippable(args.get(1..).unwrap_or_default())?;
+                self.check_skippable(args.iter().skip(1).map(|it| &it.expr), None)?;
                 self.unify("COALESCE", args, Expr::Coalesce)
             }
             N::MinMaxExpr(extreme) => self.extreme(extreme),
@@ -152,7 +152,8 @@ impl Binder<'_> {
         // PostgreSQL gives `ELSE` the first say in the result's type.
         let otherwise = case.defresult.as_deref().map(|node| self.expr(node)).transpose()?;
         results.insert(0, otherwise.unwrap_or(Typed::new(Expr::NULL, Type::Unknown)));
-        self.check_skippable(&results)?;
+        let later = conditions.iter().skip(1).chain(results.iter().map(|it| &it.expr));
+        self.check_skippable(later, subject.as_ref())?;
         self.unify("CASE", results, |mut results| Expr::Case {
             otherwise: Box::new(results.remove(0)),
             arms: conditions.into_iter().zip(results).collect(),

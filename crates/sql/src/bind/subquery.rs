@@ -114,16 +114,20 @@ impl Binder<'_> {
 
     /// For the arguments that a `CASE` or a `COALESCE` may skip. Their subqueries run all the same,
     /// which would move a sequence or change a setting that the statement meant to leave alone.
-    pub(super) fn check_skippable(&self, values: &[Typed]) -> SqlResult<()> {
+    /// The `subject` of a `CASE` is part of each condition, but is never skipped.
+    pub(super) fn check_skippable<'e>(
+        &self,
+        values: impl Iterator<Item = &'e Expr>,
+        subject: Option<&Typed>,
+    ) -> SqlResult<()> {
         let Some(level) = self.levels.last() else { return Ok(()) };
         let sets = |call| matches!(call, AmbientCall::SetVal | AmbientCall::SetConfig);
         let has_effect = |column: usize| {
             let appended = column.checked_sub(APPENDED).and_then(|at| level.appended.get(at));
             appended.is_some_and(|it| it.query.calls(sets))
+                && subject.is_none_or(|it| !it.expr.columns().contains(&column))
         };
-        if !level.appended.is_empty()
-            && values.iter().flat_map(|value| value.expr.columns()).any(has_effect)
-        {
+        if !level.appended.is_empty() && values.flat_map(Expr::columns).any(has_effect) {
             return unsupported(
                 "setval or set_config in a subquery that CASE or COALESCE may skip",
             );
