@@ -113,6 +113,7 @@ impl Entrance {
             }
             _ => (reply.basis?, Some(request)),
         };
+        host.set_members(state.membership.nodes().map(|member| member.address.clone()));
         let id = state.membership.node_at(address)?.id;
         let root = state.membership.node_at(&reply.leader)?.id;
         let (term, now) = (reply.term, reply.now);

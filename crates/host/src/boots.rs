@@ -17,9 +17,13 @@
 //! the one that it replaced. It then lacks what that one acknowledged. So if a node has dealt with a
 //! boot, and hears only then of a later one that was admitted before itself, the first one stays.
 //!
+//! A sequencer that goes on from old disks, with every witness out of reach, admits boots below dead ones
+//! that those witnesses remember. Such a boot must end like any that is outranked, but
+//! [may start again](Ousted::ByAbsentee).
+//!
 //! A simulated network has one boot at each address, and needs none of this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -42,6 +46,17 @@ impl Rank {
     fn is_admitted(self) -> bool {
         self.admission > (0, 0) && self.raises == 0
     }
+}
+
+/// How a boot came to be outranked. Either way it must stop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ousted {
+    #[default]
+    BySuccessor,
+    /// The news came with the first word of a member that has been out of reach for all of this
+    /// boot's life. So the rival is from before it, in all likelihood. Starting again is safe even if
+    /// not, and cannot go on for ever, since that member has now been heard of.
+    ByAbsentee,
 }
 
 /// Who the sender is from here on, and the ranks that it has learnt since it last said.
@@ -75,12 +90,23 @@ struct State {
     latest: BTreeMap<(u64, Address), (Rank, u64)>,
     /// The boot of each name that was last heard from at first hand, and heeded.
     met: BTreeMap<Address, u64>,
+    /// As they were when this boot joined.
+    members: BTreeSet<Address>,
+    /// Means nothing until this boot is outranked, and does not change after that.
+    ousted: Ousted,
 }
 
 impl State {
     fn outranks(&self, name: &Address, rank: Rank) -> Option<Rank> {
         let (latest, _) = self.latest.get(&(self.cluster, name.clone()))?;
         Some(*latest).filter(|latest| latest.boot != rank.boot && *latest > rank)
+    }
+
+    /// Whether this is the first word of a member, and from a boot that is not new.
+    fn is_absentee(&self, name: &Address, rank: Rank) -> bool {
+        rank.is_admitted()
+            && self.members.contains(name)
+            && !self.latest.contains_key(&(self.cluster, name.clone()))
     }
 
     fn learn(&mut self, key: (u64, Address), mut rank: Rank, version: u64) -> bool {
@@ -165,6 +191,10 @@ impl Boots {
     pub fn hear(&self, tidings: &mut Tidings) {
         let (cluster, ranks) = (tidings.cluster, std::mem::take(&mut tidings.ranks));
         self.change(|state, version| {
+            if state.outranks(&self.me, state.own).is_none() {
+                let has_absentee = ranks.iter().any(|(name, it)| state.is_absentee(name, *it));
+                state.ousted = if has_absentee { Ousted::ByAbsentee } else { Ousted::BySuccessor };
+            }
             let news =
                 ranks.into_iter().map(|(name, it)| state.learn((cluster, name), it, version));
             news.fold(false, |any, is_news| any | is_news)
@@ -197,13 +227,19 @@ impl Host {
         });
     }
 
+    /// Notes who the cluster's members are as this boot joins it.
+    pub fn set_members(&self, members: impl IntoIterator<Item = Address>) {
+        self.0.boots.state.lock().members = members.into_iter().collect();
+    }
+
     /// For a node that has its own way to stop on meeting its cluster, and must get as far as that.
     pub fn outstay_successors(&self) {
         self.0.boots.state.lock().outstays = true;
     }
 
     /// Returns, to one caller, once a later boot has this node's name. Its peers then ignore it.
-    pub async fn superseded(&self) {
+    pub async fn superseded(&self) -> Ousted {
         self.0.boots.superseded.notified().await;
+        self.0.boots.state.lock().ousted
     }
 }

@@ -48,6 +48,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, abortable};
 use tokio::sync::oneshot;
 
+pub use boots::Ousted;
 pub use futures::future::AbortHandle;
 pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tributary_host::memory::{Conditions, Network};
-use tributary_host::{Address, CallError, Host, Lane, Message, MetricName, Request, tcp};
+use tributary_host::{Address, CallError, Host, Lane, Message, MetricName, Ousted, Request, tcp};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -268,6 +268,31 @@ async fn a_boot_that_was_forgotten_gives_way_to_the_one_that_stood_in_for_it() {
     let new = boot_as("b:1").await;
     assert_eq!(new.call(to, echo(4), PATIENCE).await, Err(CallError::NotDelivered));
     assert_eq!(new.call(to, echo(5), PATIENCE).await, Ok(echo(5)));
+}
+
+#[tokio::test]
+async fn a_boot_may_start_again_if_only_a_member_that_was_away_knew_of_its_rival() {
+    let cases = [
+        (true, false, Ousted::ByAbsentee),
+        (true, true, Ousted::BySuccessor),
+        (false, false, Ousted::BySuccessor),
+    ];
+    for (is_member, was_in_touch, expected) in cases {
+        let witness = echoing(listen("127.0.0.1").await);
+        witness.set_cluster_id(1);
+        witness.set_admitted(2, 8);
+        let to = witness.address();
+        let (rival, boot) = (boot_as("b:1").await, boot_as("b:1").await);
+        rival.set_admitted(2, 9);
+        boot.set_admitted(1, 5);
+        boot.set_members(is_member.then(|| to.clone()));
+        if was_in_touch {
+            assert_eq!(boot.call(to, echo(1), PATIENCE).await, Ok(echo(1)));
+        }
+        assert_eq!(rival.call(to, echo(2), PATIENCE).await, Ok(echo(2)));
+        assert_eq!(boot.call(to, echo(3), PATIENCE).await, Err(CallError::NotDelivered));
+        assert_eq!(tokio::time::timeout(PATIENCE, boot.superseded()).await, Ok(expected));
+    }
 }
 
 #[tokio::test]

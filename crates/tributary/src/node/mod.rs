@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing_subscriber::EnvFilter;
 use tributary_host::workers::Workers;
-use tributary_host::{Address, Counter, Host, tcp};
+use tributary_host::{Address, Counter, Host, Ousted, tcp};
 use tributary_node::Node;
 use tributary_replica::DiskLog;
 use tributary_security::NodeSecrets;
@@ -112,7 +112,7 @@ unsafe extern "C" {
     safe fn __llvm_profile_write_file() -> i32;
 }
 
-/// Replaces this process with a fresh one, which will set the damaged data aside. To the cluster
+/// Replaces this process with a fresh one, which will set any damaged data aside. To the cluster
 /// this is a crash and a restart. Returns only if that is impossible.
 fn restart() {
     let Ok(program) = std::env::current_exe() else { return };
@@ -178,7 +178,13 @@ async fn serve(
         biased;
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
-        () = host.superseded() => return Err(Superseded(host.address().clone()).into()),
+        ousted = host.superseded() => {
+            if ousted == Ousted::ByAbsentee {
+                tracing::warn!("a node that was away knows of another boot of this one; restarting");
+                restart();
+            }
+            return Err(Superseded(host.address().clone()).into());
+        }
         failure = run => return failure,
     }
     tracing::info!("stopping");
