@@ -26,6 +26,8 @@ use crate::{
 
 /// How long a request to the sequencer is retried. Several elections fit in it.
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a node that starts waits for the shards in doubt. Those that start with it are heard by then.
+const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
 /// A node's blocks of a sequence start small, so that a restart leaves a small gap, and double.
 const FIRST_BLOCK: u64 = 32;
 /// A node that loads rows in bulk then asks the sequencer once for this many.
@@ -43,6 +45,8 @@ struct Inner {
     node: Arc<Node>,
     /// If the sequencer was being rebuilt: the epoch that the node began at, and its request to join.
     unanswered: Option<(Epoch, Request)>,
+    /// The sequencer had yet to hear some shard when the node joined.
+    was_doubtful: bool,
     sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
 }
 
@@ -53,17 +57,43 @@ pub struct Cluster(Arc<Inner>);
 
 /// Membership.
 impl Cluster {
-    pub(crate) fn new(id: u64, node: Arc<Node>, unanswered: Option<(Epoch, Request)>) -> Cluster {
+    pub(crate) fn new(
+        id: u64,
+        node: Arc<Node>,
+        unanswered: Option<(Epoch, Request)>,
+        was_doubtful: bool,
+    ) -> Cluster {
         let weak = Arc::downgrade(&node);
         let lag = move || weak.upgrade().map_or(0.0, |node| node.lag().as_secs_f64());
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
-        Cluster(Arc::new(Inner { id, node, unanswered, sequences: Mutex::default() }))
+        Cluster(Arc::new(Inner { id, node, unanswered, was_doubtful, sequences: Mutex::default() }))
     }
 
     /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
-    /// its shards, from a state that may be old.
+    /// its shards, from a state that may be old, or the sequencer has just restarted too.
     pub async fn admitted(&self) {
+        self.rejoin().await;
+        if self.0.was_doubtful || self.0.unanswered.is_some() {
+            _ = timeout(DOUBT_PATIENCE, self.outlast_doubt()).await;
+        }
+    }
+
+    /// The numbers of lost epochs are used again, so until then a token may name one that lacks its write.
+    async fn outlast_doubt(&self) {
+        loop {
+            let reply = self.node().sequencer.ask(&self.node().voters(), &Request::Newest).await;
+            if let Some(reply) = reply.filter(|it| !it.is_doubtful)
+                && let Answer::Done(epoch) = reply.answer
+            {
+                self.wait_epoch(epoch).await;
+                return self.node().raise_floor(epoch);
+            }
+            sleep(HEARTBEAT / 2).await;
+        }
+    }
+
+    async fn rejoin(&self) {
         let Some((began, request)) = &self.0.unanswered else { return };
         self.wait_epoch(began.next()).await;
         loop {

@@ -127,7 +127,7 @@ impl Entrance {
         let (config, sequencer) = (self.config.clone(), self.sequencer.clone());
         let unanswered = unanswered.map(|request| (state.epoch, request));
         let node = Node::start(host.clone(), id, config, sequencer, state, pulse);
-        Some(Cluster::new(cluster, node, unanswered))
+        Some(Cluster::new(cluster, node, unanswered, reply.is_doubtful))
     }
 
     /// For a node that has joined and will stay: from now on it fetches the frames that it misses,

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::Parcel;
-use crate::{Gone, Outcome, ShardId, Transaction, TransactionId};
+use crate::{Gone, Outcome, Position, ShardId, Transaction, TransactionId};
 
 /// A transaction that this node began.
 pub struct Pending {
@@ -67,6 +67,18 @@ impl Pending {
             self.ask_for_abort();
         }
         self.outcome().await
+    }
+
+    /// Once it is decided, waits until one of these shards has logged the outcome, which then no
+    /// longer rests on the sequencer's disks. Each comes with a position at or after its prepare.
+    pub async fn logged(&self, prepares: &[(ShardId, Position)]) {
+        let is_logged = |(shard, prepare): &(ShardId, Position)| {
+            self.node.timeline.read().state().shards.get(shard).is_some_and(|shard| {
+                shard.position >= *prepare
+                    && shard.unresolved.iter().all(|it| it.transaction != self.transaction.id)
+            })
+        };
+        self.node.newest.until(|| prepares.iter().any(is_logged).then_some(())).await;
     }
 
     fn ask_for_abort(&mut self) {

@@ -75,7 +75,7 @@ impl Recollect {
     }
 }
 
-/// Asks a shard's leader where the shard stands, for a sequencer that is being rebuilt.
+/// Asks a shard's leader where the shard stands, for a sequencer that may have lost epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Audit {
     pub shard: ShardId,
@@ -89,6 +89,8 @@ pub struct Audit {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub position: Position,
+    /// The last entry that is worth a report.
+    pub visible: Position,
     pub term: u64,
     /// Only if it is newer than the caller's.
     pub catalog: Option<Arc<Catalog>>,

@@ -77,6 +77,10 @@ pub(crate) enum Request {
     Mark(u64),
     /// Alone in its command. Replaces the ledger, unless that is no longer at the orders' `base`.
     Rebuild(Box<Rebuilt>),
+    /// Alone in its command, and a leader's first. Puts every shard in [doubt](super::doubt).
+    Doubt,
+    /// Ends that for a shard.
+    Heard(ShardId),
 }
 
 /// A change of the catalog that rests on a transaction. That aborts unless the catalog's version is

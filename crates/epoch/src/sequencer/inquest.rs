@@ -10,7 +10,8 @@
 //! committed a transaction, which the log would now abort. So if most voters started far behind, it
 //! is rebuilt as well if a transaction is open that every shard has prepared.
 //!
-//! It cannot wait for a node that is down, so one that comes later is heard then.
+//! It cannot wait for a node that is down, so one that comes later is heard then. Meanwhile it
+//! decides no transaction that such a node may know the outcome of ([`super::doubt`]).
 //!
 //! Invariant: no node is admitted, and no request of its is taken, unless all that it knows of is in
 //! the ledger's past.
@@ -18,6 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep};
@@ -27,7 +29,9 @@ use super::rebuild::{self, Evidence, Rebuilt};
 use crate::relay::HEARTBEAT;
 use crate::state::State;
 use crate::witness::{Audit, Findings, Recall, Recollect, Testify, Testimony};
-use crate::{ClusterTime, Epoch, Membership, ShardInfo, Transaction, TransactionId};
+use crate::{
+    ClusterTime, Epoch, Membership, Position, ShardId, ShardInfo, Transaction, TransactionId,
+};
 
 /// A running node answers from memory.
 const TESTIMONY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -55,6 +59,8 @@ pub(super) struct Inquest<'a> {
     /// The ledger's.
     pub state: State,
     pub clock: ClusterTime,
+    /// The ledger has decided every transaction whose deadline is before this.
+    pub decided_until: ClusterTime,
     pub aborted: BTreeSet<TransactionId>,
     pub accepts_loss: bool,
     /// An earlier look has found a loss. That stands even if its witness has since died.
@@ -63,7 +69,8 @@ pub(super) struct Inquest<'a> {
 
 pub(super) enum Verdict {
     /// The log may go on, without these nodes, whose catalog cannot be reconciled with it.
-    Whole { outvoted: BTreeSet<Address> },
+    /// It `is_certain` if a majority of the voters are sound.
+    Whole { outvoted: BTreeSet<Address>, is_certain: bool },
     /// The ledger, which is at the epoch `base`, must be rebuilt from `basis`. Unless the loss
     /// `is_proven`, that is only for the sake of open transactions.
     Lost { base: Epoch, basis: State, testimonies: Testimonies, is_proven: bool },
@@ -158,9 +165,13 @@ impl Inquest<'_> {
                 return Verdict::Stopped("waiting for a node to send its state".into());
             }
             None if !is_proven && !self.have_disks_gone_back(&testimonies) => {
-                return Verdict::Whole { outvoted: dissenters };
+                let is_sound = |it: &&Address| testimonies.get(*it).is_some_and(|it| it.is_sound);
+                let is_certain =
+                    2 * self.voters.iter().filter(is_sound).count() > self.voters.len();
+                return Verdict::Whole { outvoted: dissenters, is_certain };
             }
             None => self.state.clone(),
+            Some(latest) if self.is_untold(&latest, &testimonies) => latest,
             Some(latest) => match self.reconcile(latest) {
                 Some(basis) => basis,
                 None => return self.conflict(dissenters),
@@ -177,6 +188,17 @@ impl Inquest<'_> {
         };
         2 * voters.filter(lacks).count() > self.voters.len()
             && are_witnessed(&self.state.membership, testimonies)
+    }
+
+    /// Whether no node has heard of the epochs that the ledger has and `latest` lacks. A leader that
+    /// was deposed leaves those in its log, and they are committed only because the others' logs are
+    /// gone. What they did or decided counts for nothing.
+    fn is_untold(&self, latest: &State, testimonies: &Testimonies) -> bool {
+        let mut postmarks = testimonies.values().flat_map(Testimony::postmarks);
+        let voters = self.voters.iter().filter(|voter| testimonies.contains_key(*voter));
+        2 * voters.count() > self.voters.len()
+            && !latest.descends_from(self.state.postmark())
+            && postmarks.all(|it| latest.descends_from(it) || !self.state.descends_from(it))
     }
 
     /// Of the ledger's state and a witness's, the one whose catalog has all that the other's has.
@@ -206,7 +228,7 @@ impl Inquest<'_> {
         let membership = &self.state.membership;
         let dissents = |node: &Address| dissenters.contains(node);
         if !membership.shards().any(|shard| has_majority(membership, shard, dissents)) {
-            return Verdict::Whole { outvoted: dissenters };
+            return Verdict::Whole { outvoted: dissenters, is_certain: false };
         }
         let nodes: Vec<_> = dissenters.iter().map(Address::as_str).collect();
         Verdict::Stopped(format!(
@@ -226,8 +248,12 @@ impl Inquest<'_> {
         let times = testimonies.values().flat_map(Testimony::postmarks).map(|it| it.time);
         let evidence = Evidence {
             reached: times.fold(self.state.epoch.0, u64::max),
-            logged_clock: self.clock,
-            heard_clock: testimonies.values().map(|it| it.clock).max().unwrap_or_default(),
+            logged_clock: self.decided_until,
+            heard_clock: testimonies.values().map(|it| it.clock).fold(self.clock, Ord::max),
+            shared: match basis.has_schema_of(&self.state) {
+                true => self.state.epoch,
+                false => Epoch(self.state.schema.epoch.0.saturating_sub(1)),
+            },
             shards: basis.membership.shards().map(|it| it.id).zip(shards).collect(),
             committed: outcomes.into_iter().flat_map(|it| it.committed).collect(),
             aborted,
@@ -260,10 +286,8 @@ impl Inquest<'_> {
         let audits = membership.shards().map(|shard| {
             let doubts = doubts.iter().filter(|it| it.participants.contains(&shard.id));
             let audit = Audit { shard: shard.id, catalog, doubts: doubts.cloned().collect() };
-            let holders = membership.nodes().filter(|it| shard.replication.involves(it.id));
-            let holders: Vec<_> = holders.map(|member| &member.address).collect();
             async move {
-                self.ask_leader(&holders, &audit).await.ok_or_else(|| {
+                self.ask_leader(membership, &audit).await.map(|it| it.1).ok_or_else(|| {
                     format!(
                         "it is being rebuilt, and waits for shard {} to have a leader",
                         audit.shard.0
@@ -274,15 +298,32 @@ impl Inquest<'_> {
         join_all(audits).await.into_iter().collect()
     }
 
+    /// Where the cut has to get to cover the shard's log, and the testimony of the leader that said so.
+    pub async fn examine(self, shard: ShardId) -> Option<(Position, Testimony)> {
+        let audit = Audit { shard, catalog: u64::MAX, doubts: Vec::new() };
+        let (leader, findings) = self.ask_leader(&self.state.membership, &audit).await?;
+        let testimony = self.host.call(&leader, Testify, AUDIT_TIMEOUT).await.ok()?;
+        Some((findings.visible, testimony))
+    }
+
     /// All are asked at once, or one that is paused would hold up the rest.
-    async fn ask_leader(&self, holders: &[&Address], audit: &Audit) -> Option<Findings> {
-        let ask = |node: &Address| self.host.call(node, audit.clone(), AUDIT_TIMEOUT);
-        let mut calls: FuturesUnordered<_> = holders.iter().map(|node| ask(node)).collect();
-        let mut asked: BTreeSet<Address> = holders.iter().copied().cloned().collect();
+    async fn ask_leader(
+        &self,
+        membership: &Membership,
+        audit: &Audit,
+    ) -> Option<(Address, Findings)> {
+        let replication = &membership.shard(audit.shard)?.replication;
+        let holders = membership.nodes().filter(|it| replication.involves(it.id));
+        let mut asked: BTreeSet<Address> = holders.map(|it| it.address.clone()).collect();
+        let ask = |node: Address| {
+            self.host.call(&node, audit.clone(), AUDIT_TIMEOUT).map(move |answer| (node, answer))
+        };
+        let mut calls: FuturesUnordered<_> = asked.iter().cloned().map(ask).collect();
         loop {
-            match calls.next().await? {
-                Ok(Ok(findings)) => return Some(findings),
-                Ok(Err(Some(leader))) if asked.insert(leader.clone()) => calls.push(ask(&leader)),
+            let (node, answer) = calls.next().await?;
+            match answer {
+                Ok(Ok(findings)) => return Some((node, findings)),
+                Ok(Err(Some(leader))) if asked.insert(leader.clone()) => calls.push(ask(leader)),
                 Ok(Err(_)) | Err(_) => {}
             }
         }

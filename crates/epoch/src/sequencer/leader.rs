@@ -199,6 +199,11 @@ impl<Caller> Leader<Caller> {
         Ok(())
     }
 
+    /// The shard has had a leader, all of whose log is in the cut.
+    pub fn note_heard(&mut self, shard: ShardId) {
+        self.requests.push((Request::Heard(shard), None));
+    }
+
     /// A node that has just joined gets time to find its way into the tree.
     pub fn note_joined(&mut self, node: NodeId, now: Instant) {
         self.liveness.note(node, now);

@@ -14,6 +14,7 @@ use tributary_schema::{Delta, SequenceId, SourceId};
 use tributary_store::{Batch, Reader, Result};
 
 use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardReport};
+use super::doubt::Doubt;
 use super::rebuild::Rebuilt;
 use super::records::Kind;
 use super::transactions::Transactions;
@@ -189,6 +190,11 @@ impl Ledger {
         for transaction in &command.aborts {
             self.transactions.abort(transaction, self.counters.clock);
         }
+        for request in &command.requests {
+            if let Request::Heard(shard) = request {
+                self.transactions.hear(*shard, self.counters.clock, draft.batch);
+            }
+        }
         self.decide(&mut draft);
         let answers = command.requests.into_iter().map(|it| self.answer(it, &mut draft)).collect();
         let frame = (!draft.is_empty()).then(|| self.seal(draft, horizon));
@@ -201,16 +207,22 @@ impl Ledger {
         self.transactions.aborted().collect()
     }
 
+    pub(super) fn doubt(&self) -> &Doubt {
+        &self.transactions.doubt
+    }
+
     /// How many numbers each sequence has handed out.
     pub fn sequences(&self) -> &BTreeMap<SequenceId, u64> {
         &self.sequences
     }
 
-    /// The swaps stay, since the new catalog has all that this one had.
-    fn rebuild(&mut self, Rebuilt { state, clock, .. }: &Rebuilt, batch: &mut Batch) {
-        for kind in [Kind::Frame, Kind::Mark, Kind::Transaction, Kind::Backfill] {
+    /// The swaps stay, as far as the new catalog has what they did.
+    fn rebuild(&mut self, Rebuilt { state, clock, shared, .. }: &Rebuilt, batch: &mut Batch) {
+        for kind in [Kind::Frame, Kind::Mark, Kind::Transaction, Kind::Backfill, Kind::Doubt] {
             kind.clear(batch);
         }
+        self.swaps.retain(|(_, epoch)| epoch <= shared);
+        Kind::Swaps.put(batch, 0_u8, &self.swaps);
         let clock = self.counters.clock.max(*clock);
         *self = Ledger {
             state: state.clone(),
@@ -331,7 +343,13 @@ impl Ledger {
                 draft.frame.events.extend(is_marked.then_some(Event::Drawn(sequence, *next)));
                 return Answer::Allocated(first);
             }
-            Request::Newest => true,
+            Request::Newest | Request::Heard(_) => true,
+            Request::Doubt => {
+                let doubt = &mut self.transactions.doubt;
+                self.state.shards.keys().for_each(|shard| doubt.add(*shard, self.counters.clock));
+                Kind::Doubt.put(draft.batch, 0_u8, doubt);
+                true
+            }
             Request::Mark(mark) => {
                 draft.frame.events.push(Event::Mark(mark));
                 true

@@ -5,6 +5,7 @@
 //! Each leader first holds an [`inquest`], and may find that it has to [`rebuild`] the ledger.
 
 pub(crate) mod command;
+mod doubt;
 mod inquest;
 mod leader;
 mod ledger;

@@ -41,6 +41,8 @@ pub(super) struct Evidence {
     /// The ledger has decided every transaction whose deadline is before this.
     pub logged_clock: ClusterTime,
     pub heard_clock: ClusterTime,
+    /// See [`Rebuilt::shared`].
+    pub shared: Epoch,
     /// Of every shard of the basis.
     pub shards: BTreeMap<ShardId, Findings>,
     /// Those of the pending transactions that some shard has committed.
@@ -54,6 +56,8 @@ pub(super) struct Evidence {
 pub(crate) struct Rebuilt {
     pub state: State,
     pub clock: ClusterTime,
+    /// The state has the ledger's changes of the catalog through this epoch.
+    pub shared: Epoch,
     /// The transactions that may have had either outcome, and whether each is now committed.
     pub guesses: Vec<(Transaction, bool)>,
 }
@@ -102,7 +106,8 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     state.apply_event(&Event::Membership(Amendment::Replication(Group::Sequencer, sequencer)));
     let floors = evidence.shards.values().map(|found| found.votes_floor + VOTE_MEMORY);
     let clock = floors.fold(evidence.logged_clock.max(evidence.heard_clock), ClusterTime::max);
-    Ok(Rebuilt { state, clock: clock + 2 * CLOCK_LEASE, guesses: guesses.into_values().collect() })
+    let (clock, guesses) = (clock + 2 * CLOCK_LEASE, guesses.into_values().collect());
+    Ok(Rebuilt { state, clock, shared: evidence.shared, guesses })
 }
 
 /// Whether a transaction that is pending somewhere has committed. `None` if every participant has

@@ -23,6 +23,7 @@ pub(super) enum Kind {
     Backfill = 6,
     Sequence = 7,
     Swaps = 8,
+    Doubt = 9,
 }
 
 impl Kind {

@@ -3,10 +3,13 @@
 //! Locks are taken in the order: the node's core, `leader`, `ledger`.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -28,7 +31,7 @@ use crate::state::State;
 use crate::steering::Policy;
 use crate::timeline::Frames;
 use crate::witness::{Recall, Recollect, Testify, Witness};
-use crate::{ClusterTime, Config, Epoch, NodeId};
+use crate::{ClusterTime, Config, Epoch, NodeId, Position, ShardId};
 
 /// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
 const COPIES_BY_EACH: u32 = 8;
@@ -61,6 +64,8 @@ pub(crate) struct Reply {
     pub epoch: Epoch,
     /// With [`Answer::Rebuilding`]: a state of the past, by which the node can run its shards.
     pub basis: Option<State>,
+    /// Some shard is in [doubt](super::doubt), so that epoch may lack acknowledged writes.
+    pub is_doubtful: bool,
 }
 
 impl Message for Ask {
@@ -86,6 +91,8 @@ struct SequencerMachine {
     store: Arc<dyn Store>,
     ledger: Arc<Mutex<Ledger>>,
     is_recovering: bool,
+    term: u64,
+    vetted: Arc<AtomicU64>,
     is_sound: Arc<AtomicBool>,
     applied: Arc<AtomicU64>,
 }
@@ -97,20 +104,25 @@ impl Machine for SequencerMachine {
 
     fn load(&mut self, _: EntryId) -> tributary_store::Result<()> {
         let loaded = Ledger::load(&*self.store)?;
+        self.vetted.store(loaded.state().epoch.0, Relaxed);
         *self.ledger.lock() = loaded;
         Ok(())
     }
 
     fn apply(
         &mut self,
-        _: EntryId,
+        entry: EntryId,
         commands: Vec<Command>,
         batch: &mut Batch,
     ) -> tributary_store::Result<Vec<Applied>> {
         // A leader proposes nothing before its inquest is over, and this came after our barrier.
         self.is_sound.fetch_or(!self.is_recovering && !commands.is_empty(), Relaxed);
         let mut ledger = self.ledger.lock();
-        Ok(commands.into_iter().map(|command| ledger.apply(command, batch)).collect())
+        let replies: Vec<_> = commands.into_iter().map(|it| ledger.apply(it, batch)).collect();
+        if !replies.is_empty() && entry.term >= self.term {
+            self.vetted.store(ledger.state().epoch.0, Relaxed);
+        }
+        Ok(replies)
     }
 
     fn written(&mut self, applied: EntryId) {
@@ -127,7 +139,7 @@ impl Machine for SequencerMachine {
     }
 
     fn status_changed(&mut self, status: &Status) {
-        self.is_recovering = status.recovering;
+        (self.is_recovering, self.term) = (status.recovering, status.term);
     }
 }
 
@@ -145,6 +157,9 @@ pub struct Sequencer {
     pub(crate) witness: Witness,
     /// The index of the replica's last entry that the ledger has.
     applied: Arc<AtomicU64>,
+    /// No later epoch is given out. An election commits whatever ends the winner's log, and only
+    /// its inquest shows whether that is of the cluster's history.
+    vetted: Arc<AtomicU64>,
     ruling: Mutex<Ruling>,
     /// A node has asked for something that knows of epochs which the ledger lacks.
     dissent: Notify,
@@ -167,6 +182,7 @@ impl Sequencer {
             store,
             witness: Witness::new(replicas.clone()),
             applied: Arc::default(),
+            vetted: Arc::default(),
             ruling: Mutex::default(),
             dissent: Notify::new(),
             strangers: Mutex::default(),
@@ -243,6 +259,8 @@ impl Sequencer {
                 store: self.store.clone(),
                 ledger: self.ledger.clone(),
                 is_recovering: true,
+                term: 0,
+                vetted: self.vetted.clone(),
                 applied: self.applied.clone(),
                 is_sound: self.witness.is_sound.clone(),
             };
@@ -262,13 +280,17 @@ impl Sequencer {
 
     /// The state of this replica, which may be old.
     pub(crate) fn state(&self, at_least: Epoch) -> Option<State> {
-        Some(self.ledger.lock().state()).filter(|state| state.epoch >= at_least).cloned()
+        let ledger = self.ledger.lock();
+        let wanted = at_least..=Epoch(self.vetted.load(Relaxed));
+        Some(ledger.state()).filter(|state| wanted.contains(&state.epoch)).cloned()
     }
 
     pub(crate) async fn frames(&self, after: Epoch, limit: usize) -> Option<Frames> {
         let store = self.store.clone();
         let read = self.host.blocking(move || stored_frames(&*store, after, limit)).await;
-        read.inspect_err(|error| self.host.fail(error)).ok()?
+        let mut page = read.inspect_err(|error| self.host.fail(error)).ok()??;
+        page.retain(|frame| frame.epoch.0 <= self.vetted.load(Relaxed));
+        (!page.is_empty()).then_some(page)
     }
 
     pub(crate) fn take_parcel(&self, parcel: Parcel, now: Instant) {
@@ -299,7 +321,16 @@ impl Sequencer {
     /// For a request that was not committed.
     fn turn_away(&self, answer: Answer, basis: Option<State>) -> Reply {
         let (leader, now) = (self.host.address().clone(), self.ledger.lock().clock());
-        Reply { answer, leader, term: 0, now, donor: None, epoch: Epoch(0), basis }
+        Reply {
+            answer,
+            leader,
+            term: 0,
+            now,
+            donor: None,
+            epoch: Epoch(0),
+            basis,
+            is_doubtful: false,
+        }
     }
 
     fn on_ask(&self, from: &Address, ask: Ask, responder: Responder<Ask>) {
@@ -366,6 +397,7 @@ impl Sequencer {
         acquaintances.extend(self.strangers.lock().iter().cloned());
         let ledger = self.ledger.lock();
         let (state, clock, aborted) = (ledger.state().clone(), ledger.clock(), ledger.aborted());
+        let decided_until = ledger.doubt().since().unwrap_or(clock);
         let (host, accepts_loss) = (&self.host, self.replicas.accepts_loss());
         Inquest {
             host,
@@ -374,6 +406,7 @@ impl Sequencer {
             applied,
             state,
             clock,
+            decided_until,
             aborted,
             accepts_loss,
             has_lost,
@@ -397,10 +430,14 @@ impl Sequencer {
 
     /// Makes epochs, except while the ledger is in doubt.
     async fn reign(&self, group: &Group<SequencerMachine>, term: u64) {
-        if !self.inquest(group).has_sound_majority().await {
-            self.make_whole(group, term).await;
+        if !self.inquest(group).has_sound_majority().await && !self.make_whole(group, term).await {
+            let command = Command { requests: vec![Request::Doubt], ..Command::default() };
+            while group.propose_in_term(term, &command).await.is_err() {
+                sleep(HEARTBEAT).await;
+            }
         }
         loop {
+            self.vetted.store(self.ledger.lock().state().epoch.0, Relaxed);
             let (config, placer) = (self.config.clone(), self.policy.placer());
             let start = (self.first_clock(), self.host.random());
             *self.leader.lock() = Some(Leader::new(config, placer, start, Instant::now()));
@@ -408,8 +445,42 @@ impl Sequencer {
                 biased;
                 () = self.lead(group, term) => return,
                 () = self.hear_dissent(group) => self.resign(),
+                never = self.hear_shards(group) => match never {},
             }
             self.make_whole(group, term).await;
+        }
+    }
+
+    /// Ends the [doubt](super::doubt) of each shard as soon as that has a leader.
+    async fn hear_shards(&self, group: &Group<SequencerMachine>) -> Infallible {
+        let shards = self.ledger.lock().doubt().shards();
+        let hear = async |shard| {
+            let end = self.find_end(group, shard).await;
+            while self.ledger.lock().state().position(shard) < end {
+                sleep(HEARTBEAT / 10).await;
+            }
+            self.with_leader(|leader, _| leader.note_heard(shard));
+            self.wake.notify_one();
+        };
+        join_all(shards.into_iter().map(hear)).await;
+        std::future::pending().await
+    }
+
+    /// By the word of a leader that knows of no epoch which the ledger lacks. Attempts overlap, since
+    /// one that found no leader still waits for a replica that is paused.
+    async fn find_end(&self, group: &Group<SequencerMachine>, shard: ShardId) -> Position {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(self.inquest(group).examine(shard));
+            let next = Instant::now() + HEARTBEAT;
+            while let Ok(Some(found)) = timeout_at(next, attempts.next()).await {
+                let Some((end, testimony)) = found else { continue };
+                if testimony.postmarks().all(|it| self.ledger.lock().state().descends_from(it)) {
+                    return end;
+                }
+                self.dissent.notify_one();
+            }
+            sleep_until(next).await;
         }
     }
 
@@ -418,19 +489,20 @@ impl Sequencer {
         loop {
             self.dissent.notified().await;
             let inquest = || self.inquest(group);
-            let Verdict::Whole { outvoted } = Inquest::judge(inquest).await else { return };
+            let Verdict::Whole { outvoted, .. } = Inquest::judge(inquest).await else { return };
             self.ruling.lock().outvoted = outvoted;
             sleep(10 * HEARTBEAT).await;
         }
     }
 
-    async fn make_whole(&self, group: &Group<SequencerMachine>, term: u64) {
+    /// Returns whether it is certain that the ledger now lacks no decision.
+    async fn make_whole(&self, group: &Group<SequencerMachine>, term: u64) -> bool {
         let began = Instant::now();
         loop {
             let complaint = match Inquest::judge(|| self.inquest(group)).await {
-                Verdict::Whole { outvoted } => {
+                Verdict::Whole { outvoted, is_certain } => {
                     *self.ruling.lock() = Ruling { outvoted, ..Ruling::default() };
-                    return;
+                    return is_certain;
                 }
                 Verdict::Stopped(why) => why,
                 Verdict::Lost { base, mut basis, testimonies, is_proven } => {
@@ -440,7 +512,9 @@ impl Sequencer {
                     self.ruling.lock().has_lost = is_proven;
                     match self.inquest(group).rebuild(basis, testimonies).await {
                         Ok(rebuilt) if !is_proven && rebuilt.guesses.is_empty() => break,
-                        Ok(rebuilt) if self.install(group, term, base, &rebuilt).await => return,
+                        Ok(rebuilt) if self.install(group, term, base, &rebuilt).await => {
+                            return true;
+                        }
                         Err(_) if !is_proven && began.elapsed() > SUSPICION_PATIENCE => break,
                         Ok(_) => "it is being rebuilt".into(),
                         Err(why) => why,
@@ -457,6 +531,7 @@ impl Sequencer {
             sleep(2 * HEARTBEAT).await;
         }
         *self.ruling.lock() = Ruling::default();
+        false
     }
 
     async fn install(
@@ -568,11 +643,21 @@ impl Sequencer {
         }
         let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
         let epoch = self.ledger.lock().state().epoch;
+        let is_doubtful = self.ledger.lock().doubt().since().is_some();
         for ((caller, answer), request) in answered {
             let Some(caller) = caller else { continue };
             let (leader, donor) = (self.host.address().clone(), self.donor(request));
             let (now, basis) = (command.now, None);
-            caller.reply(Some(Reply { answer, leader, term, now, donor, epoch, basis }));
+            caller.reply(Some(Reply {
+                answer,
+                leader,
+                term,
+                now,
+                donor,
+                epoch,
+                basis,
+                is_doubtful,
+            }));
         }
     }
 

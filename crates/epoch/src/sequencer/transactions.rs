@@ -2,7 +2,8 @@
 //!
 //! Invariant: no transaction is both committed and, earlier, aborted. An abort is remembered until
 //! every participant has voted, after which no vote can come, or until the deadline, after which
-//! no vote can commit it, since the sequencer's clock never runs backwards.
+//! no vote can commit it, since the sequencer's clock never runs backwards. For those that are
+//! [held](super::doubt), the deadline is put off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tributary_store::{Batch, Reader, Result};
 
 use super::command::Stake;
+use super::doubt::Doubt;
 use super::records::Kind;
 use crate::{ClusterTime, Decision, Position, Prepare, ShardId, Transaction, TransactionId, Vote};
 
@@ -43,6 +45,7 @@ pub(super) struct Transactions {
     open: BTreeMap<TransactionId, Open>,
     /// Changed by the command in hand, and whether the store had it before.
     changed: BTreeMap<TransactionId, bool>,
+    pub doubt: Doubt,
 }
 
 /// What one epoch decides.
@@ -58,7 +61,7 @@ impl Transactions {
     pub fn load(store: &dyn Reader) -> Result<Transactions> {
         let open = Kind::Transaction.all::<Open>(store)?;
         let open = open.into_iter().map(|open| (open.transaction.id, open)).collect();
-        Ok(Transactions { open, changed: BTreeMap::new() })
+        Ok(Transactions { open, changed: BTreeMap::new(), doubt: Kind::Doubt.single(store)? })
     }
 
     fn change(&mut self, transaction: &Transaction, now: ClusterTime) -> &mut Open {
@@ -82,7 +85,9 @@ impl Transactions {
     }
 
     pub fn abort(&mut self, transaction: &Transaction, now: ClusterTime) {
-        self.change(transaction, now).doomed = true;
+        if !self.doubt.holds(transaction) {
+            self.change(transaction, now).doomed = true;
+        }
     }
 
     /// Comes after [`Transactions::decide`] in its command, and so is saved here.
@@ -93,10 +98,31 @@ impl Transactions {
         self.changed.remove(&it.id);
     }
 
+    /// Releases those that only this shard held. [`Transactions::decide`] must follow.
+    pub fn hear(&mut self, shard: ShardId, now: ClusterTime, batch: &mut Batch) {
+        let before = self.doubt.clone();
+        self.doubt.remove(shard);
+        Kind::Doubt.put(batch, 0_u8, &self.doubt);
+        for (id, open) in &mut self.open {
+            if before.holds(&open.transaction) && !self.doubt.holds(&open.transaction) {
+                if open.all_voted() {
+                    open.expires = now;
+                }
+                // Its change of the catalog is lost. No client has been told that it committed.
+                open.doomed |= id.is_staked() && open.stake.is_none();
+                self.changed.entry(*id).or_insert(true);
+            }
+        }
+    }
+
     /// `catalog` is the version that the catalog has.
     pub fn decide(&mut self, now: ClusterTime, catalog: u64, batch: &mut Batch) -> Verdicts {
         let mut verdicts = Verdicts::default();
         self.open.retain(|&transaction, open| {
+            let is_held = self.doubt.holds(&open.transaction);
+            if is_held && !open.doomed {
+                return true;
+            }
             open.doomed |= now > open.expires;
             let is_lost = |stake: &Stake| stake.expected != catalog || verdicts.stake.is_some();
             open.doomed |= open.stake.as_ref().is_some_and(is_lost);
@@ -117,7 +143,7 @@ impl Transactions {
                 open.aborted = open.doomed;
                 self.changed.entry(transaction).or_insert(true);
             }
-            let finished = open.all_voted() || now > open.transaction.deadline;
+            let finished = open.all_voted() || !is_held && now > open.transaction.deadline;
             if finished {
                 self.changed.entry(transaction).or_insert(true);
             }
@@ -135,18 +161,22 @@ impl Transactions {
 
     /// Whether an epoch made at `now` would abort something for being late.
     pub fn any_expired(&self, now: ClusterTime) -> bool {
-        self.open.values().any(|open| !open.aborted && now > open.expires)
+        self.abortable().any(|open| now > open.expires)
     }
 
-    /// Whether one that can still commit would change the catalog of this version.
+    /// Whether one that can commit soon would change the catalog of this version.
     pub fn any_staked(&self, catalog: u64) -> bool {
-        let stakes = self.open.values().filter(|open| !open.doomed).flat_map(|open| &open.stake);
+        let stakes = self.abortable().filter(|open| !open.doomed).flat_map(|open| &open.stake);
         stakes.map(|stake| stake.expected).any(|expected| expected == catalog)
     }
 
-    /// Those that no epoch has committed or aborted.
+    fn abortable(&self) -> impl Iterator<Item = &Open> {
+        self.open.values().filter(|open| !open.aborted && !self.doubt.holds(&open.transaction))
+    }
+
+    /// Those that no epoch has committed or aborted, and that are not held.
     pub fn in_doubt(&self) -> impl Iterator<Item = &Transaction> {
-        self.open.values().filter(|open| !open.aborted).map(|open| &open.transaction)
+        self.abortable().map(|open| &open.transaction)
     }
 
     /// Those that an epoch has aborted, and that some shard may yet prepare.

@@ -110,7 +110,7 @@ impl Machine for List {
     fn unload(&mut self) {}
 }
 
-type Open = Arc<Mutex<BTreeMap<ShardId, (Group<List>, AbortHandle)>>>;
+type Open = Arc<Mutex<BTreeMap<ShardId, (Group<List>, AbortHandle, Arc<Log>)>>>;
 
 struct Lists {
     host: Host,
@@ -130,8 +130,19 @@ pub fn serve(host: Host, store: Arc<dyn Store>, replicas: Replicas, fleet: &Flee
         open: open.clone(),
     };
     fleet.host_shards(lists);
+    let audited = open.clone();
+    host.on_request(move |_, Audit { shard, .. }, responder| {
+        let open = audited.lock();
+        let led = open.get(&shard).filter(|(group, ..)| group.status().leading);
+        let findings = led.map(|(.., log)| {
+            let visible = log.entries.lock().keys().last().copied().unwrap_or_default();
+            Findings { visible, ..Findings::default() }
+        });
+        responder.reply(findings.ok_or(None));
+    });
     host.clone().on_request(move |_, Append(shard, entry), responder| {
-        let Some(proposal) = open.lock().get(&shard).map(|(group, _)| group.propose(&entry)) else {
+        let Some(proposal) = open.lock().get(&shard).map(|(group, ..)| group.propose(&entry))
+        else {
             return responder.reply(None);
         };
         host.spawn(async move { responder.reply(proposal.await.ok()) });
@@ -145,7 +156,7 @@ impl ShardHost for Lists {
         let (shard, log) = (shard.id, Arc::<Log>::default());
         let machine = List { shard, store: self.store.clone(), log: log.clone() };
         let group = self.replicas.open(shard.group(), &how.founders, machine);
-        let (cluster, led) = (self.cluster.clone(), group.clone());
+        let (cluster, led, audited) = (self.cluster.clone(), group.clone(), log.clone());
         let task = self.host.spawn(async move {
             let mut status = led.watch();
             while let Ok(term) = status.wait_for(|it| it.leading).await.map(|it| it.term) {
@@ -156,7 +167,7 @@ impl ShardHost for Lists {
                 }
             }
         });
-        self.open.lock().insert(shard, (group.clone(), task));
+        self.open.lock().insert(shard, (group.clone(), task, audited));
         group
     }
 

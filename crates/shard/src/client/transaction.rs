@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::{Epoch, Gone, Outcome, Pending, ShardId, Transaction};
 use tributary_host::Counter;
 
-use super::route::{Leaders, Route, time_for};
+use super::route::{Leaders, Miss, Route, time_for};
 use super::write::{Moved, REVOKED, Replacement, Routed};
 use super::{Commit, WriteError, Written};
 use crate::messages::{Age, Ballot, Canvass};
@@ -132,8 +133,12 @@ impl Spanning<'_> {
 
     /// `None` if it is certain that the attempt will never commit, and another might.
     async fn attempt(&self, mut pending: Pending, poll: &mut Poll<'_>) -> Option<Written> {
-        let outcome = timeout_at(self.deadline, self.decide(&mut pending, poll)).await;
-        match outcome {
+        let outcome = async {
+            let outcome = self.decide(&mut pending, poll).await?;
+            self.secure(&pending, poll, outcome).await;
+            Ok::<_, Gone>(outcome)
+        };
+        match timeout_at(self.deadline, outcome).await {
             Ok(Ok(Outcome::Committed(epoch))) => Some(poll.take_replies(self.ops, epoch)),
             Ok(Ok(Outcome::Aborted)) => poll.error(),
             _ if poll.is_refused() => poll.error(),
@@ -141,19 +146,36 @@ impl Spanning<'_> {
         }
     }
 
+    /// A sequencer that loses its decision commits what every shard has prepared, unless that was to
+    /// change the catalog. Any other outcome is told to nobody until a shard has logged it.
+    async fn secure(&self, pending: &Pending, poll: &Poll<'_>, outcome: Outcome) {
+        let would_recur = match outcome {
+            Outcome::Committed(_) => self.replacement.is_none(),
+            Outcome::Aborted => poll.failures().next().is_some(),
+        };
+        let votes = self.parts.iter().zip(&poll.ballots);
+        let prepares = votes.filter_map(|(part, vote)| Some((part.shard, vote.as_ref()?.position)));
+        let prepares: Vec<_> = prepares.filter(|_| !would_recur).collect();
+        if !prepares.is_empty() {
+            pending.logged(&prepares).await;
+        }
+    }
+
     async fn decide(&self, pending: &mut Pending, poll: &mut Poll<'_>) -> Result<Outcome, Gone> {
         let transaction = pending.transaction().clone();
-        let mut known = None;
+        let (mut known, answered) = (None, Notify::new());
         let aborted = async {
             if let Ok(Outcome::Committed(_)) = known.insert(pending.outcome().await) {
                 // The replies are still needed, and every shard has them.
                 std::future::pending::<()>().await;
             }
             sleep(GRACE).await;
+            // Until some shard says something, all may have prepared, and none can secure the abort.
+            answered.notified().await;
         };
         tokio::select! {
             biased;
-            () = self.collect(&transaction, poll) => {}
+            () = self.collect(&transaction, poll, &answered) => {}
             () = aborted => {}
         }
         match known {
@@ -167,15 +189,18 @@ impl Spanning<'_> {
         }
     }
 
-    async fn collect(&self, transaction: &Transaction, poll: &mut Poll<'_>) {
+    async fn collect(&self, transaction: &Transaction, poll: &mut Poll<'_>, answered: &Notify) {
         let (age, contested) = (poll.age, poll.contested);
         if let Some(first) = contested {
+            // The others have not been asked, so they cannot have prepared.
+            answered.notify_one();
             poll.ballots[first] =
-                Some(self.canvass(&self.parts[first], transaction, age, true).await);
+                Some(self.canvass(&self.parts[first], transaction, (age, true), answered).await);
         }
         let rest = self.parts.iter().enumerate().filter(|(index, _)| Some(*index) != contested);
-        let vote =
-            |(index, part)| self.canvass(part, transaction, age, false).map(move |it| (index, it));
+        let vote = |(index, part)| {
+            self.canvass(part, transaction, (age, false), answered).map(move |it| (index, it))
+        };
         let mut votes: FuturesUnordered<_> = rest.map(vote).collect();
         while !poll.is_explained()
             && let Some((index, ballot)) = votes.next().await
@@ -188,9 +213,10 @@ impl Spanning<'_> {
         &self,
         part: &Part,
         transaction: &Transaction,
-        age: Age,
-        patient: bool,
+        (age, patient): (Age, bool),
+        answered: &Notify,
     ) -> Ballot {
+        let mut may_have_voted = false;
         let mut route = Route::new(self.leaders, part.shard, part.ops.len(), part.bytes);
         loop {
             let (transaction, ops) = (transaction.clone(), part.ops.clone());
@@ -202,8 +228,14 @@ impl Spanning<'_> {
                 patient,
                 prepare: Prepare { transaction, last_try: false, ops },
             };
-            if let Ok(ballot) = route.call(canvass).await {
-                return ballot;
+            match route.call(canvass).await {
+                Ok(ballot) => {
+                    answered.notify_one();
+                    return ballot;
+                }
+                Err(Miss::Unknown) => may_have_voted = true,
+                Err(_) if may_have_voted => {}
+                Err(_) => answered.notify_waiters(),
             }
         }
     }

@@ -27,6 +27,7 @@ pub(super) async fn audit(
     });
     Some(Findings {
         position: status.applied,
+        visible: status.visible,
         term,
         catalog: Some(status.catalog.clone()).filter(|it| it.version > catalog),
         pending: status.pending.iter().map(|(at, it)| (*at, it.transaction.clone())).collect(),

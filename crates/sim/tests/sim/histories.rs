@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 use tributary_epoch::NodeId;
 use tributary_host::Address;
 use tributary_sim::{Disk, Fleet, Layout};
+use tributary_value::{SqlResult, SqlState};
 
 use crate::stage::Stage;
 
@@ -26,6 +27,10 @@ struct Cast {
 }
 
 async fn cast(nodes: usize, shards: usize) -> (Stage, Cast) {
+    cast_leader(nodes, shards, true).await
+}
+
+async fn cast_leader(nodes: usize, shards: usize, does_lose: bool) -> (Stage, Cast) {
     let stage = Stage::with(Layout { nodes, shards, ..Layout::default() }).await;
     let (fleet, membership) = (&stage.fleet, stage.fleet.membership().unwrap());
     let machines =
@@ -39,8 +44,8 @@ async fn cast(nodes: usize, shards: usize) -> (Stage, Cast) {
             && holders.iter().all(|it| it.iter().filter(|it| three.contains(it)).count() < 2)
     };
     let leader = fleet.machine_of(membership.sequencer().leader.unwrap()).unwrap();
-    let losers =
-        (0..32).map(pick).filter(is_minority).max_by_key(|it| it.contains(&leader)).unwrap();
+    let minorities = (0..32).map(pick).filter(is_minority);
+    let losers = minorities.max_by_key(|it| it.contains(&leader) == does_lose).unwrap();
     let other_voters = voters.iter().copied().filter(|it| !losers.contains(it)).collect();
     let witnesses = holders.concat().into_iter().filter(|it| !voters.contains(it)).collect();
     let client = (0..nodes).rfind(|it| !losers.contains(it)).unwrap();
@@ -247,6 +252,115 @@ async fn a_write_is_kept_although_only_the_lost_disks_knew_that_it_had_committed
     set_latency(0);
     boot_all(fleet).await;
     stage.expect("SELECT count(*) FROM users WHERE name = 'after'", "40").await;
+}
+
+/// Answers a write across shards, and cuts the power before the disks of any but the losers and
+/// the `quick` node have its outcome. The losers' disks go back by just those few entries.
+async fn lose_a_decision(
+    (stage, cast): (&Stage, &Cast),
+    (quick, latency): (Option<usize>, u64),
+    script: &str,
+) -> SqlResult<String> {
+    let fleet = &stage.fleet;
+    stage.run("INSERT INTO users SELECT i, 'before' FROM generate_series(1, 40) i").await;
+    let slow = Vec::from_iter((0..8).filter(|it| !cast.losers.contains(it) && quick != Some(*it)));
+    let set_latency =
+        |millis| slow.iter().for_each(|it| fleet.slow_disk(*it, Duration::from_millis(millis)));
+    sleep(Duration::from_secs(1)).await;
+    let disks = cast.losers.iter().map(|node| fleet.copy_disk(*node)).collect();
+    set_latency(latency);
+    let answer = stage.try_on(cast.client, script).await;
+    sleep(Duration::from_millis(10)).await;
+    cast.lose(fleet, disks, true);
+    set_latency(0);
+    answer
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_kept_although_nothing_shows_that_its_decision_was_lost() {
+    let (stage, cast) = cast(8, 2).await;
+    lose_a_decision((&stage, &cast), (None, 50), "UPDATE users SET name = 'after'").await.unwrap();
+    boot_all(&stage.fleet).await;
+    stage.expect("SELECT count(*) FROM users WHERE name = 'after'", "40").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_is_kept_although_the_disks_go_as_it_is_acknowledged() {
+    let (stage, cast) = cast(8, 2).await;
+    let script =
+        "BEGIN; ALTER TABLE users ADD age int; UPDATE users SET name = 'after', age = 1; COMMIT";
+    lose_a_decision((&stage, &cast), (None, 50), script).await.unwrap();
+    boot_all(&stage.fleet).await;
+    stage.expect("SELECT sum(age) FROM users WHERE name = 'after'", "40").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_stays_whole_although_the_only_node_that_logged_its_outcome_comes_late() {
+    for witness in 0..cast(8, 2).await.1.witnesses.len() {
+        let (stage, cast) = cast(8, 2).await;
+        let (fleet, late) = (&stage.fleet, cast.witnesses[witness]);
+        lose_a_decision((&stage, &cast), (Some(late), 50), "UPDATE users SET name = 'after'")
+            .await
+            .unwrap();
+        (0..8).filter(|node| *node != late).for_each(|node| fleet.boot(node));
+        sleep(LONG).await;
+        assert!(fleet.node(cast.losers[0]).is_some(), "the sequencer cannot wait for every node");
+        boot_all(fleet).await;
+        stage.expect("SELECT count(*) FROM users WHERE name = 'after'", "40").await;
+    }
+}
+
+/// A known issue: the numbers of the lost epochs are used again while the write is held.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a client missed its own write")]
+async fn a_token_is_honoured_while_a_shard_of_its_write_is_missing() {
+    let (stage, cast) = cast(8, 2).await;
+    let (fleet, late) = (&stage.fleet, cast.witnesses[0]);
+    lose_a_decision((&stage, &cast), (None, 50), "UPDATE users SET name = 'after'").await.unwrap();
+    (0..8).filter(|node| *node != late).for_each(|node| fleet.boot(node));
+    sleep(Duration::from_secs(10)).await;
+    for id in 1..=10 {
+        let sql = format!("SELECT name FROM users WHERE id = {id}");
+        let name = stage.try_on(cast.losers[0], &sql).await;
+        assert!(
+            name.is_err() || name.is_ok_and(|it| it == "after"),
+            "a client missed its own write"
+        );
+    }
+}
+
+/// The write's time runs out before its shards have answered, or just as they do.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_was_refused_stays_so_although_its_decision_is_lost() {
+    for timeout in (260..=500).step_by(40) {
+        let (stage, cast) = cast(8, 2).await;
+        let script = format!("SET statement_timeout = {timeout}; UPDATE users SET name = 'after'");
+        let error = lose_a_decision((&stage, &cast), (None, 200), &script).await.unwrap_err();
+        boot_all(&stage.fleet).await;
+        sleep(Duration::from_secs(1)).await;
+        let count = stage.run("SELECT count(*) FROM users WHERE name = 'after'").await;
+        assert!(count == "0" || count == "40", "half a write");
+        assert!(count == "0" || error.state != SqlState::REFUSED, "a refused write was applied");
+    }
+}
+
+/// The leader is cut off with DDL at the end of its log, which is the best once the others' are old.
+#[tokio::test(start_paused = true)]
+async fn ddl_that_a_deposed_leader_never_committed_is_no_second_history() {
+    let (stage, cast) = cast_leader(8, 2, false).await;
+    let fleet = &stage.fleet;
+    let leader = fleet.machine_of(fleet.membership().unwrap().sequencer().leader.unwrap()).unwrap();
+    assert!(cast.other_voters.contains(&leader));
+    let mut connection = fleet.connect(leader).unwrap();
+    let fail = async {
+        let disks = cast.part_voters(fleet).await;
+        stage.on(cast.client, "CREATE TABLE orders (id int PRIMARY KEY)").await;
+        cast.lose(fleet, disks, false);
+        boot_all(fleet).await;
+    };
+    let ((), rival) = join(fail, connection.execute("CREATE ROLE rival", &[])).await;
+    stage.expect("SELECT count(*) FROM orders", "0").await;
+    assert!(rival.is_err() || stage.try_on(leader, "DROP ROLE rival").await.is_ok());
 }
 
 /// The other voters hear of nothing, and only they and the losers are started at first.

@@ -302,6 +302,40 @@ proptest! {
     }
 }
 
+proptest! {
+    /// [`Model::commit`] checks each step.
+    #[test]
+    fn holding_transactions_never_commits_one_that_was_aborted(steps in prop::collection::vec((step(), 0..24_usize), 0..200)) {
+        let mut model = Model::new();
+        for (step, dice) in steps {
+            model.run(step);
+            match dice {
+                0..SHARDS => model.next.requests.push(Request::Heard(shard_id(dice))),
+                SHARDS => _ = model.request(Request::Doubt),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_held_transaction_waits_for_each_of_its_shards_and_commits_if_all_had_prepared() {
+    for voters in [1, 2] {
+        let (mut model, id) = (Model::new(), TransactionId(0));
+        model.request(Request::Doubt);
+        for shard in 1..=voters {
+            model.run(Move::Vote { shard, transaction: 0, prepare: true });
+            model.run(Move::Report { shard, offset: 0, length: 1 });
+        }
+        model.run(Move::Abort { transaction: 0 });
+        model.commit(60_000);
+        model.request(Request::Heard(shard_id(1)));
+        assert!(model.outcomes.is_empty());
+        model.request(Request::Heard(shard_id(2)));
+        assert_eq!(model.outcomes[&id] == Outcome::Aborted, voters == 1);
+    }
+}
+
 #[test]
 fn a_repeated_catalog_swap_is_not_a_conflict() {
     let mut model = Model::new();
