@@ -23,10 +23,10 @@ fn hosts(cluster: &Cluster) -> String {
 }
 
 /// Every benchmark pins itself to the first cores that it may use, so those that run side by side
-/// crowd the same few, however idle the rest. This flag gives a generator the last two.
-pub fn spare_cores() -> String {
+/// crowd the same few, however idle the rest. This flag gives one the last `count`.
+pub fn spare_cores(count: usize) -> String {
     let allowed = sched_getaffinity(None).unwrap();
-    let last = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).rev().take(2);
+    let last = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).rev().take(count);
     format!("--cpus {}", last.map(|cpu| cpu.to_string()).collect::<Vec<_>>().join(","))
 }
 
@@ -108,7 +108,7 @@ async fn machines_share_the_loading_and_the_traffic() {
 #[tokio::test]
 async fn a_node_that_crashes_under_load_costs_no_write_and_no_answer() {
     let cluster = Cluster::start(3);
-    let flags = format!("--rate 8000 --warmup 1 --duration 6 --json {}", spare_cores());
+    let flags = format!("--rate 8000 --warmup 1 --duration 6 --json {}", spare_cores(2));
     let mut bench = tributary(&format!("bench {} {SMALL} {flags}", hosts(&cluster)));
     let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
@@ -196,7 +196,9 @@ fn a_crash_beside_an_archive_gives_no_wrong_answer() {
 
 #[test]
 fn a_miss_on_a_large_count_is_one_lookup() {
-    play("miss-cost --votes 20000 --misses 10", &["key lookups for each miss"]);
+    // A node that waits for a crowded core has its lookups repeated elsewhere.
+    let scenario = format!("miss-cost --votes 20000 --misses 10 {}", spare_cores(8));
+    play(&scenario, &["key lookups for each miss"]);
 }
 
 #[tokio::test]

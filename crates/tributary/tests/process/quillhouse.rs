@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, connect, succeed, tributary};
 const SCHEMA: &str = include_str!("../../../bench/quillhouse.sql");
 const NODES: usize = 5;
 const LOAD: &str = "--scale 0.00005 --seed 3 --connections 40 --generator-cores 2 --check-keys 0 \
-    --rate 12000 --warmup 0 --json";
+    --rate 12000 --warmup 0 --duration 8 --json";
 
 /// For each cache, a query for all of its keys that have rows.
 const KEYS: [(&str, &str); 5] = [
@@ -61,19 +61,8 @@ async fn total(nodes: &[Client], cache: &str, counter: &str) -> usize {
         .sum()
 }
 
-/// A slow machine needs longer to fill the memory. Every answer of every run must be right.
 #[tokio::test]
 async fn the_five_caches_agree_with_postgresql_under_writes_and_eviction() {
-    for seconds in [8, 32, 128] {
-        if agree_after_load(seconds).await {
-            return;
-        }
-    }
-    panic!("no run made over 100 writes and evicted a result");
-}
-
-/// Says whether the load wrote and evicted enough for that to be worth something.
-async fn agree_after_load(seconds: u32) -> bool {
     let cluster = Cluster::stopped(NODES);
     succeed(cluster.up_command().args(["--cache-memory", "2MiB"]));
     let addresses = |offset| {
@@ -81,12 +70,11 @@ async fn agree_after_load(seconds: u32) -> bool {
         (0..NODES).map(address).collect::<Vec<_>>().join(",")
     };
     let bench = format!("bench --hosts {} --http {} {LOAD}", addresses(0), addresses(2));
-    let bench = format!("{bench} --duration {seconds} {}", spare_cores());
+    let bench = format!("{bench} {}", spare_cores(2));
     let printed = succeed(&mut tributary(&bench));
-    println!("{printed}");
     let report: Value = serde_json::from_str(printed.lines().nth_back(1).unwrap()).unwrap();
-    let is_enough = report["write_ack"]["count"].as_u64() > Some(100)
-        && report["evictions_per_second"].as_f64() > Some(0.0);
+    assert!(report["write_ack"]["count"].as_u64() > Some(100), "{printed}");
+    assert!(report["evictions_per_second"].as_f64() > Some(0.0), "{printed}");
 
     let postgres = Postgres::start();
     let url = postgres.connection_string();
@@ -111,5 +99,4 @@ async fn agree_after_load(seconds: u32) -> bool {
         let was_hot = total(&nodes, cache, "hits").await > hits;
         assert!(was_hot, "no result of {cache} was still in memory from the load");
     }
-    is_enough
 }

@@ -2,7 +2,7 @@
 //! a miss's with the votes that it counts. The large and the small case take turns.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -13,7 +13,6 @@ use crate::client::{Link, connect};
 use crate::engine::{Latencies, Mix, Reads};
 use crate::job::{Query, Read};
 use crate::series::{brief, median};
-use crate::servers::Counters;
 
 /// Ids from here on are in neither the data nor the model.
 const FIRST_ID: i64 = 1 << 40;
@@ -22,9 +21,6 @@ const TURNS: usize = 3;
 const READERS: usize = 24;
 /// A lookup is made again elsewhere if a node is slow, which says nothing about what a miss needs.
 const REPEATS: [&str; 2] = ["tributary_hedges_total", "tributary_unanswered_forwards_total"];
-/// No node may do that sooner.
-const LEAST_PATIENCE: Duration = Duration::from_millis(10);
-const MOST_STALLED_ROUNDS: usize = 50;
 
 #[derive(clap::Args)]
 pub struct FanOut {
@@ -147,14 +143,24 @@ impl MissCost {
         for (thread, votes) in cases {
             insert(&client, "votes", &format!("{thread}, id"), 0..votes).await?;
         }
-        let mut round = self.round(&mut scene, &client, &links, cases).await?;
-        let mut stalled = 0;
-        while round.has_stalled() && stalled < MOST_STALLED_ROUNDS {
-            stalled += 1;
-            round = self.round(&mut scene, &client, &links, cases).await?;
+        let (mut times, before) = (<[Latencies; 2]>::default(), scene.servers.counters().await);
+        let repeats_before = scene.servers.totals(REPEATS).await;
+        // Each is read through every node in turn, so both make the hop to their owner as often.
+        for link in links.iter().cycle().take(self.misses as usize) {
+            for ((key, votes), times) in cases.into_iter().zip(&mut times) {
+                let read = Read { query: Query::VoteCount, key };
+                evict(&client, read).await?;
+                let sent = Instant::now();
+                let (answer, _) = link.read(read).await?;
+                times.record(sent.elapsed());
+                if answer.lines()?.first().map(|line| line.votes) != Some(votes) {
+                    scene.total.complain(format!("thread {key} does not have its {votes} votes"));
+                }
+            }
         }
-        scene.notes.push(format!("{stalled} rounds stalled"));
-        let Round { times, counted, repeats: [hedges, forwards], .. } = round;
+        let counted = scene.servers.counters().await.since(before);
+        let repeats = scene.servers.totals(REPEATS).await;
+        let [hedges, forwards] = [0, 1].map(|index| repeats[index] - repeats_before[index]);
         let (lookups, misses) = (counted.upqueries, counted.misses);
         scene.notes.push(format!(
             "{lookups} lookups for {misses} misses, with {hedges} hedged and {forwards} owners given up"
@@ -169,53 +175,5 @@ impl MissCost {
         scene.at_most("key lookups for each miss", lookups / misses, 1.0);
         scene.at_most("time of a miss, many votes over ten", many / few, 1.5);
         scene.close().await
-    }
-
-    /// Misses on each of the `cases`, which are threads and their votes.
-    async fn round(
-        &self,
-        scene: &mut Scene<'_>,
-        client: &Client,
-        links: &[Link],
-        cases: [(i64, i64); 2],
-    ) -> Result<Round> {
-        // Every node takes part in this, so one that stalled in the last round has now woken.
-        evict(client, Read { query: Query::VoteCount, key: cases[0].0 }).await?;
-        let (mut times, before) = (<[Latencies; 2]>::default(), scene.servers.counters().await);
-        let (mut slowest, repeats_before) = (Duration::ZERO, scene.servers.totals(REPEATS).await);
-        // Each is read through every node in turn, so both make the hop to their owner as often.
-        for link in links.iter().cycle().take(self.misses as usize) {
-            for ((key, votes), times) in cases.into_iter().zip(&mut times) {
-                let read = Read { query: Query::VoteCount, key };
-                evict(client, read).await?;
-                let sent = Instant::now();
-                let (answer, _) = link.read(read).await?;
-                times.record(sent.elapsed());
-                slowest = slowest.max(sent.elapsed());
-                if answer.lines()?.first().map(|line| line.votes) != Some(votes) {
-                    scene.total.complain(format!("thread {key} does not have its {votes} votes"));
-                }
-            }
-        }
-        let counted = scene.servers.counters().await.since(before);
-        let repeats = scene.servers.totals(REPEATS).await;
-        let repeats = [0, 1].map(|index| repeats[index] - repeats_before[index]);
-        Ok(Round { times, slowest, counted, repeats })
-    }
-}
-
-struct Round {
-    times: [Latencies; 2],
-    slowest: Duration,
-    counted: Counters,
-    /// As in `REPEATS`.
-    repeats: [f64; 2],
-}
-
-impl Round {
-    /// Such a round shows what a stall costs, and not a miss. Nothing is taken off the round that
-    /// is judged, so nodes that repeat lookups always, or in reads that are quick, miss the bar.
-    fn has_stalled(&self) -> bool {
-        self.slowest >= LEAST_PATIENCE && self.repeats != [0.0; 2]
     }
 }
