@@ -6,6 +6,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -14,11 +15,16 @@ use tributary_replica::DiskLog;
 use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+/// This is read too, and then labelled anew, so that the version which wrote it keeps out.
+const EARLIER_FORMAT: u32 = 3;
 const LABEL: &str = "node.json";
 const LOCK: &str = "lock";
 const STORE: &str = "store";
 const LOG: &str = "raft";
+/// Ten seconds in all, which is ample for a look at the lock even on a starved machine.
+const LOCK_ATTEMPTS: u32 = 1000;
+const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 struct Nameplate {
@@ -34,14 +40,11 @@ pub struct DataDir {
 
 impl DataDir {
     pub fn open(path: &Path, peer: &Address) -> Result<DataDir> {
-        let open = || {
+        let open = || -> Result<DataDir> {
             // One that is there may serve other purposes too. The store and the log are always private.
             if path.exists() { durable::dir(path) } else { durable::private_dir(path) }?;
             let mut lock = File::options().create(true).append(true).open(path.join(LOCK))?;
-            match lock.try_lock() {
-                Err(TryLockError::WouldBlock) => bail!("it is locked by another running node"),
-                locked => locked?,
-            }
+            take_lock(&lock, path)?;
             lock.set_len(0)?;
             write!(lock, "{}", std::process::id())?;
             check_label(path, peer)?;
@@ -110,6 +113,19 @@ fn bytes_in(path: &Path) -> u64 {
     }
 }
 
+/// Only a node holds the lock alone. Whoever asks whether one is running shares it for a moment, and
+/// is waited for.
+fn take_lock(lock: &File, path: &Path) -> Result<()> {
+    for _ in 0..LOCK_ATTEMPTS {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) if is_in_use(path) => break,
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+            locked => return Ok(locked?),
+        }
+    }
+    bail!("it is locked by another running node")
+}
+
 /// Whether a node is running on this directory.
 pub fn is_in_use(path: &Path) -> bool {
     let lock = File::open(path.join(LOCK));
@@ -133,7 +149,7 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
         return write_label(path, peer);
     };
     ensure!(
-        label.format == FORMAT,
+        [EARLIER_FORMAT, FORMAT].contains(&label.format),
         "it has format {}, and this version reads {FORMAT}; run the version that wrote it, or move \
          the data: `tributary backup` with that version, then `tributary restore` into a new \
          cluster of this one",
@@ -144,10 +160,42 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
         "it belongs to the node at {}, not {peer}; use that address, or an empty directory",
         label.peer
     );
-    Ok(())
+    if label.format == FORMAT { Ok(()) } else { write_label(path, peer) }
 }
 
 fn write_label(path: &Path, peer: &Address) -> Result<()> {
     let label = serde_json::to_vec(&Nameplate { format: FORMAT, peer: peer.clone() })?;
     Ok(durable::replace(&path.join(LABEL), &label)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(path: &Path) -> Result<DataDir> {
+        DataDir::open(path, &"127.0.0.1:1".into())
+    }
+
+    #[test]
+    fn a_node_waits_for_a_look_at_its_lock_but_not_for_another_node() {
+        let dir = tempfile::tempdir().unwrap();
+        let look = File::create(dir.path().join(LOCK)).unwrap();
+        look.lock_shared().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(20 * LOCK_PAUSE);
+            drop(look);
+        });
+        let _running = open(dir.path()).unwrap();
+        assert!(open(dir.path()).is_err());
+    }
+
+    #[test]
+    fn a_directory_of_the_earlier_format_opens_and_is_labelled_anew() {
+        let dir = tempfile::tempdir().unwrap();
+        let label = dir.path().join(LABEL);
+        fs::write(&label, r#"{"format": 3, "peer": "127.0.0.1:1"}"#).unwrap();
+        open(dir.path()).unwrap();
+        let label: Nameplate = serde_json::from_slice(&fs::read(label).unwrap()).unwrap();
+        assert!(label.format > 3);
+    }
 }
