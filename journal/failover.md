@@ -89,7 +89,7 @@ that case remains untested at this size.
 replica takes 10 ms or an owner a quarter of a second, and then both may answer. So no limit on all lookups can hold under
 load. At first the scenario subtracted every repeat that the nodes counted, which would have passed a node that hedged every
 lookup. Excusing repeats only in slow reads was still looser than the original. So the scenario and its test have their first
-bar back, and the test could fail on a starved machine ([it now measures again after a stall](bugs/tests-that-failed-by-chance.md)). On a quiet one, 600 reads made 600 lookups, but two counted as hits.
+bar back, and the test can fail on a starved machine. On a quiet one, 600 reads made 600 lookups, but two counted as hits.
 
 We suspected the hedge, but could not provoke one: not with everything on one crowded core, nor by pausing nodes at random.
 The pauses did give 3,001 lookups for 3,000 misses, with one owner given up.
