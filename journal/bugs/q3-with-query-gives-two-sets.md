@@ -7,7 +7,7 @@ and `FULL JOIN`, which copy a subquery, contradicted themselves likewise. With `
 by their bytes. Without one, a filter was pushed into one copy, which then met its rows in another order.
 
 **Fix.** With a cache the copies stay, and their order is completed before any column is dropped (`plan/src/ties.rs`).
-Without, the planner finds the copies (`query/src/plan/copies.rs`). A sorted `DISTINCT ON` among them breaks ties by all of its columns, and any
+Without, the planner finds the copies (`query/src/plan/copies.rs`). A sorted `DISTINCT ON` among them breaks ties by the columns that are read, and any
 other is evaluated once for them all.
 
 **Test.** `sim/tests/sim/ties.rs`, `a_subquery_that_is_read_twice_has_the_same_rows_both_times`, and a plan in `query/tests/query/paths.rs`.

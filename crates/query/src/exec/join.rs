@@ -20,6 +20,8 @@ use crate::tables::Batches;
 /// The other side is read once for each block, so blocks are large. Several joins must still fit in
 /// one statement.
 const BLOCK_BYTES: usize = STATEMENT_BYTES / 8;
+/// Wide rows fill an [`Evened`] batch sooner. Each of a subquery's runs that are in flight holds one.
+const EVEN_BYTES: usize = STATEMENT_BYTES / 512;
 
 struct Joining<'a, 'e> {
     operator: Operator<'a, 'e>,
@@ -32,20 +34,21 @@ struct Joining<'a, 'e> {
 /// The driver's rows in full batches, however they were cut before.
 struct Evened<'a> {
     rows: Fuse<Batches<'a>>,
-    waiting: Vec<Row>,
-    charge: Charge<'a>,
+    waiting: VecDeque<Row>,
 }
 
 impl Cursor for Evened<'_> {
     async fn next(&mut self) -> SqlResult<Option<Vec<Row>>> {
-        while self.waiting.len() < BATCH_ROWS
-            && let Some(batch) = self.rows.try_next().await?
-        {
-            self.charge.add_rows(&batch)?;
-            self.waiting.extend(batch);
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while batch.len() < BATCH_ROWS && bytes < EVEN_BYTES {
+            if let Some(row) = self.waiting.pop_front() {
+                bytes += row_size(&row);
+                batch.push(row);
+            } else {
+                let Some(rows) = self.rows.try_next().await? else { break };
+                self.waiting = rows.into();
+            }
         }
-        self.charge.clear();
-        let batch: Vec<Row> = self.waiting.drain(..self.waiting.len().min(BATCH_ROWS)).collect();
         Ok((!batch.is_empty()).then_some(batch))
     }
 }
@@ -66,8 +69,7 @@ impl<'a> Operator<'a, '_> {
     pub(super) fn join(self, join: &'a Join, probe: &[Row]) -> Batches<'a> {
         let mut driver = self.run(&join.driver, probe);
         if join.is_steady {
-            let charge = self.statement().budget.charge();
-            driver = batches(Evened { rows: driver.fuse(), waiting: Vec::new(), charge });
+            driver = batches(Evened { rows: driver.fuse(), waiting: VecDeque::new() });
         }
         batches(Joining { operator: self, join, driver: Some(driver), block: None })
     }

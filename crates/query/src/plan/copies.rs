@@ -5,17 +5,31 @@
 //! Among rows that tie, each copy would take those that it meets first. That depends on its plan, and
 //! even on where a page or a batch ends. So the copies must share one evaluation, or have no ties.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_schema::Rel;
 use tributary_value::{Expr, Value};
 
+use super::Demand;
 use crate::scalar::outer_references;
 
-/// Each as [`anywhere`] gives it, with a slot of its own.
+/// Each as [`anywhere`] gives it.
 #[derive(Default)]
-pub(super) struct Copies(FxHashMap<Rel, usize>);
+pub(super) struct Copies {
+    slots: FxHashMap<Rel, usize>,
+    /// All that its copies read. Keeping the others too could take far more memory.
+    columns: FxHashMap<Rel, BTreeSet<usize>>,
+    /// Whether one was planned without a column that a later one reads.
+    is_short: bool,
+}
 
 impl Copies {
+    /// What to plan the statement again with, if it must be. The columns only grow, so this ends.
+    pub fn for_another_pass(self) -> Option<Self> {
+        self.is_short.then(|| Self { columns: self.columns, ..Self::default() })
+    }
+
     /// Adds those that `rel` has twice. Like the others, it takes its slots from the count of `slots`.
     pub fn add_written_twice(&mut self, rel: &Rel, slots: &mut usize) {
         let (choices, mut seen) = (choices(rel), FxHashSet::default());
@@ -45,16 +59,25 @@ impl Copies {
     }
 
     fn add(&mut self, copy: Rel, slots: &mut usize) {
-        self.0.entry(copy).or_insert_with(|| std::mem::replace(slots, *slots + 1));
+        self.slots.entry(copy).or_insert_with(|| std::mem::replace(slots, *slots + 1));
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.slots.len()
     }
 
     /// Two that were merely written alike have one too. Either's rows will do for the other.
     pub fn slot_of(&self, rel: &Rel) -> Option<usize> {
-        (!self.0.is_empty()).then(|| self.0.get(&anywhere(rel)).copied())?
+        (!self.slots.is_empty()).then(|| self.slots.get(&anywhere(rel)).copied())?
+    }
+
+    /// The columns that each copy of `rel` has to give, now that one has `demand`.
+    pub fn columns_of(&mut self, rel: &Rel, demand: &Demand) -> BTreeSet<usize> {
+        let wanted = demand.clone().reading(&demand.filters).columns;
+        let columns = self.columns.entry(anywhere(rel)).or_insert_with(|| wanted.clone());
+        self.is_short |= !wanted.is_subset(columns);
+        columns.extend(wanted);
+        columns.clone()
     }
 }
 

@@ -226,12 +226,17 @@ impl Planned {
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
-        let (copies, is_steady, depth, slots) = Default::default();
-        let mut planner =
-            Planner { catalog, published, copies, is_steady, depth, slots, alternatives: 64 };
-        planner.copies.add_written_twice(rel, &mut planner.slots);
-        let plan = planner.plan(rel, Demand::all(rel))?;
-        Ok(Self { plan, slots: planner.slots })
+        let (mut copies, is_steady, depth, slots) = Default::default();
+        loop {
+            let mut planner =
+                Planner { catalog, published, copies, is_steady, depth, slots, alternatives: 64 };
+            planner.copies.add_written_twice(rel, &mut planner.slots);
+            let plan = planner.plan(rel, Demand::all(rel))?;
+            match planner.copies.for_another_pass() {
+                Some(wider) => copies = wider,
+                None => return Ok(Self { plan, slots: planner.slots }),
+            }
+        }
     }
 }
 
@@ -278,12 +283,13 @@ impl Planner<'_> {
                 let Some(slot) = self.copies.slot_of(rel) else {
                     return self.alike(rel, |it| it.distinct_on(rel, input, on, demand));
                 };
+                let columns = self.copies.columns_of(rel, &demand);
                 // Without ties, each copy can still be narrowed to the keys that are wanted of it.
-                if let Some(sorted) = sorted_completely(input) {
+                if let Some(sorted) = sorted_completely(input, &columns) {
                     return self.distinct_on(rel, &sorted, on, demand);
                 }
-                let whole =
-                    self.alike(rel, |it| it.distinct_on(rel, input, on, Demand::all(rel)))?;
+                let all = Demand { columns, ..Demand::default() };
+                let whole = self.alike(rel, |it| it.distinct_on(rel, input, on, all))?;
                 return Ok(self.copy(rel, slot, whole, demand));
             }
             Rel::Union { inputs } => return self.union(inputs, demand),
@@ -297,8 +303,9 @@ impl Planner<'_> {
                 let Some(slot) = self.copies.slot_of(rel) else {
                     return self.alike(rel, |it| it.limit(rel, input, limit, offset, demand));
                 };
-                let whole =
-                    self.alike(rel, |it| it.limit(rel, input, limit, offset, Demand::all(rel)))?;
+                let columns = self.copies.columns_of(rel, &demand);
+                let all = Demand { columns, ..Demand::default() };
+                let whole = self.alike(rel, |it| it.limit(rel, input, limit, offset, all))?;
                 return Ok(self.copy(rel, slot, whole, demand));
             }
         };
@@ -554,11 +561,11 @@ fn varies(expr: &Expr) -> bool {
     is_correlated(expr) || expr.is_volatile()
 }
 
-/// The same sort, with every column to break its ties.
-fn sorted_completely(rel: &Rel) -> Option<Rel> {
+/// The same sort, with `columns` to break its ties. Rows that still tie look alike to who reads only those.
+fn sorted_completely(rel: &Rel, columns: &BTreeSet<usize>) -> Option<Rel> {
     let Rel::Sort { input, by } = rel else { return None };
     let key = |column| SortKey { expr: Expr::Column(column), direction: Direction::ASCENDING };
-    let by = by.iter().cloned().chain((0..rel.width()).map(key)).collect();
+    let by = by.iter().cloned().chain(columns.iter().copied().map(key)).collect();
     Some(Rel::Sort { input: input.clone(), by })
 }
 

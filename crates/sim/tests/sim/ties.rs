@@ -187,6 +187,50 @@ async fn a_limit_that_a_plan_runs_again_takes_the_same_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_limit_that_is_kept_holds_only_what_is_read_of_it() {
+    let stage = Stage::new().await;
+    // Its bodies are more than a statement may hold.
+    stage
+        .run(
+            "CREATE TABLE posts (owner int, id int, PRIMARY KEY (owner, id));
+             INSERT INTO users SELECT n, 'name' FROM generate_series(1, 16) n;
+             INSERT INTO posts SELECT 1 + n % 16, n FROM generate_series(1, 8000) n",
+        )
+        .await;
+    stage.run("ALTER TABLE posts ADD body text DEFAULT repeat('x', 60000)").await;
+    let mut wrong = Vec::new();
+    for query in [
+        "SELECT count(*) = 16 FROM users WHERE id IN (SELECT owner FROM posts LIMIT 8000)",
+        "SELECT count(*) = 16 FROM users WHERE id IN \
+         (SELECT DISTINCT ON (owner) id FROM posts ORDER BY owner, id)",
+        "SELECT count(few.id) = 8000 FROM generate_series(1, 16) n LEFT JOIN \
+         (users u JOIN (SELECT * FROM posts LIMIT 8000) few ON few.owner = u.id) ON u.id = n",
+        // Each copy reads another column.
+        "WITH few AS (SELECT * FROM posts LIMIT 8000) \
+         SELECT (SELECT count(owner) FROM few) + (SELECT count(id) FROM few) = 16000",
+    ] {
+        let answer = stage.run(query).await;
+        wrong.extend((answer != "t").then_some((query, answer)));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correlated_limit_over_a_join_holds_few_wide_rows() {
+    let stage = Stage::new().await;
+    stage
+        .run(
+            "CREATE TABLE posts (owner int, id int, PRIMARY KEY (owner, id));
+             INSERT INTO users VALUES (1, 'name');
+             INSERT INTO posts SELECT 1, n FROM generate_series(1, 1024) n",
+        )
+        .await;
+    let query = "SELECT length((SELECT body FROM (SELECT id, repeat('x', 300000) body FROM posts \
+                 WHERE owner = n) p JOIN users u ON u.id = p.id LIMIT 1)) FROM generate_series(1, 1) n";
+    stage.expect(query, "300000").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cache_with_an_older_versions_plan_is_planned_again() {
     const TOP: &str = "SELECT id FROM users WHERE name = $1 ORDER BY id LIMIT 2";
     const COUNT: &str = "SELECT count(*) FROM users WHERE name = $1";
