@@ -11,12 +11,14 @@ def no_manifest():
 def damaged_current():
     for path in files("CURRENT"): open(path, "w").write("MANIFEST-999999\n")
 def no_middle_log_file():
-    last = files("*.raftlog")[-1]; number = int(os.path.basename(last).split(".")[0])
-    shutil.copy(last, f"{os.path.dirname(last)}/{number + 2:016}.raftlog")
+    logs = files("*.raftlog"); assert len(logs) >= 3, logs
+    os.remove(logs[-2])
 
 stuck = []
 for damage in (no_manifest, damaged_current, no_middle_log_file):
     c = Nodes(3, init=["--shards", "1"]); c.conn().q("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    c.conn().q("CREATE TABLE ballast (body text)")
+    for _ in range(20 if damage is no_middle_log_file else 0): c.conn().q("INSERT INTO ballast VALUES (repeat('x', 4000000))")
     c.stop(2, signal.SIGTERM); damage(); end, rows = time.time() + 15, None
     while rows != [("1",)] and time.time() < end:
         if 2 not in c.alive(): c.start(2)
