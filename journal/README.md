@@ -66,7 +66,8 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Checking it**
 
 - [The simulator](simulator.md), [the history check](history-check.md), [the query tester](query-tester.md)
-- [Every bug that they found](bugs-found.md), and [their earlier runs](earlier-checks.md)
+- [The bugs that they found](bugs-found.md), and [their earlier runs](earlier-checks.md)
+- [One file for each bug](bugs) that was fixed after an outside check of `cad0be8`, and [the checks since](checks.md)
 
 **Reading it**
 
