@@ -65,7 +65,7 @@ avoid that, but is not this rival: it gives up invalidation on write.
 **A herd's test took every fill for the same size.** It failed now and then with 3.002 upqueries for each source key on three nodes. We guessed at a hedged lookup, but those runs had none.
 In a trace, 1,700 fills of that key made 516 lookups and four made 517, since the number depends on which parts a mirror lends. The test then rounded the ratio to a tenth ([it now counts fills too](bugs/herd-test-rounded-its-fills.md)). That still
 catches a further fill, but lets some 25 stray lookups pass. The benchmark's own bar is as it was. One more fill seemed to make 594, which would fail the test; its lines may have been mixed with
-another fill's. A second reader would rather count each node's fills, and that has not been done.
+another fill's.
 
 ## A second look, by someone who had not written the rivals
 
