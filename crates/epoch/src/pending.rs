@@ -33,7 +33,9 @@ impl Pending {
     ) -> Pending {
         participants.sort_unstable();
         participants.dedup();
-        let id = TransactionId::new(node.id, is_staked, [node.host.random(), node.host.random()]);
+        let mark = node.timeline.read().state().postmark().history;
+        let id =
+            TransactionId::new(node.id, is_staked, mark, [node.host.random(), node.host.random()]);
         let (sender, verdict) = oneshot::channel();
         node.undecided.lock().insert(id, sender);
         let timeout = timeout.min(Duration::from_secs(60));

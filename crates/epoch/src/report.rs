@@ -34,9 +34,19 @@ impl std::ops::Add<Duration> for ClusterTime {
 pub struct TransactionId(pub u128);
 
 impl TransactionId {
-    pub(crate) fn new(gateway: NodeId, is_staked: bool, random: [u64; 2]) -> Self {
+    /// How much of a [mark](crate::history) an id carries.
+    const MARK_MASK: u64 = (1 << 24) - 1;
+
+    /// `mark` is that of the gateway's newest epoch.
+    pub(crate) fn new(gateway: NodeId, is_staked: bool, mark: u64, random: [u64; 2]) -> Self {
+        let high = random[0] & !Self::MARK_MASK | mark & Self::MARK_MASK;
         let low = random[1] << 33 | u64::from(is_staked) << 32 | u64::from(gateway.0);
-        Self(u128::from(random[0]) << 64 | u128::from(low))
+        Self(u128::from(high) << 64 | u128::from(low))
+    }
+
+    /// Whether it began in an epoch with this mark.
+    pub(crate) fn began_under(self, mark: u64) -> bool {
+        ((self.0 >> 64) as u64 ^ mark) & Self::MARK_MASK == 0
     }
 
     /// Whether it must not commit without a change of the catalog, which only the sequencer holds.

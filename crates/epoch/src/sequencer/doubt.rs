@@ -5,6 +5,9 @@
 //! still has its prepare. So the transaction is *held*, with its locks, until each has had a leader
 //! whose whole log is in the cut. It then commits if all have prepared, however late that is.
 //!
+//! One that began under a mark which was drawn after the start is in no lost epoch, and is not held.
+//! Otherwise every new write that names a missing shard would lock its rows on the others.
+//!
 //! Invariant: a held transaction is decided only by a refusal, and an abort of one is not forgotten.
 
 use std::collections::BTreeMap;
@@ -13,29 +16,45 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterTime, ShardId, Transaction};
 
-/// For each such shard, the ledger's clock at the time. Whatever had an earlier deadline was decided.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Doubt(BTreeMap<ShardId, ClusterTime>);
+pub(super) struct Doubt {
+    /// For each, the ledger's clock at the time. Whatever had an earlier deadline was decided.
+    shards: BTreeMap<ShardId, ClusterTime>,
+    /// The marks drawn meanwhile, each with the clock at the first such start after it, if any.
+    marks: BTreeMap<u64, Option<ClusterTime>>,
+}
 
 impl Doubt {
     pub fn add(&mut self, shard: ShardId, clock: ClusterTime) {
-        self.0.entry(shard).or_insert(clock);
+        self.shards.entry(shard).or_insert(clock);
+        self.marks.values_mut().for_each(|since| _ = since.get_or_insert(clock));
+    }
+
+    pub fn note_mark(&mut self, mark: u64) {
+        if !self.shards.is_empty() {
+            self.marks.entry(mark).or_default();
+        }
     }
 
     pub fn remove(&mut self, shard: ShardId) {
-        self.0.remove(&shard);
+        self.shards.remove(&shard);
+        if self.shards.is_empty() {
+            self.marks.clear();
+        }
     }
 
     pub fn shards(&self) -> Vec<ShardId> {
-        self.0.keys().copied().collect()
+        self.shards.keys().copied().collect()
     }
 
     pub fn since(&self) -> Option<ClusterTime> {
-        self.0.values().copied().min()
+        self.shards.values().copied().min()
     }
 
     pub fn holds(&self, transaction: &Transaction) -> bool {
-        let mut since = transaction.participants.iter().filter_map(|shard| self.0.get(shard));
-        since.any(|since| *since <= transaction.deadline)
+        let was_open = |since: &ClusterTime| *since <= transaction.deadline;
+        let mark = self.marks.iter().find(|(mark, _)| transaction.id.began_under(**mark));
+        transaction.participants.iter().filter_map(|shard| self.shards.get(shard)).any(was_open)
+            && mark.is_none_or(|(_, since)| since.as_ref().is_some_and(was_open))
     }
 }

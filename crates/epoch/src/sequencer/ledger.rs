@@ -352,6 +352,8 @@ impl Ledger {
             }
             Request::Mark(mark) => {
                 draft.frame.events.push(Event::Mark(mark));
+                self.transactions.doubt.note_mark(mark);
+                Kind::Doubt.put(draft.batch, 0_u8, &self.transactions.doubt);
                 true
             }
             Request::Rebuild(_) => false,

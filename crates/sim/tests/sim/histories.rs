@@ -344,6 +344,42 @@ async fn a_write_that_was_refused_stays_so_although_its_decision_is_lost() {
     }
 }
 
+/// No disk is lost. One shard's replicas are all up after a power cut, but cannot elect a leader.
+#[tokio::test(start_paused = true)]
+async fn a_new_write_that_names_a_shard_in_doubt_leaves_no_locks_on_the_others() {
+    let (stage, _) = cast(8, 2).await;
+    let (fleet, membership) = (&stage.fleet, stage.fleet.membership().unwrap());
+    let replicas = &membership.shards().next().unwrap().replication.replicas;
+    let parted = Vec::from_iter(replicas.iter().map(|id| membership.address(*id).unwrap().clone()));
+    let client = (0..8).find(|node| !parted.contains(&fleet.address(*node))).unwrap();
+    fleet.members().into_iter().for_each(|node| fleet.cut_power(node));
+    (1..3).for_each(|at| fleet.network.partition(&parted[..at], &parted[at..]));
+    fleet.members().into_iter().for_each(|node| fleet.boot(node));
+    sleep(Duration::from_secs(10)).await;
+    let count_writable = async || {
+        let mut count = 0;
+        for id in 1..=10 {
+            let sql = format!(
+                "SET statement_timeout = 500; INSERT INTO users VALUES ({id}, 'one');
+                 DELETE FROM users WHERE id = {id}"
+            );
+            count += usize::from(stage.try_on(client, &sql).await.is_ok());
+        }
+        count
+    };
+    let writable = count_writable().await;
+    assert!((1..10).contains(&writable), "{writable}");
+
+    let script = "SET statement_timeout = 2000;
+        INSERT INTO users VALUES (1, 'all'), (2, 'all'), (3, 'all'), (4, 'all'), (5, 'all')";
+    let error = stage.try_on(client, script).await.unwrap_err();
+    assert_eq!(count_writable().await, writable, "rows stayed locked after: {error}");
+    assert_eq!(error.state, SqlState::REFUSED);
+    fleet.network.heal();
+    boot_all(fleet).await;
+    stage.expect("SELECT count(*) FROM users WHERE name = 'all'", "0").await;
+}
+
 /// The leader is cut off with DDL at the end of its log, which is the best once the others' are old.
 #[tokio::test(start_paused = true)]
 async fn ddl_that_a_deposed_leader_never_committed_is_no_second_history() {

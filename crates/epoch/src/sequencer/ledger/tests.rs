@@ -336,6 +336,25 @@ fn a_held_transaction_waits_for_each_of_its_shards_and_commits_if_all_had_prepar
     }
 }
 
+/// The model's transactions all carry the mark 0.
+#[test]
+fn a_transaction_is_held_only_if_it_began_before_the_last_start_on_doubtful_disks() {
+    let cases = [
+        (vec![Request::Doubt, Request::Mark(0)], false),
+        (vec![Request::Doubt, Request::Mark(1)], true),
+        (vec![Request::Mark(0), Request::Doubt], true),
+        (vec![Request::Doubt, Request::Mark(0), Request::Doubt, Request::Mark(1)], true),
+    ];
+    for (requests, is_held) in cases {
+        let mut model = Model::new();
+        requests.into_iter().for_each(|request| _ = model.request(request));
+        model.run(Move::Vote { shard: 1, transaction: 0, prepare: true });
+        model.run(Move::Report { shard: 1, offset: 0, length: 1 });
+        model.commit(60_000);
+        assert_eq!(model.outcomes.is_empty(), is_held);
+    }
+}
+
 #[test]
 fn a_repeated_catalog_swap_is_not_a_conflict() {
     let mut model = Model::new();

@@ -28,7 +28,7 @@ fn fate(
     arrange: impl FnOnce(TransactionId, &mut State, &mut Evidence),
 ) -> (bool, bool) {
     let (mut basis, mut evidence) = two_shards();
-    let id = TransactionId::new(NodeId(1), is_staked, [u64::MAX; 2]);
+    let id = TransactionId::new(NodeId(1), is_staked, 0, [u64::MAX; 2]);
     let transaction = Transaction { id, participants: SHARDS.into(), deadline: ClusterTime(100) };
     for found in evidence.shards.values_mut().take(pending_on) {
         found.pending.push((Position(5), transaction.clone()));
