@@ -284,8 +284,8 @@ impl<'a, 'e> Operator<'a, 'e> {
                 let inputs: Vec<_> = inputs.iter().map(|input| self.run(input, probe)).collect();
                 stream::iter(inputs).flatten().boxed()
             }
-            PlanNode::Sort { input, by, keep } => {
-                deferred(self.sort(self.run(input, probe), by, *keep))
+            PlanNode::Sort { input, by, exact, keep } => {
+                deferred(self.sort(self.run(input, probe), by, exact, *keep))
             }
             PlanNode::Limit { input, limit, offset } => {
                 self.limit(self.run(input, probe), limit, offset).unwrap_or_else(failure)

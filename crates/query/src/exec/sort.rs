@@ -1,4 +1,4 @@
-//! Sorts by encoded keys. Ties keep the order in which they arrived.
+//! Sorts by encoded keys. Ties keep the order in which they arrived, unless the `exact` columns differ.
 //!
 //! When only the first rows are wanted, it holds at most about twice as many.
 
@@ -21,6 +21,7 @@ impl<'a> Operator<'a, '_> {
         self,
         mut input: Batches<'a>,
         by: &[SortKey],
+        exact: &[usize],
         keep: Option<usize>,
     ) -> SqlResult<Vec<Row>> {
         let keep = keep.unwrap_or(usize::MAX);
@@ -44,24 +45,26 @@ impl<'a> Operator<'a, '_> {
             }
 
             if rows.len() / 2 > keep.max(BATCH_ROWS / 2) {
-                self.order(&mut rows).await?;
+                self.order(&mut rows, exact).await?;
                 rows.truncate(keep);
                 cutoff = rows.last().map(|(key, _)| key.clone());
                 charge.clear();
                 charge.add(size(&rows))?;
             }
         }
-        self.order(&mut rows).await?;
+        self.order(&mut rows, exact).await?;
         Ok(rows.into_iter().take(keep).map(|(_, row)| row).collect())
     }
 
     /// Sorts ever longer runs, so that other tasks get a turn. Each pass only has to merge.
-    async fn order(self, rows: &mut [Keyed]) -> SqlResult<()> {
+    async fn order(self, rows: &mut [Keyed], exact: &[usize]) -> SqlResult<()> {
+        let exactly =
+            |a: &Row, b: &Row| exact.iter().map(|at| &a[*at]).cmp(exact.iter().map(|at| &b[*at]));
         let mut length = BATCH_ROWS;
         loop {
             length *= 4;
             for run in rows.chunks_mut(length) {
-                run.sort_by(|a, b| a.0.cmp(&b.0));
+                run.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| exactly(&a.1, &b.1)));
                 self.statement().pace(run.len()).await?;
             }
             if length >= rows.len() {

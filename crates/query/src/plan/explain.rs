@@ -34,13 +34,15 @@ pub(crate) fn may_stop_among_ties(rel: &Rel, catalog: &Catalog) -> bool {
             other => matches!(other, Rel::Sort { .. }),
         }
     }
-    fn leaves_ties(plan: &Plan) -> bool {
-        matches!(plan.node, PlanNode::Read(Access { leaves_ties: true, .. }))
-            || describe(&plan.node).1.into_iter().any(leaves_ties)
-    }
     rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
         || rel.any(&|rel| matches!(rel, Rel::Limit { .. }))
             && Planned::new(rel, catalog, &|_| false).ok().is_none_or(|it| leaves_ties(&it.plan))
+}
+
+/// Whether `plan` has an ordered read in which different rows may tie.
+pub(super) fn leaves_ties(plan: &Plan) -> bool {
+    matches!(plan.node, PlanNode::Read(Access { leaves_ties: true, .. }))
+        || describe(&plan.node).1.into_iter().any(leaves_ties)
 }
 
 fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {

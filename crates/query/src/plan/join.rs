@@ -26,6 +26,7 @@ impl<'a> Side<'a> {
             rows: join.rows.filter(|_| !sorts(rel)),
             order: join.order.clone(),
             probe: join.probe.clone(),
+            ..Demand::default()
         };
         demand.rename(own);
         Self { rel, demand: demand.reading(&keys), keys }

@@ -82,6 +82,8 @@ pub(crate) enum PlanNode {
     Sort {
         input: Box<Plan>,
         by: Vec<SortKey>,
+        /// Columns that break ties as they are written: `1.0` is not `1.00`. Never with `keep`.
+        exact: Vec<usize>,
         keep: Option<usize>,
     },
     Limit {
@@ -160,6 +162,8 @@ struct Demand {
     /// A join will supply tuples, and only wants rows that equal one: this is the column that each
     /// component is compared with.
     probe: Vec<Option<usize>>,
+    /// Only of a sort: columns in which it must also order equal values that print differently.
+    exact: Vec<usize>,
 }
 
 impl Demand {
@@ -286,6 +290,7 @@ impl Planner<'_> {
                 let columns = self.copies.columns_of(rel, &demand);
                 // Without ties, each copy can still be narrowed to the keys that are wanted of it.
                 if let Some(sorted) = sorted_completely(input, &columns) {
+                    demand.exact = columns.into_iter().collect();
                     return self.distinct_on(rel, &sorted, on, demand);
                 }
                 let all = Demand { columns, ..Demand::default() };
@@ -520,16 +525,17 @@ impl Planner<'_> {
         by: &[SortKey],
         mut demand: Demand,
     ) -> SqlResult<Plan> {
-        let keep = demand.rows;
+        let (keep, exact) = (demand.rows, std::mem::take(&mut demand.exact));
         let order = by.iter().map(|key| Some((bare_column(&key.expr)?, key.direction)));
         demand.order = order.collect::<Option<_>>().unwrap_or_default();
         // Below, it only sizes the first page of an ordered read.
         demand.rows = keep.filter(|_| !demand.order.is_empty() && !sorts(input));
         let input = self.plan(input, demand.reading(rel.expressions()))?;
-        if input.traits.ordered {
+        if input.traits.ordered && (exact.is_empty() || !explain::leaves_ties(&input)) {
             return Ok(input.unordered());
         }
-        Ok(input.under(rel, |input| PlanNode::Sort { input, by: by.to_vec(), keep }))
+        let by = by.to_vec();
+        Ok(input.under(rel, |input| PlanNode::Sort { input, by, exact, keep }).unordered())
     }
 
     fn limit(
@@ -561,7 +567,7 @@ fn varies(expr: &Expr) -> bool {
     is_correlated(expr) || expr.is_volatile()
 }
 
-/// The same sort, with `columns` to break its ties. Rows that still tie look alike to who reads only those.
+/// The same sort, with `columns` to break its ties. Rows that still tie are equal to who reads only those.
 fn sorted_completely(rel: &Rel, columns: &BTreeSet<usize>) -> Option<Rel> {
     let Rel::Sort { input, by } = rel else { return None };
     let key = |column| SortKey { expr: Expr::Column(column), direction: Direction::ASCENDING };

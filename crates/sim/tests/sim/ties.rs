@@ -216,6 +216,36 @@ async fn a_limit_that_is_kept_holds_only_what_is_read_of_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_of_a_distinct_on_agree_among_equal_values_that_print_differently() {
+    let (stage, mut wrong) = (Stage::new().await, Vec::new());
+    // With the second key, one copy meets its rows in the order that it wants.
+    for key in ["id", "shop, price, id"] {
+        stage
+            .run(&format!(
+                "CREATE TABLE offers (id int, shop int, price numeric, fee float8, term interval,
+                     PRIMARY KEY ({key}));
+                 CREATE INDEX ON offers (shop);
+                 INSERT INTO offers SELECT n, n % 5, round(1.0, 12 - n / 5),
+                     (CASE WHEN n / 5 % 2 = 0 THEN '-0' ELSE '0' END)::float8,
+                     (CASE WHEN n / 5 % 2 = 0 THEN '1 day' ELSE '24 hours' END)::interval
+                 FROM generate_series(0, 59) n"
+            ))
+            .await;
+        for (column, shop) in ["price", "fee", "term"].iter().flat_map(|it| [(it, 0), (it, 3)]) {
+            let query = format!(
+                "WITH best AS (SELECT DISTINCT ON (shop) * FROM offers ORDER BY shop) \
+                 SELECT (SELECT {column}::text FROM best WHERE shop + 0 = {shop}) \
+                 = (SELECT {column}::text FROM best WHERE shop = {shop})"
+            );
+            let answer = stage.run(&query).await;
+            wrong.extend((answer != "t").then_some((key, query, answer)));
+        }
+        stage.run("DROP TABLE offers").await;
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_correlated_limit_over_a_join_holds_few_wide_rows() {
     let stage = Stage::new().await;
     stage
