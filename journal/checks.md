@@ -128,3 +128,55 @@ Debug builds. `5fa114d` was an early form of the sequencer's rebuilding. Numbers
 7. **The set-up was wrong.** It demanded a plan from a cache just after its bulk loads, when the caches may be behind and say so. It now waits for them.
 8. Three clusters shared four cores. The tests of these faults now run for 20 s and not 10, with the same demands.
 9. **Not explained for certain.** One shard took 5.9 s to acknowledge a write after two nodes were killed, and the rest 1.7 s. Three clusters shared four cores, and most writes to *every* shard outlasted their timeout of 0.5 s, so overload is the likely cause.
+
+## `77fb940`, with the fixes merged
+
+A release build, with new seeds, by a checker who had written none of the code or of the check. Each run had eight cores, three ran at once, and the full test suite
+shared those cores for most of the time, so verdicts on time are weak. No run was repeated. 23 of the 24 kept every promise.
+
+| tool | seed | nodes | seconds | options | faults | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| outside | 28051 | 5 | 90 | `--search` | 69 | 30 | kept |
+| history | 28031 | 3 | 120 | `--traps` | 12 | 30 | kept |
+| history | 28121 | 12 | 120 | `--traps` | 9 | 30 | kept |
+| history | 28081 | 8 | 100 | `--shards 2 --fault old-disks --migrations` | 9 | 58 | kept |
+| history | 28032 | 3 | 100 | `--migrations --joins --backups --secure` | 10 | 67 | kept |
+| history | 28122 | 12 | 80 | `--shards 4 --fault old-disks --traps search,constrain` | 9 | 104 | kept |
+| history | 28052 | 5 | 120 | `--traps --migrations --joins --backups --secure` | 12 | 97 | kept |
+| outside | 28123 | 12 | 80 | `--search` | 33 | 65 | kept |
+| history | 28033 | 3 | 100 | `--follow --joins` | 7 | 76 | **Order**. (10) |
+| history | 28124 | 12 | 70 | `--shards 4 --fault empty-disks --migrations` | 8 | 128 | kept |
+| history | 28082 | 8 | 70 | `--shards 2 --fault empty-disks --traps search,sum,constrain` | 8 | 125 | kept |
+| history | 28011 | 1 | 60 | `--traps --migrations --joins` | 8 | 113 | kept |
+| history | 28125 | 12 | 100 | `--migrations --joins --backups --secure` | 3 | 81 | kept |
+| outside | 28053 | 5 | 80 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup` | 58 | 70 | kept |
+| outside | 28034 | 3 | 80 | `--search --rude` | 64 | 65 | kept |
+| outside | 28012 | 1 | 60 | `--search --faults proc,io,power` | 22 | 79 | kept |
+| history | 28401 | 40 | 60 | `--joins` | 5 | 68 | kept |
+| history | 28054 | 5 | 90 | `--follow --joins` | 8 | 63 | kept |
+| history | 28035 | 3 | 90 | `--follow --joins --shards 1` | 8 | 60 | kept |
+| history | 28037 | 3 | 70 | `--traps --migrations --joins` | 7 | 70 | kept |
+| history | 28055 | 5 | 60 | `--traps` | 5 | 59 | kept |
+| outside | 28036 | 3 | 60 | `--search --slow-sync 5` | 43 | 40 | kept |
+| outside | 28056 | 5 | 60 | `--search --mode stutter` | 9 | 38 | kept |
+| outside | 28126 | 12 | 60 | `--search --rude` | 39 | 36 | kept |
+
+10. **A read of PostgreSQL and a cached read each showed a write that the other lacked.** Writes A and B both went straight to PostgreSQL. A took 15 ms, and B began and ended within that. A read sent straight
+    to PostgreSQL then showed B and not A. 16 and 29 ms later, the caches of two nodes showed A and not B. Without that one read of PostgreSQL the history keeps every promise, so the reads through the nodes agreed with each other.
+    The likely cause is that A came first in PostgreSQL's log, but was the later to become visible there; the caches go by the log, as a standby does. The log itself was not examined. Nothing was lost, and no session went back. It is F9 in the list.
+    A script in [tests/known](../tests/known), which holds the first commit back on purpose, has since shown the same at `77fb940` and at `cad0be8`.
+
+No run with old or empty disks needed `--accept-data-loss`.
+
+### A later build
+
+A release build that was made 14 minutes after `77fb940`. Its commit was not recorded; it is most likely `0daaf10`. The set-up was the same.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 29081 | 8 | 80 | `--shards 2 --fault old-disks --migrations` | 43 | kept |
+| outside | 29121 | 12 | 70 | `--search` | 43 | kept |
+| history | 29031 | 3 | 80 | `--traps --migrations --joins` | 43 | kept |
+| outside | 29051 | 5 | 70 | `--search` | 35 | kept |
+| history | 29122 | 12 | 70 | `--shards 4 --fault empty-disks --traps search,constrain` | 32 | kept |
+| history | 29033 | 3 | 60 | `--follow --joins` | 31 | kept |
