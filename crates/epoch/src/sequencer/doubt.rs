@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterTime, ShardId, Transaction};
+use crate::{ClusterTime, ShardId, Transaction, TransactionId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Doubt {
@@ -22,6 +22,8 @@ pub(super) struct Doubt {
     shards: BTreeMap<ShardId, ClusterTime>,
     /// The marks drawn meanwhile, each with the clock at the first such start after it, if any.
     marks: BTreeMap<u64, Option<ClusterTime>>,
+    /// Those that wait only for shards whose doubt began again after their deadline, which is given.
+    overdue: BTreeMap<TransactionId, ClusterTime>,
 }
 
 impl Doubt {
@@ -39,8 +41,19 @@ impl Doubt {
     pub fn remove(&mut self, shard: ShardId) {
         self.shards.remove(&shard);
         if self.shards.is_empty() {
-            self.marks.clear();
+            *self = Doubt::default();
         }
+    }
+
+    /// For one that was held until a shard was removed. Having been held, it may have committed past
+    /// its deadline, so it waits for its other shards however late their doubt began.
+    pub fn goes_on_holding(&mut self, transaction: &Transaction) -> bool {
+        self.overdue.remove(&transaction.id);
+        let is_waiting = transaction.participants.iter().any(|it| self.shards.contains_key(it));
+        if is_waiting && !self.holds(transaction) {
+            self.overdue.insert(transaction.id, transaction.deadline);
+        }
+        is_waiting
     }
 
     pub fn shards(&self) -> Vec<ShardId> {
@@ -48,7 +61,7 @@ impl Doubt {
     }
 
     pub fn since(&self) -> Option<ClusterTime> {
-        self.shards.values().copied().min()
+        self.shards.values().chain(self.overdue.values()).copied().min()
     }
 
     pub fn holds(&self, transaction: &Transaction) -> bool {
@@ -56,5 +69,6 @@ impl Doubt {
         let mark = self.marks.iter().find(|(mark, _)| transaction.id.began_under(**mark));
         transaction.participants.iter().filter_map(|shard| self.shards.get(shard)).any(was_open)
             && mark.is_none_or(|(_, since)| since.as_ref().is_some_and(was_open))
+            || self.overdue.contains_key(&transaction.id)
     }
 }

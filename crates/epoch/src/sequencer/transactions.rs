@@ -102,9 +102,8 @@ impl Transactions {
     pub fn hear(&mut self, shard: ShardId, now: ClusterTime, batch: &mut Batch) {
         let before = self.doubt.clone();
         self.doubt.remove(shard);
-        Kind::Doubt.put(batch, 0_u8, &self.doubt);
         for (id, open) in &mut self.open {
-            if before.holds(&open.transaction) && !self.doubt.holds(&open.transaction) {
+            if before.holds(&open.transaction) && !self.doubt.goes_on_holding(&open.transaction) {
                 if open.all_voted() {
                     open.expires = now;
                 }
@@ -113,6 +112,7 @@ impl Transactions {
                 self.changed.entry(*id).or_insert(true);
             }
         }
+        Kind::Doubt.put(batch, 0_u8, &self.doubt);
     }
 
     /// `catalog` is the version that the catalog has.

@@ -312,6 +312,7 @@ proptest! {
             match dice {
                 0..SHARDS => model.next.requests.push(Request::Heard(shard_id(dice))),
                 SHARDS => _ = model.request(Request::Doubt),
+                4 | 5 => model.next.requests.push(Request::Mark(dice as u64 - 4)),
                 _ => {}
             }
         }
@@ -353,6 +354,38 @@ fn a_transaction_is_held_only_if_it_began_before_the_last_start_on_doubtful_disk
         model.commit(60_000);
         assert_eq!(model.outcomes.is_empty(), is_held);
     }
+}
+
+/// The second doubt of shard 1 begins after the transaction's deadline.
+#[test]
+fn a_held_transaction_waits_for_a_shard_that_is_in_doubt_again() {
+    let outcome = |has_gone_back| {
+        let mut model = Model::new();
+        model.request(Request::Doubt);
+        model.request(Request::Heard(shard_id(0)));
+        model.request(Request::Heard(shard_id(1)));
+        model.commit(60_000);
+        // The old disks are of this moment. Shard 1 prepares after it, and is missing once they return.
+        for shard in [1, 2] {
+            model.run(Move::Vote { shard, transaction: 0, prepare: true });
+        }
+        match has_gone_back {
+            true => _ = model.request(Request::Doubt),
+            false => model.run(Move::Report { shard: 1, offset: 0, length: 1 }),
+        }
+        model.run(Move::Report { shard: 2, offset: 0, length: 1 });
+        model.request(Request::Heard(shard_id(2)));
+        if has_gone_back {
+            model.run(Move::Abort { transaction: 0 });
+            model.commit(1000);
+            assert!(model.outcomes.is_empty(), "aborted what the lost epochs had committed");
+            assert_eq!(model.ledger.doubt().since(), Some(transaction(TransactionId(0)).deadline));
+            model.run(Move::Report { shard: 1, offset: 0, length: 1 });
+            model.request(Request::Heard(shard_id(1)));
+        }
+        model.outcomes[&TransactionId(0)]
+    };
+    assert!(outcome(false) != Outcome::Aborted && outcome(true) != Outcome::Aborted);
 }
 
 #[test]
