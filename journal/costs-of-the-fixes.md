@@ -1,0 +1,36 @@
+# What the fixes since `cad0be8` cost
+
+Searching writes, row locks and `REPEATABLE READ` now take about a millisecond more, and an upgrade needs all nodes stopped. Each [bug's file](bugs) has its own cost; this page gathers those
+that most users will meet. **Throughput has not been measured again**, and the profile that guides release builds is still that of `cad0be8`.
+
+## Time
+
+One client on three idle nodes, release builds, taken in turn. Each figure is the median of 100 statements, in milliseconds, and there were three runs. The machine had only just become quiet, so
+differences of under a millisecond mean little.
+
+| | `cad0be8` | `99372e3` | why |
+| --- | --- | --- | --- |
+| a cached read | 0.08, 0.08, 0.10 | 0.15, 0.11, 0.09 | |
+| an `INSERT` | 2.3, 1.5, 2.1 | 1.9, 2.2, 2.5 | |
+| an `UPDATE` by key | 2.1, 2.0, 1.9 | 1.7, 2.7, 2.2 | |
+| an `UPDATE` that searches an index | 2.4, 3.0, 2.2 | 2.3, 4.2, 3.6 | The sequencer [confirms its snapshot](bugs/p3-searching-writes-missed-rows.md). |
+| `SELECT … FOR UPDATE` | 0.20, 0.24, 0.20 | 1.4, 1.5, 1.3 | The same. |
+| a `REPEATABLE READ` transaction of one read, not `READ ONLY` | 0.17, 0.18, 0.21 | 1.5, 1.3, 1.2 | The same. |
+
+A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole table](bugs/limit-in-a-subquery-is-run-again.md). In front of a PostgreSQL, a session that reads caches
+[asks for its rights again](bugs/f13-revoked-role-went-on-reading.md) once a second.
+
+## Behaviour and availability
+
+- A `COPY` is [one write](bugs/t7-failed-copy-left-rows.md). A load of over 250,000 rows needs `SET tributary.copy_in_batches = on`.
+- `BEGIN READ ONLY` is [no snapshot](bugs/t12-read-only-never-saw-a-commit.md) unless it asks for `REPEATABLE READ`, as in PostgreSQL.
+- Open writers get `40001` after [a change of their table](bugs/t1-commit-across-a-migration.md), and `TRUNCATE` in a transaction locks it.
+- A node that is cut off refuses searching writes and `FOR UPDATE`.
+- After most of the sequencer's voters restart, writes across shards that were in flight [keep their locks](bugs/lost-decisions-of-the-sequencer.md) while one of their shards is missing.
+
+## Formats
+
+- The peers' protocol went from 4 to 5, so all nodes are stopped for the upgrade.
+- Data directories went from format 3 to 4. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Old backups restore.
+- Every node now keeps the catalog on its disk, with the roles' password verifiers.
+- `--skip-entry` takes [the entry's checksum](bugs/b5-skip-entry-outlives-cluster.md) too.
