@@ -70,7 +70,9 @@ pub async fn read_back(backup: Backup, load: &Load, config: &Config) -> Result<(
     let shapes = Shape::FORUM.into_iter().chain([Shape::Balances]);
     let pages = Shape::Page.queries().into_iter().step_by(50);
     let counters = load.counter_queries().chain(load.marked_queries()).chain(load.trap_queries());
-    for query in shapes.flat_map(Shape::queries).chain(counters).chain(pages) {
+    for query in
+        shapes.flat_map(Shape::queries).chain(counters).chain(pages).chain(load.kin_queries())
+    {
         let reply = Reply::Rows(connection.read_uncached(query).await?);
         let request = Request::Read { query, route: Route::Uncached };
         let call = Call { session, node: 0, span, limit: None, request, reply };

@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::model::kin::Deed;
 use crate::model::traps::Bag;
 use crate::model::{Edit, Query, Row};
 
@@ -171,6 +172,8 @@ pub enum Request {
     Upsert {
         id: i64,
     },
+    /// One write of parents and children. Its reply has each statement's count, unless all are zero.
+    Deeds(Vec<Deed>),
     /// Begins a `READ ONLY` transaction, or ends it.
     Snapshot(bool),
     ShowToken,
@@ -191,7 +194,7 @@ impl Request {
         matches!(self, Self::Write { .. } | Self::Increment { .. } | Self::Transfer { .. })
             || matches!(self, Self::Claim { .. } | Self::Release { .. } | Self::Copy { .. })
             || matches!(self, Self::Inscribe { .. } | Self::Post { .. } | Self::Pay { .. })
-            || matches!(self, Self::Grant { .. } | Self::Search { .. })
+            || matches!(self, Self::Grant { .. } | Self::Search { .. } | Self::Deeds(_))
     }
 
     pub fn is_local(&self) -> bool {

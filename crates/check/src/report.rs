@@ -22,6 +22,7 @@ pub enum Promise {
     Migrations,
     Searches,
     Constraints,
+    ForeignKeys,
     Backup,
     Access,
     Fresh,
@@ -35,7 +36,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 25] = [
+const PROMISES: [(Promise, &str); 26] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -50,6 +51,7 @@ const PROMISES: [(Promise, &str); 25] = [
     (Promise::Migrations, "DDL and TRUNCATE commit with their writes"),
     (Promise::Searches, "a write finds every acknowledged row"),
     (Promise::Constraints, "a constraint is added whole or not at all"),
+    (Promise::ForeignKeys, "no orphan, and never half a cascade"),
     (Promise::Backup, "a backup is one moment, and lacks no write"),
     (Promise::Access, "nobody does more than their role allows"),
     (Promise::Fresh, "writes show within 1 s at p99"),

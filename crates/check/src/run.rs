@@ -63,6 +63,9 @@ pub struct Options {
     #[arg(long, value_enum, value_delimiter = ',', num_args = 0..=1, conflicts_with = "follow")]
     #[arg(default_missing_values = ["migrate", "truncate", "rename", "search", "sum", "constrain"])]
     pub traps: Vec<Trap>,
+    /// Add clients that race to write parents and children, under every kind of foreign key
+    #[arg(long)]
+    pub foreign_keys: bool,
     /// Add so many threads and votes that no query shows, and readers that nearly always miss
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub ballast: i64,
@@ -106,8 +109,8 @@ impl Options {
     }
 
     fn extras(&self) -> Extras {
-        let Self { migrations, ballast, joins, .. } = *self;
-        Extras { migrations, ballast, joins, traps: self.traps.clone() }
+        let Self { migrations, ballast, joins, foreign_keys, .. } = *self;
+        Extras { migrations, ballast, joins, foreign_keys, traps: self.traps.clone() }
     }
 
     /// After this long without writes, any node that lacks one has broken the freshness promise.

@@ -143,6 +143,7 @@ survives! {
     crash_of_postgresql: "--follow --fault restart-postgres --seed 0",
     postgresql_cut_off: "--follow --fault cut-postgres --seed 0",
     a_dropped_slot: "--follow --fault drop-slot --seed 0",
+    foreign_keys_upstream: "--follow --fault kill --seed 1 --foreign-keys",
     migrations_upstream: "--follow --fault migrate --seed 0",
     a_transaction_too_large_for_one_write: "--follow --fault huge-write --huge-rows 120000",
 }

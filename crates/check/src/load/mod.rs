@@ -5,6 +5,7 @@ mod archive;
 mod author;
 mod batch;
 mod clients;
+mod kin;
 mod registry;
 mod session;
 mod tls;
@@ -60,11 +61,21 @@ pub struct Extras {
     pub ballast: i64,
     pub joins: bool,
     pub traps: Vec<Trap>,
+    pub foreign_keys: bool,
 }
 
 impl Extras {
     fn joined(&self) -> impl Iterator<Item = Shape> {
         Shape::JOINED.into_iter().chain([Shape::Listed]).filter(move |_| self.joins)
+    }
+
+    fn kin(&self) -> impl Iterator<Item = Shape> {
+        [Shape::Everyone, Shape::Family].into_iter().filter(move |_| self.foreign_keys)
+    }
+
+    /// The cached queries that only some runs have.
+    fn shapes(&self) -> impl Iterator<Item = Shape> {
+        self.joined().chain(self.kin())
     }
 }
 
@@ -120,6 +131,7 @@ impl Load {
         }
         let debtors = DEBTORS_PER_NODE * targets.len() as i64;
         statements.extend(extras.traps.iter().flat_map(|trap| trap.schema(debtors)));
+        statements.extend(model::kin::schema().into_iter().filter(|_| extras.foreign_keys));
         for statement in statements {
             connection.text(&statement).await?;
         }
@@ -127,7 +139,7 @@ impl Load {
         if let Some(upstream) = &upstream {
             upstream.prepare(&connection, &recorder).await?;
         }
-        for shape in Shape::cacheable().chain(extras.joined()) {
+        for shape in Shape::cacheable().chain(extras.shapes()) {
             connection.text(&shape.create_cache()).await?;
             for cached in [true, false] {
                 let plan = explain_when_current(&connection, shape, cached).await?;
@@ -231,7 +243,10 @@ impl Load {
         for _ in 0..if self.extras.joins { JOINERS } else { 0 } {
             tasks.spawn(clients::joiner(client()));
         }
-        self.set_traps(&mut tasks, client);
+        self.set_traps(&mut tasks, &mut client);
+        if self.extras.foreign_keys {
+            self.start_kin(&mut tasks, client);
+        }
         tasks
     }
 
@@ -268,7 +283,7 @@ impl Load {
         let bulk = self.upstream.as_ref().map(|_| Query { shape: Shape::Bulk, key: None });
         let counters = self.counter_queries().chain(bulk).chain(self.marked_queries());
         let cached =
-            Shape::cacheable().filter(|&shape| shape != Shape::Page).chain(self.extras.joined());
+            Shape::cacheable().filter(|&shape| shape != Shape::Page).chain(self.extras.shapes());
         let cached: Vec<Query> = cached.flat_map(Shape::queries).chain(counters).collect();
         let tables =
             Table::ALL.map(Shape::Dump).into_iter().chain([Shape::Ledger, Shape::Deliveries]);
@@ -311,6 +326,11 @@ impl Load {
     /// Those of the tables that are migrated and truncated, if the run has them.
     pub fn marked_queries(&self) -> impl Iterator<Item = Query> {
         archive::MARKED.into_iter().filter(|_| self.extras.migrations)
+    }
+
+    /// Those of the tables with foreign keys, if the run has them.
+    pub fn kin_queries(&self) -> impl Iterator<Item = Query> {
+        self.extras.kin().flat_map(Shape::queries)
     }
 
     /// The counters that these shards have now. A split may have moved one.

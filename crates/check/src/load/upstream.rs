@@ -44,7 +44,7 @@ impl Load {
         let shapes = Shape::cacheable().filter(|shape| *shape != Shape::CommentsBy);
         for shape in shapes
             .chain([Shape::Bulk])
-            .chain(self.extras.joined())
+            .chain(self.extras.shapes())
             .filter(|_| self.upstream.is_some())
         {
             let plan = explain(connection, shape, true).await?.concat().concat();

@@ -6,6 +6,7 @@
 //! again. Counters and a bank add rows that many clients fight over.
 
 pub mod archive;
+pub mod kin;
 mod query;
 pub mod traps;
 

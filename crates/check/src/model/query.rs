@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::archive::FIRST_BALLAST;
+use super::kin::{CODES, listing};
 use super::traps::Bag;
 use super::{
     ACCOUNTS, CELEBRITIES, FOUNDERS, NULL, PAGES, Record, Row, TOPICS, Table, World, world_of,
@@ -70,6 +71,10 @@ pub enum Shape {
     Cart,
     /// What a debtor's teams have paid. It is the same for all debtors.
     Owed,
+    /// Every row of the tables that have foreign keys.
+    Everyone,
+    /// Those of them that are under one code.
+    Family,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -205,6 +210,7 @@ impl Shape {
             Self::Owed => "sum(p.amount)::bigint FROM debtors d \
                  JOIN payments p ON p.team = d.team WHERE d.id = $1"
                 .into(),
+            Self::Everyone | Self::Family => listing(self == Self::Family),
             Self::Roll => "id FROM scrolls".into(),
             Self::Heap => "mark, count(*) FROM heap GROUP BY mark".into(),
             Self::Page => "id, body FROM pages WHERE id = $1".into(),
@@ -233,6 +239,7 @@ impl Shape {
             Self::CommentPage | Self::TopThreads | Self::Feed => TOPICS + 1,
             Self::Digest | Self::Voted | Self::Idols => TOPICS + 1,
             Self::Page => PAGES,
+            Self::Family => CODES,
             Self::Counter | Self::Delivery => 0,
             Self::Inbox => 1,
             _ => return vec![Query { shape: self, key: None }],

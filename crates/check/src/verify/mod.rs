@@ -7,6 +7,7 @@ mod answers;
 mod copies;
 mod ending;
 mod handles;
+mod kin;
 mod reads;
 mod scrolls;
 #[cfg(test)]
@@ -26,6 +27,8 @@ use crate::report::{Promise, Report};
 
 /// How long a backup may take to get its snapshots.
 const BACKUP_BEGINS: Micros = SECOND / 2;
+/// Of each shard, in a cluster that has so many nodes.
+const REPLICAS: usize = 3;
 
 /// Checks every promise. `slack` multiplies the limits on time, and loosens nothing else.
 pub fn verify(events: &[Event], slack: f64) -> Report {
@@ -44,6 +47,7 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     check_healing(events, &mut report);
     check_effort(&history, &mut report);
     traps::check(&history, &mut report);
+    kin::check(&history, &mut report);
     report
 }
 
@@ -129,20 +133,14 @@ fn check_replies(history: &History, report: &mut Report) {
     }
 }
 
-/// What a backup holds is judged with the reads. One may fail if it cannot begin, or if faults harm
-/// several nodes meanwhile.
+/// What a backup holds is judged with the reads. One may fail only if the node that it asks cannot
+/// give it an epoch, or if as many nodes are harmed as a shard has replicas.
 fn check_backups(history: &History, report: &mut Report) {
     let (mut tried, mut taken, mut faulted) = (0, 0, 0);
     for call in history.calls().filter(|call| matches!(call.request, Request::Backup)) {
-        let faults = history.faults.iter().filter(|fault| fault.span.overlaps(call.span));
-        let harmed: BTreeSet<_> = faults.flat_map(|fault| &fault.nodes).collect();
-        let began = Span { start: call.span.start, end: call.span.start + BACKUP_BEGINS };
-        // The rest count as healthy while one node stays down, and it may have been the one asked.
-        let was_serving = |other: &Call| {
-            other.node == call.node && began.covers(other.span) && other.reply.succeeded()
-        };
+        let harmed = harmed_during(history, call.span);
         let had_to_succeed =
-            || harmed.len() <= 1 && history.was_healthy(began) && history.calls().any(was_serving);
+            || harmed.len() < REPLICAS.min(history.nodes.max(2)) && could_begin(history, call);
         match call.reply {
             Reply::Done => (taken, faulted) = (taken + 1, faulted + harmed.len().min(1)),
             Reply::Refused if !had_to_succeed() => {}
@@ -156,6 +154,33 @@ fn check_backups(history: &History, report: &mut Report) {
     if tried > 0 && taken == 0 {
         report.violation(Promise::Enough, "no backup succeeded".into());
     }
+}
+
+/// A node stays harmed after its fault, until the cluster is healthy again.
+fn harmed_during(history: &History, span: Span) -> BTreeSet<usize> {
+    let before = history.healthy.iter().filter(|healthy| healthy.start <= span.start);
+    let start = before.map(|healthy| healthy.end.min(span.start)).max().unwrap_or(0);
+    let faults = history.faults.iter().filter(|fault| fault.span.overlaps(Span { start, ..span }));
+    faults.flat_map(|fault| fault.nodes.iter().copied()).collect()
+}
+
+/// Whether the node that a backup asked was serving then. During a fault that takes writes, which
+/// show that it was in touch: one as the backup began, and one after it had had time to ask.
+fn could_begin(history: &History, backup: &Call) -> bool {
+    let [began, next] = [0, 1].map(|turn| {
+        let start = backup.span.start + turn * BACKUP_BEGINS;
+        Span { start, end: start + BACKUP_BEGINS }
+    });
+    let served = |span: Span| {
+        let is_there = move |call: &&Call| call.node == backup.node && span.covers(call.span);
+        history.calls().filter(is_there).filter(|call| call.reply.succeeded())
+    };
+    let is_visible_write = |call: &Call| {
+        call.request.is_write() && !call.request.is_local() && call.reply != Reply::AlreadyDone
+    };
+    // The rest count as healthy while one node stays down, and it may have been the one asked.
+    (history.was_healthy(began) && served(began).next().is_some())
+        || [began, next].into_iter().all(|span| served(span).any(is_visible_write))
 }
 
 /// A node that is not up may go by the roles that it last knew.

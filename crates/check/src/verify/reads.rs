@@ -158,7 +158,7 @@ impl Judge<'_> {
             // Other modules judge these.
             (Shape::Dump(_) | Shape::Ledger | Shape::Handles, _) => Vec::new(),
             (Shape::Delivery | Shape::Deliveries | Shape::Roll, _) => Vec::new(),
-            (Shape::Contents(_), _) => Vec::new(),
+            (Shape::Contents(_) | Shape::Everyone | Shape::Family, _) => Vec::new(),
             (Shape::Owed, _) if (0..=TEAMS).any(|tips| rows == [[owed(tips)]]) => Vec::new(),
             (Shape::Owed, _) => return Err(wrong("the payments never came to that")),
             (Shape::Scrolls | Shape::Heap | Shape::PeggedScrolls | Shape::PeggedHeap, _)

@@ -1,5 +1,6 @@
 //! Hand-made histories: a good one passes, and each bad one breaks the promise that it should.
 
+mod kin;
 mod traps;
 
 use super::verify;
@@ -465,6 +466,25 @@ fn a_backup_must_outlast_one_node() {
             story.fault(Effect::Other, SECOND);
             story.call(1, Request::Backup, Reply::Refused).node = asked;
             story.read(2, Shape::Counter.of(0), vec![vec![0]]);
+        });
+    }
+}
+
+#[test]
+fn a_backup_must_outlast_all_but_one_replica_even_if_it_begins_in_a_fault() {
+    for (harmed, writes, is_excused) in [(1, 2, false), (2, 2, false), (3, 2, true), (1, 1, true)] {
+        breaks(if is_excused { &[] } else { &[Promise::Backup] }, |story| {
+            story.events.push(Event::Plan { nodes: 5, faulty: true, outside: false });
+            for node in 0..harmed {
+                story.fault(Effect::Other, SECOND);
+                let Some(Event::Fault(fault)) = story.events.last_mut() else { unreachable!() };
+                fault.nodes = vec![2 + node];
+            }
+            story.call(1, Request::Backup, Reply::Refused);
+            for write in 1..=writes {
+                story.increment(value(write));
+                story.now += SECOND / 2;
+            }
         });
     }
 }

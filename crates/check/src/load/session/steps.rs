@@ -1,4 +1,4 @@
-//! Calls that are given as plain SQL, for the clients of `--traps`.
+//! Calls that are given as plain SQL, for the clients of `--traps` and `--foreign-keys`.
 //!
 //! Invariant: an error counts as [`Reply::Rejected`] only if the caller named its SQLSTATE.
 
@@ -8,9 +8,12 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{Error, SimpleQueryMessage};
 
-use super::{DEFAULT_TIMEOUT, PATIENCE, Session, decode, judge_error};
+use super::{DEFAULT_TIMEOUT, Form, PATIENCE, Session, decode, judge_error};
 use crate::history::{Call, Event, Reply, Request, Route};
+use crate::model::kin::Deed;
 use crate::model::{NULL, Shape};
+
+const FOREIGN_KEY_VIOLATION: &str = "23503";
 
 pub enum Step {
     Sql(String),
@@ -46,6 +49,42 @@ impl Session {
         };
         let statements = request.has_timeout().then_some(sql.split(';').count() as u64);
         self.call(request, statements, run).await
+    }
+
+    /// Makes one write of parents and children, which a foreign key may rightly forbid. In a `block`
+    /// it begins as that says, and idles for so long before it commits.
+    pub async fn enact(
+        &mut self,
+        deeds: &[Deed],
+        form: Form,
+        block: Option<(&str, Duration)>,
+    ) -> Reply {
+        let all = Vec::from_iter(deeds.iter().map(|deed| deed.statement()));
+        let body = async |this: &mut Self| {
+            let mut counts = if form == Form::Script { this.script(&all).await? } else { vec![] };
+            for (sql, values) in all.iter().filter(|_| form == Form::Prepared) {
+                counts.push(this.execute(sql, values).await?);
+            }
+            if let Some((_, idle)) = block {
+                sleep(idle).await;
+            }
+            Ok(match counts.iter().all(|&count| count == 0) {
+                true => Reply::AlreadyDone,
+                false => Reply::Rows(vec![counts.iter().map(|&count| count as i64).collect()]),
+            })
+        };
+        let run = async |this: &mut Self| {
+            let result = match block {
+                Some((begin, _)) => this.transaction(begin, body).await,
+                None => body(this).await,
+            };
+            Ok(match result.unwrap_or_else(|error| judge_error(&error)) {
+                Reply::Error(error) if error.starts_with(FOREIGN_KEY_VIOLATION) => Reply::Rejected,
+                reply => reply,
+            })
+        };
+        let statements = all.len() as u64 + if block.is_some() { 2 } else { 0 };
+        self.call(Request::Deeds(deeds.into()), Some(statements), run).await
     }
 
     /// Sends cached reads of all the keys without waiting for replies. Says whether all succeeded.

@@ -23,7 +23,7 @@ use crate::model::{Query, Shape};
 const WARMING: Duration = Duration::from_secs(120);
 
 /// Held by a client until it has first done what it is for.
-type Untried = Option<Arc<()>>;
+pub(super) type Untried = Option<Arc<()>>;
 
 impl Load {
     pub(super) fn set_traps(&self, tasks: &mut JoinSet<()>, mut client: impl FnMut() -> Client) {
