@@ -94,6 +94,10 @@ impl Scenario {
         let thresholds = &mut config.thresholds;
         thresholds.routes_per_eager = dice.pick(&[0, 0, 1]);
         thresholds.longest_log = dice.pick(&[2, 16, 256]);
+        // Evicted results, and the cells that they keep alive, then outlast many steps.
+        if thresholds.longest_log < 256 {
+            (thresholds.slice, thresholds.between_slices) = (1, Duration::from_millis(50));
+        }
         (thresholds.few_put_off, thresholds.most_put_off) =
             dice.pick(&[(0, 2), (2, 8), (64, 4096)]);
         (self.has_sums, self.hash_mask) = (true, dice.pick(&[0, 1, 7, u32::MAX]));

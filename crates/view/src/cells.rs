@@ -39,6 +39,8 @@ pub enum Content {
     /// From before the cell was made.
     AsCopied,
     Row(Option<Bytes>),
+    /// A change could not be learned, so no page that shows it can be read. It is the last version.
+    Lost,
 }
 
 /// What a cell costs beside its key and row: its table entry, and a version.
@@ -48,6 +50,7 @@ impl Cell {
     pub fn row(&self) -> Option<Bytes> {
         match &self.history.latest().value {
             Content::Row(row) => row.clone(),
+            Content::Lost => None,
             Content::AsCopied => unreachable!("a cell is made with a row"),
         }
     }
@@ -93,13 +96,31 @@ impl Cells {
         step: Step,
         row: Option<&[u8]>,
     ) -> (Arc<Version<Content>>, isize) {
+        self.push(id, key, step, Content::Row(row.map(Bytes::copy_from_slice)))
+    }
+
+    /// The same for a key whose row is no longer known.
+    pub fn lose(&self, id: CellId, step: Step) -> (Arc<Version<Content>>, isize) {
+        let lost = self.push(id, &[], step, Content::Lost);
+        // A step may end where it began, and a reply from that epoch must not outlast it either.
+        self.bucket(id.1).fetch_max(step.end.0 + 1, Release);
+        lost
+    }
+
+    fn push(
+        &self,
+        id: CellId,
+        key: &[u8],
+        step: Step,
+        content: Content,
+    ) -> (Arc<Version<Content>>, isize) {
         let guard = self.guard();
         let before = self.get(id, &guard).map_or(0, Cell::size);
         let new =
             || Cell { key: key.into(), history: History::new(Step::default(), Content::AsCopied) };
         let cell = self.cells.get_or_insert_with(id, new, &guard);
-        let version = cell.history.push(step, Content::Row(row.map(Bytes::copy_from_slice)));
-        self.bucket(id.1).store(step.end.0, Release);
+        let version = cell.history.push(step, content);
+        self.bucket(id.1).fetch_max(step.end.0, Release);
         (version, cell.size() as isize - before as isize)
     }
 

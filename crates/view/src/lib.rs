@@ -31,6 +31,7 @@ mod stats;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
@@ -70,11 +71,21 @@ pub struct Thresholds {
     pub few_put_off: usize,
     /// With this many, it takes them in the background.
     pub most_put_off: usize,
+    /// About so many evicted results are freed at once, and then the maintainer pauses for so long.
+    pub slice: usize,
+    pub between_slices: Duration,
 }
 
 impl Default for Thresholds {
     fn default() -> Self {
-        Self { routes_per_eager: 8, longest_log: 256, few_put_off: 64, most_put_off: 4096 }
+        Self {
+            routes_per_eager: 8,
+            longest_log: 256,
+            few_put_off: 64,
+            most_put_off: 4096,
+            slice: 128,
+            between_slices: Duration::ZERO,
+        }
     }
 }
 

@@ -20,11 +20,14 @@ use crate::dataflow::Page;
 /// The last epoch at which a crowd's key changed.
 pub type Signal = Arc<AtomicU64>;
 
+/// Set once all the results that share it have been evicted together.
+pub type Doom = Arc<AtomicBool>;
+
 /// A page that is exact at an epoch by itself, as a fill's is.
 pub type CaughtUp = (Epoch, Arc<Page>);
 
-#[derive(Default)]
 pub struct Parking {
+    doom: Doom,
     is_marked: AtomicBool,
     is_wanted: AtomicBool,
     /// Zero unless it is being caught up while epochs go on without it. Then, in microseconds, how
@@ -41,9 +44,33 @@ pub struct Parking {
 }
 
 impl Parking {
+    pub fn new(doom: Doom) -> Self {
+        let (is_marked, is_wanted, is_evicted, is_spoiled, is_in_crowds) = Default::default();
+        let (worth_waiting, signals, heard, caught_up) = Default::default();
+        Self {
+            doom,
+            is_marked,
+            is_wanted,
+            worth_waiting,
+            is_evicted,
+            is_spoiled,
+            is_in_crowds,
+            signals,
+            heard,
+            caught_up,
+        }
+    }
+
+    /// A dead result takes no more changes, so it counts as parked for good, and as evicted.
+    pub fn is_dead(&self) -> bool {
+        self.doom.load(SeqCst)
+    }
+
     /// The maintainer marks a result before it moves `heard`, so the mark must be read last.
     pub fn is_parked(&self) -> bool {
-        self.is_in_crowds.load(SeqCst) && self.has_signal() || self.is_marked.load(SeqCst)
+        self.is_in_crowds.load(SeqCst) && self.has_signal()
+            || self.is_marked.load(SeqCst)
+            || self.is_dead()
     }
 
     fn has_signal(&self) -> bool {
@@ -103,7 +130,7 @@ impl Parking {
     }
 
     pub fn is_evicted(&self) -> bool {
-        self.is_evicted.load(SeqCst)
+        self.is_evicted.load(SeqCst) || self.is_dead()
     }
 
     pub fn set_evicted(&self) {

@@ -462,8 +462,8 @@ impl Policy {
         self.counters(hash).iter().for_each(|counter| counter.0.store(0, Relaxed));
     }
 
-    /// Moves `now` on if a tick is due. Says whether that halved the sketch, in which case
-    /// residents' counts must be halved too.
+    /// Moves `now` on if a tick is due. Says whether it is time to halve the sketch, and the
+    /// residents' counts too.
     pub fn age(&self, now: &mut Tick) -> bool {
         let tick = self.sketch.len() / TICKS_TO_A_HALVING;
         let left = TICKS_TO_A_HALVING - usize::from(now.0) % TICKS_TO_A_HALVING;
@@ -473,11 +473,13 @@ impl Policy {
         }
         self.recorded.store(0, Relaxed);
         now.0 = now.0.wrapping_add(ticks as u8);
-        let is_due = ticks == left;
-        if is_due {
-            self.sketch.iter().for_each(|counter| _ = counter.halve());
-        }
-        is_due
+        ticks == left
+    }
+
+    /// Halves so many of the sketch's counters, and returns where to go on, if any are left.
+    pub fn halve(&self, from: usize, count: usize) -> Option<usize> {
+        self.sketch[from..].iter().take(count).for_each(|counter| _ = counter.halve());
+        Some(from + count).filter(|next| *next < self.sketch.len())
     }
 
     /// Once memory is full, a newcomer must be better without two of its reads. One is the read that

@@ -12,7 +12,7 @@ use bytes::BytesMut;
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
 use tributary_schema::{CacheId, KeyHash};
-use tributary_value::{SqlResult, Value, row};
+use tributary_value::{SqlError, SqlResult, Value, row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cells::{Cells, Content};
@@ -58,6 +58,12 @@ pub struct Resident {
     pub reads: Popularity,
     pub history: History<Shown>,
     pub parking: Parking,
+}
+
+impl Resident {
+    fn is_of(&self, key: &Key) -> bool {
+        self.key == *key && !self.parking.is_dead()
+    }
 }
 
 /// One version of a result.
@@ -176,12 +182,12 @@ impl Residents {
     }
 
     pub fn contains(&self, key: &Key) -> bool {
-        self.table.pin().get(&key.hash).is_some_and(|resident| resident.key == *key)
+        self.table.pin().get(&key.hash).is_some_and(|resident| resident.is_of(key))
     }
 
     pub fn parked(&self, key: &Key) -> Option<Arc<Resident>> {
         let table = self.table.pin();
-        table.get(&key.hash).filter(|it| it.key == *key && it.parking.is_parked()).cloned()
+        table.get(&key.hash).filter(|it| it.is_of(key) && it.parking.is_parked()).cloned()
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -272,8 +278,10 @@ impl Residents {
             let Some(cell) = self.cells.get(id, &guard) else { continue };
             let version = cell.history.at(at);
             changed = changed.max(version.step.end);
-            if let Content::Row(row) = &version.value {
-                overrides.push((slot, &cell.key, row.clone()));
+            match &version.value {
+                Content::AsCopied => {}
+                Content::Row(row) => overrides.push((slot, &cell.key, row.clone())),
+                Content::Lost => return Err(SqlError::refused("a change could not be learned")),
             }
         }
         if changed > at {

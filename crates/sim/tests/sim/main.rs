@@ -18,6 +18,7 @@ mod panics;
 mod rolls;
 mod sameness;
 mod seeds;
+mod slices;
 mod snapshots;
 mod stage;
 mod stragglers;

@@ -4,22 +4,26 @@
 //! Invariants: a result is [routed](super::routes) from each source key that its circuit reads. A key is watched,
 //! and may have a cell, for as long as any readable version of any page shows it. A source is in use
 //! for as long as a cache that reads it has such a version.
+//!
+//! A cell or a source is *lost* once some change to it could not be learned. The pages that depend
+//! on it are unreadable at once, but are freed only by and by, and its stale cells with the last of
+//! them. Until then nothing follows its changes, and no page that depends on it is taken in.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry::Occupied;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use rustc_hash::FxHashMap;
-use slab::Slab;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_epoch::Epoch;
-use tributary_schema::{Blob, CacheId, Entry, KeyHash, SourceId};
+use tributary_schema::{Blob, Cache, CacheId, Entry, KeyHash, SourceId};
 
 use super::changes::Backlog;
+use super::cohorts::Cohorts;
 use super::job::Update;
 use super::routes::Routes;
-use super::{Candidate, RESULT_OVERHEAD, Resting, least_size};
+use super::tables::{Slots, Striped};
+use super::{Candidate, Resting, least_size};
 use crate::CacheHandle;
 use crate::cells::{CellId, Cells, Content};
 use crate::dataflow::{Page, Reroutes, Sorted};
@@ -42,23 +46,32 @@ const ROWS_TO_A_STEP: f32 = 8.0;
 const PRICE_OF_A_BYTE: f32 = 0.02;
 /// A result that has of late taken this many steps is busy.
 const BUSY: u8 = 8;
+/// So many versions are dropped at once, and as many more as have been made since the last time.
+const FORGOTTEN_AT_ONCE: usize = 1024;
 
 pub type Slot = usize;
 
 pub struct Inventory {
     residents: Arc<Residents>,
-    results: Slab<Held>,
-    by_hash: FxHashMap<u64, Slot>,
+    results: Slots<Held>,
+    by_hash: Striped<u64, Slot>,
+    cohorts: Cohorts,
     pub routes: Routes,
     /// How many slots of pages show each key.
-    watched: FxHashMap<CellId, u32>,
+    watched: Striped<CellId, u32>,
+    lost_cells: FxHashSet<CellId>,
+    lost_sources: FxHashSet<SourceId>,
     /// How many readable versions of pages each cache has, and how many of those caches read each source.
     pages: FxHashMap<CacheId, u32>,
     sources: FxHashMap<SourceId, u32>,
     /// Where each cell's row is among its key's, if that may have several.
-    places: FxHashMap<CellId, Blob>,
+    places: Striped<CellId, Blob>,
     /// Versions whose predecessors are still readable, oldest first.
     superseding: VecDeque<Superseding>,
+    /// How many of them are new since any were last dropped.
+    newly_superseding: usize,
+    /// No read before this epoch needs an answer.
+    horizon: Epoch,
     bytes: usize,
     /// Of earlier versions of pages, which `bytes` leaves out.
     superseded_bytes: usize,
@@ -148,13 +161,17 @@ impl Held {
         self.resident.parking.set_signals(signals.collect());
     }
 
-    pub fn uses(&self, source: SourceId) -> bool {
-        self.resident.cache.definition.sources.contains(&source)
+    pub fn size(&self) -> usize {
+        self.size
     }
+}
 
-    pub fn shows_any(&self, is_wanted: impl Fn(CellId) -> bool) -> bool {
-        let Resident { history, cache, .. } = &*self.resident;
-        history.latest().value.page.cells(&cache.definition.plan).any(is_wanted)
+impl Superseding {
+    fn end(&self) -> Epoch {
+        match self {
+            Self::Page(_, version) => version.step.end,
+            Self::Cell(version) => version.step.end,
+        }
     }
 }
 
@@ -174,18 +191,22 @@ pub fn size_of_result(key: &Key, state: &Resting, keys: usize, page: &Page) -> u
 }
 
 impl Inventory {
-    pub fn new(residents: Arc<Residents>, routes: Routes) -> Self {
-        let (results, by_hash, watched, places, superseding) = Default::default();
+    pub fn new(residents: Arc<Residents>, routes: Routes, budget: usize) -> Self {
         Self {
             residents,
-            results,
-            by_hash,
+            results: Slots::default(),
+            by_hash: Striped::new(budget),
+            cohorts: Cohorts::default(),
             routes,
-            watched,
+            watched: Striped::new(budget),
+            lost_cells: FxHashSet::default(),
+            lost_sources: FxHashSet::default(),
             pages: FxHashMap::default(),
             sources: FxHashMap::default(),
-            places,
-            superseding,
+            places: Striped::new(budget),
+            superseding: VecDeque::new(),
+            newly_superseding: 0,
+            horizon: Epoch(0),
             bytes: 0,
             superseded_bytes: 0,
         }
@@ -207,10 +228,59 @@ impl Inventory {
 
     /// Whether anything here may depend on a source.
     pub fn uses(&self, source: SourceId) -> bool {
-        self.sources.contains_key(&source)
+        self.sources.contains_key(&source) && !self.is_lost(source)
     }
 
-    pub fn results(&self) -> &Slab<Held> {
+    pub fn is_lost(&self, source: SourceId) -> bool {
+        self.lost_sources.contains(&source)
+    }
+
+    /// Makes some caches' results [dead](super::cohorts), and returns how many they were.
+    pub fn kill(&mut self, is_doomed: impl Fn(&Cache) -> bool) -> usize {
+        self.cohorts.kill(is_doomed)
+    }
+
+    /// A dead result to be removed, or `Some(None)` if the next one has been removed already.
+    pub fn pop_dead(&mut self) -> Option<Option<Slot>> {
+        let slot = self.cohorts.pop_dead()?;
+        Some(self.results.get(slot).filter(|held| held.resident.parking.is_dead()).map(|_| slot))
+    }
+
+    /// Whether there are dead results, or versions that nobody needs.
+    pub fn has_leftovers(&self) -> bool {
+        self.cohorts.has_dead()
+            || self.superseding.front().is_some_and(|it| it.end() <= self.horizon)
+    }
+
+    /// Every result that reads one of them must be dead.
+    pub fn lose_sources(&mut self, is_lost: impl Fn(SourceId) -> bool) {
+        self.lost_sources.extend(self.sources.keys().filter(|source| is_lost(**source)));
+    }
+
+    /// Returns whether any page shows it, unless it was lost before.
+    pub fn lose_cell(&mut self, id: CellId, step: Step) -> bool {
+        let is_watched = self.is_watched(id);
+        if is_watched {
+            self.lost_cells.insert(id);
+            self.note_cell(self.residents.cells.lose(id, step));
+        }
+        is_watched
+    }
+
+    /// Whether a page depends on nothing that is lost.
+    pub fn may_hold(&self, cache: &CacheHandle, page: &Page) -> bool {
+        let Cache { sources, plan, .. } = &*cache.definition;
+        let shows_lost = || page.cells(plan).any(|id| self.lost_cells.contains(&id));
+        !sources.iter().any(|source| self.is_lost(*source))
+            && (self.lost_cells.is_empty() || !shows_lost())
+    }
+
+    pub fn shows_lost_cell(&self, slot: Slot) -> bool {
+        let Resident { cache, history, .. } = &*self.results[slot].resident;
+        !self.may_hold(cache, &history.latest().value.page)
+    }
+
+    pub fn results(&self) -> &Slots<Held> {
         &self.results
     }
 
@@ -280,7 +350,7 @@ impl Inventory {
     }
 
     pub fn is_watched(&self, id: CellId) -> bool {
-        self.watched.contains_key(&id)
+        self.watched.get(&id).is_some() && !self.is_lost(id.0) && !self.lost_cells.contains(&id)
     }
 
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
@@ -288,7 +358,7 @@ impl Inventory {
     pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step) -> Slot {
         let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
         let size = size_of_result(&key, &state, keys.len(), &page);
-        let slot = self.results.vacant_key();
+        let slot = self.results.vacant();
         let rival = self.by_hash.insert(key.hash, slot);
         assert!(
             rival.is_none(),
@@ -297,11 +367,10 @@ impl Inventory {
         let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot)).collect();
         self.watch(&cache, &page);
         self.bytes += size;
-        cache.bytes.fetch_add(size, Relaxed);
-        cache.keys.fetch_add(1, Relaxed);
+        let parking = Parking::new(self.cohorts.join(&cache, slot, size));
         let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
-        let (reads, parking) = (Popularity::new(reads, self.residents.now()), Parking::default());
+        let reads = Popularity::new(reads, self.residents.now());
         parking.set_heard(epoch.max(step.start));
         let held = Held {
             resident: Arc::new(Resident { cache, key, reads, history, parking }),
@@ -330,13 +399,14 @@ impl Inventory {
             self.superseded_bytes += least_size(&resident.history.latest().value.page);
             let version = resident.history.push(step, Shown::new(page));
             self.superseding.push_back(Superseding::Page(resident.cache.clone(), version));
+            self.newly_superseding += 1;
         }
         let new = self.reroute(slot, update.reroutes);
         let held = &mut self.results[slot];
         let page = &resident.history.latest().value.page;
         let size = size_of_result(&resident.key, &update.state, held.keys.len(), page);
         self.bytes = self.bytes + size - held.size;
-        resident.cache.bytes.fetch_add(size.wrapping_sub(held.size), Relaxed);
+        self.cohorts.resize(&resident, held.size, size);
         (held.state, held.size) = (Some(update.state), size);
         new
     }
@@ -384,12 +454,18 @@ impl Inventory {
     pub fn set_cell(&mut self, id: CellId, key: &[u8], step: Step, first: Option<Entry>) {
         if self.is_watched(id) {
             let placed = first.as_ref().filter(|first| !first.place.is_empty());
-            self.places.extend(placed.map(|first| (id, Blob::copy(&first.place))));
+            if let Some(first) = placed {
+                self.places.insert(id, Blob::copy(&first.place));
+            }
             let row = first.as_ref().map(|first| &*first.row);
-            let (version, growth) = self.residents.cells.set(id, key, step, row);
-            self.bytes = self.bytes.wrapping_add_signed(growth) + OLD_CELL_SIZE;
-            self.superseding.push_back(Superseding::Cell(version));
+            self.note_cell(self.residents.cells.set(id, key, step, row));
         }
+    }
+
+    fn note_cell(&mut self, (version, growth): (Arc<Version<Content>>, isize)) {
+        self.bytes = self.bytes.wrapping_add_signed(growth) + OLD_CELL_SIZE;
+        self.superseding.push_back(Superseding::Cell(version));
+        self.newly_superseding += 1;
     }
 
     pub fn remove(&mut self, slot: Slot) -> Arc<Resident> {
@@ -402,46 +478,44 @@ impl Inventory {
         // Its earlier versions keep their cells until they are forgotten in their turn.
         self.release(&resident.cache, &resident.history.latest().value);
         self.bytes -= size;
-        resident.cache.bytes.fetch_sub(size, Relaxed);
-        resident.cache.keys.fetch_sub(1, Relaxed);
+        self.cohorts.leave(&resident, slot, size);
         resident
     }
 
-    /// Drops the versions that no read at `epoch` or later needs. It must not be past `done`.
+    /// Drops the versions that no read at `epoch` or later needs, or a slice of them if they are
+    /// many. It must not be past `done`.
     pub fn forget_before(&mut self, epoch: Epoch) {
         assert!(epoch <= self.residents.done(), "readers still need the versions at `done`");
-        let is_due = |superseding: &mut Superseding| match superseding {
-            Superseding::Page(_, version) => version.step.end <= epoch,
-            Superseding::Cell(version) => version.step.end <= epoch,
-        };
-        while let Some(superseding) = self.superseding.pop_front_if(is_due) {
-            match superseding {
-                Superseding::Page(cache, version) => {
-                    let earlier = version.forget_earlier().expect("it superseded one");
-                    self.release(&cache, &earlier.value);
-                    self.superseded_bytes -= least_size(&earlier.value.page);
-                }
-                Superseding::Cell(version) => {
-                    version.forget_earlier();
-                    self.bytes -= OLD_CELL_SIZE;
-                }
-            }
-        }
+        self.horizon = self.horizon.max(epoch);
+        let most = FORGOTTEN_AT_ONCE + std::mem::take(&mut self.newly_superseding);
+        (0..most).take_while(|_| self.forget_one()).for_each(drop);
     }
 
-    /// Gives back the room of tables that are mostly empty.
-    pub fn shrink(&mut self) {
-        if self.results.is_empty() && self.results.capacity() * RESULT_OVERHEAD > 1 << 20 {
-            (self.results, self.by_hash) = Default::default();
+    /// Drops the oldest version, unless a read may need it. Returns whether it did.
+    pub fn forget_one(&mut self) -> bool {
+        match self.superseding.pop_front_if(|it| it.end() <= self.horizon) {
+            Some(Superseding::Page(cache, version)) => {
+                let earlier = version.forget_earlier().expect("it superseded one");
+                self.release(&cache, &earlier.value);
+                self.superseded_bytes -= least_size(&earlier.value.page);
+            }
+            Some(Superseding::Cell(version)) => {
+                version.forget_earlier();
+                self.bytes -= OLD_CELL_SIZE;
+            }
+            None => return false,
         }
-        if self.watched.len() * 8 < self.watched.capacity() {
-            self.watched.shrink_to(self.watched.len() * 2);
-        }
+        true
     }
 
     fn watch(&mut self, cache: &CacheHandle, page: &Page) {
         let cache = &cache.definition;
-        page.cells(&cache.plan).for_each(|id| *self.watched.entry(id).or_default() += 1);
+        for id in page.cells(&cache.plan) {
+            match self.watched.get_mut(&id) {
+                Some(count) => *count += 1,
+                None => _ = self.watched.insert(id, 1),
+            }
+        }
         let pages = self.pages.entry(cache.id).or_default();
         if *pages == 0 {
             cache.sources.iter().for_each(|source| *self.sources.entry(*source).or_default() += 1);
@@ -454,13 +528,19 @@ impl Inventory {
         shown.retire();
         shown.drop_reply();
         for id in shown.page.cells(&cache.plan) {
-            if count_down(&mut self.watched, id) {
+            let count = self.watched.get_mut(&id).expect("a page is counted until it is released");
+            *count -= 1;
+            if *count == 0 {
+                self.watched.remove(&id);
+                self.lost_cells.remove(&id);
                 self.places.remove(&id);
                 self.bytes -= self.residents.cells.remove(id);
             }
         }
         if count_down(&mut self.pages, cache.id) {
-            cache.sources.iter().for_each(|source| _ = count_down(&mut self.sources, *source));
+            for source in cache.sources.iter().filter(|it| count_down(&mut self.sources, **it)) {
+                self.lost_sources.remove(source);
+            }
         }
     }
 }

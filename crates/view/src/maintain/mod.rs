@@ -1,12 +1,13 @@
 //! The maintainer: the one task on a node that changes resident state.
 //!
 //! It admits what fills offer, takes a [step] to the newest epoch, reports that epoch as done, and
-//! evicts down to the budget. The work on each result is a [job], which it [schedules](schedule).
+//! [tidies](tidy) up. The work on each result is a [job], which it [schedules](schedule).
 //! Since nothing else writes, it needs no locks, and since
 //! readers only follow atomic pointers, it blocks none of them.
 
 mod cell_steps;
 mod changes;
+mod cohorts;
 mod inventory;
 mod job;
 #[cfg(test)]
@@ -15,6 +16,8 @@ mod resting;
 mod routes;
 mod schedule;
 mod step;
+mod tables;
+mod tidy;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,31 +31,28 @@ use tributary_epoch::{Epoch, Frame, Gone, Schema};
 use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
-use tributary_schema::{CacheId, KeyHash};
+use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 
-use self::inventory::{Held, Inventory, Slot, size_of_result};
+use self::inventory::{Inventory, Slot, size_of_result};
 pub use self::resting::Resting;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
+use self::tidy::Chores;
 use crate::caches::Caches;
+use crate::cells::CellId;
 use crate::dataflow::Page;
 use crate::history::Step;
 use crate::parking::CaughtUp;
 use crate::policy::Saving;
-use crate::resident::{HOT, Key, Resident};
+use crate::resident::{Key, Resident};
 use crate::serve::FillFlight;
 use crate::{CacheHandle, Config, Keeping, Thresholds};
 
 /// What any result costs: its entries in three tables, its key, a version and a page.
 pub const RESULT_OVERHEAD: usize = 512;
-/// Victims are the worst of this many results, drawn at random.
-const SAMPLE: usize = 12;
-/// More samples are drawn while the victim would itself be let in.
-const MOST_SAMPLES: usize = 4;
-/// Hits wait while results are evicted, at some 5 µs each. So no more than these go after one step,
-/// unless the budget itself would be passed.
-const EVICTIONS_AT_ONCE: usize = 32;
+/// One step lets in no more results than these.
+const MOST_NEWCOMERS: usize = 1024;
 /// While nothing happens, old versions are dropped this long after the last step.
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 /// How long an offer waits for the next epoch, so as to share a step with it and with others.
@@ -102,6 +102,14 @@ pub struct Eviction {
 fn evictions(frames: &[Arc<Frame>]) -> Vec<Eviction> {
     let messages = frames.iter().flat_map(|frame| frame.announcements());
     messages.filter_map(|message| postcard::from_bytes(message).ok()).collect()
+}
+
+/// Lets other tasks run.
+async fn pause(length: Duration) {
+    match length.is_zero() {
+        true => tokio::task::yield_now().await,
+        false => tokio::time::sleep(length).await,
+    }
 }
 
 /// How the rest of the node reaches the maintainer.
@@ -177,6 +185,7 @@ pub struct Maintainer {
     offers: Offers,
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
+    chores: Chores,
     /// Drives the sampling of victims.
     random: u64,
     evictions: Counter,
@@ -192,10 +201,12 @@ impl Maintainer {
             inventory: Inventory::new(
                 keeping.residents.clone(),
                 Routes::new(routes_per_eager * config.eager_results, longest_log),
+                config.budget,
             ),
             offers,
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
+            chores: Chores::default(),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),
             inconsistencies: host.metrics().counter(
@@ -215,6 +226,7 @@ impl Maintainer {
         let mut is_tidy = false;
         loop {
             let next = Epoch(self.keeping.residents.done().0 + 1);
+            let (has_room, has_chores) = (!self.chores.is_over_budget(), self.has_chores());
             let first = tokio::select! {
                 biased;
                 () = std::future::ready(()), if !self.elsewhere.late.is_empty() => None,
@@ -224,10 +236,13 @@ impl Maintainer {
                     None
                 }
                 () = keeping.inbox.is_wanted.notified() => None,
-                offer = self.offers.0.recv() => offer,
+                offer = self.offers.0.recv(), if has_room => offer,
+                () = pause(self.config.thresholds.between_slices), if has_chores => {
+                    self.tidy();
+                    continue;
+                }
                 () = tokio::time::sleep(TIDY_AFTER), if !is_tidy => {
                     self.tidy();
-                    self.inventory.shrink();
                     is_tidy = true;
                     continue;
                 }
@@ -241,6 +256,7 @@ impl Maintainer {
                 }
             }
             let rest = std::iter::from_fn(|| self.offers.0.try_recv().ok());
+            let rest = rest.take(if has_room { MOST_NEWCOMERS - 1 } else { 0 });
             let (candidates, _room): (Vec<_>, Vec<_>) = first.into_iter().chain(rest).unzip();
             if self.is_planted_to_stall() {
                 tokio::time::sleep(Duration::from_secs(3)).await;
@@ -288,7 +304,8 @@ impl Maintainer {
             }
             Err(Gone) => {
                 tracing::warn!("fell behind the retained epochs, so every view starts again");
-                self.evict_where(|_| true);
+                self.lose_sources(|_| true);
+                self.evict_caches(|_| true);
                 true
             }
         };
@@ -328,12 +345,16 @@ impl Maintainer {
         let size = candidate.size();
         let policy = &self.keeping.policy;
         policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
+            && self.inventory.may_hold(&candidate.cache, &candidate.page)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
     }
 
     fn enter(&mut self, candidate: Candidate, step: Step, arrivals: &mut Arrivals) {
-        if self.inventory.slot_of(candidate.key.hash).is_some() {
-            return;
+        if let Some(rival) = self.inventory.slot_of(candidate.key.hash) {
+            if !self.inventory.results()[rival].resident.parking.is_dead() {
+                return;
+            }
+            self.evict(rival);
         }
         let is_unrolled = self.keeping.host.has_bug(Bug::FillNotRolledForward);
         let epoch = if is_unrolled { step.end } else { candidate.epoch };
@@ -347,8 +368,8 @@ impl Maintainer {
     fn follow_schema(&mut self) {
         let schema = self.keeping.cluster.schema().clone();
         if schema.catalog.version != self.schema.catalog.version {
-            let caches = &schema.catalog.caches;
-            self.evict_where(|held| !caches.contains_key(&held.resident.cache.definition.id));
+            self.evict_caches(|cache| !schema.catalog.caches.contains_key(&cache.id));
+            self.lose_sources(|source| !schema.catalog.sources.contains_key(&source));
             self.inventory.forget_before(self.keeping.residents.done());
             self.caches.forget_dropped(&schema.catalog);
         }
@@ -357,7 +378,7 @@ impl Maintainer {
 
     fn obey(&mut self, Eviction { cache, hashes }: Eviction) {
         let Some(hashes) = hashes else {
-            return self.evict_where(|held| held.resident.cache.definition.id == cache);
+            return self.evict_caches(|it| it.id == cache);
         };
         for hash in hashes {
             self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
@@ -372,87 +393,24 @@ impl Maintainer {
         self.keeping
             .policy
             .remember(resident.key.hash, resident.reads.get(self.keeping.residents.now()));
-        self.evictions.increment();
+        self.evictions.add(u64::from(!resident.parking.is_dead()));
     }
 
-    fn evict_where(&mut self, is_doomed: impl Fn(&Held) -> bool) {
-        let doomed = self.inventory.results().iter().filter(|(_, held)| is_doomed(held));
-        let doomed: Vec<Slot> = doomed.map(|(slot, _)| slot).collect();
-        doomed.into_iter().for_each(|slot| self.evict(slot));
+    /// Evicts all the results of some caches, in a time that does not depend on how many they are.
+    fn evict_caches(&mut self, is_doomed: impl Fn(&Cache) -> bool) {
+        self.evictions.add(self.inventory.kill(is_doomed) as u64);
     }
 
-    /// Drops what is no longer needed, and then what no longer fits.
-    fn tidy(&mut self) {
-        let keeping = self.keeping.clone();
-        let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
-        self.inventory.forget_before(keeping.cluster.settled().min(residents.done()));
-        let mut now = residents.now();
-        let is_halved = policy.age(&mut now);
-        residents.set_now(now);
-        if is_halved {
-            let cooled = self
-                .inventory
-                .results()
-                .iter()
-                .filter(|(_, held)| held.resident.reads.count.halve() < HOT / 2);
-            cooled.for_each(|(_, held)| held.resident.history.latest().value.drop_reply());
-            self.inventory.results().iter().for_each(|(_, held)| _ = held.steps.halve());
-        }
-        let fixed = policy.fixed_size() + residents.cells.fixed_size();
-        let used = |inventory: &Inventory| fixed + inventory.bytes() + residents.reply_bytes();
-        // What is left over is for the replies that readers keep before the next step.
-        let limit = budget - budget / 64;
-        // A post that reaches many feeds doubles them until it is settled. Letting their readers see
-        // it a little early is cheaper than evicting for that moment.
-        if used(&self.inventory) > limit && self.inventory.superseded_bytes() > budget / 64 {
-            self.inventory.forget_before(residents.done());
-        }
-        for evicted in 0.. {
-            if used(&self.inventory) <= if evicted < EVICTIONS_AT_ONCE { limit } else { budget } {
-                break;
-            }
-            let Some((victim, score)) = self.sample_worst() else {
-                self.inventory.forget_before(residents.done());
-                break;
-            };
-            policy.set_bar(policy.bar() * 0.9 + score * 0.1);
-            let victim = self.look_further(victim, score);
-            self.evict(victim);
-        }
-        if used(&self.inventory) < limit - limit / 16 {
-            policy.set_bar(0.0);
-        } else if let Some((_, score)) = self.sample_worst() {
-            policy.set_bar(policy.bar() * 0.95 + score * 0.05);
-        }
-        residents
-            .allow_replies(budget.saturating_sub(fixed + self.inventory.bytes()).min(budget / 4));
-        self.bytes.set(used(&self.inventory) as f64);
+    /// Evicts all that depends on the sources whose changes are no longer known.
+    fn lose_sources(&mut self, is_lost: impl Fn(SourceId) -> bool) {
+        self.evict_caches(|cache| cache.sources.iter().any(|source| is_lost(*source)));
+        self.inventory.lose_sources(is_lost);
     }
 
-    /// Now and then a whole sample is of results that are well worth keeping.
-    fn look_further(&mut self, victim: Slot, score: f32) -> Slot {
-        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar());
-        for _ in 1..MOST_SAMPLES {
-            if worst.1 <= bar {
-                break;
-            }
-            worst = self.sample_worst().filter(|other| other.1 < worst.1).unwrap_or(worst);
+    /// No page that shows one of these can be read past the start of `step`. Each is evicted later.
+    fn lose_cells(&mut self, lost: impl IntoIterator<Item = CellId>, step: Step) {
+        if lost.into_iter().filter(|id| self.inventory.lose_cell(*id, step)).count() > 0 {
+            self.chores.search.start();
         }
-        worst.0
-    }
-
-    fn sample_worst(&mut self) -> Option<(Slot, f32)> {
-        let results = self.inventory.results();
-        let (first, _) = results.iter().next()?;
-        let (last, _) = results.iter().next_back()?;
-        let mut draw = || {
-            self.random =
-                self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-            first + (self.random >> 33) as usize % (last - first + 1)
-        };
-        let drawn = (0..SAMPLE * 8).map(|_| draw()).chain([first]);
-        let now = self.keeping.residents.now();
-        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
-        scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }
 }

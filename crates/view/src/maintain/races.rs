@@ -67,6 +67,7 @@ impl Writer {
         let inventory = Inventory::new(
             residents.clone(),
             Routes::new(0, crate::Thresholds::default().longest_log),
+            1 << 20,
         );
         let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0 };
         writer.admit(1);

@@ -8,11 +8,10 @@
 //! Invariant: a result has a route from each key that it reads, or is in its crowd, but never both.
 //! A log holds every change to its key after `complete_after`.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::SeqCst;
 
-use rustc_hash::FxHashMap;
 use tributary_epoch::Epoch;
 use tributary_schema::KeyHash;
 
@@ -27,7 +26,7 @@ const CROWD_SIZE: usize = 160;
 
 pub struct Routes {
     routes: BTreeSet<(KeyHash, u32)>,
-    crowds: FxHashMap<KeyHash, Crowd>,
+    crowds: BTreeMap<KeyHash, Crowd>,
     /// About this many readers of one key get routes.
     most_routes: usize,
     longest_log: usize,

@@ -151,6 +151,9 @@ impl Maintainer {
 
     fn when(&self, slot: Slot, work: &Work) -> When {
         let held = &self.inventory.results()[slot];
+        if held.resident.parking.is_dead() {
+            return When::Never;
+        }
         let Thresholds { few_put_off, most_put_off, .. } = self.config.thresholds;
         let (put_off, rows) = held.put_off();
         let (put_off, rows) = (put_off + work.backlog.len(), rows + work.backlog.rows());
@@ -288,14 +291,19 @@ impl Maintainer {
     fn account_for(&mut self, outcome: JobResult) -> Option<Update> {
         let JobResult { slot, resident, rows, price, is_typical, update, .. } = outcome;
         self.inventory.charge(slot, price, is_typical.then_some(rows));
-        if let Err(error) = &update {
-            if error.state == SqlState::INTERNAL_ERROR {
-                let cache = &resident.cache.definition.name;
-                tracing::error!(cache, %error, "evicted a result whose state was inconsistent");
-                self.inconsistencies.increment();
-            }
+        if let Err(error) = &update
+            && error.state == SqlState::INTERNAL_ERROR
+        {
+            let cache = &resident.cache.definition.name;
+            tracing::error!(cache, %error, "evicted a result whose state was inconsistent");
+            self.inconsistencies.increment();
+        }
+        // The search for the pages that show a lost cell may have passed this one.
+        let may_hold = |page: &Arc<_>| self.inventory.may_hold(&resident.cache, page);
+        let update = update.ok().filter(|update| update.page.as_ref().is_none_or(may_hold));
+        if update.is_none() {
             self.evict(slot);
         }
-        update.ok()
+        update
     }
 }

@@ -92,7 +92,8 @@ impl Interest for Wanted<'_> {
         if epoch <= self.start {
             return self.arrivals.keys.get(&hash).is_some_and(|filled| epoch > *filled);
         }
-        self.inventory.is_watched((source, hash)) || self.inventory.routes.is_read(hash)
+        self.inventory.is_watched((source, hash))
+            || self.inventory.routes.is_read(hash) && !self.inventory.is_lost(source)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
@@ -102,7 +103,7 @@ impl Interest for Wanted<'_> {
 
 impl Maintainer {
     /// `frames` run from the earliest newcomer's fill to the end of `step`. Returns whether any
-    /// change was lost, in which case earlier versions of pages may be keeping stale cells alive.
+    /// change was lost, in which case earlier versions of pages may be keeping lost cells alive.
     pub(super) async fn step(
         &mut self,
         step: Step,
@@ -120,8 +121,8 @@ impl Maintainer {
         let mut lost = changes.lost_keys.clone();
         self.bereft(&lost, arrivals).into_iter().for_each(|slot| self.evict(slot));
         let signals = self.inventory.routes.log(&changes, step.start, step.end);
-        for source in &changes.lost_sources {
-            self.evict_where(|held| held.uses(*source));
+        if !changes.lost_sources.is_empty() {
+            self.lose_sources(|source| changes.lost_sources.contains(&source));
         }
 
         let upqueries = Arc::new(Upqueries::new(shards, step.end));
@@ -137,9 +138,7 @@ impl Maintainer {
                 None => _ = lost.insert(id),
             }
         }
-        if lost.iter().any(|id| self.inventory.is_watched(*id)) {
-            self.evict_where(|held| held.shows_any(|id| lost.contains(&id)));
-        }
+        self.lose_cells(lost.iter().copied(), step);
         raise(signals);
         !lost.is_empty() || !changes.lost_sources.is_empty()
     }

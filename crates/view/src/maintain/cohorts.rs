@@ -1,0 +1,85 @@
+//! A cache's results as one *cohort*, so that evicting them all takes no longer than evicting one.
+//!
+//! The members share a flag. Once it is set they are *dead*: no reader finds them and no step works
+//! on them, but they hold their memory until they are [swept](super::tidy). The cache's later
+//! results form a new cohort.
+//!
+//! Invariant: a cache's counts of keys and bytes are those of its living cohort.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use tributary_schema::{Cache, CacheId};
+
+use super::inventory::Slot;
+use crate::CacheHandle;
+use crate::parking::Doom;
+use crate::resident::Resident;
+
+#[derive(Default)]
+pub struct Cohorts {
+    living: BTreeMap<CacheId, Cohort>,
+    /// None is empty. A slot may have been freed since, and be in use again.
+    dead: Vec<BTreeSet<u32>>,
+}
+
+struct Cohort {
+    cache: CacheHandle,
+    doom: Doom,
+    members: BTreeSet<u32>,
+}
+
+impl Cohorts {
+    pub fn join(&mut self, cache: &CacheHandle, slot: Slot, size: usize) -> Doom {
+        let new = || Cohort { cache: cache.clone(), doom: Doom::default(), members: [].into() };
+        let cohort = self.living.entry(cache.definition.id).or_insert_with(new);
+        cohort.members.insert(slot as u32);
+        cohort.cache.keys.fetch_add(1, Relaxed);
+        cohort.cache.bytes.fetch_add(size, Relaxed);
+        cohort.doom.clone()
+    }
+
+    fn of(&mut self, resident: &Resident) -> Option<&mut Cohort> {
+        self.living.get_mut(&resident.cache.definition.id).filter(|_| !resident.parking.is_dead())
+    }
+
+    pub fn resize(&mut self, resident: &Resident, before: usize, after: usize) {
+        if let Some(cohort) = self.of(resident) {
+            cohort.cache.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
+    pub fn leave(&mut self, resident: &Resident, slot: Slot, size: usize) {
+        let Some(cohort) = self.of(resident) else { return };
+        cohort.members.remove(&(slot as u32));
+        cohort.cache.keys.fetch_sub(1, Relaxed);
+        cohort.cache.bytes.fetch_sub(size, Relaxed);
+        if cohort.members.is_empty() {
+            self.living.remove(&resident.cache.definition.id);
+        }
+    }
+
+    /// Returns how many results died.
+    pub fn kill(&mut self, is_doomed: impl Fn(&Cache) -> bool) -> usize {
+        let mut died = 0;
+        for (_, cohort) in self.living.extract_if(.., |_, it| is_doomed(&it.cache.definition)) {
+            cohort.doom.store(true, SeqCst);
+            cohort.cache.keys.store(0, Relaxed);
+            cohort.cache.bytes.store(0, Relaxed);
+            died += cohort.members.len();
+            self.dead.push(cohort.members);
+        }
+        died
+    }
+
+    pub fn has_dead(&self) -> bool {
+        !self.dead.is_empty()
+    }
+
+    /// A slot that a dead result had. The latest cohort comes first, as a small one is soon gone.
+    pub fn pop_dead(&mut self) -> Option<Slot> {
+        let slot = self.dead.last_mut()?.pop_last();
+        self.dead.pop_if(|members| members.is_empty());
+        slot.map(|slot| slot as Slot)
+    }
+}

@@ -1,0 +1,226 @@
+//! What the maintainer does between steps: freeing what is dead, ageing counts, and making room.
+//!
+//! `done` stands still while the maintainer is busy, and hits stop with it. So all work whose length
+//! grows with the number of results is done here, a *slice* at a time, and a step may come between
+//! any two slices.
+//!
+//! Invariant: no answer depends on how far this has got. What has to go is unreadable already.
+
+use super::Maintainer;
+use super::inventory::{Inventory, Slot};
+use crate::resident::HOT;
+
+/// Victims are the worst of this many results, drawn at random.
+const SAMPLE: usize = 12;
+/// More samples are drawn while the victim would itself be let in.
+const MOST_SAMPLES: usize = 4;
+/// Hits wait while results are evicted, at some 5 µs each. So no more than these go after one step,
+/// unless the budget itself would be passed.
+const EVICTIONS_AT_ONCE: usize = 32;
+/// Then this many go, and the next slice follows at once.
+const EVICTIONS_OVER_BUDGET: usize = 256;
+/// So many results can be looked at in the time that it takes to free one.
+const VISITS_TO_A_FREEING: usize = 8;
+/// And so many of the sketch's counters can be halved.
+const COUNTERS_TO_A_FREEING: usize = 4096;
+/// A result counts as one more freeing for each so many bytes.
+const BYTES_TO_A_FREEING: usize = 4096;
+
+/// Work that has been begun.
+#[derive(Default)]
+pub struct Chores {
+    /// For the results that show a lost cell.
+    pub search: Pass,
+    halving: Pass,
+    /// The sketch's first counter that has yet to be halved.
+    halving_sketch: Option<usize>,
+    /// If the last slice ended over the budget: the bytes in use, and how many results it evicted.
+    over_budget: Option<(usize, usize)>,
+}
+
+impl Chores {
+    /// No newcomer is let in meanwhile.
+    pub fn is_over_budget(&self) -> bool {
+        self.over_budget.is_some()
+    }
+}
+
+/// A visit to each result.
+#[derive(Default)]
+pub struct Pass {
+    next: Option<Slot>,
+    is_due_again: bool,
+}
+
+impl Pass {
+    /// One that is under way is finished first, or frequent starts would never reach the last slots.
+    pub fn start(&mut self) {
+        self.is_due_again = self.next.is_some();
+        self.next.get_or_insert(0);
+    }
+
+    fn advance(&mut self, inventory: &Inventory) -> Option<Slot> {
+        let slot = inventory.results().first_from(self.next?);
+        self.next = match slot {
+            Some(slot) => Some(slot + 1),
+            None => std::mem::take(&mut self.is_due_again).then_some(0),
+        };
+        slot
+    }
+}
+
+impl Maintainer {
+    /// Whether [`Self::tidy`] has more to do at once.
+    pub(super) fn has_chores(&self) -> bool {
+        let Chores { search, halving, halving_sketch, over_budget } = &self.chores;
+        [search.next, halving.next, *halving_sketch].iter().any(Option::is_some)
+            || over_budget.is_some()
+            || self.inventory.has_leftovers()
+    }
+
+    /// Drops a slice of what is no longer needed, and then of what no longer fits.
+    pub(super) fn tidy(&mut self) {
+        let (residents, slice) = (&self.keeping.residents, self.config.thresholds.slice);
+        self.inventory.forget_before(self.keeping.cluster.settled().min(residents.done()));
+        self.sweep(slice);
+        self.age(slice);
+        self.make_room();
+    }
+
+    fn sweep(&mut self, slice: usize) {
+        let mut freed = 0;
+        while freed < slice
+            && let Some(slot) = self.inventory.pop_dead()
+        {
+            freed += slot.map_or(1, |slot| self.free(slot));
+        }
+        for _ in 0..slice * VISITS_TO_A_FREEING {
+            let Some(slot) = self.chores.search.advance(&self.inventory) else { break };
+            if self.inventory.shows_lost_cell(slot) {
+                freed += self.free(slot);
+            }
+            if freed >= slice {
+                break;
+            }
+        }
+    }
+
+    /// Returns how many small results could have been freed instead.
+    fn free(&mut self, slot: Slot) -> usize {
+        let size = self.inventory.results()[slot].size();
+        self.evict(slot);
+        1 + size / BYTES_TO_A_FREEING
+    }
+
+    fn age(&mut self, slice: usize) {
+        let (residents, policy) = (&self.keeping.residents, &self.keeping.policy);
+        let (chores, mut now) = (&mut self.chores, residents.now());
+        if policy.age(&mut now) {
+            chores.halving.start();
+            chores.halving_sketch.get_or_insert(0);
+        }
+        residents.set_now(now);
+        chores.halving_sketch = chores
+            .halving_sketch
+            .and_then(|from| policy.halve(from, slice * COUNTERS_TO_A_FREEING));
+        let slots = std::iter::from_fn(|| chores.halving.advance(&self.inventory));
+        for held in slots.take(slice * VISITS_TO_A_FREEING).map(|it| &self.inventory.results()[it])
+        {
+            held.steps.halve();
+            if held.resident.reads.count.halve() < HOT / 2 {
+                held.resident.history.latest().value.drop_reply();
+            }
+        }
+    }
+
+    fn fixed_size(&self) -> usize {
+        self.keeping.policy.fixed_size() + self.keeping.residents.cells.fixed_size()
+    }
+
+    fn used(&self) -> usize {
+        self.fixed_size() + self.inventory.bytes() + self.keeping.residents.reply_bytes()
+    }
+
+    fn make_room(&mut self) {
+        let keeping = self.keeping.clone();
+        let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
+        // What is left over is for the replies that readers keep before the next step.
+        let limit = budget - budget / 64;
+        // A post that reaches many feeds doubles them until it is settled. Letting their readers see
+        // it a little early is cheaper than evicting for that moment.
+        if self.used() > limit && self.inventory.superseded_bytes() > budget / 64 {
+            self.inventory.forget_before(residents.done());
+        }
+        self.evict_down_to(limit);
+        if self.used() < limit - limit / 16 {
+            policy.set_bar(0.0);
+        } else if let Some((_, score)) = self.sample_worst() {
+            policy.set_bar(policy.bar() * 0.95 + score * 0.05);
+        }
+        let held = self.fixed_size() + self.inventory.bytes();
+        residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
+        self.bytes.set(self.used() as f64);
+    }
+
+    fn evict_down_to(&mut self, limit: usize) {
+        // Slices grow only while steps add more than they free, so that the excess stays bounded.
+        let most = match self.chores.over_budget.take() {
+            Some((used, evicted)) if self.used() > used => evicted * 2,
+            _ => EVICTIONS_OVER_BUDGET,
+        };
+        for evicted in 0.. {
+            if self.used() <= if evicted < EVICTIONS_AT_ONCE { limit } else { self.config.budget } {
+                return;
+            }
+            if evicted == most {
+                return self.chores.over_budget = Some((self.used(), evicted));
+            }
+            if !self.free_some() {
+                return self.inventory.forget_before(self.keeping.residents.done());
+            }
+        }
+    }
+
+    /// No living result goes while there is anything else to free. Returns false if nothing is left.
+    fn free_some(&mut self) -> bool {
+        if let Some(slot) = self.inventory.pop_dead() {
+            slot.into_iter().for_each(|slot| self.evict(slot));
+            return true;
+        }
+        if self.inventory.forget_one() {
+            return true;
+        }
+        let Some((victim, score)) = self.sample_worst() else { return false };
+        let policy = &self.keeping.policy;
+        policy.set_bar(policy.bar() * 0.9 + score * 0.1);
+        let victim = self.look_further(victim, score);
+        self.evict(victim);
+        true
+    }
+
+    /// Now and then a whole sample is of results that are well worth keeping.
+    fn look_further(&mut self, victim: Slot, score: f32) -> Slot {
+        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar());
+        for _ in 1..MOST_SAMPLES {
+            if worst.1 <= bar {
+                break;
+            }
+            worst = self.sample_worst().filter(|other| other.1 < worst.1).unwrap_or(worst);
+        }
+        worst.0
+    }
+
+    fn sample_worst(&mut self) -> Option<(Slot, f32)> {
+        let results = self.inventory.results();
+        let (first, last) = (results.first_from(0)?, results.last()?);
+        let mut draw = || {
+            self.random =
+                self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            first + (self.random >> 33) as usize % (last - first + 1)
+        };
+        let drawn = (0..SAMPLE * 8).map(|_| draw()).chain([first]);
+        let now = self.keeping.residents.now();
+        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
+        scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
+    }
+}
