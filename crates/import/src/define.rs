@@ -201,12 +201,8 @@ impl Definer<'_> {
         loop {
             let (offered, mut refused) = (definitions.len(), Vec::new());
             for definition in definitions {
-                match self.refusal(&definition.sql).await? {
-                    Some(why) => refused.push((definition, why)),
-                    None if definition.is_foreign_key => {
-                        self.report.omit(definition.what, "declared, but not enforced");
-                    }
-                    None => {}
+                if let Some(why) = self.refusal(&definition.sql).await? {
+                    refused.push((definition, why));
                 }
             }
             if refused.len() == offered {

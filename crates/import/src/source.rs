@@ -92,7 +92,6 @@ pub struct Sequence {
 pub struct Definition {
     pub what: String,
     pub sql: String,
-    pub is_foreign_key: bool,
 }
 
 async fn query(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
@@ -307,23 +306,22 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
     let select = "
         SELECT format('constraint %I of %s', conname, name),
             format('ALTER TABLE %s ADD CONSTRAINT %I %s', name, conname, pg_get_constraintdef(k.oid)),
-            contype = 'f', CASE contype WHEN 'f' THEN 2 ELSE 0 END AS turn, k.oid
+            CASE contype WHEN 'f' THEN 2 ELSE 0 END AS turn, k.oid
         FROM pg_constraint k JOIN tables t ON t.oid = conrelid
         WHERE contype IN ('c', 'u', 'f', 'x') AND NOT EXISTS (
             SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = t.oid)
         UNION ALL
         SELECT format('index %s', indexrelid::regclass),
-            replace(pg_get_indexdef(indexrelid, 0, true), ' ON ONLY ', ' ON '), false, 1, indexrelid
+            replace(pg_get_indexdef(indexrelid, 0, true), ' ON ONLY ', ' ON '), 1, indexrelid
         FROM pg_index JOIN tables t ON t.oid = indrelid
         WHERE indisvalid AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u', 'x'))
         UNION ALL
         SELECT format('view %I', relname),
-            format('CREATE VIEW %I AS %s', relname, pg_get_viewdef(oid)), false, 3, oid
+            format('CREATE VIEW %I AS %s', relname, pg_get_viewdef(oid)), 3, oid
         FROM pg_class WHERE relnamespace = (TABLE space) AND relkind = 'v'
         ORDER BY turn, oid";
-    let definition =
-        |row: &Row| Definition { what: row.get(0), sql: row.get(1), is_foreign_key: row.get(2) };
+    let definition = |row: &Row| Definition { what: row.get(0), sql: row.get(1) };
     Ok(print(client, schema, select).await?.iter().map(definition).collect())
 }
 

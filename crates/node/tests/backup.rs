@@ -324,10 +324,39 @@ async fn a_backup_of_every_earlier_format_restores() {
     for file in OLD_BACKUPS {
         let world = World::start(0, 3, 2).await;
         world.restore(file, || {}).await.unwrap();
+        declare_the_old_key_again(&world).await;
         for (answer, expected) in answers(world).await.iter().zip(&expected) {
             assert_eq!(answer, expected);
         }
     }
+}
+
+/// Until then it is not enforced, and says so.
+async fn declare_the_old_key_again(world: &World) {
+    let valid = "SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND convalidated";
+    assert_eq!(world.number(valid).await, 0);
+    let mut session = world.nodes[0].gateway.session();
+    for sql in ["BEGIN", "DELETE FROM people WHERE id = -1"] {
+        session.execute(sql, &[]).await.unwrap();
+    }
+    let posts = session.execute("SELECT FROM posts WHERE author = -1", &[]).await.unwrap();
+    assert_eq!(posts.rows.len(), 2);
+    let validate = session.execute("ALTER TABLE posts VALIDATE CONSTRAINT posts_author_fkey", &[]);
+    assert_eq!(validate.await.unwrap_err().state, SqlState::NOT_SUPPORTED);
+    let again = "ALTER TABLE posts DROP CONSTRAINT posts_author_fkey,
+        ADD FOREIGN KEY (author) REFERENCES people ON DELETE CASCADE";
+    world.query(again).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_foreign_key_is_enforced_after_a_restore() {
+    let (world, other) = (World::start(0, 3, 2).await, World::start(1, 3, 2).await);
+    let tree = "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE CASCADE)";
+    world.query(tree).await;
+    world.query("INSERT INTO tree VALUES (1, 2), (2, NULL), (3, NULL)").await;
+    other.restore(&world.backup(None).await.unwrap(), || {}).await.unwrap();
+    other.query("DELETE FROM tree WHERE id = 2").await;
+    assert_eq!(other.query("SELECT id FROM tree").await, [[Value::Int(3)]]);
 }
 
 /// A connection that reads only when it is told to.

@@ -17,8 +17,8 @@ use tributary_value::{Row, SqlError, SqlResult};
 use crate::ambient::{Ambience, Tape, clock};
 use crate::engine::{Attempts, is_outdated, serialization_failure};
 use crate::exec::fetch;
-use crate::tables::{Selection, Stored, Tables, encoded_key};
-use crate::write::Target;
+use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key};
+use crate::write::{Link, Target};
 use crate::{Context, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
@@ -39,6 +39,43 @@ impl Engine {
         let ambience = Ambience::new(self, &mut context, clock(self.host()), Tape::default());
         let rows = ambience.query(&violations.rel, &[], &tables).await;
         Outcome::at(self.cluster().newest(), rows.map(|rows| !rows.is_empty()))
+    }
+
+    /// Fails if a row breaks the foreign key that has this table and name, which must bind new writes
+    /// already. It reads ever newer epochs, from the context's on, and has no deadline.
+    pub async fn find_parents(&self, key: (TableId, &str), context: &Context<'_>) -> Outcome<()> {
+        let result = self.find_parents_under(&Overlay::default(), key, context).await;
+        Outcome::at(self.cluster().newest(), result)
+    }
+
+    pub(crate) async fn find_parents_under(
+        &self,
+        overlay: &Overlay,
+        (table, name): (TableId, &str),
+        &Context { catalog, epoch, .. }: &Context<'_>,
+    ) -> SqlResult<()> {
+        let key = catalog.foreign_key(table, name);
+        let key = key.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
+        let link = Link::new(key, catalog)?;
+        let columns = link.columns.iter().chain(&link.child.key).copied().collect();
+        let drifting = Stored { drifting: true, ..self.stored(catalog, epoch) };
+        let children = Overlaid::new(&drifting, overlay);
+        let mut scan = children.scan(Selection { columns, ..Selection::whole(&link.child) });
+        while let Some(rows) = scan.try_next().await? {
+            for rows in rows.chunks(BATCH_ROWS) {
+                let stored = self.stored(catalog, epoch.max(self.cluster().newest()));
+                let tables = Overlaid::new(&stored, overlay);
+                // A child may have gone with its parent since it was read, so it is read again.
+                let suspects = link.orphans_among(rows, &tables, |_| ()).await?.into_iter();
+                let keys: Vec<_> = suspects.map(|at| encoded_key(&link.child, &rows[at])).collect();
+                let rows = fetch(&tables, &link.child, &keys).await?;
+                let rows: Vec<Row> = rows.into_iter().flatten().collect();
+                if let Some(at) = link.orphans_among(&rows, &tables, |_| ()).await?.first() {
+                    return Err(link.orphaned(&rows[*at]));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Writes the claim of every row of `table` to `claims`, while writes go on. It starts from the

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tributary_schema::Catalog;
-use tributary_shard::{Op, Verb, WriteError, Written};
+use tributary_shard::{Expect, Op, Verb, WriteError, Written};
 
 use crate::Engine;
 use crate::write::Size;
@@ -106,8 +106,8 @@ impl Engine {
         for op in ops {
             let hash = op.shard_hash(catalog.tables.get(&op.table)?)?;
             all.insert(hash);
-            let pins =
-                matches!(op.verb, Verb::Read { .. } | Verb::Swap { .. } | Verb::Vacate { .. });
+            let pins = op.expect != Some(Expect::Referring)
+                && matches!(op.verb, Verb::Read { .. } | Verb::Swap { .. } | Verb::Vacate { .. });
             pinned.extend(pins.then_some(hash));
         }
         // A shard owns a range of hashes.
@@ -183,18 +183,16 @@ impl Engine {
 /// that watches a row which an earlier one may disturb goes alone instead.
 fn leave_out_rivals(members: &mut Vec<Member>, catalog: &Catalog) {
     let rows = |op: &Op| (op.table, catalog.tables.get(&op.table).and_then(|it| op.shard_hash(it)));
-    let mut gravest = BTreeMap::new();
+    let mut done = BTreeSet::new();
     members.retain(|Member { ops, .. }| {
         let is_disturbed = |op: &Op| {
-            op.watch().is_some_and(|(_, by)| gravest.get(&rows(op)).is_some_and(|it| *it >= by))
+            op.watch()
+                .is_some_and(|(_, by)| by.and_graver().any(|it| done.contains(&(rows(op), it))))
         };
         if ops.iter().any(is_disturbed) {
             return false;
         }
-        for (op, done) in ops.iter().filter_map(|op| Some((op, op.disturbance(true)?))) {
-            let known = gravest.entry(rows(op)).or_insert(done);
-            *known = done.max(*known);
-        }
+        done.extend(ops.iter().filter_map(|op| Some((rows(op), op.disturbance(true)?))));
         true
     });
 }

@@ -16,9 +16,9 @@ use crate::ambient::{Ambience, Reserves, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
 use crate::digest::Digester;
-use crate::locks::{Cut, forbid_moves};
+use crate::locks::{Cut, forbid_moves, forbid_references};
 use crate::tables::{Overlaid, Overlay, Stored, Tables};
-use crate::write::{Assurance, Draft, Size};
+use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
 use crate::{
     Affected, Environment, Isolation, Outlet, PreparedWrite, SessionState, Transaction, plan,
 };
@@ -169,7 +169,8 @@ impl Engine {
         params: &[Value],
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
-        if write.locks_what_it_reads() {
+        // Only a transaction checks deferred keys after an answer that was worked out beforehand.
+        if write.locks_what_it_reads() || write.is_linked() && !write.answers_late() {
             let batch = [(write.clone(), params.to_vec())];
             let (Outcome { result, epoch, commit }, _) =
                 Box::pin(Transaction::run_batch(self, &batch, context)).await;
@@ -208,15 +209,18 @@ impl Engine {
             };
             let stored = self.stored(catalog, epoch);
             let mut cut = Cut::before(write, self.cluster(), epoch);
-            let draft = ambience.draft(write, params, (&stored, &nothing), assurance).await;
-            let Draft { mut ops, counted, affected, .. } = match draft {
+            let draft = ambience.draft(write, params, ([&stored; 2], &nothing), assurance).await;
+            let Draft { mut ops, counted, affected, searched_parents, .. } = match draft {
                 Ok(draft) => draft,
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
             if let Some(table) = write.searched_table() {
                 forbid_moves(&mut ops, table, &mut cut);
             }
-            let Written { result, commit } = self.send(catalog, ops, deadline).await;
+            let forbid = |(anchors, key): (Arc<_>, _)| forbid_references(&anchors, key, &mut cut);
+            ops.extend(searched_parents.into_iter().map(forbid));
+            let Written { result, commit } =
+                self.send_drafted(write.is_linked(), catalog, ops, deadline).await;
             let result = match result {
                 Ok(_) if assurance == Assurance::Guarded => Ok(affected),
                 Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
@@ -275,6 +279,21 @@ impl Engine {
         };
         let result = result.map_err(SqlError::from).and_then(answers);
         (Outcome { result, epoch, commit }, at.unwrap_or(batch.len().saturating_sub(1)))
+    }
+
+    /// The children of a hot parent would queue for its lock one by one, so a write that `is_linked` by a
+    /// foreign key may go in company.
+    pub(crate) async fn send_drafted(
+        &self,
+        is_linked: bool,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        deadline: Instant,
+    ) -> Written {
+        match is_linked {
+            true => Box::pin(self.commit(catalog, ops, deadline)).await,
+            false => self.send(catalog, ops, deadline).await,
+        }
     }
 
     /// Applies `ops`, of which there may be none.
@@ -370,15 +389,30 @@ impl Ambience<'_> {
         }
     }
 
+    /// The statement reads the first of the tables, and its foreign keys the second. See [`Views`].
     pub async fn draft(
         &self,
         write: &PreparedWrite,
         params: &[Value],
-        (base, overlay): (&dyn Tables, &Overlay),
+        (bases, overlay): ([&dyn Tables; 2], &Overlay),
         assurance: Assurance,
     ) -> SqlResult<Draft> {
         self.run(|statement| async move {
-            write.draft(params, &statement, &Overlaid::new(base, overlay), assurance).await
+            let [witnessed, plain] = &bases.map(|base| Overlaid::new(base, overlay));
+            write.draft(params, &statement, Views { witnessed, plain }, assurance).await
+        })
+        .await
+    }
+
+    pub async fn draft_checks(
+        &self,
+        schedule: Option<&Schedule>,
+        (bases, overlay): ([&dyn Tables; 2], &Overlay),
+    ) -> SqlResult<Draft> {
+        self.run(|statement| async move {
+            let [witnessed, plain] = &bases.map(|base| Overlaid::new(base, overlay));
+            let views = Views { witnessed, plain };
+            Enforcer::new(&statement, views, Assurance::Guarded).discharge(schedule).await
         })
         .await
     }

@@ -33,4 +33,4 @@ pub use exec::aggregate;
 pub use plan::scans_a_table;
 pub use tables::MemoryTables;
 pub use transaction::{Amended, Isolation, Savepoint, Transaction};
-pub use write::{Affected, PreparedWrite};
+pub use write::{Affected, PreparedWrite, Schedule};

@@ -77,10 +77,16 @@ impl<'a> Cut<'a> {
 
     /// For `write`, before it reads. A search may take longer than this node remembers the epoch.
     pub fn before(write: &PreparedWrite, cluster: &'a Cluster, epoch: Epoch) -> Self {
-        let mut cut = Self::new(cluster, epoch);
-        if write.searches() {
-            cut.membership.clone().shards().for_each(|shard| _ = cut.of_shard(shard.id));
+        match write.searches() || write.searches_for_children() {
+            true => Self::of_all(cluster, epoch),
+            false => Self::new(cluster, epoch),
         }
+    }
+
+    /// With every shard's place worked out at once.
+    pub fn of_all(cluster: &'a Cluster, epoch: Epoch) -> Self {
+        let mut cut = Self::new(cluster, epoch);
+        cut.membership.clone().shards().for_each(|shard| _ = cut.of_shard(shard.id));
         cut
     }
 
@@ -106,6 +112,11 @@ impl<'a> Cut<'a> {
 impl RowLocks {
     pub fn take(&mut self, table: &Arc<Table>, key: Vec<u8>, cause: Cause) {
         self.rows.push(Lock { table: table.clone(), key, cause });
+    }
+
+    /// Takes those of another part of the same statement, which has not been dated.
+    pub fn append(&mut self, other: RowLocks) {
+        self.rows.extend(other.rows);
     }
 
     /// Takes the rows that `guards` pin.
@@ -191,6 +202,12 @@ pub(crate) fn forbid_moves(ops: &mut [Op], table: TableId, cut: &mut Cut) {
             *expect = Some(Expect::Undisturbed { since, by: Disturbance::Move, must_count });
         }
     }
+}
+
+/// An op that fails its write if the parent whose anchor has this key has had a new child since the `cut`.
+pub(crate) fn forbid_references(anchors: &Table, key: Row, cut: &mut Cut) -> Op {
+    let expect = Some(undisturbed(cut.of_key(&key), Disturbance::Reference));
+    Op { expect, ..Op::new(anchors, Verb::Read { key, filter: None }) }
 }
 
 /// For `REPEATABLE READ`: makes `draft` fail if anyone has written one of the rows that it changes

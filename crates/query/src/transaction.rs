@@ -9,6 +9,7 @@
 //! writes only rows that nobody has written since its snapshot. `SERIALIZABLE` checks all that it read.
 
 mod confirm;
+mod constraints;
 mod hold;
 mod repeat;
 
@@ -452,6 +453,11 @@ impl Transaction {
         {
             draft = Box::pin(self.draft((write, params), &mut tape, context.epoch, context)).await;
         }
+        if let Err(error) = &draft
+            && let Some(epoch) = self.doubts_snapshot(error, context).await?
+        {
+            Box::pin(self.check_violation((write, params), (&mut tape, epoch), context)).await?;
+        }
         self.tell(write.clone(), params.to_vec(), tape, draft)
     }
 
@@ -483,7 +489,8 @@ impl Transaction {
         let witness =
             Witness::new(&stored, Scrutiny { whole_rows: locks, phantoms }, &mut evidence);
         let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
-        let mut draft = ambience.draft(write, params, (base, &self.overlay), assurance).await;
+        let mut draft =
+            ambience.draft(write, params, ([base, &stored], &self.overlay), assurance).await;
         *tape = ambience.into_tape();
         if locks && let Ok(draft) = &mut draft {
             let guards = evidence.guards().ok_or_else(read_too_much)?;
@@ -499,6 +506,7 @@ impl Transaction {
         write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
         let mut draft = draft?;
         Box::pin(self.check_search((write, params), &draft, tape, context)).await?;
+        self.forbid_new_children(&mut draft, &mut cut);
         self.settle(&mut draft);
         self.watch_rows(&mut draft, write.searched_table(), &mut cut);
         Ok(draft)
@@ -558,7 +566,11 @@ impl Transaction {
 
     /// Costs nothing if nothing was written or locked.
     pub async fn commit(mut self, context: &mut Context<'_>) -> Outcome<()> {
+        let checked = self.check_deferred(context).await;
         let Context { mut epoch, deadline, .. } = *context;
+        if let Err(error) = checked {
+            return Outcome::at(epoch, Err(error));
+        }
         let needs_no_check = match &self.steps[..] {
             [] => true,
             // It may as well have ended with its only statement.
@@ -622,23 +634,24 @@ impl Transaction {
             };
             context.session.drawn = drawn.clone();
             if let Err(error) = this.draft_batch(batch, epoch, context).await {
-                return (Outcome::at(epoch, Err(error)), this.steps.len());
+                return (Outcome::at(epoch, Err(error)), this.steps.len().min(last));
             }
             let ops = match this.ops(context.catalog) {
                 Ok(ops) => ops,
                 Err(error) => return (Outcome::at(epoch, Err(error)), last),
             };
+            let is_linked = batch.iter().any(|(write, _)| write.is_linked());
             let Written { result, commit } =
-                engine.send(context.catalog, ops, context.deadline).await;
+                engine.send_drafted(is_linked, context.catalog, ops, context.deadline).await;
             let (result, at) = match result {
-                Ok(_) => (Ok(this.answers()), last),
+                Ok(_) => (Ok(this.answers().into_iter().take(batch.len()).collect()), last),
                 Err(error) if is_outdated(&error) => match attempts.again(commit).await {
                     Ok(()) => continue,
                     Err(error) => return (Outcome::at(epoch, Err(error)), last),
                 },
                 Err(error) => {
                     let at = failed_op(&error).and_then(|op| this.step_of(op));
-                    (Err(error.into()), at.unwrap_or(last))
+                    (Err(error.into()), at.unwrap_or(last).min(last))
                 }
             };
             return (Outcome { result, epoch, commit }, at);

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use tributary_value::wire::{self, Format};
 use tributary_value::{Enum, Expr, SqlResult, Type, Value};
 
+use crate::foreign::StoredDeclaration;
 use crate::{
-    Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Source, Texts, Unfinished, Upstream,
+    Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Rules, Source, Texts, Unfinished,
+    Upstream,
 };
 
 /// The only database, unless a PostgreSQL is followed.
@@ -134,7 +136,7 @@ impl Catalog {
         self.sequences.values().find(|sequence| sequence.owner == Some((table, column)))
     }
 
-    /// What has been declared of a table and is not enforced.
+    /// The constraints of a table that no shard has to know of.
     pub fn declarations_of(&self, table: TableId) -> impl Iterator<Item = &Declaration> {
         self.declarations.iter().filter(move |declaration| declaration.table == table)
     }
@@ -348,15 +350,18 @@ pub enum Identity {
     ByDefault,
 }
 
-/// A constraint that is remembered, but that no write has to check.
+/// A constraint that no shard has to know of.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredDeclaration", into = "StoredDeclaration")]
 pub struct Declaration {
     pub table: TableId,
     pub name: String,
     pub columns: Vec<usize>,
-    /// For a foreign key, which is not enforced, what it refers to. Otherwise this is a `UNIQUE`
+    /// For a foreign key, what it refers to. Otherwise this is a `UNIQUE`
     /// that holds the whole primary key, and so cannot be broken.
     pub references: Option<(TableId, Vec<usize>)>,
+    /// For a foreign key that is enforced.
+    pub rules: Option<Rules>,
 }
 
 impl Declaration {
@@ -370,6 +375,7 @@ impl Declaration {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Constraint {
     NotNull(usize),
+    /// A `CHECK` or a foreign key, by its name.
     Check(String),
     /// By its table of claims.
     Unique(TableId),

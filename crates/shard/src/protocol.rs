@@ -110,6 +110,8 @@ pub enum Expect {
     Locking,
     /// What the leader logs on the first op of a write that has come too late, which is then refused.
     Late,
+    /// For a read of one row, which must count it. It is a [`Disturbance::Reference`] to that row.
+    Referring,
 }
 
 /// An epoch, and where that is in one shard's log.
@@ -120,7 +122,8 @@ pub struct Since {
     pub epoch: Epoch,
 }
 
-/// What a write may do to a row that exists, even if it leaves no trace. Each includes those before it.
+/// What a write may do to a row that exists, even if it leaves no trace. Each of the first four
+/// includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Disturbance {
     /// PostgreSQL would have locked it.
@@ -130,10 +133,20 @@ pub enum Disturbance {
     Removal,
     /// It is removed, and may live on under another key.
     Move,
+    /// A foreign key has come to refer to it. That matters only to a write that searched for its children.
+    Reference,
 }
 
 impl Disturbance {
-    pub const ALL: [Self; 4] = [Self::Lock, Self::Write, Self::Removal, Self::Move];
+    const ALL: [Self; 5] = [Self::Lock, Self::Write, Self::Removal, Self::Move, Self::Reference];
+
+    /// Those that fail an op which watches for this one.
+    pub fn and_graver(self) -> impl Iterator<Item = Self> {
+        let is_reference = |it| it == Self::Reference;
+        Self::ALL
+            .into_iter()
+            .filter(move |it| *it >= self && is_reference(*it) == is_reference(self))
+    }
 }
 
 impl Op {
@@ -153,9 +166,11 @@ impl Op {
     /// What it does to the rows that it names, if it `counts` any and if not.
     pub fn disturbance(&self, counts: bool) -> Option<Disturbance> {
         match &self.verb {
-            Verb::Read { .. } => {
-                (self.expect == Some(Expect::Locking)).then_some(Disturbance::Lock)
-            }
+            Verb::Read { .. } => match self.expect {
+                Some(Expect::Locking) => Some(Disturbance::Lock),
+                Some(Expect::Referring) => Some(Disturbance::Reference),
+                _ => None,
+            },
             Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. } => {
                 Some(if counts { Disturbance::Write } else { Disturbance::Lock })
             }

@@ -28,6 +28,11 @@ pub enum Statement {
     HoldTables,
     /// `LOCK TABLE` in a mode that keeps out writers.
     LockTables(BTreeSet<TableId>),
+    /// `SET CONSTRAINTS`, for these foreign keys, by table and name, or else for all.
+    SetConstraints {
+        keys: Option<Vec<(TableId, String)>>,
+        is_deferred: bool,
+    },
     /// For [`apply_ddl`](crate::apply_ddl).
     Ddl(Ddl),
     Role(RoleChange),

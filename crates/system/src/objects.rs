@@ -168,6 +168,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
             declared.references.as_ref().map(|(id, columns)| (&*catalog.tables[id], &columns[..]));
         Constraint {
             references,
+            valid: catalog.is_valid_key(declared),
             ..new(&declared.name, if references.is_some() { "f" } else { "u" }, &declared.columns)
         }
     }));
@@ -240,15 +241,16 @@ impl Constraint<'_> {
 
     pub fn definition(&self, table: &Table) -> String {
         let (columns, text) = (listed(table, &self.columns), self.text);
+        let validity = if self.valid { "" } else { " NOT VALID" };
         match (self.kind, self.references) {
             (_, Some((parent, key))) => format!(
-                "FOREIGN KEY ({columns}) REFERENCES {}({}){text}",
+                "FOREIGN KEY ({columns}) REFERENCES {}({}){text}{validity}",
                 quoted(&parent.name),
                 listed(parent, key)
             ),
             ("p", _) => format!("PRIMARY KEY ({columns})"),
             ("u", _) => format!("UNIQUE ({columns})"),
-            _ => format!("CHECK ({text}){}", if self.valid { "" } else { " NOT VALID" }),
+            _ => format!("CHECK ({text}){validity}"),
         }
     }
 

@@ -157,10 +157,6 @@ impl Sequence {
 
 impl Notes {
     fn of(catalog: &Catalog) -> Self {
-        let declaration = |schema::Declaration { table, name, columns, references }| {
-            let references = references.map(|(table, columns): (TableId, _)| (table.0, columns));
-            Declaration { table: table.0, name, columns, references }
-        };
         let unvalidated = |(table, constraint): (TableId, _)| match constraint {
             schema::Constraint::NotNull(column) => (table.0, Constraint::NotNull(column)),
             schema::Constraint::Check(name) => (table.0, Constraint::Check(name)),
@@ -170,7 +166,7 @@ impl Notes {
         let schema::Texts { defaults, constraints, indexes } = &catalog.texts;
         Self {
             roles: catalog.roles.iter().map(|(name, it)| (name.clone(), Role::of(it))).collect(),
-            declarations: catalog.declarations.iter().cloned().map(declaration).collect(),
+            declarations: catalog.declarations.iter().cloned().map(Declaration::of).collect(),
             unvalidated: catalog.unvalidated.iter().cloned().map(unvalidated).collect(),
             provisional: catalog.provisional.iter().map(|(table, at)| (table.0, *at)).collect(),
             defaults: defaults
@@ -186,10 +182,6 @@ impl Notes {
     }
 
     fn restore(self, catalog: &mut Catalog) {
-        let declaration = |Declaration { table, name, columns, references }| {
-            let references = references.map(|(table, columns)| (TableId(table), columns));
-            schema::Declaration { table: TableId(table), name, columns, references }
-        };
         let unvalidated = |(table, constraint)| match constraint {
             Constraint::NotNull(column) => (TableId(table), schema::Constraint::NotNull(column)),
             Constraint::Check(name) => (TableId(table), schema::Constraint::Check(name)),
@@ -200,7 +192,7 @@ impl Notes {
         };
         let constraint = |((table, name), sql)| ((TableId(table), name), sql);
         catalog.roles = self.roles.into_iter().map(|(name, it)| (name, it.restored())).collect();
-        catalog.declarations = self.declarations.into_iter().map(declaration).collect();
+        catalog.declarations = self.declarations.into_iter().map(Declaration::restored).collect();
         catalog.unvalidated = self.unvalidated.into_iter().map(unvalidated).collect();
         catalog.provisional =
             self.provisional.into_iter().map(|(table, at)| (TableId(table), at)).collect();

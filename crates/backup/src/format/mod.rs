@@ -11,6 +11,7 @@
 
 mod convert;
 pub mod first;
+mod keys;
 pub mod rows;
 pub mod second;
 
@@ -154,7 +155,36 @@ struct Declaration {
     table: Id,
     name: String,
     columns: Vec<usize>,
-    references: Option<(Id, Vec<usize>)>,
+    references: References,
+}
+
+/// The first two are encoded as the `Option` that was here before foreign keys were enforced.
+#[derive(Clone, Serialize, Deserialize)]
+enum References {
+    Nothing,
+    Unenforced(Id, Vec<usize>),
+    Enforced(Id, Vec<usize>, Rules),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Rules {
+    on_delete: Reaction,
+    on_update: Reaction,
+    set_on_delete: Vec<usize>,
+    is_match_full: bool,
+    is_deferrable: bool,
+    is_deferred: bool,
+    binds_children: bool,
+    binds_parents: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Reaction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

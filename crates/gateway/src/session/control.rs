@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_query::Transaction;
+use tributary_query::{Schedule, Transaction};
 use tributary_schema::Catalog;
 use tributary_sql::{Control, Modes};
 use tributary_value::{SqlResult, SqlState};
 
 use super::block::Blocks;
 use super::caller::{Caller, SNAPSHOT_PATIENCE};
+use super::catalog::epoch_for;
 use super::cursors::Cursors;
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -83,6 +84,24 @@ impl Controller<'_> {
         let result = self.caller.acknowledge(outcome).await;
         self.shared.metrics.writes.observe(started.elapsed());
         result
+    }
+
+    /// `SET CONSTRAINTS`. It reads, and so takes a snapshot, only if there is something to check.
+    pub async fn set_constraints(
+        &mut self,
+        schedule: Schedule,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<Tag> {
+        let block = self.blocks.begin_implicitly(self.caller.settings());
+        let epoch = match block.transaction.owes_checks() {
+            true => epoch_for(self.caller, self.blocks, catalog).await?,
+            false => self.caller.read_epoch(),
+        };
+        let block = self.blocks.begin_implicitly(self.caller.settings());
+        let mut context = self.caller.locals.context(catalog, epoch);
+        let checked = block.transaction.set_constraints(Some(schedule), &mut context).await;
+        self.caller.progress.raise(context.epoch);
+        checked.map(|()| Tag::plain("SET CONSTRAINTS"))
     }
 
     pub async fn run(&mut self, control: &Control) -> SqlResult<Tag> {

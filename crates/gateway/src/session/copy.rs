@@ -55,7 +55,12 @@ impl Copier<'_> {
     pub async fn start_copy(&mut self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> SqlResult<Done> {
         self.caller.settings().check_writable("COPY FROM")?;
         if self.blocks.open.is_none() {
-            let is_locked = |catalog: &Catalog| catalog.lessee(copy.table).is_some();
+            let is_locked = |catalog: &Catalog| {
+                let keys = catalog.foreign_keys().filter(|key| key.child == copy.table);
+                keys.map(|key| key.parent)
+                    .chain([copy.table])
+                    .any(|it| catalog.lessee(it).is_some())
+            };
             self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
             if self.caller.settings().get(COPY_IN_BATCHES) != Some("on") {
                 self.blocks.begin_implicitly(self.caller.settings()).is_for_copy = true;

@@ -3,7 +3,7 @@
 //! DDL that is a transaction of its own builds the next catalog from this node's and swaps it in at
 //! the sequencer, starting over if another got there first. It locks nothing, and a new constraint
 //! is checked while writes go on. If it is cut short meanwhile, it is [taken back](crate::leases).
-//! With other statements, it is part of a [migration](super::migration).
+//! With other statements, or if it adds a foreign key, it is part of a [migration](super::migration).
 //! Neither has a `statement_timeout`.
 //!
 //! Invariant: when DDL has committed, every node that is up has the change, and what it built is
@@ -121,6 +121,9 @@ impl Definer<'_> {
     pub async fn run_ddl(&mut self, ddl: &Ddl) -> SqlResult<Tag> {
         self.caller.settings().check_writable(ddl.tag())?;
         self.caller.stop_clock();
+        if ddl.needs_locks() {
+            self.blocks.begin_implicitly(self.caller.settings());
+        }
         let now = Expr::Call(Function::Ambient(AmbientCall::Now), Vec::new());
         let ddl = ddl.at(match &self.blocks.open {
             Some(block) => block.transaction.started(),
@@ -224,6 +227,12 @@ impl Definer<'_> {
                     if self.caller.acknowledge(found).await? {
                         return Err(error.clone());
                     }
+                }
+                Task::FindParents { table, name } => {
+                    let found = engine.find_parents((*table, name), context);
+                    let found = self.caller.interrupts.cancellable(found).await?;
+                    self.caller.locals.deadline = Instant::now() + PATIENCE;
+                    self.caller.acknowledge(found).await?;
                 }
                 Task::BuildClaims { table, claims } => {
                     let built = engine.build_claims(*table, *claims, context);

@@ -42,6 +42,7 @@ fn needed(statement: &Statement) -> Access {
         Select { locks: false, .. } | CopyTo { .. } | HoldTables | Explain(_) => Access::ReadOnly,
         ShowCaches | ShowUncachedQueries | Show { .. } | Set { .. } | ResetAll => Access::ReadOnly,
         Transaction(_) | DiscardAll | Deallocate(_) | Nothing { .. } => Access::ReadOnly,
+        SetConstraints { .. } => Access::ReadOnly,
         Declare { .. } | Fetch { .. } | Close(_) => Access::ReadOnly,
         // What they name is judged when it runs.
         Prepare { .. } | Execute { .. } => Access::ReadOnly,

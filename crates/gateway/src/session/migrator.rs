@@ -227,6 +227,10 @@ impl<'a> Migrator<'a> {
                         return Err(error.clone());
                     }
                 }
+                Task::FindParents { table, name } => {
+                    let found = transaction.find_parents((*table, name), &context);
+                    self.caller.interrupts.cancellable(found).await??;
+                }
                 Task::BuildClaims { table, claims } => {
                     if self.shared.cluster.catalog().tables.contains_key(claims) {
                         let message = "a unique constraint cannot be validated in a transaction";

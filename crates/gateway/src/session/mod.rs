@@ -48,7 +48,7 @@ mod write;
 use std::sync::Arc;
 
 use tributary_epoch::Epoch;
-use tributary_query::SessionState;
+use tributary_query::{Schedule, SessionState};
 use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Statement};
 use tributary_value::wire::Format;
@@ -96,6 +96,7 @@ pub struct Session {
     pub(crate) cursors: Cursors,
     deferred: Deferred,
     next_sample: Countdown,
+    knows_of_unenforced_keys: bool,
 }
 
 /// One execution of a statement.
@@ -154,6 +155,7 @@ impl Session {
             cursors: Cursors::default(),
             deferred: Deferred::default(),
             next_sample: shared.sampler.countdown(),
+            knows_of_unenforced_keys: false,
             shared,
         }
     }
@@ -264,6 +266,7 @@ impl Session {
         self.blocks.refresh_catalog();
         let rebound = self.binder().rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
+        self.warn_of_unenforced_key(call.prepared);
         if self.writer().may_defer(call.prepared) {
             return self.writer().defer(call).map(|()| Done::Deferred);
         }
@@ -279,6 +282,19 @@ impl Session {
                 }
             }
             _ => Box::pin(self.run_other(call)).await,
+        }
+    }
+
+    /// Once for each connection.
+    fn warn_of_unenforced_key(&mut self, prepared: &Prepared) {
+        if let Some(name) = prepared.write.as_ref().and_then(|(write, _)| write.unenforced_key())
+            && !std::mem::replace(&mut self.knows_of_unenforced_keys, true)
+        {
+            let message = format!(
+                "foreign key \"{name}\" is not enforced, since an older version declared it: \
+                 drop it and add it again"
+            );
+            self.out.warning(SqlState::WARNING, &message);
         }
     }
 
@@ -325,6 +341,10 @@ impl Session {
                 Migrator::new(&self.shared, &mut self.caller, &mut self.blocks)
                     .run_lock(tables, catalog)
                     .await?
+            }
+            Statement::SetConstraints { keys, is_deferred } => {
+                let schedule = Schedule { keys: keys.clone(), is_deferred: *is_deferred };
+                self.controller().set_constraints(schedule, catalog).await?
             }
             Statement::Ddl(ddl) => self.definer().run_ddl(ddl).await?,
             Statement::Role(change) => change_roles(self.definer(), change).await?,

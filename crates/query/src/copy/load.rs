@@ -24,7 +24,7 @@ use crate::scalar::row_size;
 use crate::write::Target;
 
 /// About 4,000 narrow rows. A shard applies nothing else while it applies a batch.
-const BATCH_BYTES: usize = 256 << 10;
+pub(super) const BATCH_BYTES: usize = 256 << 10;
 /// Past this, the fullest batch goes out although it is not full.
 const BUFFERED_BYTES: usize = 16 << 20;
 /// With many shards, batches are small.
@@ -32,10 +32,10 @@ const IN_FLIGHT: usize = 64;
 /// Bounds the memory of one load, however many batches that is.
 const BYTES_IN_FLIGHT: usize = 8 * BATCH_BYTES;
 /// How long one batch may take, elections included.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// A refused batch is sent again for this long, which outlasts an election. Failing would lose the
 /// rest of the load.
-const INSISTENCE: Duration = Duration::from_secs(10);
+pub(super) const INSISTENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Batch {

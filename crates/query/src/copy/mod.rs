@@ -3,12 +3,14 @@
 //!
 //! Invariant: once rows have been loaded, no error says `40001`, which would invite a retry.
 
+mod checked;
 mod load;
 mod out;
 mod split;
 
 use std::sync::Arc;
 
+use checked::CheckedLoader;
 use load::Loader;
 pub use out::{CopyOut, Outlet};
 use split::{Record, Splitter, malformed};
@@ -36,6 +38,8 @@ pub struct CopyIn {
     started: Value,
     splitter: Splitter,
     loader: Loader,
+    /// It takes the rows instead, if they need parents.
+    checked: Option<CheckedLoader>,
     /// How many rows a transaction has taken.
     buffered: u64,
     fault: Option<Fault>,
@@ -57,12 +61,14 @@ impl From<SqlError> for Fault {
 impl Engine {
     /// Starts `COPY … FROM STDIN`. Within a transaction, pass it to each call.
     pub fn copy_in(&self, copy: CopyFrom, catalog: Arc<Catalog>) -> SqlResult<CopyIn> {
+        let target = Target::new(copy.table, &catalog)?;
         Ok(CopyIn {
             engine: self.clone(),
             verbatim: copy.row.iter().cloned().eq((0..copy.fields.len()).map(Expr::Column)),
             started: clock(self.host()),
             splitter: Splitter::new(copy.options.clone()),
-            loader: Loader::new(self.clone(), catalog.clone(), Target::new(copy.table, &catalog)?),
+            checked: target.has_parents().then(CheckedLoader::default),
+            loader: Loader::new(self.clone(), catalog.clone(), target),
             copy,
             catalog,
             buffered: 0,
@@ -90,14 +96,34 @@ impl CopyIn {
     /// After `CopyDone`: loads the rest, and counts the rows once all are visible at the epoch.
     pub async fn finish(
         mut self,
-        transaction: Option<&mut Transaction>,
+        mut transaction: Option<&mut Transaction>,
         context: &mut Context<'_>,
     ) -> Outcome<u64> {
         self.splitter.close();
-        if self.feed(&[], transaction, context).await {
-            self.fault = self.loader.send_rest().await.err();
+        if self.feed(&[], transaction.as_deref_mut(), context).await {
+            self.fault = self.end(transaction, context).await.err();
         }
         self.conclude(context).await
+    }
+
+    async fn end(
+        &mut self,
+        transaction: Option<&mut Transaction>,
+        context: &mut Context<'_>,
+    ) -> Result<(), Fault> {
+        match (transaction, &mut self.checked) {
+            (Some(transaction), _) => {
+                context.deadline = context.deadline.max(Instant::now() + RUN_TIME);
+                Ok(transaction.set_constraints(None, context).await?)
+            }
+            (None, Some(checked)) => checked.send((&self.engine, &self.copy), context).await,
+            (None, None) => self.loader.send_rest().await,
+        }
+    }
+
+    /// How many rows have committed.
+    fn loaded(&self) -> u64 {
+        self.loader.loaded() + self.checked.as_ref().map_or(0, |checked| checked.loaded)
     }
 
     /// After `CopyFail`: waits for the batches in flight, and reports `reason` with their count.
@@ -110,8 +136,9 @@ impl CopyIn {
     async fn conclude(mut self, context: &mut Context<'_>) -> Outcome<u64> {
         let mut faults = Vec::from_iter(self.fault.take());
         faults.extend(self.loader.drain().await);
-        let visible = self.loader.visible(context.epoch).await;
-        let epoch = *visible.as_ref().unwrap_or(&context.epoch);
+        let epoch = self.checked.as_ref().map_or(context.epoch, |it| it.epoch.max(context.epoch));
+        let visible = self.loader.visible(epoch).await;
+        let epoch = *visible.as_ref().unwrap_or(&epoch);
         faults.extend(visible.err().map(Fault::from));
         // An unknown outcome goes first, since the count is then only a lower bound.
         let rank = |fault: &Fault| {
@@ -121,7 +148,7 @@ impl CopyIn {
             epoch,
             match faults.into_iter().min_by_key(rank) {
                 Some(fault) => Err(self.report(fault)),
-                None => Ok(self.buffered + self.loader.loaded()),
+                None => Ok(self.buffered + self.loaded()),
             },
         )
     }
@@ -130,7 +157,7 @@ impl CopyIn {
         let mut place = format!("COPY {}", self.catalog.tables[&self.copy.table].name);
         place.extend(line.map(|line| format!(", line {line}")));
         place.extend(column.map(|column| format!(", column {}", self.copy.fields[column].name)));
-        let loaded = self.loader.loaded();
+        let loaded = self.loaded();
         let bound = if error.state == SqlState::OUTCOME_UNKNOWN { "at least " } else { "" };
         error.message = format!("{} ({place}; {bound}{loaded} rows were loaded)", error.message);
         if loaded > 0 {
@@ -162,9 +189,17 @@ impl CopyIn {
                     Ambience::new(&self.engine, &mut context, now.clone(), Tape::default());
                 rows = complete(&self.copy.row, &rows, &ambience).await?;
             }
-            match transaction.as_deref_mut() {
-                Some(transaction) => self.buffer(&rows, transaction, &mut context).await?,
-                None => self.loader.add(rows).await?,
+            match (transaction.as_deref_mut(), &mut self.checked) {
+                (Some(transaction), _) => {
+                    buffer(&self.copy, &rows, transaction, &mut context).await?;
+                    self.buffered += rows.len() as u64;
+                }
+                (None, Some(checked)) => {
+                    if checked.add(rows) {
+                        checked.send((&self.engine, &self.copy), &mut context).await?;
+                    }
+                }
+                (None, None) => self.loader.add(rows).await?,
             }
             if !more {
                 return Ok(());
@@ -207,27 +242,25 @@ impl CopyIn {
         }
         Ok(row)
     }
+}
 
-    async fn buffer(
-        &mut self,
-        rows: &[(u64, Row)],
-        transaction: &mut Transaction,
-        context: &mut Context<'_>,
-    ) -> Result<(), Fault> {
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let Err(error) = insert(&self.copy, rows, transaction, context).await else {
-            self.buffered += rows.len() as u64;
-            return Ok(());
-        };
-        // The transaction has failed. Taking the rows one by one only finds the line to blame.
-        for row in rows.iter().filter(|_| error.state.0.starts_with(b"23")) {
-            let result = insert(&self.copy, std::slice::from_ref(row), transaction, context).await;
-            result.map_err(|error| Fault { line: Some(row.0), ..error.into() })?;
-        }
-        Err(error.into())
+/// Adds rows to a transaction.
+async fn buffer(
+    copy: &CopyFrom,
+    rows: &[(u64, Row)],
+    transaction: &mut Transaction,
+    context: &mut Context<'_>,
+) -> Result<(), Fault> {
+    if rows.is_empty() {
+        return Ok(());
     }
+    let Err(error) = insert(copy, rows, transaction, context).await else { return Ok(()) };
+    // The transaction has failed. Taking the rows one by one only finds the line to blame.
+    for row in rows.iter().filter(|_| error.state.0.starts_with(b"23")) {
+        let result = insert(copy, std::slice::from_ref(row), transaction, context).await;
+        result.map_err(|error| Fault { line: Some(row.0), ..error.into() })?;
+    }
+    Err(error.into())
 }
 
 /// Makes each line's fields a row of the table, with its defaults.
@@ -266,6 +299,6 @@ async fn insert(
         returning: Vec::new(),
         locks: false,
     };
-    let write = PreparedWrite::new(mutation, context.catalog)?;
+    let write = PreparedWrite::part_of_copy(mutation, context.catalog)?;
     transaction.write(&write, &[], context).await.map(drop)
 }

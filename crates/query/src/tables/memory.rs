@@ -15,7 +15,7 @@ use super::{Batches, KeyOrder, Overlaid, Overlay, Page, Pages, Selection, Tables
 use crate::ambient::{World, nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::exec::Statement;
-use crate::write::{Affected, Assurance, PreparedWrite};
+use crate::write::{Affected, Assurance, PreparedWrite, Views};
 
 /// Of the ambient functions it has only `nextval`.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +36,8 @@ impl MemoryTables {
         let world = Sequences { catalog, drawn: Mutex::new(&mut self.drawn) };
         let statement = statement(catalog, &world);
         let tables = Overlaid::new(&Nothing, &self.rows);
-        let draft = wait(prepared.draft(params, &statement, &tables, Assurance::Guarded))?;
+        let views = Views { witnessed: &tables, plain: &tables.twin() };
+        let draft = wait(prepared.draft(params, &statement, views, Assurance::Guarded))?;
         self.rows.apply(&draft.edits);
         Ok(draft.affected)
     }

@@ -17,6 +17,7 @@ use tributary_value::{Row, Scope, SqlResult, Value, key};
 use super::narrowed::Narrowed;
 use super::{Batches, Guards, KeyOrder, Page, Pages, Selection, Tables, encoded_key, guard};
 use crate::scalar::pick;
+use crate::write::{Deferral, Deferrals};
 
 #[derive(Clone, Debug)]
 pub(crate) enum Edit {
@@ -29,13 +30,15 @@ pub(crate) enum Edit {
     Clear(TableId),
     /// Nobody else writes this table from now on. It is as the shards have it.
     Hold(Arc<Table>),
+    Defer(Deferral),
 }
 
 impl Edit {
-    pub fn table(&self) -> TableId {
+    pub fn table(&self) -> Option<TableId> {
         match self {
-            Edit::Row { table, .. } | Edit::Clear(table) => *table,
-            Edit::Hold(table) => table.id,
+            Edit::Row { table, .. } | Edit::Clear(table) => Some(*table),
+            Edit::Hold(table) => Some(table.id),
+            Edit::Defer(_) => None,
         }
     }
 }
@@ -44,6 +47,7 @@ impl Edit {
 pub(crate) struct Overlay {
     tables: BTreeMap<TableId, Layer>,
     held: BTreeMap<TableId, Arc<Table>>,
+    deferrals: Deferrals,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -72,6 +76,7 @@ impl Overlay {
                     self.tables.insert(table, Layer { opaque: true, rows: BTreeMap::new() });
                 }
                 Edit::Hold(table) => _ = self.held.insert(table.id, table),
+                Edit::Defer(deferral) => self.deferrals.apply(deferral),
             }
         }
     }
@@ -91,6 +96,10 @@ impl Overlay {
 
     pub fn held(&self, table: TableId) -> Option<&Arc<Table>> {
         self.held.get(&table)
+    }
+
+    pub fn deferrals(&self) -> &Deferrals {
+        &self.deferrals
     }
 
     pub fn touches(&self, table: TableId) -> bool {
@@ -149,6 +158,15 @@ impl<'a> Overlaid<'a> {
     pub fn new(base: &'a dyn Tables, overlay: &'a Overlay) -> Self {
         let base = Narrowed { base, stored: &overlay.held };
         Self { base, overlay, guards: Mutex::default(), reach: Mutex::default() }
+    }
+
+    /// The same tables, for reads whose guards are not wanted.
+    pub fn twin(&self) -> Self {
+        Self::new(self.base.base, self.overlay)
+    }
+
+    pub fn deferrals(&self) -> &'a Deferrals {
+        &self.overlay.deferrals
     }
 
     pub fn reach(&self) -> Reach {

@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use tokio::time::timeout_at;
 use tributary_epoch::Epoch;
 use tributary_schema::{Rel, TableId};
-use tributary_value::{Row, SqlError, SqlResult, Value};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
 use crate::engine::serialization_failure;
-use crate::tables::{Edit, Overlaid};
+use crate::tables::{Edit, Overlaid, Tables};
 use crate::write::{Assurance, Draft};
 use crate::{Context, PreparedWrite};
 
@@ -59,7 +59,8 @@ impl Transaction {
         let Some(epoch) = self.second_opinion().filter(|_| write.searches()) else { return Ok(()) };
         let stored = self.engine.stored(context.catalog, epoch);
         let ambience = Ambience::new(&self.engine, context, self.started(), std::mem::take(tape));
-        let other = ambience.draft(write, params, (&stored, &self.overlay), Assurance::Exact).await;
+        let other =
+            ambience.draft(write, params, ([&stored; 2], &self.overlay), Assurance::Exact).await;
         *tape = ambience.into_tape();
         let agrees = other.is_ok_and(|other| written(&other) == written(draft));
         agrees.then_some(()).ok_or_else(serialization_failure)
@@ -95,22 +96,54 @@ impl Transaction {
         if self.has_snapshot() || !error.state.0.starts_with(b"23") {
             return Ok(false);
         }
-        let cluster = self.engine.cluster();
-        let confirmed = timeout_at(context.deadline, Box::pin(cluster.confirmed())).await;
-        let epoch = confirmed.ok().and_then(Result::ok);
-        let epoch = epoch.ok_or_else(|| SqlError::refused("the sequencer cannot be reached"))?;
+        let (cluster, epoch) = (self.engine.cluster(), self.confirmed(context).await?);
         let is_news = epoch > context.epoch && cluster.describes(context.catalog.version, epoch);
         if is_news {
             context.epoch = epoch;
         }
         Ok(is_news)
     }
+
+    /// A snapshot cannot move, but may lack a parent that was acknowledged before it was taken. Returns a
+    /// confirmed epoch, if a statement that failed with `error` should be held against that.
+    pub(super) async fn doubts_snapshot(
+        &self,
+        error: &SqlError,
+        context: &Context<'_>,
+    ) -> SqlResult<Option<Epoch>> {
+        let is_sure = !self.has_snapshot() || self.confirmation == Confirmation::InTime;
+        if is_sure || error.state != SqlState::FOREIGN_KEY_VIOLATION {
+            return Ok(None);
+        }
+        Ok(Some(self.confirmed(context).await?).filter(|epoch| self.is_before(*epoch)))
+    }
+
+    /// Fails if `write` breaks a foreign key only because the snapshot is behind `epoch`.
+    pub(super) async fn check_violation(
+        &self,
+        (write, params): (&PreparedWrite, &[Value]),
+        (tape, epoch): (&mut Tape, Epoch),
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let stored = self.engine.stored(context.catalog, epoch);
+        let ambience = Ambience::new(&self.engine, context, self.started(), std::mem::take(tape));
+        let tables: ([&dyn Tables; 2], _) = ([&stored; 2], &self.overlay);
+        let other = ambience.draft(write, params, tables, Assurance::Exact).await;
+        *tape = ambience.into_tape();
+        other.is_err().then_some(()).ok_or_else(serialization_failure)
+    }
+
+    async fn confirmed(&self, context: &Context<'_>) -> SqlResult<Epoch> {
+        let confirmed = Box::pin(self.engine.cluster().confirmed());
+        let epoch = timeout_at(context.deadline, confirmed).await.ok().and_then(Result::ok);
+        epoch.ok_or_else(|| SqlError::refused("the sequencer cannot be reached"))
+    }
 }
 
 fn written(draft: &Draft) -> BTreeMap<(TableId, &[u8]), &Option<Row>> {
     let rows = draft.edits.iter().filter_map(|edit| match edit {
         Edit::Row { table, key, row, .. } => Some(((*table, &key[..]), row)),
-        Edit::Clear(_) | Edit::Hold(_) => None,
+        Edit::Clear(_) | Edit::Hold(_) | Edit::Defer(_) => None,
     });
     rows.collect()
 }

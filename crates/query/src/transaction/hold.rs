@@ -22,6 +22,7 @@ use crate::ambient::{Ambience, Tape};
 use crate::backfill::{BATCH_ROWS, BATCH_TIME, duplicated};
 use crate::digest::Digester;
 use crate::engine::{is_outdated, serialization_failure};
+use crate::locks::{Cut, forbid_references};
 use crate::tables::{Edit, Overlaid, Selection, Stored, Tables, encoded_key};
 use crate::write::{Draft, Target, delete_all};
 use crate::{Context, Outcome};
@@ -56,7 +57,7 @@ impl Transaction {
 
     /// Whether its commit would write or check a table that `test` picks.
     pub fn involves(&self, test: impl Fn(TableId) -> bool) -> bool {
-        self.own_ops().any(|op| test(op.table))
+        self.own_ops().map(|op| op.table).chain(self.tables_owed()).any(test)
     }
 
     /// Starts to hold `tables`, which are as the shards have them. `epoch` must show the last write
@@ -87,15 +88,28 @@ impl Transaction {
         self.push(None, draft).map(drop)
     }
 
+    /// Makes `draft` fail if a parent whose children it searched for has had another since the `cut`.
+    pub(super) fn forbid_new_children(&self, draft: &mut Draft, cut: &mut Cut) {
+        let mut seen = BTreeSet::new();
+        for (anchors, key) in std::mem::take(&mut draft.searched_parents) {
+            // Nobody can refer to a held table, but a snapshot may be from before it was held.
+            let is_held = self.holds(anchors.id);
+            if (!is_held || self.has_snapshot()) && seen.insert((anchors.id, key::encode(&key))) {
+                let revision = if is_held { LEASED } else { anchors.revision };
+                draft.ops.push(Op { revision, ..forbid_references(&anchors, key, cut) });
+            }
+        }
+    }
+
     /// Replaces what `draft` would have the shards compute for held tables by its results.
     pub(super) fn settle(&self, draft: &mut Draft) {
         if !self.overlay.holds_any() {
             return;
         }
-        draft.ops.retain(|op| !self.holds(op.table));
+        draft.ops.retain(|op| !self.holds(op.table) || op.revision == LEASED);
         draft.locks.forget(|table| self.holds(table));
         for edit in &mut draft.edits {
-            let Some(table) = self.overlay.held(edit.table()) else { continue };
+            let Some(table) = edit.table().and_then(|id| self.overlay.held(id)) else { continue };
             let op = match edit {
                 Edit::Row { key, row, provisional, .. } => {
                     *provisional = false;
@@ -103,7 +117,7 @@ impl Transaction {
                     Op::new(table, Verb::Put { key, row: row.clone() })
                 }
                 Edit::Clear(_) => delete_all(table),
-                Edit::Hold(_) => continue,
+                Edit::Hold(_) | Edit::Defer(_) => continue,
             };
             draft.ops.push(Op { revision: LEASED, ..op });
         }
@@ -120,6 +134,11 @@ impl Transaction {
         let ambience = Ambience::new(&self.engine, context, self.started.clone(), Tape::default());
         let tables = Overlaid::new(&stored, &self.overlay);
         Ok(!ambience.query(&violations.rel, &[], &tables).await?.is_empty())
+    }
+
+    /// [`Engine::find_parents`](crate::Engine::find_parents), for the rows as it sees them.
+    pub async fn find_parents(&self, key: (TableId, &str), context: &Context<'_>) -> SqlResult<()> {
+        self.engine.find_parents_under(&self.overlay, key, context).await
     }
 
     /// Gives every row of `table` its claim in the empty table `claims`. Both must be held. Returns
@@ -191,7 +210,11 @@ impl Transaction {
         (current, next): (&Arc<Catalog>, &Catalog),
         context: &mut Context<'_>,
     ) -> Outcome<Amended> {
+        let checked = self.check_deferred(context).await;
         let epoch = context.epoch;
+        if let Err(error) = checked {
+            return Outcome::at(epoch, Err(error));
+        }
         let stored = Catalog { rewritten: current.rewritten.clone(), ..current.for_shards() };
         // What a cache answered is read again as it was then, before any of its DDL.
         let before = &mut Context { catalog: current, session: context.session, ..*context };

@@ -17,7 +17,7 @@ use crate::ambient::Tape;
 use crate::engine::serialization_failure;
 use crate::scalar::row_size;
 use crate::tables::Overlay;
-use crate::write::Draft;
+use crate::write::{Draft, Schedule};
 use crate::{Affected, Context, PreparedWrite};
 
 /// All that it takes to draft a statement again.
@@ -33,6 +33,8 @@ pub(super) enum Work {
         rel: Rel,
         locks: bool,
     },
+    /// `SET CONSTRAINTS`, or the checks that were put off until the end of a `COPY`.
+    Checks(Option<Schedule>),
     /// A write whose answer was an error.
     Failed(Arc<PreparedWrite>),
     /// What one `ROLLBACK TO` took back.
@@ -147,6 +149,7 @@ impl Transaction {
                 Work::Select { rel, locks } => {
                     self.query((&rel, locks), &params, tape, epoch, None, context).await?;
                 }
+                Work::Checks(schedule) => self.repeat_checks(schedule, epoch, context).await?,
                 Work::Undone(statements) => {
                     let savepoint = self.savepoint();
                     Box::pin(self.repeat(statements, epoch, context)).await?;
@@ -170,6 +173,9 @@ impl Transaction {
             tape.forget_numbers();
             let draft = self.draft((&write, &params), &mut tape, epoch, context).await?;
             self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)?;
+        }
+        if self.owes_checks() {
+            self.repeat_checks(Some(Schedule::IMMEDIATE), epoch, context).await?;
         }
         Ok(())
     }

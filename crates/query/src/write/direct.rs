@@ -80,7 +80,8 @@ impl RowWrite {
             |term: &Expr| key.clone().any(|(c, v)| fixed_value(*c, term).as_ref() == Some(v));
         let filter = conjoin(self.filter.iter().flat_map(conjuncts).filter(|term| !is_key(term)));
         let is_cheap = !filter.as_ref().is_some_and(Expr::may_be_costly);
-        (possible && is_cheap && self.answers_late()).then_some(Direct { filter })
+        (possible && is_cheap && self.linked.is_empty() && self.answers_late())
+            .then_some(Direct { filter })
     }
 
     fn ops(&self, direct: &Direct, params: &[Value], statement: &Statement) -> SqlResult<Ops> {

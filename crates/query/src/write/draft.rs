@@ -17,7 +17,8 @@ use tributary_value::{
 };
 
 use super::direct::{on_duplicate, resolve_reached, resolve_set};
-use super::{Affected, Kind, PreparedWrite, RowWrite, Size, delete_all, with_claims};
+use super::enforce::{Changes, Enforcer, Views};
+use super::{Affected, Kind, PreparedWrite, RowWrite, Size, Target, delete_all, with_claims};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
 use crate::locks::{Cause, RowLocks};
@@ -51,6 +52,10 @@ pub(crate) struct Draft {
     pub affected: Affected,
     /// The rows that PostgreSQL would have locked.
     pub locks: RowLocks,
+    /// What foreign keys have yet to see.
+    pub changes: Changes,
+    /// The anchors of the parents whose children it searched for. Each needs an op that says when.
+    pub searched_parents: Vec<(Arc<Table>, Row)>,
     /// Of the rows that it writes, and of those that it returns.
     bytes: usize,
     returned: usize,
@@ -69,6 +74,23 @@ impl Draft {
         Size::new(self.edits.len(), self.bytes).plus(Size::default()).map(drop)
     }
 
+    /// Counts what its edits hold besides rows.
+    pub fn keep(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    /// Adds a later part of the same statement.
+    pub fn append(&mut self, other: Draft) {
+        self.counted.extend(other.counted.iter().map(|at| at + self.ops.len()));
+        self.ops.extend(other.ops);
+        self.edits.extend(other.edits);
+        self.locks.append(other.locks);
+        self.affected.count += other.affected.count;
+        self.affected.rows.extend(other.affected.rows);
+        self.bytes += other.bytes;
+        self.returned += other.returned;
+    }
+
     pub fn size(&self) -> Size {
         let sent = Size::of(&self.ops).bytes + Size::of(&self.locks.guards).bytes;
         Size::new(self.ops.len(), self.bytes.max(sent).max(self.returned))
@@ -80,7 +102,7 @@ impl PreparedWrite {
         &self,
         params: &[Value],
         statement: &Statement<'_>,
-        tables: &Overlaid<'_>,
+        views: Views<'_>,
         assurance: Assurance,
     ) -> SqlResult<Draft> {
         let write = match &self.0 {
@@ -92,9 +114,7 @@ impl PreparedWrite {
                 return Ok(Draft { ops, edits, ..Draft::default() });
             }
         };
-        let (known, draft, waiting, sent) = Default::default();
-        let mut writer =
-            Writer { write, params, statement, tables, assurance, known, draft, waiting, sent };
+        let mut writer = Writer::new(write, params, statement, views.witnessed, assurance);
         match &write.action {
             Action::Insert { rows, on_conflict } => {
                 let (source, rows) = (rows, writer.read(rows).await?);
@@ -105,8 +125,37 @@ impl PreparedWrite {
             Action::Delete { target } => writer.change_all(target, None).await?,
         }
         writer.pace().await?;
-        Ok(writer.draft)
+        if write.linked.is_empty() {
+            return Ok(writer.draft);
+        }
+        let enforcer = Enforcer::new(statement, views, assurance);
+        Box::pin(enforcer.follow(write.target.clone(), writer.draft, write.is_partial)).await
     }
+}
+
+/// Over the old row alone. `None` deletes it.
+pub(super) type Assignments = Option<Vec<(usize, Expr)>>;
+
+/// Drafts the action of a foreign key on `rows`, which were found by their values of `columns`.
+pub(super) async fn act_on(
+    target: &Arc<Target>,
+    (rows, columns): (Vec<(Row, Assignments)>, &[usize]),
+    statement: &Statement<'_>,
+    tables: &Overlaid<'_>,
+    assurance: Assurance,
+) -> SqlResult<Draft> {
+    let write = RowWrite::of_action(target.clone());
+    let (mut writer, mut arrivals) =
+        (Writer::new(&write, &[], statement, tables, assurance), Vec::new());
+    for (old, set) in rows {
+        let set = set.map(|set| resolve_set(&set, &[], statement)).transpose()?;
+        let filter = Some(Expr::all(pins(&old, columns.iter().copied())));
+        writer.change(RowChange { old, filter, set, optional: false }, &mut arrivals)?;
+        writer.pace().await?;
+    }
+    writer.waiting = 0;
+    writer.admit(arrivals).await?;
+    Ok(Draft { affected: Affected::default(), counted: Vec::new(), ..writer.draft })
 }
 
 struct Writer<'a> {
@@ -129,8 +178,7 @@ struct RowChange {
     old: Row,
     /// What made the statement choose the row, or `None` if it takes the whole row to tell.
     filter: Option<Expr>,
-    /// Over the old row alone. `None` deletes it.
-    set: Option<Vec<(usize, Expr)>>,
+    set: Assignments,
     /// Whether the statement may go on without the row, if that no longer passes `filter`.
     optional: bool,
 }
@@ -152,12 +200,28 @@ fn narrowed(expr: Expr, width: usize, row: &[Value]) -> Expr {
 }
 
 impl<'a> Writer<'a> {
+    fn new(
+        write: &'a RowWrite,
+        params: &'a [Value],
+        statement: &'a Statement<'a>,
+        tables: &'a Overlaid<'a>,
+        assurance: Assurance,
+    ) -> Self {
+        let (known, draft, waiting, sent) = Default::default();
+        Self { write, params, statement, tables, assurance, known, draft, waiting, sent }
+    }
+
     fn table(&self) -> &'a Arc<Table> {
         &self.write.target.table
     }
 
     fn is_guarded(&self) -> bool {
         self.assurance != Assurance::FromReplies
+    }
+
+    /// Whether foreign keys will act on its edits, which must then be just what its ops do.
+    fn is_linked(&self) -> bool {
+        !self.write.linked.is_empty()
     }
 
     /// Between rows.
@@ -222,7 +286,7 @@ impl<'a> Writer<'a> {
     fn edit(&mut self, table: &Table, key: Vec<u8>, row: Option<Row>, provisional: bool) {
         self.draft.bytes += key.len() + row.as_deref().map_or(0, row_size);
         self.known.insert((table.id, key.clone()), row.clone());
-        if self.is_guarded() {
+        if self.is_guarded() || self.is_linked() {
             self.draft.edits.push(Edit::Row { table: table.id, key, row, provisional });
         }
     }
@@ -286,6 +350,9 @@ impl<'a> Writer<'a> {
                 true => self.count(op, &row)?,
                 false => self.draft.ops.push(op),
             }
+            if table.id == self.table().id && self.write.target.has_parents() {
+                self.draft.changes.children.push((row.clone(), None));
+            }
             self.lock(table, &row, Cause::Inserted);
             self.edit(table, encoded_key(table, &row), Some(row), false);
             self.pace().await?;
@@ -309,7 +376,7 @@ impl<'a> Writer<'a> {
             false => (filter, BTreeSet::new()),
         });
         let is_whole = filter.as_ref().is_some_and(|(_, pinned)| pinned.is_empty());
-        let optional = is_whole && rows.len() > FEW_ROWS && !self.is_guarded();
+        let optional = is_whole && rows.len() > FEW_ROWS && !self.is_guarded() && !self.is_linked();
         let width = table.columns.len();
         let (mut seen, mut arrivals) = (BTreeSet::new(), Vec::new());
         for mut row in rows.into_iter().filter(|row| seen.insert(encoded_key(table, row))) {
@@ -361,6 +428,11 @@ impl<'a> Writer<'a> {
         let portable = !was_costly && set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
         let filter = filter.filter(|_| !moves && portable && self.assurance != Assurance::Exact);
         self.lock(table, &old, Cause::Written);
+        if self.is_linked() {
+            let Changes { parents, children } = &mut self.draft.changes;
+            parents.push((old.clone(), new.clone()));
+            children.extend(new.clone().filter(|_| !moves).map(|new| (new, Some(old.clone()))));
+        }
 
         let trade = |(unique, claims)| {
             let after = new.as_ref().and_then(|new| target.claim(unique, new));
@@ -410,14 +482,19 @@ impl<'a> Writer<'a> {
         Ok(new)
     }
 
-    /// The columns of the old row that decide its new key and claims, or what a delete returns.
+    /// The columns of the old row that decide its new key, claims and references, or what a delete returns.
     fn pinned_by(&self, set: Option<&[(usize, Expr)]>) -> BTreeSet<usize> {
         let (table, target) = (self.table(), &self.write.target);
         let is_set = |column: &usize| set.is_none_or(|set| set.iter().any(|(c, _)| c == column));
-        let touched = table.uniques.iter().filter(|unique| unique.columns.iter().any(is_set));
-        let mut pinned: BTreeSet<usize> = touched.flat_map(|u| &u.columns).copied().collect();
+        let is_touched = |columns: &&Vec<usize>| columns.iter().any(is_set);
+        let touched = table.uniques.iter().map(|unique| &unique.columns).filter(is_touched);
+        let mut pinned: BTreeSet<usize> = touched.flatten().copied().collect();
+        pinned.extend(target.children.iter().map(|it| &it.referenced).filter(is_touched).flatten());
         match set {
             Some(set) => {
+                // A row that moves is swapped, and so is pinned as a whole.
+                let columns = target.parents.iter().map(|link| &link.columns);
+                pinned.extend(columns.filter(is_touched).flatten());
                 let keyed = set.iter().filter(|(column, _)| target.is_keyed_by(*column));
                 pinned.extend(keyed.flat_map(|(_, expr)| expr.columns()));
             }

@@ -2,18 +2,28 @@
 //!
 //! One that names its rows by primary key needs no read, and takes the [`direct`] way. Any other,
 //! and any whose answer is needed before it commits, is [`draft`]ed against one state of the tables.
+//! So is one that a foreign key has a say in, which [`enforce`] then adds to.
 
+mod deferral;
 mod direct;
 mod draft;
+mod enforce;
+mod link;
 mod revise;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use deferral::Schedule;
+pub(crate) use deferral::{Deferral, Deferrals};
 use direct::is_portable;
 pub(crate) use draft::{Assurance, Draft};
+pub(crate) use enforce::{Enforcer, Views};
+pub(crate) use link::Link;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
-    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
+    Action, Catalog, Declaration, Mutation, OnConflict, Reaction, Rel, Rules, SourceId, Table,
+    TableId, Unique, Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
 use tributary_value::{AmbientCall, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter};
@@ -48,7 +58,7 @@ enum Kind {
 
 #[derive(Debug)]
 struct RowWrite {
-    target: Target,
+    target: Arc<Target>,
     action: Action,
     returning: Vec<Expr>,
     /// If it is an update or delete of the table under at most a filter: that filter.
@@ -58,6 +68,11 @@ struct RowWrite {
     direct: Option<direct::Direct>,
     locks: bool,
     sets_config: bool,
+    /// The tables that foreign keys may make it read or write. Empty if none has a say in it.
+    linked: BTreeSet<TableId>,
+    /// See [`PreparedWrite::part_of_copy`].
+    is_partial: bool,
+    unenforced: Option<String>,
 }
 
 /// A table that is written, with the tables that hold its claims.
@@ -65,6 +80,9 @@ struct RowWrite {
 pub(crate) struct Target {
     pub table: Arc<Table>,
     claims: Vec<Arc<Table>>,
+    /// The foreign keys by which its rows have parents, and those by which they have children.
+    parents: Vec<Link>,
+    children: Vec<Link>,
 }
 
 /// How much a write holds.
@@ -155,7 +173,58 @@ impl Target {
     pub fn new(table: TableId, catalog: &Catalog) -> SqlResult<Self> {
         let table = table_of(catalog, table)?.clone();
         let claims = table.uniques.iter().map(|unique| table_of(catalog, unique.claims).cloned());
-        Ok(Self { claims: claims.collect::<SqlResult<_>>()?, table })
+        let (mut parents, mut children) = (Vec::new(), Vec::new());
+        for key in catalog.foreign_keys() {
+            if key.child == table.id && key.rules.binds_children {
+                parents.push(Link::new(key, catalog)?);
+            }
+            if key.parent == table.id && key.rules.binds_parents {
+                children.push(Link::new(key, catalog)?);
+            }
+        }
+        Ok(Self { claims: claims.collect::<SqlResult<_>>()?, table, parents, children })
+    }
+
+    /// Whether its rows need parents.
+    pub fn has_parents(&self) -> bool {
+        !self.parents.is_empty()
+    }
+
+    /// Its columns in each foreign key, on either side.
+    fn linked_columns(&self) -> impl Iterator<Item = &Vec<usize>> {
+        let referenced = self.children.iter().map(|link| &link.referenced);
+        referenced.chain(self.parents.iter().map(|link| &link.columns))
+    }
+
+    /// See [`RowWrite::linked`].
+    fn tables_linked(&self, action: &Action, catalog: &Catalog) -> BTreeSet<TableId> {
+        let (set, inserts, deletes): (&[_], _, _) = match action {
+            Action::Insert { on_conflict, .. } => {
+                let upsert = on_conflict.as_ref().and_then(|it| it.update.as_ref());
+                (upsert.map_or(&[], |upsert| &upsert.set), true, false)
+            }
+            Action::Update { set, .. } => (set, false, false),
+            Action::Delete { .. } => (&[], false, true),
+        };
+        let sets = |columns: &[usize]| set.iter().any(|(column, _)| columns.contains(column));
+        let is_new = inserts || sets(&self.table.key);
+        let parents = self.parents.iter().filter(|link| is_new || sets(&link.columns));
+        let children = self.children.iter().filter(|link| deletes || sets(&link.referenced));
+        let acts = |rules: &Rules| {
+            let checks = |it| matches!(it, Reaction::NoAction | Reaction::Restrict);
+            !checks(rules.on_delete) || !checks(rules.on_update)
+        };
+        let mut linked: BTreeSet<_> = parents.map(|link| link.parent.id).collect();
+        let mut pending: Vec<_> = children.map(|it| (it.child.id, acts(&it.rules))).collect();
+        let mut written = BTreeSet::new();
+        while let Some((table, is_written)) = pending.pop() {
+            linked.insert(table);
+            if is_written && written.insert(table) {
+                let keys = catalog.foreign_keys().filter(|key| key.parent == table);
+                pending.extend(keys.map(|key| (key.child, acts(key.rules))));
+            }
+        }
+        linked
     }
 
     pub fn uniques(&self) -> impl Iterator<Item = (&Unique, &Arc<Table>)> {
@@ -179,10 +248,12 @@ impl Target {
         ops.extend(claims);
     }
 
-    /// Whether changing `column` moves a row or a claim.
+    /// Whether changing `column` moves a row, a claim or a reference.
     fn is_keyed_by(&self, column: usize) -> bool {
         let claimed = |unique: &Unique| unique.columns.contains(&column);
-        self.table.key.contains(&column) || self.table.uniques.iter().any(claimed)
+        self.table.key.contains(&column)
+            || self.table.uniques.iter().any(claimed)
+            || self.linked_columns().any(|columns| columns.contains(&column))
     }
 
     /// Whether a shard can settle `on_conflict` by itself.
@@ -192,28 +263,20 @@ impl Target {
         let suits = |upsert: &Upsert| {
             upsert.set.iter().all(stays) && upsert.condition.iter().all(is_portable)
         };
-        self.claims.is_empty() && on_conflict.update.iter().all(suits)
+        self.claims.is_empty() && !self.has_parents() && on_conflict.update.iter().all(suits)
     }
 }
 
 impl PreparedWrite {
     /// Works out once what every execution of the statement needs to know of its table.
     pub fn new(mutation: Mutation, catalog: &Catalog) -> SqlResult<Arc<Self>> {
-        let target = Target::new(mutation.table, catalog)?;
-        let filter = match &mutation.action {
-            Action::Update { target, .. } | Action::Delete { target } => plain_filter(target),
-            Action::Insert { .. } => None,
-        };
-        let key = filter.as_ref().map(conjuncts).and_then(|terms| {
-            let value = |column: &usize| terms.iter().find_map(|term| fixed_value(*column, term));
-            target.table.key.iter().map(value).collect()
-        });
-        let sets_config = mutation.calls(|call| call == AmbientCall::SetConfig);
-        let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
-        let Mutation { action, locks, .. } = mutation;
-        let mut write =
-            RowWrite { target, action, returning, filter, key, direct: None, locks, sets_config };
-        write.direct = write.analyse();
+        Ok(Arc::new(Self(Kind::Rows(Box::new(RowWrite::new(mutation, catalog)?)))))
+    }
+
+    /// The same for some rows of a `COPY`. Their parents may be among its later rows, and so are
+    /// looked for only by [`Transaction::set_constraints`](crate::Transaction::set_constraints).
+    pub(crate) fn part_of_copy(mutation: Mutation, catalog: &Catalog) -> SqlResult<Arc<Self>> {
+        let write = RowWrite { is_partial: true, ..RowWrite::new(mutation, catalog)? };
         Ok(Arc::new(Self(Kind::Rows(Box::new(write)))))
     }
 
@@ -250,10 +313,13 @@ impl PreparedWrite {
         }
     }
 
-    /// The tables that it writes, apart from those of their claims.
+    /// The tables that it writes, apart from those of their claims, and those of its foreign keys.
     pub fn tables<'a>(&'a self, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
         match &self.0 {
-            Kind::Rows(write) => vec![&write.target.table],
+            Kind::Rows(write) => {
+                let linked = write.linked.iter().flat_map(|id| catalog.tables.get(id));
+                [&write.target.table].into_iter().chain(linked).collect()
+            }
             Kind::Truncate(tables) => tables.iter().flat_map(|id| catalog.tables.get(id)).collect(),
         }
     }
@@ -264,6 +330,22 @@ impl PreparedWrite {
         let Kind::Rows(write) = &self.0 else { return true };
         write.key.is_some()
             || matches!(write.action, Action::Insert { rows: Rel::Values { .. }, .. })
+    }
+
+    /// Whether a foreign key has a say in it.
+    pub(crate) fn is_linked(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if !write.linked.is_empty())
+    }
+
+    /// The name of a foreign key from or to its table that an older version declared, if there is one.
+    pub fn unenforced_key(&self) -> Option<&str> {
+        let Kind::Rows(write) = &self.0 else { return None };
+        write.unenforced.as_deref()
+    }
+
+    /// Whether it may take from a parent what its children refer to.
+    pub(crate) fn searches_for_children(&self) -> bool {
+        self.is_linked() && matches!(&self.0, Kind::Rows(it) if !it.target.children.is_empty())
     }
 
     /// Whether it calls `set_config`, which its caller carries out once it has run.
@@ -330,6 +412,59 @@ impl PreparedWrite {
 }
 
 impl RowWrite {
+    fn new(mutation: Mutation, catalog: &Catalog) -> SqlResult<Self> {
+        let target = Arc::new(Target::new(mutation.table, catalog)?);
+        let filter = match &mutation.action {
+            Action::Update { target, .. } | Action::Delete { target } => plain_filter(target),
+            Action::Insert { .. } => None,
+        };
+        let key = filter.as_ref().map(conjuncts).and_then(|terms| {
+            let value = |column: &usize| terms.iter().find_map(|term| fixed_value(*column, term));
+            target.table.key.iter().map(value).collect()
+        });
+        let sets_config = mutation.calls(|call| call == AmbientCall::SetConfig);
+        let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
+        let Mutation { table, action, locks, .. } = mutation;
+        let linked = target.tables_linked(&action, catalog);
+        let involves = |it: &&Declaration| it.table == table || it.refers_to(table);
+        let unenforced = catalog.declarations.iter().filter(involves).find(|it| it.is_unenforced());
+        let unenforced = unenforced.map(|key| key.name.clone());
+        let (direct, is_partial) = (None, false);
+        let mut write = RowWrite {
+            target,
+            action,
+            returning,
+            filter,
+            key,
+            direct,
+            locks,
+            sets_config,
+            linked,
+            is_partial,
+            unenforced,
+        };
+        write.direct = write.analyse();
+        Ok(write)
+    }
+
+    /// Stands for the statement that PostgreSQL runs for a foreign key's action. It is given its rows.
+    fn of_action(target: Arc<Target>) -> Self {
+        let (table, width) = (target.table.id, target.table.columns.len());
+        Self {
+            target,
+            action: Action::Delete { target: Rel::Table { table, width } },
+            returning: Vec::new(),
+            filter: None,
+            key: None,
+            direct: None,
+            locks: false,
+            sets_config: false,
+            linked: [table].into(),
+            is_partial: false,
+            unenforced: None,
+        }
+    }
+
     /// Nothing can be refused once the write has committed, so the answer must also be little
     /// larger than the rows: no column is shown more than twice, and all else is small.
     fn answers_late(&self) -> bool {

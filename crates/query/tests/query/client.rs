@@ -239,6 +239,9 @@ impl Client {
                     let found = self.engine.finds_any(violations, &mut context).await.result;
                     found.and_then(|found| if found { Err(error.clone()) } else { Ok(()) })
                 }
+                Task::FindParents { table, name } => {
+                    self.engine.find_parents((*table, name), &context).await.result
+                }
                 Task::BuildClaims { table, claims } => {
                     self.engine.build_claims(*table, *claims, &mut context).await.result
                 }

@@ -72,3 +72,26 @@ async fn in_a_transaction_it_is_part_of_one_write() {
     let error = client.copy_in("COPY t (id) FROM STDIN", b"0\n-1\n77\n").await.unwrap_err();
     assert!(error.message.contains("line 3;"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_need_their_parents_by_the_end_of_their_copy_or_batch() {
+    let tree = "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree)";
+    let database = Database::start(0, tree).await;
+    let (mut client, copy) = (database.connect(0), "COPY tree FROM STDIN");
+    let under = |ids: std::ops::RangeInclusive<u32>, up: fn(u32) -> u32| -> Vec<u8> {
+        ids.flat_map(|id| format!("{id}\t{}\n", up(id)).into_bytes()).collect()
+    };
+    client.ok("BEGIN").await;
+    let error = client.copy_in(copy, &under(1..=3000, |_| 3001)).await.unwrap_err();
+    assert_eq!(error.state.as_str(), "23503");
+    client.ok("ROLLBACK; BEGIN").await;
+    assert_eq!(client.copy_in(copy, &under(1..=3000, |_| 3000)).await, Ok(3000));
+    client.ok("COMMIT").await;
+
+    let data = under(3001..=12_000, |id| if id == 12_000 { 0 } else { id - 1 });
+    let error = client.copy_in(copy, &data).await.unwrap_err();
+    let loaded = &client.ok("SELECT count(*) FROM tree WHERE id > 3000").await[0];
+    assert_eq!(error.state.as_str(), "23503");
+    assert!(loaded != "0" && error.message.ends_with(&format!("; {loaded} rows were loaded)")));
+    assert_eq!(client.ok("SELECT count(*) FROM tree WHERE up = 0").await, ["0"]);
+}

@@ -147,6 +147,7 @@ impl Run<'_, '_> {
         let expected = match &self.op.expect {
             None | Some(Expect::Unwritten { .. } | Expect::Locking) => true,
             Some(Expect::Undisturbed { must_count, .. }) => !must_count || self.reply.count == 1,
+            Some(Expect::Referring) => self.reply.count == 1,
             Some(Expect::Never | Expect::Late) => false,
             Some(Expect::Count(count)) => *count == self.reply.count,
             Some(Expect::Rows(rows)) => *rows == self.reply.rows,

@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit;
+mod courtesy;
 mod ingest;
 mod leader;
 mod queue;

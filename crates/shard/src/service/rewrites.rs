@@ -1,4 +1,4 @@
-//! Which rows have been locked, updated, deleted or moved lately, and when: what decides
+//! Which rows have been locked, updated, deleted, moved or referred to lately, and when: what decides
 //! [`Expect::Unwritten`] and [`Expect::Undisturbed`].
 //!
 //! Rows have no versions, so the store cannot tell that one was changed and changed back. But every
@@ -21,6 +21,7 @@ use tributary_epoch::{
 use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
+use super::courtesy::Courtesy;
 use crate::{Command, Disturbance, Expect, Op, Since, Status, Verb, WriteResult};
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
@@ -68,6 +69,7 @@ pub(super) struct Rewrites {
     /// With their deadlines. Until one is resolved, its locks keep other ops from its rows, and
     /// those are judged again when they are proposed again.
     prepared: BTreeMap<TransactionId, (ClusterTime, Vec<RowRange>)>,
+    courtesy: Courtesy,
 }
 
 fn hash<'a>(prefix: impl IntoIterator<Item = &'a Value>) -> u64 {
@@ -98,8 +100,8 @@ impl Rewrites {
     /// For a leader that has applied all that earlier ones wrote, which shows from `visible` on.
     pub fn new(shard: ShardId, visible: Position) -> Self {
         let unknown = ShownFrom { position: visible, epoch: Epoch(0) };
-        let (young, old, forgotten, proposed, in_flight, prepared) = Default::default();
-        Self { shard, young, old, forgotten, unknown, proposed, in_flight, prepared }
+        let (young, old, forgotten, proposed, in_flight, prepared, courtesy) = Default::default();
+        Self { shard, young, old, forgotten, unknown, proposed, in_flight, prepared, courtesy }
     }
 
     /// Judges the ops of a command that is about to be proposed, and notes what they rewrite. Each
@@ -122,10 +124,11 @@ impl Rewrites {
                 self.proposed.push_back(proposed);
             }
             Command::Prepare(prepare) => {
-                self.judge(&mut prepare.ops, catalog);
+                // Before it is judged: it may fail now, and pass when it is sent again.
                 let Transaction { id, deadline, .. } = prepare.transaction;
                 let rows = prepare.ops.iter().filter_map(|op| rewritten_by(op, catalog));
                 self.prepared.entry(id).or_insert_with(|| (deadline, rows.collect()));
+                self.judge(&mut prepare.ops, catalog);
             }
             _ => {}
         }
@@ -169,6 +172,7 @@ impl Rewrites {
     pub fn prune(&mut self, now: ClusterTime, status: &Status) {
         let is_pending = |id| status.pending.values().any(|it| it.transaction.id == id);
         self.prepared.retain(|id, (deadline, _)| *deadline >= now || is_pending(*id));
+        self.courtesy.prune();
     }
 
     fn take_oldest(&mut self) -> Vec<ProposedOp> {
@@ -176,9 +180,22 @@ impl Rewrites {
     }
 
     /// Makes the first op fail whose row has been disturbed since its snapshot. `true` if none has.
-    fn judge(&self, ops: &mut [Op], catalog: &Catalog) -> bool {
-        let outdated = ops.iter_mut().find(|op| self.is_outdated(op, catalog));
-        outdated.map(|op| op.expect = Some(Expect::Never)).is_none()
+    fn judge(&mut self, ops: &mut [Op], catalog: &Catalog) -> bool {
+        let row = |op: &Op| Some((op.table, hash(prefix_of(op, catalog)?)));
+        let is_barred = |op: &Op| {
+            op.expect == Some(Expect::Referring) && row(op).is_some_and(|it| self.courtesy.bars(it))
+        };
+        let first = ops.iter().position(|op| self.is_outdated(op, catalog) || is_barred(op));
+        let Some(first) = first else { return true };
+        for op in &ops[first..] {
+            if matches!(op.watch(), Some((_, Disturbance::Reference)))
+                && self.is_outdated(op, catalog)
+            {
+                row(op).into_iter().for_each(|parent| self.courtesy.note_setback(parent));
+            }
+        }
+        ops[first].expect = Some(Expect::Never);
+        false
     }
 
     fn is_outdated(&self, op: &Op, catalog: &Catalog) -> bool {
@@ -191,7 +208,7 @@ impl Rewrites {
             self.in_flight.contains_key(&rows)
                 || [&self.young, &self.old].iter().any(|it| it.get(&rows).is_some_and(is_later))
         };
-        let watched = || Disturbance::ALL.into_iter().filter(|done| *done >= least);
+        let watched = || least.and_graver();
         let mut hashes = (0..=key.len()).map(|length| hash(key[..length].iter().copied()));
         shard != self.shard
             || is_later(&self.unknown)
@@ -200,6 +217,9 @@ impl Rewrites {
     }
 
     fn note(&mut self, rows: RowRange, shown: ShownFrom) {
+        if let (table, Disturbance::Removal | Disturbance::Move, hash) = rows {
+            self.courtesy.note_removal((table, hash));
+        }
         if self.young.len() == GENERATION {
             for ((table, done, _), shown) in self.old.drain() {
                 self.forgotten.entry((table, done)).or_default().raise(shown);

@@ -441,7 +441,21 @@ impl<'a> Binder<'a> {
                 locks: false,
             });
         }
+        self.check_truncation(&deletes)?;
         Ok(Statement::Truncate(deletes, restarts))
+    }
+
+    /// Children go in the same write as their parents, so there is nothing to search for.
+    fn check_truncation(&self, deletes: &[Mutation]) -> SqlResult<()> {
+        let goes = |table| deletes.iter().any(|delete| delete.table == table);
+        let left = self.catalog.foreign_keys().find(|key| goes(key.parent) && !goes(key.child));
+        let Some(key) = left else { return Ok(()) };
+        let [child, parent] = [key.child, key.parent].map(|id| &self.catalog.tables[&id].name);
+        Err(error!(NOT_SUPPORTED, "cannot truncate a table referenced in a foreign key constraint")
+            .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+            .with_hint(format!(
+                "Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE."
+            )))
     }
 }
 

@@ -1,12 +1,13 @@
 //! Statements about the session: transactions, settings, prepared statements and `EXPLAIN`.
 
 use pg_query::protobuf::{DiscardMode, FetchDirection, TransactionStmtKind, VariableSetKind};
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, Declaration, Timing};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Zone};
 
 use super::scope::{Clause, Scope};
 use super::{Binder, bind, type_named};
 use crate::ast::{self, N, Node, each, option_flag, option_text, pg, required};
+use crate::ddl::has_own_constraint;
 use crate::error::{At, bail, refuse, unsupported};
 use crate::{Control, Modes, Parsed, Statement};
 
@@ -98,6 +99,27 @@ impl Binder<'_> {
         Ok(Statement::Declare { name: declare.portalname.clone(), query, hold })
     }
 
+    fn set_constraints(&self, set: &pg::ConstraintsSetStmt) -> SqlResult<Statement> {
+        let mut keys = Vec::new();
+        for relation in each!(RangeVar, set.constraints) {
+            let name = ast::relation_name(relation)?;
+            let declared = self.catalog.declarations.iter().filter(|known| known.name == name);
+            let is_fixed = |known: &Declaration| match &known.rules {
+                Some(rules) => rules.timing == Timing::NotDeferrable,
+                None => !known.is_unenforced(),
+            };
+            let is_other = self.catalog.tables.values().any(|it| has_own_constraint(it, name));
+            if !is_other && declared.clone().next().is_none() {
+                bail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
+            } else if set.deferred && (is_other || declared.clone().any(is_fixed)) {
+                bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
+            }
+            keys.extend(declared.map(|known| (known.table, known.name.clone())));
+        }
+        let keys = (!set.constraints.is_empty()).then_some(keys);
+        Ok(Statement::SetConstraints { keys, is_deferred: set.deferred })
+    }
+
     pub(super) fn utility(&mut self, parsed: &Parsed, node: &N) -> SqlResult<Statement> {
         Ok(match node {
             N::TransactionStmt(control) => Statement::Transaction(transaction(control)?),
@@ -148,8 +170,7 @@ impl Binder<'_> {
             }
             // Pools send this to reset a connection. There is never anything for it to undo.
             N::UnlistenStmt(_) => Statement::Nothing { tag: "UNLISTEN" },
-
-            N::ConstraintsSetStmt(_) => Statement::Nothing { tag: "SET CONSTRAINTS" },
+            N::ConstraintsSetStmt(set) => self.set_constraints(set)?,
             N::CreateTableAsStmt(_) => {
                 return unsupported("CREATE TABLE AS or CREATE MATERIALIZED VIEW");
             }

@@ -8,6 +8,7 @@ use tributary_value::{AmbientCall, Expr, Function, Scope, SqlError, SqlResult, T
 
 use super::Editor;
 use super::constraint::Written;
+use super::foreign::{adds_foreign_key, binds_foreign_key};
 use super::lineage::reads_column;
 use super::table::column_type;
 use crate::ast::{self, N, Node, each, pg, required};
@@ -23,13 +24,17 @@ impl Editor {
         };
         let width = self.table(id).columns.len();
         let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
-        commands.sort_by_cached_key(|command| !self.is_early_drop(id, command));
+        commands.sort_by_cached_key(|command| {
+            // A foreign key may refer to what a later command adds.
+            let is_late = command.subtype() == Kind::AtAddConstraint && adds_foreign_key(command);
+            (!self.is_early_drop(id, command), is_late)
+        });
         commands.into_iter().try_for_each(|command| self.alter(id, command))?;
         if !self.pending.is_empty() {
             let added = width..self.table(id).columns.len();
             self.catalog.provisional.extend(added.map(|column| (id, column)));
         }
-        // These could not be undone if the check failed.
+        // These could not be undone if the check failed, unless it is in a transaction.
         let is_final = each!(AlterTableCmd, alter.cmds).any(|command| {
             use Kind::{AtAlterColumnType, AtDropColumn, AtDropConstraint, AtDropNotNull};
             matches!(
@@ -37,7 +42,7 @@ impl Editor {
                 AtAlterColumnType | AtDropColumn | AtDropConstraint | AtDropNotNull
             )
         });
-        if is_final && !self.pending.is_empty() {
+        if is_final && !self.pending.is_empty() && !binds_foreign_key(alter) {
             let error = SqlError::unsupported(
                 "an ALTER TABLE that both drops or retypes and checks existing rows",
             );
@@ -109,7 +114,13 @@ impl Editor {
             (Kind::AtDropConstraint, _) => {
                 self.drop_constraint(id, name, command.behavior() == DropBehavior::DropCascade)?
             }
-            (Kind::AtValidateConstraint, _) => self.validate_named(id, name),
+            (Kind::AtValidateConstraint, _) => {
+                self.check_enforced(id, name)?;
+                self.validate_named(id, name)
+            }
+            (Kind::AtEnableTrigAll, _) => self.switch_foreign_keys(id, true),
+            (Kind::AtDisableTrigAll, _) => self.switch_foreign_keys(id, false),
+            (Kind::AtEnableTrigUser | Kind::AtDisableTrigUser, _) => {}
             (Kind::AtColumnDefault, _) => {
                 self.alter_default(id, column_of(&table, name)?, definition)?
             }

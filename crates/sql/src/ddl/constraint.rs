@@ -1,16 +1,15 @@
 //! Adds constraints to a table, and notes what its existing rows must be checked against.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pg_query::protobuf::ConstrType;
 use tributary_schema::{
     Check, Column, Constraint, Declaration, Query, Rel, Table, TableId, Unique,
 };
-use tributary_value::{Expr, SqlError, SqlResult, Type, Value, resolve};
+use tributary_value::{Expr, SqlError, SqlResult, Type, Value};
 
 use super::table::{empty_table, plain_column};
-use super::{Editor, Notice, Task};
+use super::{Editor, Task};
 use crate::ast::{self, Node, pg, required};
 use crate::bind::{Binder, ZoneUse, check_equality, column_of};
 use crate::error::{At, bail, error, refuse, unsupported};
@@ -28,7 +27,11 @@ pub(super) struct Written<'a> {
     pub attributes: &'a [Node],
 }
 
-fn listed(table: &Table, names: &[Node], column: Option<usize>) -> SqlResult<Vec<usize>> {
+pub(super) fn listed(
+    table: &Table,
+    names: &[Node],
+    column: Option<usize>,
+) -> SqlResult<Vec<usize>> {
     let mut columns = Vec::from_iter(column);
     for name in ast::names(names) {
         let column = column_of(table, name)?;
@@ -107,7 +110,7 @@ impl Editor {
         }
     }
 
-    fn constraint_name(
+    pub(super) fn constraint_name(
         &self,
         id: TableId,
         given: &str,
@@ -158,7 +161,7 @@ impl Editor {
         self.postpone(id, constraint, Task::Validate { violations, error });
     }
 
-    fn postpone(&mut self, id: TableId, constraint: Option<Constraint>, task: Task) {
+    pub(super) fn postpone(&mut self, id: TableId, constraint: Option<Constraint>, task: Task) {
         self.catalog.unvalidated.extend(constraint.clone().map(|constraint| (id, constraint)));
         self.pending.push((id, constraint, task));
     }
@@ -179,6 +182,9 @@ impl Editor {
                     build::is_null(Expr::Column(*column)),
                     error,
                 );
+            }
+            Constraint::Check(name) if self.catalog.foreign_key(id, name).is_some() => {
+                self.validate_foreign_key(id, name.clone())
             }
             Constraint::Check(name) => {
                 let check = table
@@ -277,6 +283,7 @@ impl Editor {
                 name,
                 columns,
                 references: None,
+                rules: None,
             });
         }
         let copied = columns.iter().chain(&table.key).map(|&column| {
@@ -294,83 +301,5 @@ impl Editor {
         self.catalog.tables.insert(claims, Arc::new(definition));
         self.revise(id).uniques.push(Unique { name, columns, claims });
         self.validate(id, Constraint::Unique(claims));
-    }
-
-    fn add_foreign_key(&mut self, id: TableId, written: Written) -> SqlResult<()> {
-        let constraint = written.constraint;
-        let columns = listed(self.table(id), &constraint.fk_attrs, written.column)?;
-        let parent = self.existing_table(required(&constraint.pktable)?)?;
-        let referenced = self.referenced_key(parent, &constraint.pk_attrs)?;
-        if referenced.len() != columns.len() {
-            bail!(
-                INVALID_FOREIGN_KEY,
-                "number of referencing and referenced columns for foreign key disagree"
-            );
-        }
-        let name = self.constraint_name(id, &constraint.conname, &columns, "fkey")?;
-        for (&own, &other) in columns.iter().zip(&referenced) {
-            let (own, other) =
-                (self.table(id).columns[own].ty, self.table(parent).columns[other].ty);
-            if resolve::operator("=", Some(other), own).is_err() {
-                bail!(
-                    DATATYPE_MISMATCH,
-                    "foreign key constraint \"{name}\" cannot compare {own} with {other}"
-                );
-            }
-        }
-        for column in ast::names(&constraint.fk_del_set_cols) {
-            if !columns.contains(&column_of(self.table(id), column)?) {
-                bail!(
-                    INVALID_COLUMN_REFERENCE,
-                    "column \"{column}\" referenced in ON DELETE SET action must be part of foreign key"
-                );
-            }
-        }
-        let message = format!(
-            "foreign key \"{name}\" is recorded but not enforced: rows are not checked, and its actions do not run"
-        );
-        self.notices.push(Notice { warning: true, message });
-        self.catalog
-            .texts
-            .constraints
-            .insert((id, name.clone()), super::texts::foreign_key_options(written)?);
-        self.catalog.declarations.push_back(Declaration {
-            table: id,
-            name,
-            columns,
-            references: Some((parent, referenced)),
-        });
-        Ok(())
-    }
-
-    /// The columns of each key that a foreign key may refer to.
-    pub(super) fn unique_keys(&self, id: TableId) -> Vec<BTreeSet<usize>> {
-        let table = self.table(id);
-        let implied = self.catalog.declarations_of(id).filter(|known| known.references.is_none());
-        let uniques = table.uniques.iter().map(|unique| &unique.columns);
-        let keys = implied.map(|known| &known.columns).chain(uniques).chain([&table.key]);
-        keys.map(|key| key.iter().copied().collect()).collect()
-    }
-
-    fn referenced_key(&self, id: TableId, names: &[Node]) -> SqlResult<Vec<usize>> {
-        let table = self.table(id);
-        if names.is_empty() {
-            let missing = || {
-                error!(
-                    UNDEFINED_OBJECT,
-                    "there is no primary key for referenced table \"{}\"", table.name
-                )
-            };
-            return self.catalog.written_key(table).ok_or_else(missing);
-        }
-        let columns = listed(table, names, None)?;
-        if !self.unique_keys(id).contains(&columns.iter().copied().collect()) {
-            bail!(
-                INVALID_FOREIGN_KEY,
-                "there is no unique constraint matching given keys for referenced table \"{}\"",
-                table.name
-            );
-        }
-        Ok(columns)
     }
 }

@@ -100,7 +100,8 @@ impl Editor {
 
     pub(super) fn remove_declarations(&mut self, goes: impl Fn(&Declaration) -> bool) {
         while let Some(at) = self.catalog.declarations.iter().position(&goes) {
-            self.catalog.declarations.remove(at);
+            let Declaration { table, name, .. } = self.catalog.declarations.remove(at);
+            self.catalog.unvalidated.remove(&(table, Constraint::Check(name)));
         }
     }
 
@@ -208,12 +209,17 @@ impl Editor {
         if self.table(id).key_name == name {
             return unsupported("dropping a primary key");
         }
+        let before = self.catalog.clone();
         self.remove_constraint(id, name);
         let keys = self.unique_keys(id);
         let has_lost_its_key = |key: &Declaration| {
             let referenced = key.references.as_ref().filter(|(table, _)| *table == id);
-            referenced
-                .is_some_and(|(_, columns)| !keys.contains(&columns.iter().copied().collect()))
+            // As in PostgreSQL, another `UNIQUE` of the same columns cannot take over.
+            let anchor = key.enforced().and_then(|key| before.anchor(key));
+            referenced.is_some_and(|(_, columns)| {
+                !keys.contains(&columns.iter().copied().collect())
+                    || anchor.is_some_and(|unique| unique.name == name)
+            })
         };
         let dependents = self.remove_dependents(|_| false, has_lost_its_key);
         self.cascade(&format!("constraint {name}"), dependents, cascade)

@@ -64,6 +64,8 @@ pub enum Task {
     Validate { violations: Query, error: SqlError },
     /// Writes the claim of every row of `table` to `claims`. Fails with `23505` on a duplicate.
     BuildClaims { table: TableId, claims: TableId },
+    /// Fails with `23503` if a row of `table` breaks its foreign key of that name.
+    FindParents { table: TableId, name: String },
 }
 
 impl Editor {

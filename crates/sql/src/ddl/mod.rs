@@ -9,6 +9,7 @@ mod constraint;
 mod drop;
 mod enumeration;
 mod follow_up;
+mod foreign;
 mod index;
 mod lineage;
 mod names;
@@ -26,6 +27,7 @@ use tributary_value::{SqlResult, Value, Zone};
 
 pub use self::follow_up::{FollowUp, Task, abandon, check_finished, is_being_altered};
 pub use self::index::build_indexes;
+pub(crate) use self::names::has_own_constraint;
 pub use self::sequence::restart_sequence;
 use crate::Parsed;
 use crate::ast::{self, N, pg};
@@ -79,6 +81,13 @@ impl Ddl {
     /// With the timestamp that existing rows get in a new column whose default calls `now()`.
     pub fn at(&self, now: Value) -> Ddl {
         Ddl { now: Some(now), ..self.clone() }
+    }
+
+    /// Whether it has to lock its tables, and so be a transaction even by itself. A foreign key cannot
+    /// be checked while writes go on, since they would cascade along it though it may yet fail.
+    pub fn needs_locks(&self) -> bool {
+        matches!(&*self.parsed.syntax, Syntax::Postgres(N::AlterTableStmt(alter))
+            if foreign::binds_foreign_key(alter))
     }
 
     /// The command tag, such as `CREATE TABLE`.
@@ -161,8 +170,12 @@ impl Editor {
     }
 
     /// Shuts out the writes that were drafted before a table got another name or other columns,
-    /// since its rows may be moved next, or a `UNIQUE`, whose claims they lack.
+    /// since its rows may be moved next, or a `UNIQUE`, whose claims they lack, or a foreign key.
     fn mark_reshaped(&mut self) {
+        for id in self.newly_bound().into_iter().filter(|id| self.original.tables.contains_key(id))
+        {
+            self.catalog.mark_rewritten(id);
+        }
         for (id, new) in self.original.tables.edits(&self.catalog.tables) {
             let Some((old, new)) = self.original.tables.get(&id).zip(new) else { continue };
             let gains_unique = new.uniques.iter().any(|unique| !old.uniques.contains(unique));

@@ -55,7 +55,7 @@ impl Editor {
 }
 
 /// Apart from its declarations.
-pub(super) fn has_own_constraint(table: &Table, name: &str) -> bool {
+pub(crate) fn has_own_constraint(table: &Table, name: &str) -> bool {
     table.key_name == name
         || table.checks.iter().any(|check| check.name == name)
         || table.uniques.iter().any(|unique| unique.name == name)

@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use pg_query::protobuf::ConstrType;
-use tributary_schema::{IndexKey, TableId};
+use tributary_schema::{IndexKey, TableId, Timing};
 use tributary_value::SqlResult;
 
 use super::Editor;
 use super::constraint::Written;
 use super::names::has_own_constraint;
-use crate::ast::{self, each};
+use crate::ast;
 use crate::spelling::write_column;
 
 impl Editor {
@@ -64,23 +63,7 @@ impl Editor {
 
 /// What follows the columns that a foreign key refers to.
 pub(super) fn foreign_key_options(written: Written) -> SqlResult<String> {
-    use ConstrType::{
-        ConstrAttrDeferrable, ConstrAttrDeferred, ConstrAttrImmediate, ConstrAttrNotDeferrable,
-    };
-    let key = written.constraint;
-    let attributes = each!(Constraint, written.attributes).map(|it| it.contype());
-    let is_attribute = |it: &ConstrType| {
-        matches!(
-            it,
-            ConstrAttrDeferrable
-                | ConstrAttrNotDeferrable
-                | ConstrAttrDeferred
-                | ConstrAttrImmediate
-        )
-    };
-    let attributes: Vec<_> = attributes.take_while(is_attribute).collect();
-    let is_deferred = key.initdeferred || attributes.contains(&ConstrAttrDeferred);
-    let is_deferrable = key.deferrable || is_deferred || attributes.contains(&ConstrAttrDeferrable);
+    let (key, timing) = (written.constraint, super::foreign::timing(written)?);
     let set = ast::names(&key.fk_del_set_cols).into_iter().map(write_column);
     let set = set.collect::<SqlResult<Vec<_>>>()?.join(", ");
     let action = |event: &str, code: &str| {
@@ -95,8 +78,8 @@ pub(super) fn foreign_key_options(written: Written) -> SqlResult<String> {
         &action("UPDATE", &key.fk_upd_action),
         &action("DELETE", &key.fk_del_action),
         &if set.is_empty() { set } else { format!(" ({set})") },
-        word(is_deferrable, " DEFERRABLE"),
-        word(is_deferred, " INITIALLY DEFERRED"),
+        word(timing != Timing::NotDeferrable, " DEFERRABLE"),
+        word(timing == Timing::Deferred, " INITIALLY DEFERRED"),
     ];
     Ok(options.concat())
 }

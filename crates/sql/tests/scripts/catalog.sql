@@ -7,7 +7,6 @@ CREATE TABLE bad (a int PRIMARY KEY, b int) WITH (shard_key = 'b')
 CREATE TABLE log (line text)
 --> table log (line text, <row id uuid! = Ambient(RandomUuid)()>) key [1] revision 0
 CREATE TABLE users (id serial PRIMARY KEY, email text UNIQUE, boss int REFERENCES users, age int CHECK (age > 0))
---> WARNING: foreign key "users_boss_fkey" is recorded but not enforced: rows are not checked, and its actions do not run
 --> table users (id integer! = Ambient(NextVal)(4)::integer, email text, boss integer, age integer) key [0] revision 0
 -->   check users_age_check: #3 > 0
 -->   unique users_email_key [1]

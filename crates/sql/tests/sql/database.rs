@@ -102,6 +102,8 @@ impl Database {
                     Err(error.clone())
                 }
             }
+            // This interpreter knows nothing of foreign keys.
+            Task::FindParents { .. } => Ok(()),
             Task::BuildClaims { table, claims } => {
                 let unique = self.catalog.tables[table]
                     .uniques

@@ -1,0 +1,103 @@
+//! `SET CONSTRAINTS`, and the checks of foreign keys that were put off until then or until the commit.
+//!
+//! Each such check is a step, whose ops go with the commit like those of any statement.
+
+use tributary_epoch::Epoch;
+use tributary_schema::TableId;
+use tributary_value::SqlResult;
+
+use super::Transaction;
+use super::repeat::{Repeatable, Work};
+use crate::Context;
+use crate::ambient::{Ambience, Tape};
+use crate::engine::serialization_failure;
+use crate::locks::Cut;
+use crate::tables::{Scrutiny, Tables, Witness};
+use crate::write::{Draft, Schedule};
+
+impl Transaction {
+    /// `SET CONSTRAINTS`. Without a `schedule`, it only checks what a `COPY` has left for its end.
+    pub async fn set_constraints(
+        &mut self,
+        schedule: Option<Schedule>,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        if self.read_only && self.steps.is_empty() || schedule.is_none() && !self.owes_checks() {
+            return Ok(());
+        }
+        // This takes no snapshot: a transaction that has none has nothing to check.
+        let epoch = self.snapshot.unwrap_or(context.epoch);
+        let mut draft = self.draft_checks(schedule.as_ref(), epoch, context).await;
+        if let Err(error) = &draft
+            && self.doubts(error, context).await?
+        {
+            draft = self.draft_checks(schedule.as_ref(), context.epoch, context).await;
+        }
+        if let Err(error) = &draft
+            && let Some(epoch) = self.doubts_snapshot(error, context).await?
+            && self.draft_checks(schedule.as_ref(), epoch, context).await.is_ok()
+        {
+            return Err(serialization_failure());
+        }
+        if draft.is_err() {
+            self.note_unguarded_answer();
+            self.room_for_queries = None;
+        }
+        self.push_checks(schedule, draft?)
+    }
+
+    /// Whether a check of a foreign key has been put off.
+    pub fn owes_checks(&self) -> bool {
+        !self.overlay.deferrals().owed().is_empty()
+    }
+
+    /// The tables in which those checks will look for parents.
+    pub(super) fn tables_owed(&self) -> impl Iterator<Item = TableId> {
+        self.overlay.deferrals().owed().iter().map(|(_, anchors, _)| *anchors)
+    }
+
+    /// Before the commit. It may raise the context's epoch.
+    pub(super) async fn check_deferred(&mut self, context: &mut Context<'_>) -> SqlResult<()> {
+        if !self.owes_checks() {
+            return Ok(());
+        }
+        Box::pin(self.set_constraints(Some(Schedule::IMMEDIATE), context)).await
+    }
+
+    /// Adds the step at `now`, as part of drafting all steps there.
+    pub(super) async fn repeat_checks(
+        &mut self,
+        schedule: Option<Schedule>,
+        now: Epoch,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let draft = Box::pin(self.draft_checks(schedule.as_ref(), now, context)).await?;
+        self.push_checks(schedule, draft)
+    }
+
+    fn push_checks(&mut self, schedule: Option<Schedule>, draft: Draft) -> SqlResult<()> {
+        let (work, params, tape) = (Work::Checks(schedule), Vec::new(), Tape::default());
+        self.push(Some(Repeatable { work, params, tape }), draft).map(drop)
+    }
+
+    async fn draft_checks(
+        &mut self,
+        schedule: Option<&Schedule>,
+        epoch: Epoch,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Draft> {
+        self.revisions.check_overlay(&self.overlay, context.catalog)?;
+        let engine = self.engine.clone();
+        let stored = engine.stored(context.catalog, epoch);
+        let mut cut = Cut::of_all(engine.cluster(), epoch);
+        let ambience = Ambience::new(&engine, context, self.started(), Tape::default());
+        let scrutiny = Scrutiny { whole_rows: false, phantoms: true };
+        let is_witnessed = self.checks_searches();
+        let witness = Witness::new(&stored, scrutiny, &mut self.read);
+        let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
+        let mut draft = ambience.draft_checks(schedule, ([base, &stored], &self.overlay)).await?;
+        self.forbid_new_children(&mut draft, &mut cut);
+        self.settle(&mut draft);
+        Ok(draft)
+    }
+}

@@ -1,0 +1,50 @@
+//! Lets the delete of a parent through a steady stream of new children.
+//!
+//! That write fails if a child has come since it searched for them, and so might fail for ever. Once it has
+//! failed twice, new references to its row fail instead, for about as long as it needs to try again.
+//!
+//! Nothing here matters for safety: a write that fails either way is drafted again.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use tributary_schema::TableId;
+
+/// Enough for an attempt on an idle cluster.
+const SHORTEST: Duration = Duration::from_millis(20);
+/// Well within the time that a child's write may take. Failures that are further apart are unrelated.
+const LONGEST: Duration = Duration::from_secs(2);
+
+/// A row, by the hash of its key.
+type Parent = (TableId, u64);
+
+#[derive(Default)]
+pub(super) struct Courtesy(FxHashMap<Parent, Setback>);
+
+struct Setback {
+    at: Instant,
+    bars_until: Instant,
+}
+
+impl Courtesy {
+    /// A write has failed because of a new child of `parent`.
+    pub fn note_setback(&mut self, parent: Parent) {
+        let at = Instant::now();
+        let attempt = self.0.get(&parent).map(|last| at - last.at).filter(|it| *it < LONGEST);
+        let bar = attempt.map_or(Duration::ZERO, |it| (2 * it).clamp(SHORTEST, LONGEST));
+        self.0.insert(parent, Setback { at, bars_until: at + bar });
+    }
+
+    pub fn note_removal(&mut self, parent: Parent) {
+        self.0.remove(&parent);
+    }
+
+    pub fn bars(&self, parent: Parent) -> bool {
+        self.0.get(&parent).is_some_and(|it| Instant::now() < it.bars_until)
+    }
+
+    pub fn prune(&mut self) {
+        self.0.retain(|_, it| it.at.elapsed() < LONGEST);
+    }
+}
