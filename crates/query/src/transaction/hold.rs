@@ -90,11 +90,10 @@ impl Transaction {
 
     /// Makes `draft` fail if a parent whose children it searched for has had another since the `cut`.
     pub(super) fn forbid_new_children(&self, draft: &mut Draft, cut: &mut Cut) {
-        let mut seen = BTreeSet::new();
         for (anchors, key) in std::mem::take(&mut draft.searched_parents) {
             // Nobody can refer to a held table, but a snapshot may be from before it was held.
             let is_held = self.holds(anchors.id);
-            if (!is_held || self.has_snapshot()) && seen.insert((anchors.id, key::encode(&key))) {
+            if !is_held || self.has_snapshot() {
                 let revision = if is_held { LEASED } else { anchors.revision };
                 draft.ops.push(Op { revision, ..forbid_references(&anchors, key, cut) });
             }

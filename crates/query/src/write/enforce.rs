@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tributary_schema::Reaction;
+use tributary_schema::{Reaction, Table, TableId};
 use tributary_value::{Expr, Row, SqlResult, Value, key};
 
 use super::deferral::{Deferral, Deferrals, Duty, KeyName, Schedule};
@@ -60,12 +60,14 @@ pub(crate) struct Enforcer<'a> {
     queue: VecDeque<(Arc<Target>, Changes)>,
     /// The deferred duties of a statement that is a transaction of its own.
     last: Vec<(KeyName, Duty)>,
+    /// For [`Draft::searched_parents`], each once however many keys refer to it.
+    searched: BTreeMap<(TableId, Vec<u8>), (Arc<Table>, Row)>,
 }
 
 impl<'a> Enforcer<'a> {
     pub fn new(statement: &'a Statement<'a>, views: Views<'a>, assurance: Assurance) -> Self {
         let timings = views.plain.deferrals().rescheduled(None);
-        let (draft, own, size, queue, last) = Default::default();
+        let (draft, own, size, queue, last, searched) = Default::default();
         Self {
             statement,
             views,
@@ -77,6 +79,7 @@ impl<'a> Enforcer<'a> {
             size,
             queue,
             last,
+            searched,
         }
     }
 
@@ -128,6 +131,7 @@ impl<'a> Enforcer<'a> {
         let guards = self.views.plain.take_guards();
         self.draft.counted.iter_mut().for_each(|at| *at += guards.len());
         self.draft.ops.splice(..0, guards);
+        self.draft.searched_parents = self.searched.into_values().collect();
         self.draft
     }
 
@@ -299,8 +303,10 @@ impl<'a> Enforcer<'a> {
         Size::check(rows.len())?;
         let guards = tables.take_guards();
         self.draft.ops.extend(guards);
-        let anchor = |it: &&Row| (link.anchors.clone(), link.anchor_key(it));
-        self.draft.searched_parents.extend(references.iter().map(anchor));
+        for key in references.iter().map(|reference| link.anchor_key(reference)) {
+            let anchor = (link.anchors.id, key::encode(&key));
+            self.searched.entry(anchor).or_insert_with(|| (link.anchors.clone(), key));
+        }
         Ok(rows)
     }
 

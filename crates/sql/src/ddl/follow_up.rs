@@ -58,7 +58,6 @@ pub struct FollowUp {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "a statement has one or two")]
 pub enum Task {
     /// Fails with `error` if `violations` returns a row.
     Validate { violations: Query, error: SqlError },
