@@ -39,8 +39,7 @@ async fn whichever_of_a_child_and_its_parents_delete_comes_second_sees_the_other
             LEVELS.iter().flat_map(|it| [(it, [insert, delete]), (it, [delete, insert])])
         {
             stage.run("DELETE FROM c; DELETE FROM p; INSERT INTO p VALUES (1, 1)").await;
-            stage.expect("SELECT count(*) FROM p", "1").await;
-            let mut open = stage.fleet.connect(1).unwrap();
+            let mut open = stage.session(1).await.unwrap();
             run(&mut open, &format!("BEGIN ISOLATION LEVEL {level}; {slow}")).await.unwrap();
             stage.on(2, fast).await;
             let committed = run(&mut open, "COMMIT").await;
@@ -62,7 +61,7 @@ async fn a_write_from_before_a_key_does_not_commit_after_it() {
             "CREATE TABLE d (p int REFERENCES p (code)); INSERT INTO d VALUES (1)",
         ),
     ] {
-        let mut open = stage.fleet.connect(1).unwrap();
+        let mut open = stage.session(1).await.unwrap();
         run(&mut open, &format!("BEGIN; {early}")).await.unwrap();
         stage.run(ddl).await;
         assert_eq!(run(&mut open, "COMMIT").await.unwrap_err().state, SqlState::REFUSED);
@@ -72,7 +71,7 @@ async fn a_write_from_before_a_key_does_not_commit_after_it() {
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_from_before_a_lock_does_not_hide_a_child() {
     let stage = stage("CREATE TABLE c (p int REFERENCES p); INSERT INTO p VALUES (1, 1)").await;
-    let mut open = stage.fleet.connect(1).unwrap();
+    let mut open = stage.session(1).await.unwrap();
     run(&mut open, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM p").await.unwrap();
     stage.run("INSERT INTO c VALUES (1)").await;
     let error = run(&mut open, "LOCK TABLE p; DELETE FROM p; COMMIT").await.unwrap_err();
@@ -83,7 +82,7 @@ async fn a_snapshot_from_before_a_lock_does_not_hide_a_child() {
 async fn a_snapshot_that_may_be_behind_does_not_call_a_child_an_orphan() {
     let stage = stage("CREATE TABLE c (p int REFERENCES p DEFERRABLE)").await;
     for (id, timing) in [(1, "IMMEDIATE"), (2, "DEFERRED")] {
-        let mut open = stage.fleet.connect(1).unwrap();
+        let mut open = stage.session(1).await.unwrap();
         run(&mut open, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM c").await.unwrap();
         stage.run(&format!("INSERT INTO p VALUES ({id})")).await;
         let script = format!("SET CONSTRAINTS ALL {timing}; INSERT INTO c VALUES ({id}); COMMIT");
@@ -98,7 +97,7 @@ async fn a_childs_counter_takes_every_upsert() {
     let upsert =
         "INSERT INTO c VALUES (1, 1) ON CONFLICT (p) DO UPDATE SET n = c.n + 1 RETURNING n";
     let client = async |client: usize| {
-        let mut connection = stage.fleet.connect(client % 3).unwrap();
+        let mut connection = stage.session(client % 3).await.unwrap();
         connection.execute(upsert, &[]).await.unwrap().rows.concat()
     };
     let mut told = join_all((0..600).map(client)).await.concat();
@@ -113,7 +112,7 @@ async fn the_children_of_a_hot_parent_are_not_refused() {
     )
     .await;
     let client = async |client: usize| {
-        let mut connection = stage.fleet.connect(client % 3).unwrap();
+        let mut connection = stage.session(client % 3).await.unwrap();
         for id in client * 10..client * 10 + 10 {
             let (insert, count) =
                 (format!("INSERT INTO c VALUES ({id}, 1)"), "UPDATE p SET n = n + 1 WHERE id = 1");
@@ -139,7 +138,7 @@ async fn a_stream_of_children_does_not_starve_their_parents_delete() {
             .await;
     let until = Instant::now() + Duration::from_secs(8);
     let child = async |client: usize| {
-        let mut connection = stage.fleet.connect(client % 3).unwrap();
+        let mut connection = stage.session(client % 3).await.unwrap();
         while Instant::now() < until {
             if let Err(error) = run(&mut connection, "INSERT INTO c VALUES (1)").await {
                 return assert_eq!(error.state, SqlState::FOREIGN_KEY_VIOLATION);

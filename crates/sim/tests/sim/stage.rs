@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tributary_epoch::Epoch;
 use tributary_host::memory::Conditions;
-use tributary_sim::{Fleet, Layout};
+use tributary_sim::{Connection, Fleet, Layout};
 use tributary_value::{Row, SqlResult, Type, wire};
 
 pub const UPQUERIES: &str = "tributary_upqueries_total";
@@ -52,12 +52,18 @@ impl Stage {
         Stage { fleet: Fleet::start(1, layout).await.unwrap(), epoch: Cell::default() }
     }
 
-    /// Statements with semicolons between them, in one session. Returns the last one's rows, with
-    /// spaces between them and commas between their values.
-    pub async fn try_on(&self, node: usize, script: &str) -> SqlResult<String> {
+    /// A session that sees all that came before.
+    pub async fn session(&self, node: usize) -> SqlResult<Connection> {
         let mut connection = self.fleet.connect(node).expect("the node is serving");
         let token = self.fleet.node(node).unwrap().cluster.token(self.epoch.get());
         connection.execute(&format!("SET tributary.token = '{token}'"), &[]).await?;
+        Ok(connection)
+    }
+
+    /// Statements with semicolons between them, in one session. Returns the last one's rows, with
+    /// spaces between them and commas between their values.
+    pub async fn try_on(&self, node: usize, script: &str) -> SqlResult<String> {
+        let mut connection = self.session(node).await?;
         let mut shown = String::new();
         for sql in script.split(';') {
             let answer = connection.execute(sql, &[]).await?;
