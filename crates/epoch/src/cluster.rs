@@ -9,7 +9,7 @@ use std::time::Duration;
 use arc_swap::Guard;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_host::{Buckets, watch};
 use tributary_schema::{Catalog, Delta, KeyHash, SequenceId, SourceId};
 
@@ -28,6 +28,9 @@ use crate::{
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a node that starts waits for the shards in doubt. Those that start with it are heard by then.
 const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
+/// Settling takes less even when a node has just died, and it leaves most of the second within which
+/// a write must show.
+const LONGEST_SETTLING: Duration = Duration::from_millis(250);
 /// A node's blocks of a sequence start small, so that a restart leaves a small gap, and double.
 const FIRST_BLOCK: u64 = 32;
 /// A node that loads rows in bulk then asks the sequencer once for this many.
@@ -353,17 +356,22 @@ impl Cluster {
         self.node().floor()
     }
 
-    /// Whether this node is so slow that writes do not wait for it. A read must then call
-    /// [`confirm_floor`](Self::confirm_floor) first. An atomic load.
-    pub fn is_trailing(&self) -> bool {
-        self.node().is_trailing.load(Acquire)
+    /// Where a client's read starts: the floor, or a later epoch that this node is done with. That may
+    /// have settled, and its write been acknowledged, before this node hears so. Two atomic loads.
+    pub fn shown(&self) -> Epoch {
+        self.node().shown()
     }
 
-    /// Brings the floor up to whatever has settled anywhere by now. It gives up after a moment.
-    pub async fn confirm_floor(&self) {
-        if self.is_trailing() {
-            self.node().questions.next().await;
-        }
+    /// Whether writes may not be waiting for this node. A read must then call
+    /// [`confirm_floor`](Self::confirm_floor) first. An atomic load.
+    pub fn is_trailing(&self) -> bool {
+        self.node().questions.is_trailing()
+    }
+
+    /// Brings the floor up to whatever has settled anywhere by now. It gives up, and returns false,
+    /// only if this node is cut off or the sequencer has no leader.
+    pub async fn confirm_floor(&self) -> bool {
+        self.node().questions.confirm().await
     }
 
     /// An epoch that shows every write that was visible anywhere when this was called, however far
@@ -393,6 +401,24 @@ impl Cluster {
     /// Waits until every healthy node's reads show `epoch`.
     pub async fn wait_settled(&self, epoch: Epoch) {
         self.node().settled.reach(epoch).await;
+    }
+
+    /// For a writer that does not wait for its own `epoch` to settle. It waits while earlier ones are
+    /// slow to, so that it cannot write faster than the nodes can show.
+    pub async fn keep_pace(&self, epoch: Epoch) {
+        let Node { settled, timeline, .. } = &**self.node();
+        let is_recent = |arrived: Instant| arrived.elapsed() < LONGEST_SETTLING;
+        let is_keeping_up = || {
+            let next = settled.get().next();
+            next > epoch || timeline.read().arrival(next).is_none_or(is_recent)
+        };
+        settled.until(|| is_keeping_up().then_some(())).await;
+    }
+
+    /// Like [`wait_settled`](Self::wait_settled), and also waits for a node that has stalled or is cut off,
+    /// until it has not been heard from for [`LONGEST_DISSENT`](crate::LONGEST_DISSENT).
+    pub async fn wait_unanimous(&self, epoch: Epoch) {
+        self.node().unanimous.reach(epoch).await;
     }
 
     /// Waits for the first epoch whose cut covers `position`, or gives the oldest that this node

@@ -117,8 +117,8 @@ impl Entrance {
         let id = state.membership.node_at(address)?.id;
         let root = state.membership.node_at(&reply.leader)?.id;
         let (term, now) = (reply.term, reply.now);
-        let (settled, everywhere) = Default::default();
-        let pulse = Pulse { term, beat: 0, root, now, settled, everywhere, lateness: 0 };
+        let (settled, unanimous, everywhere) = Default::default();
+        let pulse = Pulse { term, beat: 0, root, now, settled, unanimous, everywhere, lateness: 0 };
         let news = match unanswered {
             None => "joined the cluster",
             Some(_) => "starting the shards, from which the sequencer is being rebuilt",

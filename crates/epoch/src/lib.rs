@@ -13,7 +13,7 @@
 //! | `sequencer::ledger` | the replicated state; makes frames | `sequencer::service` |
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
 //! | `sequencer::rebuild`, `history` | going on after the sequencer has lost its disks | `sequencer::inquest`, `witness` |
-//! | `relay` | the tree, *done* and *settled*, and who is late | `node`, `trailing` |
+//! | `relay` | the tree, *done* and *settled*, and who is late or left behind | `node`, `trailing` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
 //! Where replicas should be, and how a node finds its cluster, is for the `fleet` crate. All that it
@@ -54,6 +54,7 @@ pub use frame::*;
 pub use membership::*;
 pub use notice::{Notice, Notices};
 pub use pending::Pending;
+pub use relay::LONGEST_DISSENT;
 pub use report::*;
 pub use reporter::Reporter;
 pub use revocations::Revocations;

@@ -8,7 +8,7 @@
 //! `settled` does, and before it is reported done for views that are not.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ use tributary_replica::Postmark;
 
 use crate::confirm::{self, Confirmations};
 use crate::grid::Grid;
-use crate::relay::messages::{Down, Parcel, Pulse, Up};
+use crate::relay::messages::{Down, Parcel, Pulse, Up, Warning};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
 use crate::revocations::Revocations;
@@ -142,7 +142,10 @@ pub(crate) struct Node {
     pub settled: Watermark,
     /// See [`Cluster::settled`](crate::Cluster::settled).
     floor: AtomicU64,
-    pub is_trailing: AtomicBool,
+    /// See [`Cluster::shown`](crate::Cluster::shown).
+    shown: AtomicU64,
+    /// See [`Pulse::unanimous`].
+    pub unanimous: Watermark,
     pub questions: Questions,
     pub confirmations: Confirmations,
     /// See [`Pulse::everywhere`].
@@ -181,7 +184,8 @@ impl Node {
         let (now, epoch) = (Instant::now(), state.epoch);
         sequencer.witness.note(&state);
         let relay = Relay::new(id, &config, &state, pulse, now);
-        let relay_trails = relay.is_trailing(now);
+        let questions = Questions::default();
+        questions.follow(&relay, now);
         let core = Core {
             relay,
             early: BTreeMap::new(),
@@ -199,8 +203,9 @@ impl Node {
             newest: Watermark::default(),
             settled: Watermark::default(),
             floor: AtomicU64::new(epoch.0),
-            is_trailing: AtomicBool::new(relay_trails),
-            questions: Questions::default(),
+            shown: AtomicU64::new(epoch.0),
+            unanimous: Watermark::default(),
+            questions,
             confirmations: Confirmations::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
@@ -238,6 +243,10 @@ impl Node {
         host.on_message(move |from, up: Up| {
             this.act(|core, now| core.relay.receive(from, up, now))
         });
+        let this = node.clone();
+        host.on_message(move |from, warning: Warning| {
+            this.act(|core, now| core.relay.heed(from, warning, now))
+        });
         host.spawn(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
         host.spawn(trailing::run(node.clone()));
@@ -264,6 +273,7 @@ impl Node {
             self.settled.raise(settled);
             self.time_settling(&mut core.timed, now);
         }
+        self.unanimous.raise(pulse.unanimous);
         self.everywhere.raise(pulse.everywhere);
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
         self.pulsed.store(pulsed.as_millis() as u64, Ordering::Relaxed);
@@ -287,15 +297,16 @@ impl Node {
     /// Returns whether there is a new path to the sequencer.
     fn flush(&self, relay: &mut Relay, now: Instant) -> bool {
         self.raise_floor(relay.floor());
-        // Every hit reads this, so its cache line is left alone unless it changes.
-        if relay.is_trailing(now) != self.is_trailing.load(Ordering::Relaxed) {
-            self.is_trailing.store(relay.is_trailing(now), Ordering::Release);
+        if relay.shown().0 > self.shown.load(Ordering::Relaxed) {
+            self.shown.store(relay.shown().0, Ordering::Release);
         }
+        self.questions.follow(relay, now);
         let mut rerouted = false;
         for output in relay.outputs() {
             match output {
                 Output::Up(to, up) => self.host.send(&to, up),
                 Output::Down(to, down) => self.host.broadcast(&to, &down),
+                Output::Warning(to, warning) => self.host.send(&to, warning),
                 Output::Parcel(parcel) => self.sequencer.take_parcel(parcel, now),
                 Output::Attendance(attendance) => self.sequencer.take_attendance(attendance, now),
                 Output::Rerouted => rerouted = true,
@@ -342,8 +353,28 @@ impl Node {
         self.core.lock().relay.leeway()
     }
 
-    pub fn furthest_settled(&self) -> Epoch {
+    pub fn shown(&self) -> Epoch {
+        Epoch(self.shown.load(Ordering::Acquire)).max(self.floor())
+    }
+
+    pub fn furthest_settled(&self) -> Option<Epoch> {
         self.core.lock().relay.furthest_settled()
+    }
+
+    pub fn ways_to_root(&self) -> Vec<Address> {
+        self.core.lock().relay.ways_to_root()
+    }
+
+    /// Waits for an epoch that `peer` has named. The tree may not be bringing any.
+    pub async fn obtain(&self, peer: &Address, epoch: Epoch) {
+        self.act(|core, now| self.note_gap(core, peer, epoch, now));
+        self.newest.reach(epoch).await;
+    }
+
+    /// No epoch after this one, which is here, had settled by `asked`.
+    pub fn confirm(&self, epoch: Epoch, asked: Instant) {
+        self.raise_floor(epoch);
+        self.act(|core, _| core.relay.answered(asked));
     }
 
     pub fn parent(&self) -> Option<NodeId> {

@@ -5,7 +5,8 @@
 //! later, even if the follower is dead. A node that is late sends its reads upstream. The one
 //! exception is a PostgreSQL that most nodes cannot reach, when old answers are better than none.
 //!
-//! A commit's reply waits for a barrier, or for every lease to end. A node that is far behind waits for
+//! A commit's reply waits for a barrier that no node is left out of, or for every lease to end.
+//! A node that is far behind waits for
 //! neither, or an outage would add a second to each write. That is safe because all nodes ask equally
 //! often and are answered in turn, so the others' leases have ended too. And a node whose lease has
 //! ended serves again only after a *probation*, by when the others have gone back to waiting.
@@ -20,7 +21,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use tributary_epoch::{Cluster, Epoch};
+use tributary_epoch::{Cluster, Epoch, LONGEST_DISSENT};
 use tributary_host::Host;
 use tributary_schema::Server;
 use tributary_upstream::{Connection, is_listening};
@@ -30,6 +31,7 @@ use crate::messages::{AskReach, Barrier};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 const LEASE: Duration = Duration::from_secs(1);
+const _: () = assert!(LEASE.as_millis() <= LONGEST_DISSENT.as_millis());
 /// Several renewals fit in a lease, so that one may be lost.
 const RENEWAL: Duration = Duration::from_millis(200);
 /// With this much lag here, every node's lease has ended, unless this one is out of touch.
@@ -177,10 +179,15 @@ impl Freshness {
                 sleep(left).await;
             }
         };
+        // Settling leaves behind a node that has stalled or is cut off, whose lease may still run.
+        let shown_by_all = async {
+            self.barrier().await;
+            self.0.cluster.wait_unanimous(Epoch(self.0.epoch.load(Acquire))).await;
+        };
         tokio::select! {
             biased;
             () = all_are_late, if !be_certain => {}
-            _ = timeout(LEASE, self.barrier()) => {}
+            _ = timeout(LEASE, shown_by_all) => {}
         }
     }
 

@@ -66,7 +66,7 @@ async fn a_write_shows_on_its_gateway_at_once_and_elsewhere_with_the_token() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_local_commit_the_next_read_or_token_waits() {
+async fn after_a_local_commit_the_next_read_or_token_shows_it() {
     let (_network, nodes) = start(2).await;
     let [mut writer, mut remote] = [0, 1].map(|node| nodes[node].gateway.session());
     run(&mut writer, "SET synchronous_commit = local").await;

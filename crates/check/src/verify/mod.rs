@@ -121,8 +121,7 @@ fn check_replies(history: &History, report: &mut Report) {
             tried += usize::from(cut.span.overlaps(call.span));
             // `AlreadyDone` tells of an earlier attempt, which a cut-off node may know about.
             let is_done = matches!(call.reply, Reply::Done | Reply::Rows(_));
-            let is_local = call.request.is_local();
-            if cut.span.covers(call.span) && is_done && !(is_local && cut.nodes.len() > 1) {
+            if cut.span.covers(call.span) && is_done {
                 report.blame(Promise::Minority, call, "acknowledged while cut off");
             }
         }

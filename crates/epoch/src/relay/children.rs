@@ -6,14 +6,18 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Address;
 
-use super::messages::{Attendance, News, Stamp};
+use super::messages::{Account, Attendance, News, Stamp};
 use super::pace::{Median, Strikes};
 use crate::{Epoch, Membership, NodeId};
+
+/// That of a thousand nodes on a few hosts.
+const MAX_HEIGHT: u8 = 5;
 
 struct Child {
     address: Address,
     heard: Instant,
-    done: Epoch,
+    account: Account,
+    height: u8,
     is_trailing: bool,
     attendance: Option<Attendance>,
     round_trip: Median,
@@ -70,13 +74,20 @@ impl Children {
         let child = self.by_id.entry(news.from).or_insert_with(|| Child {
             address: address.clone(),
             heard: now,
-            done: news.done,
+            account: Account::default(),
+            height: 0,
             is_trailing: false,
             attendance: None,
             round_trip: Median::default(),
             strikes: Strikes::default(),
         });
-        (child.heard, child.done) = (now, child.done.max(news.done));
+        (child.heard, child.height) = (now, news.height);
+        if news.account.done > child.account.done {
+            child.account = std::mem::take(&mut news.account);
+        } else if news.account.done == child.account.done {
+            child.account.covers.merge(&news.account.covers);
+            child.account.silent = std::mem::take(&mut news.account.silent);
+        }
         (child.is_trailing, child.attendance) =
             (news.is_trailing, news.attendance.take().or(child.attendance.take()));
         news.echo.into_iter().for_each(|echo| child.round_trip.add(stamp.since(echo)));
@@ -104,17 +115,35 @@ impl Children {
         self.awaited().map(|child| child.round_trip.get()).max().unwrap_or_default()
     }
 
+    /// How many levels are waited for below this node. A cycle would count up for ever.
+    pub fn height(&self) -> u8 {
+        self.awaited().map(|child| child.height.min(MAX_HEIGHT - 1) + 1).max().unwrap_or(0)
+    }
+
     /// When the first epoch after `done` arrived, unless it is overdue.
     pub fn awaited_since(&self, done: Epoch) -> Option<Instant> {
         self.arrivals.iter().find(|(epoch, _)| *epoch > done).map(|(_, arrived)| *arrived)
     }
 
-    /// The least of their *done*, leaving out those that have outlasted `patience`.
-    pub fn done(&mut self, patience: Duration, now: Instant) -> Option<Epoch> {
+    /// The least of `own` and their *done*, leaving out those that have outlasted `patience`.
+    pub fn account(&mut self, own: Epoch, patience: Duration, now: Instant) -> Account {
         while let Some((epoch, _)) = self.arrivals.pop_front_if(|(_, at)| *at + patience <= now) {
             self.overdue = epoch;
         }
-        self.awaited().map(|child| child.done).filter(|done| *done >= self.overdue).min()
+        let mut account = Account { done: own, ..Account::default() };
+        for (id, child) in &self.by_id {
+            if child.is_trailing {
+                account.covers.insert(*id);
+            } else if child.account.done < self.overdue {
+                account.silent.insert(*id);
+            } else {
+                account.done = account.done.min(child.account.done);
+                account.covers.insert(*id);
+                account.covers.merge(&child.account.covers);
+                account.silent.merge(&child.account.silent);
+            }
+        }
+        account
     }
 
     /// Those whose links have long been slow beside the links to children that are as far away. If

@@ -20,6 +20,8 @@ pub(crate) struct Pulse {
     pub root: NodeId,
     pub now: ClusterTime,
     pub settled: Epoch,
+    /// It has settled, and no node was [left behind](super::absences) that was heard from lately.
+    pub unanimous: Epoch,
     /// Every node that is not down has the schema changes through this epoch.
     pub everywhere: Epoch,
     /// The nodes' usual [lateness](super::pace), in microseconds.
@@ -61,13 +63,46 @@ pub(crate) enum Up {
     /// Asks for one [`Down`], to learn whether the receiver would do as a parent.
     Probe,
     Leave(NodeId),
+    /// Goes straight to the root.
+    Pledge(Pledge),
+}
+
+/// The root tells a node that epochs are settling without it. It may come by way of a third.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Warning {
+    pub to: NodeId,
+    pub term: u64,
+    pub root: NodeId,
+    pub sent: Stamp,
+    pub lasts: Duration,
+}
+
+/// A node that was warned will trail at least until the root's clock reads `until`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pledge {
+    pub from: NodeId,
+    pub term: u64,
+    pub until: Stamp,
+    pub newest: Epoch,
+}
+
+/// How far a subtree is, and of whom that holds. It stays true, however late it arrives.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// Every read at the top of the subtree shows this epoch.
+    pub done: Epoch,
+    /// The nodes below, whose reads show it too.
+    pub covers: NodeSet,
+    /// Those whose own parents have waited for them in vain.
+    pub silent: NodeSet,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct News {
     pub from: NodeId,
-    /// Every read in the sender's subtree shows this epoch, but for nodes that are left behind.
-    pub done: Epoch,
+    pub account: Account,
+    /// How many levels there are below the sender.
+    pub height: u8,
     /// The sender's reads [ask how far the others are](crate::trailing), so nobody need wait for it.
     pub is_trailing: bool,
     /// The receiver's latest stamp, plus the time for which the sender held it.
@@ -107,8 +142,7 @@ pub struct Correction {
 /// The nodes of a subtree that are alive and in touch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attendance {
-    /// A bit for each id.
-    present: Vec<u8>,
+    present: NodeSet,
     /// They all have the schema changes through this epoch.
     pub schema: Epoch,
     pub standard: Standard,
@@ -116,29 +150,61 @@ pub(crate) struct Attendance {
 
 impl Attendance {
     pub fn nobody(schema: Epoch) -> Attendance {
-        Attendance { present: Vec::new(), schema, standard: Standard::default() }
+        Attendance { present: NodeSet::default(), schema, standard: Standard::default() }
     }
 
-    pub fn of(NodeId(id): NodeId, schema: Epoch, standard: Standard) -> Attendance {
-        let mut present = vec![0; id as usize / 8];
-        present.push(1 << (id % 8));
+    pub fn of(node: NodeId, schema: Epoch, standard: Standard) -> Attendance {
+        let mut present = NodeSet::default();
+        present.insert(node);
         Attendance { present, schema, standard }
     }
 
     pub fn merge(&mut self, other: &Attendance) {
         self.schema = self.schema.min(other.schema);
         self.standard.merge(other.standard);
-        self.present.resize(self.present.len().max(other.present.len()), 0);
-        self.present.iter_mut().zip(&other.present).for_each(|(ours, theirs)| *ours |= theirs);
+        self.present.merge(&other.present);
     }
 
     pub fn count(&self) -> u32 {
-        self.present.iter().map(|bits| bits.count_ones()).sum()
+        self.present.count()
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.present.contains(node)
+    }
+}
+
+/// A bit for each id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NodeSet(Vec<u8>);
+
+impl NodeSet {
+    pub fn insert(&mut self, NodeId(id): NodeId) {
+        self.0.resize(self.0.len().max(id as usize / 8 + 1), 0);
+        self.0[id as usize / 8] |= 1 << (id % 8);
+    }
+
+    pub fn merge(&mut self, other: &NodeSet) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+
+    pub fn count(&self) -> u32 {
+        self.0.iter().map(|bits| bits.count_ones()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn contains(&self, NodeId(id): NodeId) -> bool {
-        self.present.get(id as usize / 8).is_some_and(|bits| bits >> (id % 8) & 1 == 1)
+        self.0.get(id as usize / 8).is_some_and(|bits| bits >> (id % 8) & 1 == 1)
     }
+}
+
+impl Message for Warning {
+    const NAME: &str = "epoch.warning";
+    const LANE: Lane = Lane::Control;
 }
 
 impl Message for Down {

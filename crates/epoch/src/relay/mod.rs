@@ -3,16 +3,19 @@
 //! Children choose parents. A parent serves whoever has written to it lately, and a child that
 //! hears no new [`Pulse`] tries its next choice. So the tree mends itself without agreement, and
 //! round a cut link as well as a dead node. Nothing here can make an answer wrong: frames are
-//! numbered, and *settled* only decides who waits. `pace` says who is not waited for.
+//! numbered, and *settled* only decides who waits. `pace` says who is not waited for, and `absences`
+//! how those are told.
 //!
-//! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
+//! Invariant: `pulse.settled`, `pulse.unanimous` and `pulse.everywhere` never fall.
 
+mod absences;
 mod children;
 mod compressed;
 pub(crate) mod messages;
 mod pace;
 mod steady;
 mod tree;
+mod warnings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,13 +23,16 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Address;
 
+use self::absences::Absences;
+pub use self::absences::LONGEST_DISSENT;
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
-use self::messages::{Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up};
+use self::messages::{Account, Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up, Warning};
 use self::pace::Pace;
 pub(crate) use self::pace::leeway;
 use self::steady::SteadyClock;
 use self::tree::Tree;
+use self::warnings::Warned;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
@@ -44,7 +50,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const CUT_OFF: Duration = Duration::from_secs(2);
 /// A node that is no longer slow goes on trailing until its parent has surely heard that.
 const TRAILING_AFTERWARDS: Duration = Duration::from_secs(1);
-const MAX_HOPS: Hops = 12;
+pub(crate) const MAX_HOPS: Hops = 12;
 /// This many parcels are sent on at once, however recently others were.
 const MAX_HELD: usize = 256;
 
@@ -52,6 +58,7 @@ const MAX_HELD: usize = 256;
 pub(crate) enum Output {
     Up(Address, Up),
     Down(Vec<Address>, Down),
+    Warning(Address, Warning),
     /// For the sequencer's leader, which is this node.
     Parcel(Parcel),
     Attendance(Attendance),
@@ -88,11 +95,16 @@ pub(crate) struct Relay {
     choices: Vec<NodeId>,
     children: Children,
     pace: Pace,
-    trails_until: Instant,
+    warned: Option<Warned>,
+    absences: Absences,
+    /// When those were last looked at.
+    reviewed: Instant,
     parcels: Vec<(Hops, Parcel)>,
     hold_parcels_until: Option<Instant>,
     /// The subtree's *done* and schema epoch, as last passed on.
     told: (Epoch, Option<Epoch>),
+    /// How many nodes that *done* covered.
+    covered: u32,
     /// How many nodes were in its attendance when that was last looked at.
     enrolled: u32,
     next_heartbeat: Instant,
@@ -118,15 +130,20 @@ impl Relay {
             choices: Vec::new(),
             children: Children::new(state.epoch, now),
             pace: Pace::default(),
-            trails_until: now,
+            warned: None,
+            absences: Absences::default(),
+            reviewed: now,
             parcels: Vec::new(),
             hold_parcels_until: None,
             told: (Epoch(0), None),
+            covered: 0,
             enrolled: 0,
             next_heartbeat: now,
             next_probe: now,
             outputs: Vec::new(),
         };
+        // Any warning that was sent while it was starting is lost.
+        relay.trail_for(SILENCE, now);
         relay.start_over(now);
         relay
     }
@@ -144,14 +161,15 @@ impl Relay {
         self.pace.floor().max(self.pulse.settled).min(self.newest)
     }
 
-    /// Whether epochs may settle that this node has not heard of. The root hears first.
-    pub fn is_trailing(&self, now: Instant) -> bool {
-        !self.leading && (self.is_slow() || now < self.trails_until)
+    /// The newest epoch that this node may have reported done, and so one that may have settled.
+    pub fn shown(&self) -> Epoch {
+        self.done().max(self.floor())
     }
 
-    /// No later epoch has settled, unless this node too was left behind.
-    pub fn furthest_settled(&self) -> Epoch {
-        self.told.0.max(self.pulse.settled)
+    /// No later epoch has settled. Only the root can tell, and one that is new was waited for by
+    /// its predecessor.
+    pub fn furthest_settled(&self) -> Option<Epoch> {
+        self.leading.then(|| self.told.0.max(self.pulse.settled))
     }
 
     pub fn parent(&self) -> Option<(NodeId, &Address)> {
@@ -182,7 +200,8 @@ impl Relay {
     pub fn next_tick(&self) -> Instant {
         let held = self.hold_parcels_until.filter(|_| !self.parcels.is_empty());
         let deadline = self.children.awaited_since(self.told.0).map(|it| it + self.patience());
-        let due = [held, deadline, self.pace.next_due(self.grace())];
+        let absences = self.absences.next_due(self.reviewed).filter(|_| self.leading);
+        let due = [held, deadline, absences, self.pace.next_due(self.grace())];
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
@@ -192,6 +211,10 @@ impl Relay {
             return;
         }
         let elected = !self.leading || term > self.pulse.term;
+        if elected {
+            self.absences = Absences::default();
+            self.absences.expect(self.pulse.root, now);
+        }
         let spread = everywhere > self.pulse.everywhere;
         let beat = if term > self.pulse.term { 0 } else { self.pulse.beat };
         let everywhere = everywhere.max(self.pulse.everywhere);
@@ -225,8 +248,10 @@ impl Relay {
         let fresh = (down.pulse.term, down.pulse.beat) > (old.term, old.beat);
         if fresh {
             let settled = old.settled.max(down.pulse.settled);
+            let unanimous = old.unanimous.max(down.pulse.unanimous);
             let everywhere = old.everywhere.max(down.pulse.everywhere);
-            (self.pulse, self.pulsed) = (Pulse { settled, everywhere, ..down.pulse }, now);
+            self.pulse = Pulse { settled, unanimous, everywhere, ..down.pulse };
+            self.pulsed = now;
             self.steady.hear(down.pulse.term, down.pulse.now, now);
         }
         let astray = self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
@@ -255,16 +280,24 @@ impl Relay {
         if !Arc::ptr_eq(&self.membership, &state.membership) {
             self.follow_membership(&state.membership, now);
         }
+        // Nobody warns a node that is marked down, as one is that has been cut off.
+        if self.pulse.settled > self.newest {
+            self.trail_for(SILENCE, now);
+        }
         self.send_down(frames, now);
         self.pass_up(false, now);
     }
 
     fn follow_membership(&mut self, membership: &Arc<Membership>, now: Instant) {
         if self.is_slow() {
-            self.trails_until = now + TRAILING_AFTERWARDS;
+            self.trail_for(TRAILING_AFTERWARDS, now);
         }
         let first = self.choices.first().copied();
         let old = std::mem::replace(&mut self.membership, membership.clone());
+        if self.leading {
+            let arrivals = membership.live_nodes().iter().filter(|node| !old.is_live(**node));
+            arrivals.for_each(|node| self.absences.expect(*node, now));
+        }
         if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
             self.tree = Tree::of(membership);
         }
@@ -298,6 +331,7 @@ impl Relay {
         match up {
             Up::Probe => self.nudge(address, now),
             Up::Leave(child) => self.children.remove(child),
+            Up::Pledge(pledge) => self.take_pledge(pledge, now),
             Up::News(mut news) => {
                 if self.children.hear(address, &mut news, now) {
                     self.nudge(address, now);
@@ -442,7 +476,12 @@ impl Relay {
     }
 
     fn patience(&self) -> Duration {
-        pace::patience(&self.config, self.grace(), self.children.round_trip())
+        pace::patience(
+            &self.config,
+            self.grace(),
+            self.children.round_trip(),
+            self.children.height(),
+        )
     }
 
     fn is_slow(&self) -> bool {
@@ -450,10 +489,10 @@ impl Relay {
     }
 
     /// The newest epoch that every read in the subtree shows, but for nodes that are left behind.
-    fn subtree_done(&mut self, now: Instant) -> Epoch {
+    fn account(&mut self, now: Instant) -> Account {
         self.pace.raise_floor(self.grace(), now);
         let own = if self.is_slow() { self.newest } else { self.done().max(self.pace.floor()) };
-        self.children.done(self.patience(), now).map_or(own, |done| done.min(own))
+        self.children.account(own, self.patience(), now)
     }
 
     /// A node that is out of touch stays out of attendance, so that it is marked down even if its own
@@ -479,36 +518,33 @@ impl Relay {
 
     /// Passes on what has changed, or with `heartbeat` everything.
     fn pass_up(&mut self, heartbeat: bool, now: Instant) {
-        let done = self.subtree_done(now);
+        let account = self.account(now);
         let schema =
             self.children.rolls().map(|attendance| attendance.schema).fold(self.schema, Epoch::min);
         // A fall can wait for a heartbeat. If it did not, two values could chase each other round a cycle.
         let call_roll = self.has_roll_grown(now) || heartbeat || self.told.1 < Some(schema);
         let attendance = call_roll.then(|| self.attendance(now));
-        let progressed = done > self.told.0;
-        self.told = (done.max(self.told.0), Some(schema));
+        let (reached, told) = ((account.done, account.covers.count()), (self.told.0, self.covered));
+        let progressed = reached > told;
+        ((self.told.0, self.covered), self.told.1) = (reached.max(told), Some(schema));
         if self.leading {
             self.outputs.extend(self.parcels.drain(..).map(|(_, parcel)| Output::Parcel(parcel)));
             if let Some(attendance) = attendance {
                 self.pulse.lateness = attendance.standard.usual().as_micros() as u32;
                 self.outputs.push(Output::Attendance(attendance));
             }
-            if done > self.pulse.settled {
-                self.pulse.settled = done;
-                self.send_down(Bundle::default(), now);
-            }
-            return;
+            return self.settle(&account, now);
         }
         let held = self.hold_parcels_until.is_some_and(|until| now < until);
         // This node's own come in bursts, which the sequencer is waiting to see the end of.
         let own = self.parcels.last().is_some_and(|(hops, _)| *hops == 0);
         let parcels_due = own || self.parcels.len() > if held { MAX_HELD } else { 0 };
         if progressed || call_roll || parcels_due {
-            self.send_up(done, attendance, now);
+            self.send_up(account, attendance, now);
         }
     }
 
-    fn send_up(&mut self, done: Epoch, attendance: Option<Attendance>, now: Instant) {
+    fn send_up(&mut self, account: Account, attendance: Option<Attendance>, now: Instant) {
         // Children that it still has are not trailing, and must be waited for.
         let (is_trailing, gap) = (self.is_slow() && self.children.is_empty(), self.parcel_gap());
         let Some(parent) = &mut self.parent else { return };
@@ -517,7 +553,8 @@ impl Relay {
         }
         let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
         let parcels = std::mem::take(&mut self.parcels);
-        let news = News { from: self.me, done, is_trailing, echo, attendance, parcels };
+        let (from, height) = (self.me, self.children.height());
+        let news = News { from, account, height, is_trailing, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
     }
 }
@@ -528,16 +565,32 @@ mod tests {
 
     fn news(from: NodeId, schema: u64) -> Up {
         let attendance = Some(Attendance::of(from, Epoch(schema), Default::default()));
-        let (done, parcels) = (Epoch(0), Vec::new());
-        Up::News(News { from, done, is_trailing: false, echo: None, attendance, parcels })
+        let (account, parcels) = (Account::default(), Vec::new());
+        Up::News(News {
+            from,
+            account,
+            height: 0,
+            is_trailing: false,
+            echo: None,
+            attendance,
+            parcels,
+        })
     }
 
     #[test]
     fn two_nodes_that_take_each_other_for_parents_fall_silent() {
         let (now, address) = (Instant::now(), Address::new("other:1"));
-        let (root, settled, everywhere) = (NodeId(3), Epoch(0), Epoch(0));
-        let pulse =
-            Pulse { term: 1, beat: 0, root, now: ClusterTime(0), settled, everywhere, lateness: 0 };
+        let (root, [settled, unanimous, everywhere]) = (NodeId(3), [Epoch(0); 3]);
+        let pulse = Pulse {
+            term: 1,
+            beat: 0,
+            root,
+            now: ClusterTime(0),
+            settled,
+            unanimous,
+            everywhere,
+            lateness: 0,
+        };
         let mut relays = [(1, 2), (2, 1)].map(|(me, other)| {
             let (config, state) = (Config::default(), State::default());
             let mut relay = Relay::new(NodeId(me), &config, &state, pulse, now);

@@ -6,8 +6,8 @@
 //! | the node | what happens | its reads |
 //! | --- | --- | --- |
 //! | has an epoch, but its views are not done within the *grace* | it raises its own floor to that epoch, and reports it done | pass over the views |
-//! | is late for seconds on end | the sequencer calls it *slow*, and it asks not to be waited for | first ask how far the others are |
-//! | says nothing for a little longer than the grace | its parent goes on without it | may miss a write, until it hears that |
+//! | is late for seconds on end | the sequencer calls it *slow*, and it asks not to be waited for | first ask the root what has settled |
+//! | says nothing for a little longer than the grace | its parent goes on without it, and the root [warns](super::absences) it and all below it | ask too, once the warning is heard, and may miss a write until then |
 //!
 //! A node's *lateness* is how long its timers overrun plus how long its views take over an epoch.
 //! The standard is the geometric mean over all nodes, which one very slow node hardly moves.
@@ -25,14 +25,14 @@ const SMOOTHING: u32 = 8;
 /// One long stall must not look like seconds of slowness.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(250);
 /// The grace is this many times the usual lateness.
-const SLACK: u32 = 4;
+pub(super) const SLACK: u32 = 4;
 /// Up to this many nodes, the whole deadline is given. Stalls add up over nodes, so beyond it the
 /// least grace shrinks in proportion, down to this share of the longest.
 const FEW_NODES: usize = 8;
 /// The divisor of that share. A shorter grace would leave healthy nodes behind.
 const LEAST_SHARE: usize = 5;
 /// Less than this is what a healthy machine's scheduler and network do.
-const NOISE: Duration = Duration::from_millis(10);
+pub(super) const NOISE: Duration = Duration::from_millis(10);
 /// A slow delay is a strike, and a usual one takes a strike back. So no single stall comes to this
 /// many.
 const STRIKES_TO_COMPLAIN: u8 = 20;
@@ -81,9 +81,16 @@ pub(crate) fn leeway(nodes: usize, usual: Duration) -> Duration {
     if nodes > FEW_NODES { SLACK * usual.saturating_sub(2 * NOISE) } else { Duration::ZERO }
 }
 
-/// How long a parent waits for a child: enough for one that runs out of grace to say so.
-pub(super) fn patience(config: &Config, grace: Duration, round_trip: Duration) -> Duration {
-    (grace + (grace / 3).max(SLACK * round_trip)).min(config.settle_deadline)
+/// How long a parent waits for a child: enough for one that runs out of grace to say so, and at each
+/// further level for a relay to say that it has run out of patience.
+pub(super) fn patience(
+    config: &Config,
+    grace: Duration,
+    round_trip: Duration,
+    height: u8,
+) -> Duration {
+    let one_level = (grace + (grace / 3).max(SLACK * round_trip)).min(config.settle_deadline);
+    one_level + (one_level - grace) * u32::from(height.saturating_sub(1))
 }
 
 /// Counts the samples at which something was slow, less those at which it was not.

@@ -689,7 +689,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 freshness.epoch_after(self.seen).or_relay()?
             }
         };
-        let (at, start) = (self.epoch.max(floor), self.out.0.len());
+        let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
         let request = Request {
             cache,
             args: &args,
@@ -711,7 +711,10 @@ impl<C: Client> RelayedSession<'_, C> {
                 let started = Instant::now();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
-                    shared.cluster.confirm_floor().await;
+                    // Commits have not been waiting for this node, whatever is left of its lease.
+                    if !shared.cluster.confirm_floor().await {
+                        return None;
+                    }
                     let served = shared.views.read(&request, &mut self.out.0).await.ok()?;
                     // Another node may have answered from beyond a change of the catalog.
                     shared.cluster.wait_epoch(served.epoch).await;

@@ -68,7 +68,7 @@ impl Caller {
 
     /// The epoch for a read that no cache serves. The session rises to it.
     pub fn read_epoch(&mut self) -> Epoch {
-        self.progress.raise(self.cluster.settled());
+        self.progress.raise(self.cluster.shown());
         self.progress.epoch()
     }
 
@@ -102,7 +102,7 @@ impl Caller {
         if self.progress.is_reached(cluster) || host.has_bug(Bug::SessionIgnored) {
             return Ok(());
         }
-        let reached = Box::pin(self.progress.reach(&self.cluster, &self.shards));
+        let reached = Box::pin(self.progress.reach(&self.cluster));
         self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)?
     }
 
@@ -146,6 +146,9 @@ impl Caller {
     }
 
     /// Releases the result of a write once all that it reveals is settled, be it an error.
+    ///
+    /// Under `synchronous_commit = local` it only has to be in an epoch. Before that, nothing but its
+    /// shard knows of it: a search elsewhere would miss it, and its loss would go unnoticed.
     pub async fn acknowledge<T>(&mut self, outcome: Outcome<T>) -> SqlResult<T> {
         let Outcome { result, epoch, commit } = outcome;
         let reveals_nothing = |error: &SqlError| {
@@ -154,18 +157,17 @@ impl Caller {
         if result.as_ref().is_err_and(reveals_nothing) {
             return result;
         }
-        if !self.locals.settings.waits_until_visible() {
-            self.progress.raise(epoch);
-            commit.into_iter().for_each(|commit| self.progress.owe(commit));
-            return result;
-        }
-        let Caller { cluster, shards, .. } = self;
+        let Caller { cluster, shards, locals, .. } = self;
+        let waits_until_visible = locals.settings.waits_until_visible();
         let settled = async {
             let epoch = match commit {
                 Some(commit) => epoch.max(shards.visible(commit).await),
                 None => epoch,
             };
-            cluster.wait_settled(epoch).await;
+            match waits_until_visible {
+                true => cluster.wait_settled(epoch).await,
+                false => cluster.keep_pace(epoch).await,
+            }
             epoch
         };
         match (self.interrupts.time_limit(self.locals.deadline, settled).await, result) {

@@ -170,9 +170,6 @@ impl Definer<'_> {
         // However this ends, dropping the tenancy has whatever is still unfinished taken back.
         let tenancy = self.shared.tenants.admit(&self.shared.host, &self.shared.cluster);
         let (owner, cluster) = (tenancy.id, self.shared.cluster.clone());
-        if self.caller.progress.has_unconfirmed() {
-            self.caller.catch_up().await?;
-        }
         let seen = self.caller.progress.epoch();
         let apply = move |old: &Catalog| {
             let Applied { mut catalog, notices, follow_up } = tributary_sql::apply_ddl(old, &ddl)?;

@@ -1,10 +1,9 @@
 //! How far a session has got, which is all that keeps it from going backwards.
 //!
-//! Invariant: whatever the client has been told is visible at `epoch`, or at the epoch that covers
-//! one of `unconfirmed`. Nothing is read until this node holds those.
+//! Invariant: whatever the client has been told is visible at `epoch`. Nothing is read until this
+//! node holds that.
 
 use tributary_epoch::{Cluster, Epoch};
-use tributary_shard::{Commit, Shards};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::settings::TOKEN;
@@ -12,8 +11,6 @@ use super::settings::TOKEN;
 #[derive(Default)]
 pub struct Progress {
     epoch: Epoch,
-    /// Acknowledged under `synchronous_commit = local`. At most one for each shard.
-    unconfirmed: Vec<Commit>,
 }
 
 impl Progress {
@@ -25,21 +22,12 @@ impl Progress {
         self.epoch = self.epoch.max(epoch);
     }
 
-    pub fn has_unconfirmed(&self) -> bool {
-        !self.unconfirmed.is_empty()
-    }
-
     pub fn is_reached(&self, cluster: &Cluster) -> bool {
-        self.unconfirmed.is_empty() && self.epoch <= cluster.newest() && !cluster.is_trailing()
+        self.epoch <= cluster.newest() && !cluster.is_trailing()
     }
 
     /// May be dropped at any point, and called again.
-    pub async fn reach(&mut self, cluster: &Cluster, shards: &Shards) -> SqlResult<()> {
-        while let Some(commit) = self.unconfirmed.last() {
-            let epoch = shards.visible(*commit).await;
-            self.raise(epoch);
-            self.unconfirmed.pop();
-        }
+    pub async fn reach(&mut self, cluster: &Cluster) -> SqlResult<()> {
         self.await_epoch(cluster).await?;
         cluster.confirm_floor().await;
         Ok(())
@@ -60,14 +48,6 @@ impl Progress {
                 let message = format!("invalid value for parameter \"{TOKEN}\": the cluster has not made it");
                 Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
             }
-        }
-    }
-
-    /// Notes a commit that the client has been told of before it is visible.
-    pub fn owe(&mut self, commit: Commit) {
-        if !self.unconfirmed.iter().any(|earlier| earlier.covers(&commit)) {
-            self.unconfirmed.retain(|earlier| !commit.covers(earlier));
-            self.unconfirmed.push(commit);
         }
     }
 }

@@ -108,7 +108,10 @@ impl Reader<'_> {
                 (published <= snapshot).then_some(At::Exactly(snapshot))
             }
             _ if self.shared.host.has_bug(Bug::SessionIgnored) => Some(At::Latest(Epoch(0))),
-            _ => Some(At::Latest(self.caller.progress.epoch().max(Epoch(catalog.since)))),
+            _ => {
+                let seen = self.caller.progress.epoch().max(Epoch(catalog.since));
+                Some(At::Latest(seen.max(self.shared.cluster.shown())))
+            }
         }
     }
 

@@ -131,12 +131,7 @@ impl Reports<'_> {
                     |(name, value)| vec![Value::text(name), Value::text(value), Value::text("")];
                 return Ok(self.caller.settings().all().map(row).collect());
             }
-            settings::TOKEN => {
-                if self.caller.progress.has_unconfirmed() {
-                    self.caller.catch_up().await?;
-                }
-                &self.shared.cluster.token(self.caller.progress.epoch())
-            }
+            settings::TOKEN => &self.shared.cluster.token(self.caller.progress.epoch()),
             _ => self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?,
         };
         Ok(vec![vec![Value::text(value)]])

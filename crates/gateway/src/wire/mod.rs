@@ -31,6 +31,9 @@ pub use startup::{CANCEL_REQUEST, refuse, say_farewell, startup_packet};
 const READ_BYTES: usize = 8 << 10;
 /// Replies are written once this much has collected.
 const SEND_BYTES: usize = 128 << 10;
+/// A pipeline lets other connections go first after this many statements. Behind thousands of whole
+/// pipelines, a read would take longer than a write has to show in.
+const STATEMENTS_PER_TURN: usize = 16;
 /// A larger message is read into a buffer of its own.
 const BUFFER_BYTES: usize = 64 << 10;
 /// For each piece of a large result. A client that takes none for this long is holding room that
@@ -132,7 +135,7 @@ async fn converse(
     protocol: &mut Protocol,
 ) -> Result<(), Closed> {
     let mut input = BytesMut::with_capacity(READ_BYTES);
-    let mut is_new = true;
+    let (mut is_new, mut statements) = (true, 0);
     loop {
         while protocol.is_copying_out() {
             Box::pin(protocol.copy_out(stream)).await?;
@@ -147,6 +150,9 @@ async fn converse(
                 }
                 _ => {
                     spare::give(&mut protocol.session.out.0);
+                    if input.is_empty() {
+                        statements = 0;
+                    }
                     tokio::select! {
                         biased;
                         () = shared.connections.closing() => return Ok(()),
@@ -165,6 +171,11 @@ async fn converse(
         };
         let (tag, body) = (input[0], &input[HEADER_BYTES..size]);
         is_new &= tag != protocol::BIND;
+        statements += usize::from(matches!(tag, protocol::QUERY | protocol::EXECUTE));
+        if statements > STATEMENTS_PER_TURN {
+            statements = 1;
+            tokio::task::yield_now().await;
+        }
         if !protocol.handle_at_once(tag, body) {
             // Finished statements of a pipeline should not wait for this one.
             if protocol.has_finished_reply() {

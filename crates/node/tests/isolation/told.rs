@@ -21,6 +21,15 @@ pub async fn sessions() -> (Network, Vec<Node>) {
     (network, nodes)
 }
 
+/// Frames reach the last node late, and so does the warning that it is left behind. The shards' leaders
+/// can still be asked.
+fn begin_to_lag(network: &Network, nodes: &[Node]) {
+    let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
+    for node in &nodes[..2] {
+        network.set_link_conditions(node.host.address(), nodes[2].host.address(), late);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_that_was_just_cut_off_acknowledges_no_write_that_finds_nothing() {
     for sql in [
@@ -62,9 +71,7 @@ async fn a_node_that_lags_writes_all_the_rows_that_were_acknowledged() {
         if left == "1" {
             near.ok("ALTER TABLE sessions ADD UNIQUE (owner)").await;
         }
-        // Frames are late, but the shards' leaders can still be asked.
-        let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
-        network.set_link_conditions(nodes[0].host.address(), nodes[2].host.address(), late);
+        begin_to_lag(&network, &nodes);
         near.ok(theirs).await;
         far.ok(&format!("SET statement_timeout = '30s'; {ours}")).await;
         assert_eq!(far.ok("SELECT count(*) FROM sessions").await, [left], "{ours}");
@@ -77,8 +84,7 @@ async fn with_a_lag() -> (Network, Vec<Node>, Connection, Connection) {
     let (mut near, mut far) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[2]).await);
     near.ok("INSERT INTO sessions VALUES (0, 0)").await;
     far.ok("SET statement_timeout = '30s'").await;
-    let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
-    network.set_link_conditions(nodes[0].host.address(), nodes[2].host.address(), late);
+    begin_to_lag(&network, &nodes);
     (network, nodes, near, far)
 }
 
@@ -94,7 +100,7 @@ async fn a_snapshot_that_nobody_confirmed_hides_no_row_from_a_write() {
             ("INSERT INTO sessions SELECT -id, random() FROM sessions WHERE owner = 7", "3"),
             ("SELECT id FROM sessions WHERE owner = 7 FOR UPDATE", "2"),
         ] {
-            let (_network, _nodes, mut near, mut far) = with_a_lag().await;
+            let (network, nodes, mut near, mut far) = with_a_lag().await;
             far.ok(&format!("SET {setting}")).await;
             near.ok("INSERT INTO sessions VALUES (1, 7)").await;
             let script = format!("{begin} SELECT 1; {write}; COMMIT");
@@ -102,6 +108,13 @@ async fn a_snapshot_that_nobody_confirmed_hides_no_row_from_a_write() {
             assert!(answer.is_err_and(|it| it.starts_with("40001")), "{script}");
             // A later write to a row that it does not look for is no conflict.
             far.ok("ROLLBACK").await;
+            for node in &nodes[..2] {
+                let (from, to) = (node.host.address(), nodes[2].host.address());
+                network.set_link_conditions(from, to, Conditions::default());
+            }
+            sleep(Duration::from_secs(5)).await;
+            assert!(!nodes[2].cluster.is_trailing());
+            begin_to_lag(&network, &nodes);
             near.ok("UPDATE sessions SET owner = 1 WHERE id = 0").await;
             far.ok(&script).await;
             assert_eq!(far.ok("SELECT count(*) FROM sessions").await, [left], "{script}");

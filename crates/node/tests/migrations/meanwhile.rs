@@ -99,15 +99,24 @@ async fn a_truncate_erases_no_write_that_was_acknowledged_after_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_cached_read_sees_a_migrations_rows_only_with_its_names() {
-    let (_network, nodes) = start(55).await;
+    let (network, mut nodes) = start(55).await;
+    nodes.sort_by_key(|node| node.cluster.relay_parent().is_some());
     let [mut migrator, mut reader] = sessions(&nodes);
     let price = "SELECT price FROM items WHERE id = 1";
     run(&mut migrator, &format!("{PRICES}; CREATE CACHE price AS {price}")).await;
-    run(&mut reader, "SET synchronous_commit = local").await;
+    let delay_frames = |millis| {
+        let late = Conditions { delay: Duration::from_millis(millis), ..Conditions::default() };
+        network.set_link_conditions(nodes[0].host.address(), nodes[1].host.address(), late);
+    };
+    let mut waited = 0;
     for id in 3..23 {
-        run(&mut reader, &format!("INSERT INTO u VALUES ({id})")).await;
-        // The read is bound, and then often has to wait for the epoch of that write.
+        sleep(Duration::from_secs(1)).await;
+        delay_frames(200);
+        run(&mut migrator, &format!("INSERT INTO u VALUES ({id})")).await;
+        delay_frames(0);
+        // The read is bound, and then waits to hear what has settled, since its node was left behind.
         let mut read = std::pin::pin!(attempt(&mut reader, price));
+        waited += usize::from(nodes[1].cluster.is_trailing());
         if futures::poll!(read.as_mut()).is_pending() {
             run(&mut migrator, TO_CENTS).await;
             let answer = read.await;
@@ -118,6 +127,7 @@ async fn a_cached_read_sees_a_migrations_rows_only_with_its_names() {
             run(&mut migrator, FROM_CENTS).await;
         }
     }
+    assert!(waited > 0);
 }
 
 #[tokio::test(start_paused = true)]

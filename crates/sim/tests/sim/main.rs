@@ -17,6 +17,7 @@ mod mirrors;
 mod orphans;
 mod outages;
 mod panics;
+mod pools;
 mod rolls;
 mod sameness;
 mod seeds;

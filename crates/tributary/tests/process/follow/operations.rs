@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use rustix::process::Signal;
 use tributary_testkit::Postgres;
 
 use super::{Pair, answer, run, until};
@@ -158,4 +159,30 @@ async fn caches_come_back_after_each_loss() {
     run(&admin, "UPDATE t SET n = n").await;
     pair.cluster.up();
     recovers().await;
+}
+
+/// Settling leaves such a node behind long before its lease has ended.
+#[tokio::test]
+async fn a_commit_waits_out_the_lease_of_a_node_that_has_stalled() {
+    let pair = Pair::start(3).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    for n in 1..=6 {
+        let stalled = n % 3;
+        let (writer, reader) =
+            (pair.through((n + 1) % 3, "app").await, pair.through(stalled, "app").await);
+        let before = pair.cached_reads(stalled);
+        until("a cache to answer", async || {
+            assert_eq!(answer(&reader, READ).await, (n - 1).to_string());
+            pair.cached_reads(stalled) > before + 10
+        })
+        .await;
+        pair.cluster.signal(stalled, Signal::STOP);
+        run(&writer, &format!("UPDATE t SET n = {n}")).await;
+        // The read is waiting in its socket when the node wakes.
+        let wake = async {
+            tokio::task::yield_now().await;
+            pair.cluster.signal(stalled, Signal::CONT);
+        };
+        assert_eq!(tokio::join!(biased; answer(&reader, READ), wake).0, n.to_string());
+    }
 }

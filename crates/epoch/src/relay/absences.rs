@@ -1,0 +1,191 @@
+//! What the root does about the nodes that no relay can answer for.
+//!
+//! A relay that goes on without a child goes on without all below it, and a node that is changing
+//! parents has nobody waiting for it. None of those has failed. So the root holds each *done* against
+//! the membership, and *warns* whoever is missing from it, directly. A node that is warned
+//! [trails](crate::trailing), and *pledges* to go on doing so for a while.
+//!
+//! Its reads wait for whatever settles without it. So if it runs, but falls ever further behind, epochs
+//! settle only as fast as it takes them, and it is the writes that wait.
+//!
+//! Invariant: an epoch settles only if each live node shows it, trails, or has left a warning
+//! unanswered for as long as it is waited for. That last node has itself stalled, or is cut off.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::HEARTBEAT;
+use super::messages::Account;
+use crate::{Epoch, NodeId};
+
+/// For how long a node that has not been heard from keeps an epoch from being *unanimous*.
+pub const LONGEST_DISSENT: Duration = Duration::from_secs(1);
+
+/// Half of the second within which a write must show. A node that is later than this sets the pace, for
+/// as long as it makes some progress in as much time.
+const LONGEST_LAG: Duration = Duration::from_millis(500);
+
+/// How long a warning is waited on.
+#[derive(Clone, Copy)]
+pub(super) struct Waits {
+    /// For a node that nobody has waited for yet.
+    pub full: Duration,
+    /// For one that has had its time. It may still be that only one link has failed.
+    pub brief: Duration,
+}
+
+struct Absence {
+    /// It may only be changing parents, so it is not warned before this.
+    due: Instant,
+    /// Whether a brief wait will do.
+    is_expected: bool,
+    warned: Option<Instant>,
+    /// When the first warning that it has not answered will have been waited on.
+    deadline: Option<Instant>,
+    /// It trails until then. It was missed no later.
+    pledged_until: Instant,
+    /// A node that has just come back is catching up, and is not yet held to any pace.
+    lag: Option<Lag>,
+}
+
+/// How far behind an absent node is.
+#[derive(Default)]
+struct Lag {
+    /// Its newest epoch, by its last pledge.
+    reached: Epoch,
+    /// An epoch that it is being timed to reach, and since when.
+    timed: Option<(Epoch, Instant)>,
+    is_too_long: bool,
+    sets_pace_until: Option<Instant>,
+}
+
+impl Lag {
+    fn note(&mut self, newest: Epoch, now: Instant) {
+        self.is_too_long |= self.timed.is_some_and(|(_, since)| now >= since + LONGEST_LAG);
+        self.timed.take_if(|(epoch, _)| *epoch <= newest);
+        if newest > self.reached {
+            self.reached = newest;
+            self.sets_pace_until = self.is_too_long.then_some(now + LONGEST_LAG);
+        }
+    }
+}
+
+impl Absence {
+    fn new(due: Instant, is_expected: bool, now: Instant) -> Absence {
+        let lag = (!is_expected).then(Lag::default);
+        Absence { due, is_expected, warned: None, deadline: None, pledged_until: now, lag }
+    }
+
+    fn is_awaited(&self, now: Instant) -> bool {
+        now >= self.pledged_until && self.deadline.is_none_or(|deadline| now < deadline)
+    }
+
+    /// Trailing costs its reads time, so the first warning waits for an epoch that it holds up.
+    fn next_warning(&self, is_pressed: bool) -> Option<Instant> {
+        self.warned.map(|at| at + HEARTBEAT).or(is_pressed.then_some(self.due))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Absences {
+    by_id: BTreeMap<NodeId, Absence>,
+    /// Until when some node that has since been marked down keeps epochs from being unanimous.
+    dissent_until: Option<Instant>,
+    /// Whether an epoch is waiting to settle.
+    is_pressed: bool,
+}
+
+impl Absences {
+    /// For a node that has lost an election, or is starting, and trails by itself if it runs at all.
+    pub fn expect(&mut self, node: NodeId, now: Instant) {
+        self.by_id.insert(node, Absence::new(now, true, now));
+    }
+
+    /// Holds the account of an epoch against the `live` nodes, which are sorted.
+    pub fn call_roll(
+        &mut self,
+        (root, live): (NodeId, &[NodeId]),
+        account: &Account,
+        patience: Duration,
+        now: Instant,
+    ) {
+        let is_missing = |node: &NodeId| *node != root && !account.covers.contains(*node);
+        self.by_id.retain(|node, _| is_missing(node));
+        // One that is slow to find a parent is marked down, and is still warned for as long as it answers.
+        let is_gone = |node: &NodeId, absence: &mut Absence| {
+            live.binary_search(node).is_err() && absence.pledged_until <= now
+        };
+        for (_, gone) in self.by_id.extract_if(.., is_gone) {
+            self.dissent_until = self.dissent_until.max(Some(gone.pledged_until + LONGEST_DISSENT));
+        }
+        // Once a relay has given up on a child, those below that are not on their way to another.
+        let due = if account.silent.is_empty() { now + patience } else { now };
+        for node in live.iter().copied().filter(is_missing) {
+            let absence = self.by_id.entry(node).or_insert(Absence::new(due, false, now));
+            absence.is_expected |= account.silent.contains(node);
+        }
+    }
+
+    /// Those to warn now that all others are `done`, each with whether its link to the root is suspect.
+    pub fn warn(
+        &mut self,
+        (settled, done): (Epoch, Epoch),
+        waits: Waits,
+        now: Instant,
+    ) -> Vec<(NodeId, bool)> {
+        self.is_pressed = done > settled;
+        let mut warned = Vec::new();
+        for (node, absence) in &mut self.by_id {
+            if absence.next_warning(self.is_pressed).is_some_and(|at| at <= now) {
+                let wait = if absence.is_expected { waits.brief } else { waits.full };
+                let is_suspect = absence.is_expected || absence.deadline.is_some();
+                absence.deadline.get_or_insert(now + wait);
+                absence.warned = Some(now);
+                absence.lag.iter_mut().for_each(|lag| _ = lag.timed.get_or_insert((done, now)));
+                warned.push((*node, is_suspect));
+            }
+        }
+        warned
+    }
+
+    pub fn take_pledge(&mut self, node: NodeId, until: Instant, now: Instant) {
+        if let Some(absence) = self.by_id.get_mut(&node).filter(|_| until > now) {
+            (absence.pledged_until, absence.deadline) = (absence.pledged_until.max(until), None);
+        }
+    }
+
+    pub fn note_progress(&mut self, node: NodeId, newest: Epoch, now: Instant) {
+        if let Some(lag) = self.by_id.get_mut(&node).and_then(|absence| absence.lag.as_mut()) {
+            lag.note(newest, now);
+        }
+    }
+
+    /// The newest epoch up to `done` that all have who set the pace.
+    pub fn paced(&self, done: Epoch, now: Instant) -> Epoch {
+        let lags = self.by_id.values().filter_map(|absence| absence.lag.as_ref());
+        let pacers = lags.filter(|lag| lag.sets_pace_until.is_some_and(|until| now < until));
+        pacers.map(|lag| lag.reached).fold(done, Epoch::min)
+    }
+
+    pub fn is_anyone_awaited(&self, now: Instant) -> bool {
+        self.by_id.values().any(|absence| absence.is_awaited(now))
+    }
+
+    /// Whether every node shows the epoch, trails, or has been missed for [`LONGEST_DISSENT`].
+    pub fn is_unanimous(&self, now: Instant) -> bool {
+        let dissents =
+            |it: &Absence| (it.pledged_until..it.pledged_until + LONGEST_DISSENT).contains(&now);
+        self.dissent_until.is_none_or(|until| until <= now) && !self.by_id.values().any(dissents)
+    }
+
+    /// When a warning is next due, or a wait ends that is still running at `since`.
+    pub fn next_due(&self, since: Instant) -> Option<Instant> {
+        let each = self.by_id.values().flat_map(|absence| {
+            let deadline = absence.deadline.map(|it| it.max(absence.pledged_until));
+            [absence.next_warning(self.is_pressed), deadline.filter(|it| *it > since)]
+        });
+        each.flatten().min()
+    }
+}

@@ -1,0 +1,343 @@
+//! A pool, which writes on one node and reads on another with no token, while other nodes fail.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tributary_host::memory::Conditions;
+use tributary_sim::{Fleet, Layout};
+use tributary_value::{SqlState, Value};
+
+use crate::stage::Stage;
+
+const MS: Duration = Duration::from_millis(1);
+const NETWORK: Conditions = Conditions { delay: MS, jitter: MS, loss: 0.0, duplication: 0.0 };
+const WRITE: &str = "UPDATE threads SET score = score + 1 WHERE id = 1 RETURNING score";
+const CACHED: &str = "SELECT score FROM threads WHERE id = 1";
+const UNCACHED: &str = "SELECT score, author FROM threads WHERE id = 1";
+
+async fn stage(nodes: usize) -> Stage {
+    let stage = Stage::with(Layout { nodes, shards: 1, ..Layout::default() }).await;
+    stage.run("INSERT INTO threads VALUES (1, 0, 0)").await;
+    stage.run("CREATE CACHE c AS SELECT score FROM threads WHERE id = $1").await;
+    stage.fleet.network.set_conditions(NETWORK);
+    for _ in 0..10 {
+        stage.expect(CACHED, "0").await;
+    }
+    sleep(3000 * MS).await;
+    stage
+}
+
+fn root(fleet: &Fleet) -> usize {
+    fleet.machine_of(fleet.membership().unwrap().sequencer().leader.unwrap()).unwrap()
+}
+
+fn parent(fleet: &Fleet, node: usize) -> Option<usize> {
+    fleet.machine_of(fleet.node(node)?.cluster.relay_parent()?)
+}
+
+/// The node above the one that is farthest from the root, and next to the root.
+fn top_relay(fleet: &Fleet) -> usize {
+    let path = |node| std::iter::successors(Some(node), |it| parent(fleet, *it)).collect();
+    let paths = fleet.members().into_iter().map(path);
+    let longest: Vec<usize> = paths.max_by_key(Vec::len).unwrap();
+    assert!(longest.len() > 2, "no node relays");
+    longest[longest.len() - 2]
+}
+
+fn delay_links(fleet: &Fleet, node: usize, delay: Duration) {
+    let (slow, own) = (Conditions { delay, ..NETWORK }, fleet.address(node));
+    for other in fleet.members().into_iter().filter(|other| *other != node) {
+        fleet.network.set_link_conditions(&own, &fleet.address(other), slow);
+        fleet.network.set_link_conditions(&fleet.address(other), &own, slow);
+    }
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    writes: usize,
+    /// By node.
+    missed: BTreeMap<usize, usize>,
+    refused: usize,
+    longest_read: Duration,
+}
+
+impl Record {
+    #[track_caller]
+    fn assert_right(&self, longest_read: Duration) {
+        let is_right = self.writes > 0 && self.missed.is_empty() && self.refused == 0;
+        assert!(is_right && self.longest_read <= longest_read, "{self:?}");
+    }
+}
+
+/// Each of `readers` reads as soon as a write has been acknowledged, unless it is still reading.
+async fn pool(
+    fleet: &Fleet,
+    writer: usize,
+    readers: &[usize],
+    sql: &str,
+    time: Duration,
+) -> Record {
+    let (record, end) = (&RefCell::new(Record::default()), Instant::now() + time);
+    let (acknowledged, news) = (&Cell::new(0), &tokio::sync::Notify::new());
+    let write = async {
+        let mut connection = fleet.connect(writer).unwrap();
+        while Instant::now() < end {
+            if let Ok(answer) = connection.execute(WRITE, &[]).await {
+                let Value::Int(score) = answer.rows[0][0] else { panic!("{:?}", answer.rows) };
+                acknowledged.set(score);
+                record.borrow_mut().writes += 1;
+                news.notify_waiters();
+            }
+            sleep(10 * MS).await;
+        }
+    };
+    let read = async |node: &usize| {
+        let mut connection = fleet.connect(*node).unwrap();
+        while tokio::time::timeout_at(end, news.notified()).await.is_ok() {
+            let (expected, started) = (acknowledged.get(), Instant::now());
+            let answer = connection.execute(sql, &[]).await;
+            let record = &mut *record.borrow_mut();
+            record.longest_read = record.longest_read.max(started.elapsed());
+            match answer.map(|answer| answer.rows[0][0].clone()) {
+                Ok(Value::Int(score)) if score >= expected => {}
+                Ok(_) => *record.missed.entry(*node).or_default() += 1,
+                Err(_) => record.refused += 1,
+            }
+        }
+    };
+    tokio::join!(biased; write, join_all(readers.iter().map(read)));
+    record.take()
+}
+
+/// The pool uses all nodes but `victim`, to which `fault` soon happens.
+async fn pool_beside(fleet: &Fleet, victim: usize, fault: impl Future<Output = ()>) -> Record {
+    let others = Vec::from_iter(fleet.members().into_iter().filter(|node| *node != victim));
+    let writer = Some(root(fleet)).filter(|it| *it != victim).unwrap_or(others[0]);
+    let fault = async {
+        sleep(200 * MS).await;
+        fault.await;
+    };
+    tokio::join!(biased; pool(fleet, writer, &others, CACHED, 2000 * MS), fault).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_nodes_below_a_relay_that_fails_miss_nothing() {
+    for (nodes, fault) in [(12, "stop"), (12, "kill"), (12, "pause"), (12, "cut"), (80, "kill")] {
+        let stage = stage(nodes).await;
+        let (fleet, relay) = (&stage.fleet, top_relay(&stage.fleet));
+        let fail = async {
+            match fault {
+                "stop" => fleet.stop(relay).await,
+                "kill" => fleet.kill(relay),
+                "pause" => fleet.pause(relay),
+                _ => fleet.network.isolate(&fleet.address(relay)),
+            }
+        };
+        println!("{fault} on {nodes} nodes");
+        pool_beside(fleet, relay, fail).await.assert_right(300 * MS);
+    }
+}
+
+/// They try one dead parent after another, and are marked down meanwhile.
+#[tokio::test(start_paused = true)]
+async fn the_nodes_below_many_relays_that_die_together_miss_nothing() {
+    let stage = stage(30).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let (relays, others): (Vec<_>, Vec<_>) =
+        (0..30).partition(|it| parent(fleet, *it) == Some(root));
+    relays.into_iter().for_each(|relay| fleet.kill(relay));
+    pool(fleet, root, &others, CACHED, 3000 * MS).await.assert_right(600 * MS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_dies_between_two_writes_hides_neither() {
+    for gap in (0..1000).step_by(125) {
+        let stage = stage(12).await;
+        let (fleet, relay) = (&stage.fleet, top_relay(&stage.fleet));
+        let others = Vec::from_iter((0..12).filter(|node| *node != relay));
+        fleet.kill(relay);
+        sleep(gap * MS).await;
+        pool(fleet, root(fleet), &others, CACHED, 1000 * MS).await.assert_right(300 * MS);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_root_waits_for_the_nodes_that_have_yet_to_find_it() {
+    for nodes in [5, 12] {
+        let stage = stage(nodes).await;
+        let (fleet, old) = (&stage.fleet, root(&stage.fleet));
+        let far = if old == nodes - 1 { nodes - 2 } else { nodes - 1 };
+        let fail = async {
+            delay_links(fleet, far, 20 * MS);
+            fleet.kill(old);
+        };
+        pool_beside(fleet, old, fail).await.assert_right(300 * MS);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_link_to_its_parent_breaks_misses_nothing() {
+    for nodes in [3, 12] {
+        let stage = stage(nodes).await;
+        let (fleet, all) = (&stage.fleet, Vec::from_iter(0..nodes));
+        let is_deepest = |node: &usize| match nodes {
+            3 => parent(fleet, *node).is_some(),
+            _ => parent(fleet, *node) == Some(top_relay(fleet)),
+        };
+        let child = (0..nodes).rfind(is_deepest).unwrap();
+        let above = parent(fleet, child).unwrap();
+        let writer = (0..nodes).find(|node| ![child, above].contains(node)).unwrap();
+        fleet.network.partition(&[fleet.address(child)], &[fleet.address(above)]);
+        pool(fleet, writer, &all, CACHED, 2000 * MS).await.assert_right(500 * MS);
+    }
+}
+
+/// On three nodes none is ever called slow.
+#[tokio::test(start_paused = true)]
+async fn a_node_behind_a_very_slow_link_waits_for_its_answer() {
+    for nodes in [5, 3] {
+        let stage = stage(nodes).await;
+        let (fleet, writer) = (&stage.fleet, root(&stage.fleet));
+        let slow = (writer + 1) % nodes;
+        delay_links(fleet, slow, 30 * MS);
+        sleep(10_000 * MS).await;
+        delay_links(fleet, slow, 200 * MS);
+        sleep(5000 * MS).await;
+        let id = fleet.node(slow).unwrap().cluster.node_id();
+        assert_eq!(fleet.membership().unwrap().is_slow(id), nodes == 5);
+        pool(fleet, writer, &[slow], CACHED, 5000 * MS).await.assert_right(1300 * MS);
+    }
+}
+
+/// The word that an epoch has settled reaches the writer's node first.
+#[tokio::test(start_paused = true)]
+async fn reads_that_no_resident_result_serves_start_at_what_the_node_has_reported_done() {
+    let stage = stage(10).await;
+    let all = Vec::from_iter(0..10);
+    pool(&stage.fleet, root(&stage.fleet), &all, UNCACHED, 500 * MS).await.assert_right(50 * MS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_trails_answers_from_the_past_once_it_is_cut_off() {
+    let stage = stage(12).await;
+    let (fleet, relay) = (&stage.fleet, top_relay(&stage.fleet));
+    let orphan = (0..12).find(|node| parent(fleet, *node) == Some(relay)).unwrap();
+    let (cluster, mut reader) =
+        (fleet.node(orphan).unwrap().cluster, fleet.connect(orphan).unwrap());
+    fleet.kill(relay);
+    stage.on(root(fleet), WRITE).await;
+    for _ in 0..10 {
+        reader.execute(CACHED, &[]).await.unwrap();
+    }
+    assert!(cluster.is_trailing());
+    fleet.network.isolate(&fleet.address(orphan));
+    timeout(600 * MS, reader.execute(CACHED, &[])).await.unwrap().unwrap();
+    timeout(MS, reader.execute(CACHED, &[])).await.unwrap().unwrap();
+    fleet.network.heal();
+    sleep(3000 * MS).await;
+    assert!(!cluster.is_trailing());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_finds_the_row_of_a_local_commit() {
+    let stage = Stage::with(Layout { shards: 6, ..Layout::default() }).await;
+    sleep(3000 * MS).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let [mut writer, mut deleter] = [(root + 1) % 3, root].map(|it| fleet.connect(it).unwrap());
+    writer.execute("SET synchronous_commit = local", &[]).await.unwrap();
+    // The shards that others lead commit without the root, and their reports to it are slow.
+    let slow = Conditions { delay: 100 * MS, ..NETWORK };
+    fleet.network.set_link_conditions(&fleet.address((root + 1) % 3), &fleet.address(root), slow);
+    for id in 0..12 {
+        writer.execute(&format!("INSERT INTO threads VALUES ({id}, 7, 0)"), &[]).await.unwrap();
+        let found = deleter.execute("DELETE FROM threads WHERE author = 7 RETURNING id", &[]).await;
+        assert_eq!(found.unwrap().rows, [[Value::Int(id)]]);
+    }
+}
+
+/// Only what is in an epoch is missed if its shard loses it.
+#[tokio::test(start_paused = true)]
+async fn a_local_commit_is_not_acknowledged_while_only_its_shard_knows_of_it() {
+    let stage = Stage::with(Layout { nodes: 7, shards: 7, ..Layout::default() }).await;
+    sleep(3000 * MS).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let membership = fleet.membership().unwrap();
+    let voters = membership.sequencer().replicas.iter().filter_map(|it| fleet.machine_of(*it));
+    let stopped = Vec::from_iter([root].into_iter().chain(voters.filter(|it| *it != root)).take(3));
+    let node = (0..7).find(|node| !stopped.contains(node)).unwrap();
+    let write = async |id: i64| {
+        let mut writer = fleet.connect(node).unwrap();
+        writer.execute("SET synchronous_commit = local", &[]).await.unwrap();
+        let written = writer.execute(&format!("INSERT INTO users VALUES ({id}, 'a')"), &[]).await;
+        written.map(drop).map_err(|error| error.state)
+    };
+    stopped.iter().for_each(|node| fleet.pause(*node));
+    for outcome in join_all((0..30).map(write)).await {
+        assert!(
+            matches!(outcome, Err(SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN)),
+            "{outcome:?}"
+        );
+    }
+}
+
+/// A node that cannot take frames as fast as they come hears each later than the last.
+#[tokio::test(start_paused = true)]
+async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
+    for commit in ["on", "local"] {
+        let stage = stage(3).await;
+        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        let (from, to) = (fleet.address(root), fleet.address((root + 1) % 3));
+        let (laggard, backlog) = (&fleet.node((root + 1) % 3).unwrap().cluster, &Cell::new(MS));
+        let (mut writer, mut lags) = (fleet.connect(root).unwrap(), Vec::new());
+        writer.execute(&format!("SET synchronous_commit = {commit}"), &[]).await.unwrap();
+        // Each write costs it 40 ms, and they are offered three times as fast.
+        let work_off = async {
+            loop {
+                sleep(MS).await;
+                backlog.update(|it| it.saturating_sub(MS).max(MS));
+                let conditions = Conditions { delay: backlog.get(), ..Conditions::default() };
+                fleet.network.set_link_conditions(&from, &to, conditions);
+            }
+        };
+        let write = async {
+            for _ in 0..300 {
+                writer.execute(WRITE, &[]).await.unwrap();
+                backlog.update(|it| it + 40 * MS);
+                let (laggard, epoch, acknowledged) =
+                    (laggard.clone(), writer.epoch(), Instant::now());
+                lags.push(tokio::spawn(async move {
+                    laggard.wait_epoch(epoch).await;
+                    acknowledged.elapsed()
+                }));
+                sleep(10 * MS).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = write => {}
+            () = work_off => {}
+        }
+        let longest = join_all(lags).await.into_iter().map(Result::unwrap).max().unwrap();
+        assert!(longest < 1000 * MS, "{longest:?} with {commit}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_pipeline_of_hits_lets_other_connections_have_turns() {
+    let stage = stage(3).await;
+    let hits = || stage.total("tributary_cache_hits_total");
+    let (mut pipeline, mut longest_turn) = (pin!(stage.converse(&[CACHED; 400])), 0);
+    let replies = poll_fn(|context| {
+        let before = hits();
+        let replies = pipeline.as_mut().poll(context);
+        longest_turn = longest_turn.max(hits() - before);
+        replies
+    });
+    assert_eq!(replies.await.matches("SELECT 1").count(), 400);
+    assert!((1..=16).contains(&longest_turn), "{longest_turn} hits in one turn");
+}
