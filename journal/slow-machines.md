@@ -78,5 +78,7 @@ another design, not tuning. We considered these, and built none (reasoned):
 
 ## Limits
 
+The first design left behind the nodes below a failed relay too. They are now [warned](bugs/p5-a-failed-relay-hid-writes-below-it.md), and a slow node asks the root.
+
 At most one node in eight is called slow, and none in a cluster of fewer than five. It takes about three seconds to be noticed,
 and 30 quiet ones to be forgiven. A slow *link* at the sequencer's leader is not noticed, since all of its children look alike.

@@ -28,3 +28,5 @@ separate the two for readers, so the reason is what an application sees. It usua
 pooled connection and reads on another, or tells another process. With `local`, that read can miss
 the write unless the application passes a token along. By default it almost never does. A session
 that writes in bulk, or reads only through itself, should set `local`.
+
+Since these runs, a `local` write also [waits until it is published](bugs/x17-local-commits-were-known-only-to-their-shard.md), so it saves less.
