@@ -135,6 +135,8 @@ survives! {
     kill_among_migrations_and_open_transactions: "--fault kill --seed 0 --traps migrate,truncate,rename",
     kill_during_a_lone_constraint: "--fault kill --seed 2 --traps constrain",
     isolation_under_searches_and_sums: "--fault isolate --seed 1 --traps search,sum",
+    kill_among_parents_and_children: "--fault kill --seed 2 --foreign-keys",
+    isolation_among_parents_and_children: "--fault isolate --seed 1 --foreign-keys",
     kill_in_a_secure_cluster: "--fault kill --seed 1 --secure",
     kill_during_a_backup: "--fault kill --seed 0 --backups",
     kill_of_the_follower: "--follow --fault kill --seed 0",
