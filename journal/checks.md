@@ -217,3 +217,75 @@ The last two fixes were also attacked by hand.
 
 These were run on release builds, and not by a checker. All 49 of the worst passed on `1b5395d`. On `0daaf10`, 83 of 85 passed. The other two, on separate clusters, got `40003` within 0.1 s of each other,
 just after a neighbour had deleted gigabytes on the shared disk. That was most likely a stall of the disk. Each then passed three times of three without that neighbour.
+
+## `0230988`
+
+A release build, with new seeds, by a checker who had written none of the server. Each run had four cores, shared with compilers and often with one or two other clusters,
+so verdicts on time are weak. No run was repeated. All 16 kept every promise that they judge. They do not make the requests behind the known issues.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 31031 | 3 | 70 | `--traps --migrations --joins` | 29 | kept |
+| outside | 31051 | 5 | 60 | `--search` | 94 | kept |
+| history | 31121 | 12 | 70 | `--traps` | 101 | kept |
+| history | 31032 | 3 | 70 | `--follow --joins` | 62 | kept |
+| history | 31081 | 8 | 50 | `--shards 2 --fault old-disks --migrations` | 36 | kept |
+| outside | 31011 | 1 | 40 | `--search --faults proc,io,power` | 36 | kept |
+| history | 31052 | 5 | 70 | `--traps --migrations --joins --backups --secure` | 28 | kept |
+| outside | 31122 | 12 | 60 | `--search` | 34 | kept |
+| history | 31123 | 12 | 50 | `--shards 4 --fault empty-disks --traps search,constrain` | 65 | kept |
+| history | 31012 | 1 | 40 | `--traps --migrations --joins` | 58 | kept |
+| outside | 31033 | 3 | 60 | `--search --rude` | 48 | kept |
+| history | 31053 | 5 | 60 | `--follow --joins` | 45 | kept |
+| history | 31124 | 12 | 50 | `--shards 4 --fault old-disks --traps search,sum` | 67 | kept |
+| outside | 31054 | 5 | 60 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup` | 74 | kept |
+| history | 31055 | 5 | 60 | `--fault storm --migrations --backups` | 47 | kept |
+| outside | 31034 | 3 | 50 | `--search --slow-sync 5` | 39 | kept |
+
+### Foreign keys, and fewer excuses for a backup
+
+The check then learnt [foreign keys](../docs/history-check.md#foreign-keys), before its author had seen how they are enforced. It also stopped excusing a backup just because it began in a fault, or met two harmed nodes.
+`0230988` enforces no foreign key, so its first run here had to fail; with `--follow`, PostgreSQL enforces them. `12b266f` is an early form of `13920f4`. It and `77d2f86` are debug builds.
+In the build that was broken on purpose, a new child still needs its parent, but does not tell the parent's shard, so only a race leaves an orphan. The ten seconds of the fault test found one.
+
+| server | tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0230988` | history | 31101 | 3 | 15 | `--foreign-keys --fault kill` | 36 | **ForeignKeys** |
+| `0230988` | history | 31102 | 3 | 40 | `--foreign-keys --follow` | 40 | kept |
+| `0230988` | history | 31103 | 3 | 50 | `--fault kill --backups` | 28 | kept |
+| `0230988` | history | 1 | 3 | 10 | `--follow --fault kill --foreign-keys` | 30 | kept |
+| `0230988` | history | 0 | 3 | 10 | `--fault kill --backups` | 38 | kept |
+| `0230988` | history | 31104 | 5 | 90 | `--backups` | 38 | kept |
+| `0230988` | history | 31105 | 3 | 60 | `--backups --fault storm` | 67 | kept |
+| `12b266f` | history | 31301 | 3 | 20 | `--foreign-keys --fault none` | 59 | kept |
+| `12b266f` | history | 31302 | 3 | 60 | `--foreign-keys` | 56 | kept |
+| `0230988` | history | 31106 | 3 | 90 | `--backups` | 58 | kept |
+| `12b266f` | history | 31303 | 3 | 60 | `--foreign-keys --fault kill` | 63 | kept |
+| `12b266f` | history | 31304 | 3 | 60 | `--foreign-keys --fault isolate` | 56 | kept |
+| `12b266f` | history | 31305 | 5 | 70 | `--foreign-keys --fault storm --backups` | 53 | kept |
+| `12b266f` | history | 31306 | 3 | 50 | `--foreign-keys --fault split-kill --migrations` | 85 | kept |
+| `12b266f` | history | 31307 | 12 | 50 | `--foreign-keys` | 82 | kept |
+| `12b266f` | history | 31308 | 1 | 30 | `--foreign-keys` | 89 | kept |
+| `12b266f` | history | 31309 | 5 | 60 | `--foreign-keys --traps` | 80 | kept |
+| `12b266f` | history | 2 | 3 | 10 | `--fault kill --foreign-keys` | 70 | kept |
+| `12b266f` | history | 1 | 3 | 10 | `--fault isolate --foreign-keys` | 61 | kept |
+| `77d2f86`, broken on purpose | history | 2 | 3 | 10 | `--fault kill --foreign-keys` | 64 | **ForeignKeys** |
+| `77d2f86` | history | 2 | 3 | 10 | `--fault kill --foreign-keys` | 63 | kept |
+| `77d2f86` | history | 1 | 3 | 10 | `--fault isolate --foreign-keys` | 61 | kept |
+| `77d2f86` | history | 31310 | 3 | 60 | `--foreign-keys --traps` | 56 | kept |
+| `77d2f86` | outside | 31311 | 5 | 40 | `--search` | 80 | kept |
+
+One backup failed, with an excuse, in each of 31104, 31105, 31106 and 31305. The first could not reach the sequencer, and the next two had lost every snapshot of a shard.
+
+### Aimed by hand at `0230988`
+
+- **Transactions under partitions: nothing found.** 23 kinds of open transaction (row and table locks, searches, unique keys, migrations) each met a conflicting write while their node was cut off,
+  either way, or paused. All got `40001`. Nine kinds that lock no table were also run without the conflict, and committed. Then 15 clients read and appended to lists through about 30 partitions in 60 s:
+  5,716 `SERIALIZABLE` commits on 3 and 5 nodes, and 5,430 at `REPEATABLE READ`, had no cycle, and no append was lost or undone wrongly. `READ COMMITTED` had a cycle, as it may, which shows that one would be seen.
+- **Restores.** One was finished after it and all its nodes had been killed, and another outlasted a dead node. Rows of 60 MB came back whole. But one that is killed late, or is followed by DDL, cannot be run again,
+  and a file whose checksums are right is restored whatever it holds.
+- **Imports.** Six, under 39 kills and pauses of other nodes, were exact. One that is run again after only its tables were dropped loses the defaults of its `serial` columns.
+- **Following.** TLS on both sides carried 30 MB each way unchanged. But on a secure node a cancel ends the *next* statement; in SJIS, or with backslash escapes, a write can hide in what the relay takes for a string,
+  and is then not waited for; the relay's own question can abort a client's transaction; and `verify-ca` and self-signed certificates are refused.
+- **Not explained.** On an idle node, a lone `INSERT … SELECT` from `generate_series` that computes for over five seconds got `40001` ("the epoch is older than the shards remember")
+  in about half of the tries, nearly always just after another large write. Nobody else was writing.
