@@ -13,7 +13,7 @@ abort that no shard voted for, are told to the client only once a shard has logg
 `a_write_stays_whole_although_the_only_node_that_logged_its_outcome_comes_late`, `a_migration_is_kept_although_the_disks_go_as_it_is_acknowledged` and
 `a_write_that_was_refused_stays_so_although_its_decision_is_lost`. Two more are in `crates/epoch/src/sequencer/ledger/tests.rs`.
 
-**Still open.** If a shard is missing for longer, the held write stays hidden on the others until it returns, even from a client with its token.
+If a shard is missing for longer, the held write stays hidden on the others until it returns, and [its token waits](p2-token-of-a-lost-epoch.md).
 
 **Cost.** After a restart of most voters, nodes serve up to 150 ms after the shards' elections, or 2 s late if a shard is missing. Writes across shards that were in flight keep their locks while one of their shards is missing.
 A write whose time runs out before any of its shards has answered ends in `40003`, where it had `40001`. A migration that writes takes one more entry and epoch. The sequencer has two more requests and one more record.

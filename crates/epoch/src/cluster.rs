@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use arc_swap::Guard;
@@ -17,11 +18,12 @@ use crate::fetch::{self, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
+use crate::sequencer::service::Reply;
 use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
-    Pending, Position, Reporter, Schema, ShardId, Status, TokenError, Touch, Transaction,
-    Unreachable, token,
+    Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Touch, Transaction,
+    Unreachable, keepers, token,
 };
 
 /// How long a request to the sequencer is retried. Several elections fit in it.
@@ -48,8 +50,8 @@ struct Inner {
     node: Arc<Node>,
     /// If the sequencer was being rebuilt: the epoch that the node began at, and its request to join.
     unanswered: Option<(Epoch, Request)>,
-    /// The sequencer had yet to hear some shard when the node joined.
-    was_doubtful: bool,
+    /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
+    is_doubtful: AtomicBool,
     sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
 }
 
@@ -70,27 +72,31 @@ impl Cluster {
         let lag = move || weak.upgrade().map_or(0.0, |node| node.lag().as_secs_f64());
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
-        Cluster(Arc::new(Inner { id, node, unanswered, was_doubtful, sequences: Mutex::default() }))
+        let is_doubtful = (was_doubtful || unanswered.is_some()).into();
+        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, sequences: Mutex::default() }))
     }
 
     /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
     /// its shards, from a state that may be old, or the sequencer has just restarted too.
     pub async fn admitted(&self) {
         self.rejoin().await;
-        if self.0.was_doubtful || self.0.unanswered.is_some() {
-            _ = timeout(DOUBT_PATIENCE, self.outlast_doubt()).await;
+        if self.0.is_doubtful.load(Acquire) {
+            _ = timeout(DOUBT_PATIENCE, self.outlast(|it| it.is_doubtful)).await;
         }
     }
 
-    /// The numbers of lost epochs are used again, so until then a token may name one that lacks its write.
-    async fn outlast_doubt(&self) {
+    /// Waits until the sequencer no longer says that it may lack acknowledged writes, and returns its
+    /// newest epoch then.
+    async fn outlast(&self, lacks_writes: fn(&Reply) -> bool) -> Epoch {
         loop {
             let reply = self.node().sequencer.ask(&self.node().voters(), &Request::Newest).await;
-            if let Some(reply) = reply.filter(|it| !it.is_doubtful)
+            if let Some(reply) = reply.filter(|it| !lacks_writes(it))
                 && let Answer::Done(epoch) = reply.answer
             {
                 self.wait_epoch(epoch).await;
-                return self.node().raise_floor(epoch);
+                self.node().raise_floor(epoch);
+                self.0.is_doubtful.fetch_and(reply.is_doubtful, Release);
+                return epoch;
             }
             sleep(HEARTBEAT / 2).await;
         }
@@ -267,7 +273,7 @@ impl Cluster {
         let Answer::Done(epoch) = self.ask(Request::Announce(message)).await? else {
             return Err(Unreachable);
         };
-        timeout(ASK_PATIENCE, self.wait_everywhere(epoch)).await.map_err(|_| Unreachable)
+        timeout(ASK_PATIENCE, self.wait_heard(epoch)).await.map_err(|_| Unreachable)
     }
 
     /// `count` consecutive numbers that the sequence never gave out before. They count from 0, and
@@ -322,9 +328,10 @@ impl Cluster {
                 let reply = self.node().sequencer.ask(&self.node().voters(), &request).await;
                 let is_heard = |it: &Answer| !matches!(it, Answer::Rebuilding | Answer::Forked);
                 if let Some(reply) = reply.filter(|reply| is_heard(&reply.answer)) {
-                    // No number is used before this node can tell a later sequencer that it is taken.
+                    // No number is used before a later sequencer is sure to learn that it is taken.
                     if matches!(reply.answer, Answer::Allocated(_)) {
                         self.wait_epoch(reply.epoch).await;
+                        keepers::secure(self.node(), reply.epoch).await;
                     }
                     return (reply.answer, reply.term);
                 }
@@ -335,8 +342,14 @@ impl Cluster {
     }
 
     /// Waits until `epoch`, which must have changed the schema, is settled and every node that is
-    /// not down has it.
+    /// not down has it. It then outlives the sequencer's disks too.
     pub async fn wait_everywhere(&self, epoch: Epoch) -> Epoch {
+        self.wait_epoch(epoch).await;
+        keepers::secure(self.node(), epoch).await;
+        self.wait_heard(epoch).await
+    }
+
+    async fn wait_heard(&self, epoch: Epoch) -> Epoch {
         self.wait_settled(epoch).await;
         self.node().everywhere.reach(epoch).await;
         epoch
@@ -559,15 +572,63 @@ impl Cluster {
     pub fn is_cut_off(&self) -> bool {
         self.node().is_cut_off()
     }
+}
 
-    /// A session's epoch, as text that its client can carry to another connection.
+/// Tokens.
+impl Cluster {
+    /// A bare epoch as a token, which is all that earlier versions gave out.
     pub fn token(&self, epoch: Epoch) -> String {
-        token::encode(self.id(), epoch)
+        self.print_token(Token { epoch, history: None })
     }
 
-    /// The epoch of a [`token`](Self::token) that any node of this cluster made.
+    /// The epoch of a token that any node of this cluster made.
     pub fn parse_token(&self, text: &str) -> Result<Epoch, TokenError> {
+        Ok(self.read_token(text)?.epoch)
+    }
+
+    /// For a session that has seen an epoch on this node.
+    pub fn issue(&self, epoch: Epoch) -> Token {
+        let mark = self.node().timeline.read().state().lineage.mark_at(epoch);
+        Token { epoch, history: mark.filter(|_| epoch <= self.newest()).map(|it| it as u32) }
+    }
+
+    /// As text that a client can carry to another connection.
+    pub fn print_token(&self, token: Token) -> String {
+        token::encode(self.id(), token)
+    }
+
+    /// The reverse, for one that any node of this cluster printed.
+    pub fn read_token(&self, text: &str) -> Result<Token, TokenError> {
         token::decode(self.id(), text)
+    }
+
+    /// Whether the token's epoch is sure to be the one that has that number here, now or later.
+    pub fn vouches_for(&self, Token { epoch, history }: Token) -> bool {
+        match history {
+            None => epoch == Epoch(0) || !self.0.is_doubtful.load(Acquire),
+            Some(_) if epoch > self.newest() => false,
+            Some(theirs) => self.issue(epoch).history.is_none_or(|ours| ours == theirs),
+        }
+    }
+
+    /// Waits until it is known which epoch has all that a token covers. `None` if its own does.
+    ///
+    /// A sequencer that has lost epochs uses their numbers again, and what they covered is hidden until
+    /// it has heard every shard. So a token of a lost epoch waits for that. A bare one cannot be told from
+    /// a new one, and waits only while some write is known to be hidden.
+    pub async fn redeem(&self, token: Token) -> Option<Epoch> {
+        if token.history.is_none() {
+            if !self.vouches_for(token) {
+                self.outlast(|it| it.holds_writes).await;
+            }
+            return None;
+        }
+        tokio::select! {
+            biased;
+            () = self.wait_epoch(token.epoch) => {}
+            Ok(_) = self.confirmed() => {}
+        }
+        if self.vouches_for(token) { None } else { Some(self.outlast(|it| it.is_doubtful).await) }
     }
 }
 
@@ -581,6 +642,13 @@ impl Cluster {
     /// The same, but it runs on while this node is paused, cut off, or hears the sequencer late.
     pub fn steady_now(&self) -> ClusterTime {
         self.node().steady_clock()
+    }
+
+    /// The latest that it can be, however long this node has heard the sequencer late. Until a new leader
+    /// of that has first answered, it is only [`steady_now`](Self::steady_now).
+    pub fn latest_now(&self) -> ClusterTime {
+        let ceiling = self.node().ceiling.read(self.node().pulse().term);
+        self.steady_now().max(ceiling.unwrap_or_default())
     }
 
     /// Starts a transaction that aborts unless it commits within `timeout`. Nothing is sent.

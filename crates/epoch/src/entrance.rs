@@ -19,7 +19,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Sequencer;
 use crate::steering::Policy;
-use crate::{Amendment, Cluster, Config, witness};
+use crate::{Amendment, Cluster, Config, ceiling, keepers, witness};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
 const ARCHIVE_READERS: usize = 2;
@@ -98,7 +98,11 @@ impl Entrance {
         // Starting from any voter spreads the load, and gets past one that is paused.
         let mut peers = voters.to_vec();
         peers.rotate_left(host.random() as usize % voters.len().max(1));
-        let request = Request::Join { address: address.clone(), zone: zone.to_owned() };
+        let zone = zone.to_owned();
+        let request = match self.sequencer.witness.former_id(address) {
+            Some(former) => Request::Return { address: address.clone(), zone, former },
+            None => Request::Join { address: address.clone(), zone },
+        };
         let reply = self.sequencer.ask(&peers, &request).await?;
         on_reply(match reply.answer {
             Answer::Unnamed => Some(Rebuff::Unnamed(&reply.leader)),
@@ -136,6 +140,8 @@ impl Entrance {
         self.host.spawn(fetch::fill_gaps(cluster.node().clone()));
         self.host.spawn(witness::keep_mementos(cluster.node().clone()));
         self.host.spawn(witness::report_forks(cluster.node().clone()));
+        self.host.spawn(ceiling::run(cluster.node().clone()));
+        keepers::serve(cluster.node());
         assert!(self.cluster.set(cluster.clone()).is_ok(), "a node joins once in each boot");
     }
 

@@ -19,6 +19,7 @@
 //! Where replicas should be, and how a node finds its cluster, is for the `fleet` crate. All that it
 //! needs of this one is in [`steering`].
 
+mod ceiling;
 mod cluster;
 mod config;
 mod confirm;
@@ -28,6 +29,7 @@ mod fetch;
 mod frame;
 mod grid;
 mod history;
+mod keepers;
 mod membership;
 mod node;
 mod notice;
@@ -62,4 +64,5 @@ pub use sequencer::command::Census;
 pub use state::{Schema, SourceState};
 pub use status::Status;
 pub use timeline::Touch;
+pub use token::Token;
 pub use witness::{Audit, Findings};

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
+use tributary_replica::GroupId;
 
 use crate::owners::Owners;
 use crate::{Position, ShardId};
@@ -64,6 +65,16 @@ impl Member {
 pub enum Group {
     Sequencer,
     Shard(ShardId),
+}
+
+impl Group {
+    /// As its replicas know it.
+    pub fn id(self) -> GroupId {
+        match self {
+            Group::Sequencer => crate::sequencer::GROUP,
+            Group::Shard(shard) => shard.group(),
+        }
+    }
 }
 
 /// Where a group's replicas are, and where they ought to be.

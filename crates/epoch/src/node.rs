@@ -21,6 +21,7 @@ use tributary_host::watch;
 use tributary_host::{Address, Counter, Histogram, Host};
 use tributary_replica::Postmark;
 
+use crate::ceiling::Ceiling;
 use crate::confirm::{self, Confirmations};
 use crate::grid::Grid;
 use crate::relay::messages::{Down, Parcel, Pulse, Up, Warning};
@@ -148,6 +149,7 @@ pub(crate) struct Node {
     pub unanimous: Watermark,
     pub questions: Questions,
     pub confirmations: Confirmations,
+    pub ceiling: Ceiling,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
     pub membership: Shared<Membership>,
@@ -207,6 +209,7 @@ impl Node {
             unanimous: Watermark::default(),
             questions,
             confirmations: Confirmations::default(),
+            ceiling: Ceiling::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
@@ -591,6 +594,10 @@ impl Node {
 
     pub fn steady_clock(&self) -> ClusterTime {
         self.core.lock().relay.steady_clock(Instant::now())
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        *self.core.lock().relay.pulse()
     }
 
     /// How long ago this node joined.

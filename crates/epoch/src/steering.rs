@@ -87,9 +87,10 @@ impl Steering<'_> {
         self.0.node().age()
     }
 
-    /// Says that the membership has this node's state wrong. Repeat it until that is right.
-    pub fn report_state(self, state: NodeState) {
-        self.0.node().send(Parcel::Presence(self.0.node_id(), state));
+    /// Says that the membership has this node's state wrong. Repeat it until that is right. Its
+    /// replicas hold all that the epoch `reached` covers.
+    pub fn report_state(self, state: NodeState, reached: Epoch) {
+        self.0.node().send(Parcel::Presence(self.0.node_id(), state, reached));
     }
 
     /// Says that it has a group wrong that this node leads. Repeat it until that is right.

@@ -23,7 +23,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{self, Answer};
 use crate::state::State;
-use crate::{ClusterTime, Position, ShardId, Split, Transaction, TransactionId};
+use crate::{ClusterTime, Epoch, NodeId, Position, ShardId, Split, Transaction, TransactionId};
 
 /// Well within the time for which shards remember their votes, so that the outcome of a prepare
 /// is always in one place or the other.
@@ -193,22 +193,35 @@ impl Witness {
         self.with_latest(node, State::clone)
     }
 
-    /// Returns the size of what was written.
-    fn keep(&self, state: State) -> usize {
-        if self.memento.lock().as_ref().is_some_and(|kept| kept.epoch >= state.epoch) {
+    /// The id that this node last had, by its disk.
+    pub fn former_id(&self, address: &Address) -> Option<NodeId> {
+        Some(self.memento.lock().as_ref()?.membership.node_at(address)?.id)
+    }
+
+    /// Keeps the node's state, unless the memento is as late as `wanted`. Returns the size of what was
+    /// written. A node that has been retired keeps the last state that says who it was.
+    fn keep(&self, node: &Node, wanted: Epoch) -> usize {
+        let state = node.timeline.read().state().clone();
+        let mut memento = self.memento.lock();
+        let is_kept = memento.as_ref().is_some_and(|kept| kept.epoch >= wanted.min(state.epoch));
+        if is_kept || state.membership.node(node.id).is_none() {
             return 0;
         }
-        let size = self.replicas.keep_memento(&state);
-        *self.memento.lock() = Some(state);
-        size
+        self.replicas.keep_memento(&*memento.insert(state))
+    }
+
+    /// Returns once the disk has a memento of this epoch or a later one.
+    pub async fn remember(&self, node: &Node, epoch: Epoch) {
+        node.newest.reach(epoch).await;
+        self.keep(node, epoch);
+        self.replicas.sync_memento().await;
     }
 }
 
 pub(crate) async fn keep_mementos(node: Arc<Node>) {
     let mut paid_until = Instant::now();
     loop {
-        let state = node.timeline.read().state().clone();
-        let size = node.sequencer.witness.keep(state);
+        let size = node.sequencer.witness.keep(&node, Epoch(u64::MAX));
         let cost = Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
         paid_until = paid_until.max(Instant::now()) + cost;
         if paid_until > Instant::now() + BURST {

@@ -21,9 +21,9 @@ use tributary_host::{Address, Host, Lane, Message, Request};
 
 use crate::charter::Charter;
 use crate::join::Boot;
-use crate::placement;
 use crate::placement::may_hide_seats;
 use crate::resume::{Inquiry, Resume, complaints};
+use crate::{placement, seats};
 
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
 /// costs heartbeats, reports and a part in every scattered lookup, so a large one gets fewer.
@@ -195,7 +195,7 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
         (Operation::Init(_), Some(cluster)) => {
             when_serving(cluster.status(), cluster.steering().age() < FOUNDING_PATIENCE)
         }
-        (Operation::Drain(node), Some(cluster)) => drain_step(cluster, node).await,
+        (Operation::Drain(node), Some(cluster)) => drain_step(&boot.host, cluster, node).await,
         (Operation::Split(shard, end), Some(cluster)) => split_step(cluster, shard, end).await,
         (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
             init_step(boot, init).await
@@ -251,12 +251,12 @@ fn when_serving(status: Status, is_young: bool) -> Verdict {
     }
 }
 
-async fn drain_step(cluster: &Cluster, node: NodeId) -> Verdict {
+async fn drain_step(host: &Host, cluster: &Cluster, node: NodeId) -> Verdict {
     let status = cluster.status();
     let Some(member) = status.membership.node(node) else {
         let retired = node.0 > 0 && node < status.membership.next_node_id();
         return if retired {
-            Ok(status)
+            when_unseated(host, status, node).await
         } else {
             Err(Unfinished::Refused(format!("there is no node {}", node.0)))
         };
@@ -270,8 +270,17 @@ async fn drain_step(cluster: &Cluster, node: NodeId) -> Verdict {
         0 if may_hide_seats(&status.membership) => {
             Err(Unfinished::Waiting("waiting for a split, or a group that lacks a majority".into()))
         }
-        0 if member.draining => Ok(status),
+        0 if member.draining => when_unseated(host, status, node).await,
         left => Err(Unfinished::Waiting(format!("node {} still holds {left} replicas", node.0))),
+    }
+}
+
+async fn when_unseated(host: &Host, status: Status, node: NodeId) -> Verdict {
+    match seats::are_rid_of(host, &status.membership, node).await {
+        true => Ok(status),
+        false => {
+            Err(Unfinished::Waiting(format!("waiting for every group to forget node {}", node.0)))
+        }
     }
 }
 

@@ -17,7 +17,8 @@
 //! | `placement`, `growth` | where replicas and leaders should be, and which shard should split; no I/O |
 //! | `balancer` | asking those two, at the sequencer's leader |
 //! | `hosting`, `steward` | opening, steering and removing this node's replicas, and reporting on them |
-//! | `admin`, `resume` | an operator's commands |
+//! | `lag` | whether those keep up with their groups; no I/O |
+//! | `admin`, `resume`, `seats` | an operator's commands |
 //!
 //! Invariant: the placement only says what is wanted. A group's own leader carries that out, and a
 //! replica is erased only once its group has released it.
@@ -29,8 +30,10 @@ mod config;
 mod growth;
 mod hosting;
 mod join;
+mod lag;
 mod placement;
 mod resume;
+mod seats;
 mod solo;
 mod steward;
 

@@ -52,7 +52,7 @@ pub(crate) fn serve(boot: &Arc<Boot>) {
         if trusts_disks {
             this.replicas.trust_disk();
         }
-        responder.reply((!is_up(&this)).then(|| complaints(&this)));
+        responder.reply((!is_up(&this)).then(|| reasons(&this)));
     });
     let this = boot.clone();
     boot.host.on_request(move |_, Resume { trusts_disks }, responder| {
@@ -66,6 +66,19 @@ fn is_up(boot: &Boot) -> bool {
         let state = cluster.membership().node(cluster.node_id()).map(|it| it.state);
         state == Some(NodeState::Up) && !cluster.is_cut_off()
     })
+}
+
+/// Why the node is not up, as far as it knows.
+fn reasons(boot: &Boot) -> Vec<String> {
+    let mut reasons = complaints(boot);
+    if reasons.is_empty() {
+        let reason = match boot.entrance.cluster().is_some_and(|it| !it.is_cut_off()) {
+            true => "some of its replicas have yet to catch up",
+            false => "it does not hear from the sequencer",
+        };
+        reasons.push(reason.into());
+    }
+    reasons
 }
 
 /// What keeps this node's replicas from voting, one line for each cause.

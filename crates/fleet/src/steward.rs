@@ -10,16 +10,22 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::steering::{Correction, HEARTBEAT, Sequencer};
-use tributary_epoch::{Cluster, Group, Membership, NodeId, NodeState, Replication};
+use tributary_epoch::{
+    Cluster, Epoch, Group, Membership, NodeId, NodeState, Position, Replication,
+};
 use tributary_host::watch;
 use tributary_host::{Address, Host};
-use tributary_replica::{Evidence, Goal, Replicas, Status};
+use tributary_replica::{EntryId, Evidence, Goal, Replicas, Status};
 
 use crate::charter::{Charter, Registry};
 use crate::join::Boot;
+use crate::lag::{Lag, Mark};
 
 /// How many nodes that are down the sequencer's leader calls on at each heartbeat.
 const INVITATIONS: usize = 4;
+
+const RETIRED: &str = "this node was drained and retired, and may be stopped for good. It takes \
+    replicas again only if it is started with an empty data directory";
 
 pub(crate) struct Steward {
     pub host: Host,
@@ -33,13 +39,43 @@ pub(crate) struct Steward {
 }
 
 /// What the steward's loop remembers.
-#[derive(Default)]
 struct Notes {
     revision: u64,
+    lag: Lag,
+    /// Whether this boot has been up, and so has all that an earlier one was given.
+    has_been_up: bool,
     /// The groups whose voters include this node.
     voting: Vec<Group>,
+    /// Those that it is joining. Their leaders may have made it a voter, and not yet said so.
+    joining: Vec<Group>,
     down: Vec<Address>,
     invited: usize,
+}
+
+impl Notes {
+    fn new(now: Instant) -> Notes {
+        let (voting, joining, down) = Default::default();
+        Notes {
+            revision: 0,
+            lag: Lag::new(now),
+            has_been_up: false,
+            voting,
+            joining,
+            down,
+            invited: 0,
+        }
+    }
+
+    fn follow(&mut self, membership: &Membership, me: NodeId) {
+        let involved = membership.groups().filter(|(_, it)| it.involves(me));
+        let groups = |votes| {
+            let groups = involved.clone().filter(|(_, it)| it.replicas.contains(&me) == votes);
+            groups.map(|(group, _)| group).collect()
+        };
+        (self.voting, self.joining) = (groups(true), groups(false));
+        let down = membership.nodes().filter(|member| member.state == NodeState::Down);
+        self.down = down.map(|member| member.address.clone()).collect();
+    }
 }
 
 impl Steward {
@@ -81,7 +117,7 @@ impl Steward {
             memberships.mark_unchanged();
             let (epoch, membership) = self.cluster.steering().dated_membership();
             if membership.node(me).is_none() {
-                return self.host.fail("this node was drained and retired; start it to join anew");
+                return self.host.fail(RETIRED);
             }
             let replication = membership.sequencer();
             // First, so that after a restart a new voter can learn that the others wait for it.
@@ -116,19 +152,15 @@ impl Steward {
 
     /// Tells the sequencer whatever the membership has wrong about this node, until it is right.
     async fn report(self: Arc<Self>) {
-        let (mut notes, mut next_call) = (Notes::default(), Instant::now());
+        let (mut notes, mut next_call) = (Notes::new(Instant::now()), Instant::now());
         let mut membership = Arc::default();
         loop {
-            let latest = self.cluster.membership().clone();
+            let (epoch, latest) = self.cluster.steering().dated_membership();
             if !Arc::ptr_eq(&membership, &latest) {
                 membership = latest;
-                let voting = membership
-                    .groups()
-                    .filter(|(_, it)| it.replicas.contains(&self.cluster.node_id()));
-                notes.voting = voting.map(|(group, _)| group).collect();
-                let down = membership.nodes().filter(|member| member.state == NodeState::Down);
-                notes.down = down.map(|member| member.address.clone()).collect();
+                notes.follow(&membership, self.cluster.node_id());
             }
+            self.measure_lag(epoch, &mut notes);
             self.correct(&membership, &mut notes);
             // A write waits this long anyway, and every node has to hear of each change of leader.
             self.replicas.tolerate_pauses(self.cluster.added_spacing() + self.cluster.leeway());
@@ -140,15 +172,53 @@ impl Steward {
         }
     }
 
+    /// The sequencer's log is measured in epochs.
+    fn measure_lag(&self, epoch: Epoch, Notes { lag, voting, .. }: &mut Notes) {
+        let end = |group: &Group| match *group {
+            Group::Sequencer => Some((*group, EntryId { term: 0, index: epoch.0 })),
+            Group::Shard(shard) => Some((*group, self.cluster.steering().reached(shard)?)),
+        };
+        let holds = |group: Group, end: EntryId| {
+            let logged = match group {
+                Group::Sequencer => EntryId { term: 0, index: self.sequencer.epoch().0 },
+                Group::Shard(_) => self.replicas.logged(group.id()).unwrap_or_default(),
+            };
+            logged.term >= end.term && logged.index >= end.index || !voting.contains(&group)
+        };
+        lag.look(
+            Instant::now(),
+            Mark { epoch, ends: voting.iter().filter_map(end).collect() },
+            holds,
+        );
+    }
+
+    fn is_up(&self, membership: &Membership, notes: &Notes) -> bool {
+        let has_recovered = |group: &Group| {
+            self.statuses.lock().get(group).is_some_and(|it| !it.borrow().recovering)
+        };
+        // This boot may be on an emptied disk, and lack a replica that the membership does not show.
+        let has_all = || {
+            let bore_in_secret = |group: &Group| {
+                let birth = self.replicas.last_birth(group.id());
+                birth.is_some_and(|birth| is_unreported(membership, *group, Position(birth)))
+            };
+            notes.joining.iter().all(has_recovered)
+                && !notes.voting.iter().chain(&notes.joining).any(bore_in_secret)
+        };
+        !self.cluster.steering().is_behind()
+            && !notes.lag.is_lagging
+            && notes.voting.iter().all(has_recovered)
+            && (notes.has_been_up || has_all())
+    }
+
     fn correct(&self, membership: &Membership, notes: &mut Notes) {
-        let steering = self.cluster.steering();
-        let (me, behind) = (self.cluster.node_id(), steering.is_behind());
-        let statuses = self.statuses.lock();
-        let caught_up = |group| statuses.get(group).is_some_and(|it| !it.borrow().recovering);
-        let up = !behind && notes.voting.iter().all(caught_up);
+        let (steering, me) = (self.cluster.steering(), self.cluster.node_id());
+        let up = self.is_up(membership, notes);
         if up {
+            notes.has_been_up = true;
             self.replicas.set_refilled();
         }
+        let statuses = self.statuses.lock();
         let state = if up { NodeState::Up } else { NodeState::Recovering };
         let wrong = membership.node(me).is_some_and(|member| member.state != state);
         let mut corrections = Vec::new();
@@ -161,7 +231,7 @@ impl Steward {
         }
         drop(statuses);
         if wrong {
-            steering.report_state(state);
+            steering.report_state(state, notes.lag.reached);
         }
         corrections.into_iter().for_each(|correction| steering.report_group(correction));
     }
@@ -180,6 +250,14 @@ impl Steward {
             }
         }
     }
+}
+
+/// Whether a shard has split at this entry, and the membership has yet to hear of it.
+fn is_unreported(membership: &Membership, group: Group, birth: Position) -> bool {
+    let Group::Shard(parent) = group else { return false };
+    membership.shard(parent).filter(|it| it.splitting.is_some()).is_some_and(|parent| {
+        !membership.shards().any(|it| it.birth == birth && parent.is_ancestor_of(it))
+    })
 }
 
 /// The voters of a group that this node leads, if the membership does not have them or its term.

@@ -167,7 +167,7 @@ fn token(world: &World, input: &[u8]) -> bool {
         let parsed = cluster.parse_token(&String::from_utf8_lossy(&token));
         assert!(!is_intact || parsed == Ok(epoch));
     }
-    cluster.parse_token(text).inspect(|epoch| assert_eq!(cluster.token(*epoch), text)).is_ok()
+    cluster.read_token(text).inspect(|token| assert_eq!(cluster.print_token(*token), text)).is_ok()
 }
 
 /// Frames, and the bodies of every type of message and response. The input is taken both as a

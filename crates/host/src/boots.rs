@@ -15,7 +15,8 @@
 //!
 //! Ranks are in memory, so nodes that all restart while a boot is cut off forget it, and may go on with
 //! the one that it replaced. It then lacks what that one acknowledged. So if a node has dealt with a
-//! boot, and hears only then of a later one that was admitted before itself, the first one stays.
+//! boot, and hears only then of a later one that was admitted before itself, the first one stays. It
+//! tells the others so in advance, since they may never hear that one themselves.
 //!
 //! A sequencer that goes on from old disks, with every witness out of reach, admits boots below dead ones
 //! that those witnesses remember. Such a boot must end like any that is outranked, but
@@ -121,6 +122,15 @@ impl State {
         true
     }
 
+    /// Ranks a boot that is at work no lower than this node's own admission. Whoever hears of its work
+    /// from this node then knows that a boot which was admitted in between has been forgotten.
+    fn uphold(&mut self, name: &Address, rank: Rank, version: u64) -> bool {
+        let upheld = Rank { admission: self.own.admission, ..rank };
+        [self.own, rank].into_iter().all(Rank::is_admitted)
+            && self.outranks(name, rank).is_none()
+            && self.learn((self.cluster, name.clone()), upheld, version)
+    }
+
     /// Whether the boot that is `known` has been at work while a `later` one was forgotten. If it had
     /// not been forgotten, the leader that admitted this node would have told of it.
     fn has_stood_in(&self, name: &Address, known: Rank, later: Rank) -> bool {
@@ -211,6 +221,8 @@ impl Boots {
         let is_outranked = state.outranks(peer, tidings.own).is_some();
         if !is_outranked {
             state.met.insert(peer.clone(), tidings.own.boot);
+            drop(state);
+            self.change(|state, version| state.uphold(peer, tidings.own, version));
         }
         is_outranked
     }

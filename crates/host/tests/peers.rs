@@ -270,6 +270,22 @@ async fn a_boot_that_was_forgotten_gives_way_to_the_one_that_stood_in_for_it() {
     assert_eq!(new.call(to, echo(5), PATIENCE).await, Ok(echo(5)));
 }
 
+/// The two would otherwise be a majority that lacks what the old boot had acknowledged.
+#[tokio::test]
+async fn a_forgotten_boot_is_shut_out_too_by_one_that_only_heard_of_its_stand_in() {
+    let (old, forgotten) = (boot_as("b:1").await, boot_as("b:1").await);
+    old.set_admitted(1, 5);
+    forgotten.set_admitted(1, 6);
+    let (a, c) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.1").await));
+    for (restarted, epoch) in [(&a, 7), (&c, 8)] {
+        restarted.set_cluster_id(1);
+        restarted.set_admitted(1, epoch);
+    }
+    assert_eq!(old.call(a.address(), echo(1), PATIENCE).await, Ok(echo(1)));
+    assert_eq!(a.call(c.address(), echo(2), PATIENCE).await, Ok(echo(2)));
+    assert_eq!(forgotten.call(c.address(), echo(3), PATIENCE).await, Err(CallError::NotDelivered));
+}
+
 #[tokio::test]
 async fn a_boot_may_start_again_if_only_a_member_that_was_away_knew_of_its_rival() {
     let cases = [

@@ -160,8 +160,10 @@ async fn write_log(
             number = Some(later);
             writes.extend(more);
         }
+        let kept = node.notes.kept();
         noted_bytes += node.notes.add_to(&mut writes);
         if writes.is_empty() {
+            node.notes.set_synced(kept);
             continue;
         }
         let truncates = writes.iter().any(|write| write.discard_through.is_some())
@@ -169,6 +171,7 @@ async fn write_log(
         let started = Instant::now();
         node.log.write(writes).await?;
         node.metrics.log_writes.observe(started.elapsed());
+        node.notes.set_synced(kept);
         number.into_iter().for_each(|number| _ = node.events.send(Event::Synced(number)));
         if truncates {
             noted_bytes = 0;

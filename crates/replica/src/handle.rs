@@ -18,7 +18,7 @@ use crate::rounds::{Company, Presence};
 use crate::shared::{Departure, Node, ProposalResult, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
-use crate::{EntryName, Evidence, Haste, Log, Machine, Obstacle, Postmark, driver, notes};
+use crate::{EntryId, EntryName, Evidence, Haste, Log, Machine, Obstacle, Postmark, driver, notes};
 
 /// Names a group across the cluster, and is never reused. `u32::MAX` is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -282,6 +282,11 @@ impl Replicas {
         self.node.notes.keep(memento)
     }
 
+    /// Waits until the last that was kept, or a later one, has been synced.
+    pub async fn sync_memento(&self) {
+        self.node.notes.synced().await;
+    }
+
     /// The last that reached the log.
     pub fn memento<T: serde::de::DeserializeOwned>(&self) -> tributary_store::Result<Option<T>> {
         notes::memento(&*self.node.log)
@@ -299,6 +304,22 @@ impl Replicas {
             .values()
             .filter_map(|group| Some((group.id, group.obstacle.lock().clone()?)))
             .collect()
+    }
+
+    /// The last entry that an open replica has synced, committed or not.
+    pub fn logged(&self, group: GroupId) -> Option<EntryId> {
+        Some(*self.node.groups.lock().get(&group)?.logged.lock())
+    }
+
+    /// The index of the last entry at which an open replica knows another group to have begun.
+    pub fn last_birth(&self, group: GroupId) -> Option<u64> {
+        Some(self.node.groups.lock().get(&group)?.births.lock().last()?.index)
+    }
+
+    /// Every node that an open replica would wait for if it restarted, or seat if it led. `None` while
+    /// a change of those has yet to be synced.
+    pub fn seats(&self, group: GroupId) -> Option<Vec<Address>> {
+        self.node.groups.lock().get(&group)?.seats.lock().clone()
     }
 
     /// Whether any open group is recovering.

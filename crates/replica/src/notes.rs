@@ -9,10 +9,12 @@
 //! any entry of that log, except those of an urgent machine, which is the source of time.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tributary_host::watch;
 use tributary_store::Result;
 
 use crate::{GroupId, Log, LogWrite, format};
@@ -42,6 +44,9 @@ pub struct Notes {
     postmark: Mutex<(Postmark, bool)>,
     /// What the log has yet to get.
     memento: Mutex<Option<Vec<u8>>>,
+    /// How many mementos there have been in this boot, and the number of the last that is synced.
+    kept: AtomicU64,
+    synced: watch::Sender<u64>,
     losses: Mutex<(Losses, bool)>,
     /// There is something that should not wait for the next entry.
     pub is_due: Notify,
@@ -59,7 +64,8 @@ impl Notes {
             losses.groups.extend(groups(log));
         }
         let losses = Mutex::new((losses, log.fell_short()));
-        Notes { postmark, memento: Mutex::default(), losses, is_due: Notify::new() }
+        let (kept, synced) = (AtomicU64::new(0), watch::Sender::new(0));
+        Notes { postmark, memento: Mutex::default(), kept, synced, losses, is_due: Notify::new() }
     }
 
     pub fn is_refilling(&self) -> bool {
@@ -103,8 +109,25 @@ impl Notes {
         let memento = format::encode(memento);
         let size = memento.len();
         *self.memento.lock() = Some(memento);
+        self.kept.fetch_add(1, Ordering::SeqCst);
         self.is_due.notify_one();
         size
+    }
+
+    /// The next [`Notes::add_to`] adds the memento of this number, unless it has, or a later one.
+    pub fn kept(&self) -> u64 {
+        self.kept.load(Ordering::SeqCst)
+    }
+
+    pub fn set_synced(&self, kept: u64) {
+        if *self.synced.borrow() < kept {
+            self.synced.send_replace(kept);
+        }
+    }
+
+    pub async fn synced(&self) {
+        let kept = self.kept();
+        _ = self.synced.subscribe().wait_for(|synced| *synced >= kept).await;
     }
 
     /// Adds what has changed to a write that is about to be made, and returns its size.

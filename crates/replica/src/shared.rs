@@ -176,6 +176,10 @@ pub struct Shared {
     pub backlog: AtomicUsize,
     /// The last index whose writes the store holds, flushed or not.
     pub written: AtomicU64,
+    /// The last entry that its log has synced.
+    pub logged: Mutex<EntryId>,
+    /// See [`Replicas::seats`](crate::Replicas::seats). As of the last tick.
+    pub seats: Mutex<Option<Vec<Address>>>,
     /// The committed entries at which other groups began. It has all of those through `written`.
     pub births: Mutex<BTreeSet<EntryId>>,
     queue: Mutex<Queue>,
@@ -213,6 +217,8 @@ impl Shared {
             recovered_at: AtomicU64::new(u64::MAX),
             opened_at: AtomicU64::new(0),
             founders: Mutex::default(),
+            logged: Mutex::default(),
+            seats: Mutex::default(),
             obstacle: Mutex::default(),
             backlog: AtomicUsize::new(0),
             written: AtomicU64::new(0),

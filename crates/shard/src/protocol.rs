@@ -330,6 +330,8 @@ pub enum Command {
     },
     /// Starts a split, and makes it if nothing is pending or left to fill. Repeats are harmless.
     Split(Split),
+    /// Says that entries before this one were lost. It logs these outcomes, and aborts all else.
+    WriteOff(Vec<Unresolved>),
 }
 
 /// The result of a [`Command`].

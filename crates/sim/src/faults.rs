@@ -399,10 +399,13 @@ impl Track<'_> {
     }
 
     /// A machine that was not running when its drain ended is still a member of the fleet, but can
-    /// hold nothing until it has joined anew. The cluster rightly refuses a drain that counts on it.
+    /// hold nothing until it has joined anew on an empty disk. The cluster rightly refuses a drain that counts on it.
     fn holders(&self) -> usize {
         let drained = self.damage.drained.borrow();
-        let id = |index: usize| self.fleet.node(index).map(|node| node.cluster.node_id());
+        let id = |index: usize| {
+            let cluster = self.fleet.node(index)?.cluster;
+            cluster.membership().node(cluster.node_id()).filter(|it| !it.draining).map(|it| it.id)
+        };
         let holds = |index: &usize| {
             drained.get(index).is_none_or(|old| id(*index).is_some_and(|id| id != *old))
         };

@@ -151,7 +151,7 @@ impl Fleet {
         (0..machines.len()).filter(|index| !machines[*index].is_retired.get()).collect()
     }
 
-    /// A drained node that was started again stops once it is retired, and asks to be started anew.
+    /// A drained node that was started again stops once it is retired, and a supervisor starts it anew.
     pub(crate) fn restart_drained(&self) {
         let drained = self.members().into_iter().filter(|it| self.machine(*it).was_drained.get());
         drained.for_each(|index| self.boot(index));

@@ -122,8 +122,8 @@ pub(crate) enum Parcel {
     Ingested(ShardId, Vec<Ingestion>),
     /// With the last hash that the shard then owned.
     Load(ShardId, u32, Load),
-    /// The membership has this node's state wrong.
-    Presence(NodeId, NodeState),
+    /// The membership has this node's state wrong. Its replicas hold all that the epoch covers.
+    Presence(NodeId, NodeState, Epoch),
     Correction(Correction),
     /// This node, or its link, has been slow for a while beside its peers.
     Slow(NodeId),

@@ -81,6 +81,22 @@ pub(crate) enum Request {
     Doubt,
     /// Ends that for a shard.
     Heard(ShardId),
+    /// A node has started whose disk says that it had this id.
+    Return {
+        address: Address,
+        zone: String,
+        former: NodeId,
+    },
+}
+
+impl Request {
+    /// The node that it asks to have admitted.
+    pub fn joiner(&self) -> Option<&Address> {
+        match self {
+            Request::Join { address, .. } | Request::Return { address, .. } => Some(address),
+            _ => None,
+        }
+    }
 }
 
 /// A change of the catalog that rests on a transaction. That aborts unless the catalog's version is

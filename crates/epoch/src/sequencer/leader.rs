@@ -18,8 +18,8 @@ use crate::relay::{HEARTBEAT, leeway};
 use crate::state::State;
 use crate::steering::Placer;
 use crate::{
-    Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Membership, NodeId, NodeState,
-    Position, Replication, ShardId, Transaction, TransactionId,
+    Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Member, NodeId, NodeState, Position,
+    Replication, ShardId, Transaction, TransactionId,
 };
 
 /// How long a node may be out of attendance. Mending the tree round a dead relay takes about half that.
@@ -70,12 +70,18 @@ pub(super) struct Leader<Caller> {
     crowd: f32,
 }
 
+/// A node's word on its state, and the epoch that its replicas have reached.
+type Presence = (NodeState, Epoch);
+
 /// Who is alive.
 struct Liveness {
     /// When each node was last in attendance, and the schema epoch that it then had.
     heard: BTreeMap<NodeId, (Instant, Epoch)>,
     attendance: Option<Attendance>,
-    presences: BTreeMap<NodeId, NodeState>,
+    presences: BTreeMap<NodeId, Presence>,
+    /// The epoch that each node which is not up has to reach. One that wakes reads old frames first,
+    /// and by those it has caught up.
+    targets: BTreeMap<NodeId, Epoch>,
     /// When the leader began to listen. Like `heard`, it moves on by the time that it stood still.
     listening_since: Instant,
     reviewed: Instant,
@@ -91,7 +97,19 @@ impl Liveness {
         schema
     }
 
-    fn review(&mut self, membership: &Membership, now: Instant) -> Vec<Amendment> {
+    /// What to make of a node's word on its own state.
+    fn judge(&mut self, member: &Member, word: Option<Presence>, at: Epoch) -> Option<NodeState> {
+        match member.state {
+            NodeState::Down => _ = self.targets.insert(member.id, at),
+            NodeState::Recovering => _ = self.targets.entry(member.id).or_insert(at),
+            NodeState::Up => _ = self.targets.remove(&member.id),
+        }
+        let (state, reached) = word?;
+        let is_behind = self.targets.get(&member.id).is_some_and(|target| reached < *target);
+        Some(if is_behind { NodeState::Recovering } else { state })
+    }
+
+    fn review(&mut self, State { membership, epoch, .. }: &State, now: Instant) -> Vec<Amendment> {
         // If this process stood still, the silence was its own. One heartbeat of it still counts,
         // or a leader that is always this slow would never find anyone down.
         let gap = now - std::mem::replace(&mut self.reviewed, now);
@@ -115,7 +133,8 @@ impl Liveness {
             let heard = self.heard.get(&member.id).map(|(heard, _)| *heard);
             let last = heard.map_or(self.listening_since, |it| it.max(self.listening_since));
             let silent = (now - last >= down_after).then_some(NodeState::Down);
-            let state = presences.get(&member.id).copied().or(silent).unwrap_or(member.state);
+            let word = self.judge(member, presences.get(&member.id).copied(), *epoch);
+            let state = word.or(silent).unwrap_or(member.state);
             if state != member.state {
                 tracing::info!(node = member.id.0, address = %member.address, %state, "node state");
                 amendments.push(Amendment::State(member.id, state));
@@ -150,6 +169,7 @@ impl<Caller> Leader<Caller> {
                 heard: BTreeMap::new(),
                 attendance: None,
                 presences: BTreeMap::new(),
+                targets: BTreeMap::new(),
                 listening_since: now,
                 reviewed: now,
                 usual: Duration::ZERO,
@@ -235,9 +255,9 @@ impl<Caller> Leader<Caller> {
                 self.review_soon(now);
             }
             Parcel::Load(shard, end, load) => self.placer.weigh(shard, end, load),
-            Parcel::Presence(node, state) => {
+            Parcel::Presence(node, state, reached) => {
                 self.liveness.note(node, now);
-                self.liveness.presences.insert(node, state);
+                self.liveness.presences.insert(node, (state, reached));
                 self.review_soon(now);
             }
             Parcel::Slow(node) => self.stragglers.complain(node, now),
@@ -268,7 +288,7 @@ impl<Caller> Leader<Caller> {
         let mut overdue = false;
         if now >= self.next_review {
             self.next_review = now + HEARTBEAT;
-            orders.amendments = self.review_membership(&state.membership, now);
+            orders.amendments = self.review_membership(state, now);
             orders.publish = self.review_indexes(state, now);
             self.aborts.extend(ledger.orphans().map(|it| (it.id, it.clone())));
             overdue = ledger.any_expired(clock) || ledger.clock() + CLOCK_LEASE <= clock;
@@ -336,8 +356,8 @@ impl<Caller> Leader<Caller> {
         taken
     }
 
-    fn review_membership(&mut self, membership: &Arc<Membership>, now: Instant) -> Vec<Amendment> {
-        let mut amendments = self.liveness.review(membership, now);
+    fn review_membership(&mut self, state: &State, now: Instant) -> Vec<Amendment> {
+        let (mut amendments, membership) = (self.liveness.review(state, now), &state.membership);
         amendments.extend(self.stragglers.review(membership, now));
         for (group, correction) in std::mem::take(&mut self.corrections) {
             let Some(known) = membership.replication(group) else { continue };

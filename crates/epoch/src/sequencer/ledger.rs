@@ -211,6 +211,11 @@ impl Ledger {
         &self.transactions.doubt
     }
 
+    /// Whether a write across shards that may have been acknowledged is held, and so hidden.
+    pub fn holds_writes(&self) -> bool {
+        self.transactions.any_held()
+    }
+
     /// How many numbers each sequence has handed out.
     pub fn sequences(&self) -> &BTreeMap<SequenceId, u64> {
         &self.sequences
@@ -262,7 +267,10 @@ impl Ledger {
         for vote in &report.votes {
             self.transactions.vote(*shard, vote, self.counters.clock);
         }
-        let child = report.birth.as_ref().map(|it| add_child(*shard, it, report.through, draft));
+        // A shard that has lost a split makes it again.
+        let birth =
+            report.birth.as_ref().filter(|it| draft.membership.shard(it.split.child).is_none());
+        let child = birth.map(|it| add_child(*shard, it, report.through, draft));
         report.backfilled.iter().for_each(|source| self.note_backfill(*source, *shard, draft));
         if let Some(child) = child {
             let inherited = self.backfills.iter().filter(|(_, finished)| finished.contains(shard));
@@ -316,7 +324,8 @@ impl Ledger {
                 }
                 true
             }
-            Request::Join { address, zone } => join(address, zone, draft),
+            Request::Join { address, zone } => join(address, zone, None, draft),
+            Request::Return { address, zone, former } => join(address, zone, Some(former), draft),
             Request::Drain(node) => drain(node, draft),
             Request::Split { shard, end } => split(shard, end, draft),
             Request::SwapCatalog { nonce, expected, delta } => {
@@ -449,14 +458,15 @@ impl Ledger {
     }
 }
 
-/// A node that starts is recovering until it says otherwise, however briefly it was away.
-fn join(address: Address, zone: String, draft: &mut Draft) -> bool {
+/// A node that starts is recovering until it says otherwise, however briefly it was away. Only a drained
+/// node is ever forgotten, and it may be switched off at any moment, so it stays drained with its disk.
+fn join(address: Address, zone: String, former: Option<NodeId>, draft: &mut Draft) -> bool {
     if draft.membership.shards().len() == 0 {
         return false;
     }
     let known = draft.membership.node_at(&address);
     let id = known.map_or(draft.membership.next_node_id(), |member| member.id);
-    let draining = known.is_some_and(|member| member.draining);
+    let draining = known.map_or(former.is_some_and(|former| former < id), |it| it.draining);
     let state = NodeState::Recovering;
     draft.amend(Amendment::Member(Member { id, address, zone, state, draining }));
     true

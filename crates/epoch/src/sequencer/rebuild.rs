@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Catalog, Delta, LEASED, SourceId};
+use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
+use tributary_value::Type;
 
 use super::leader::CLOCK_LEASE;
 use crate::history::Lineage;
@@ -29,8 +30,10 @@ const SPARE_VERSIONS: u64 = 1 << 20;
 /// The same for the ids of tables and sources.
 const SPARE_IDS: u32 = 256;
 /// A sequence skips as many numbers as it had given out, within these bounds, if the basis is not
-/// the last epoch. Mementos are written as soon as a block is drawn, so few can be missing.
+/// the last epoch. That matters only if more disks are lost than the [keepers](crate::keepers) allow for.
 const SPARE_NUMBERS: (u64, u64) = (1 << 10, 1 << 16);
+/// So it is not worth more than one in this many of the numbers that are left.
+const SPARE_SHARE: u64 = 64;
 /// More than a shard's clock can have been ahead of the votes that it still takes.
 const VOTE_MEMORY: Duration = Duration::from_secs(60);
 
@@ -94,10 +97,9 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     }
     let catalog = next_catalog(&basis, evidence)?;
     if basis.epoch.0 < evidence.reached {
-        for sequence in catalog.sequences.keys() {
-            let next = state.drawn.get(sequence).copied().unwrap_or_default();
-            state
-                .draw(*sequence, next.saturating_add(next.clamp(SPARE_NUMBERS.0, SPARE_NUMBERS.1)));
+        for (id, sequence) in catalog.sequences.iter() {
+            let next = state.drawn.get(id).copied().unwrap_or_default();
+            state.draw(*id, next.saturating_add(spare_numbers(&catalog, sequence, next)));
         }
     }
     state.apply_event(&Event::Catalog(Arc::new(Delta::between(&basis.schema.catalog, &catalog))));
@@ -108,6 +110,17 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     let clock = floors.fold(evidence.logged_clock.max(evidence.heard_clock), ClusterTime::max);
     let (clock, guesses) = (clock + 2 * CLOCK_LEASE, guesses.into_values().collect());
     Ok(Rebuilt { state, clock, shared: evidence.shared, guesses })
+}
+
+fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {
+    let last = match catalog.sequence_type(sequence) {
+        Type::Int2 => i16::MAX.into(),
+        Type::Int4 => i32::MAX.into(),
+        _ => i64::MAX,
+    };
+    let end = if sequence.increment < 0 { -last } else { last };
+    let all = end.abs_diff(sequence.start) / sequence.increment.unsigned_abs().max(1);
+    drawn.clamp(SPARE_NUMBERS.0, SPARE_NUMBERS.1).min(all.saturating_sub(drawn) / SPARE_SHARE)
 }
 
 /// Whether a transaction that is pending somewhere has committed. `None` if every participant has

@@ -66,6 +66,8 @@ pub(crate) struct Reply {
     pub basis: Option<State>,
     /// Some shard is in [doubt](super::doubt), so that epoch may lack acknowledged writes.
     pub is_doubtful: bool,
+    /// Some such write is known, and is held.
+    pub holds_writes: bool,
 }
 
 impl Message for Ask {
@@ -278,6 +280,11 @@ impl Sequencer {
         group.remove().await;
     }
 
+    /// The last epoch that this node's replica has applied.
+    pub fn epoch(&self) -> Epoch {
+        self.ledger.lock().state().epoch
+    }
+
     /// The state of this replica, which may be old.
     pub(crate) fn state(&self, at_least: Epoch) -> Option<State> {
         let ledger = self.ledger.lock();
@@ -330,17 +337,17 @@ impl Sequencer {
             epoch: Epoch(0),
             basis,
             is_doubtful: false,
+            holds_writes: false,
         }
     }
 
     fn on_ask(&self, from: &Address, ask: Ask, responder: Responder<Ask>) {
-        let is_unnamed =
-            matches!(&ask.request, Request::Join { address, .. } if self.must_turn_away(address));
+        let is_unnamed = ask.request.joiner().is_some_and(|joiner| self.must_turn_away(joiner));
         if self.policy.is_solo() && from != self.host.address() && !is_unnamed {
             return responder.reply(None);
         }
         let basis = self.ruling.lock().basis.clone();
-        if basis.is_some() && matches!(ask.request, Request::Join { .. }) {
+        if basis.is_some() && ask.request.joiner().is_some() {
             return responder.reply(Some(self.turn_away(Answer::Rebuilding, basis)));
         }
         if let Some(leader) = &mut *self.leader.lock() {
@@ -644,6 +651,7 @@ impl Sequencer {
         let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
         let epoch = self.ledger.lock().state().epoch;
         let is_doubtful = self.ledger.lock().doubt().since().is_some();
+        let holds_writes = is_doubtful && self.ledger.lock().holds_writes();
         for ((caller, answer), request) in answered {
             let Some(caller) = caller else { continue };
             let (leader, donor) = (self.host.address().clone(), self.donor(request));
@@ -657,6 +665,7 @@ impl Sequencer {
                 epoch,
                 basis,
                 is_doubtful,
+                holds_writes,
             }));
         }
     }
@@ -664,7 +673,7 @@ impl Sequencer {
     /// The state grows with the cluster, and all of a new cluster's nodes want it at once. So most
     /// get it from one with a lower id, and none hands out more than a few dozen copies.
     fn donor(&self, request: &Request) -> Option<Address> {
-        let Request::Join { address, .. } = request else { return None };
+        let address = request.joiner()?;
         let membership = self.ledger.lock().state().membership.clone();
         let donor = NodeId(membership.node_at(address)?.id.0 / COPIES_BY_EACH);
         let is_fit = donor.0 >= COPIES_BY_EACH && membership.is_live(donor);

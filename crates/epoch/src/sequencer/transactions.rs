@@ -170,6 +170,10 @@ impl Transactions {
         stakes.map(|stake| stake.expected).any(|expected| expected == catalog)
     }
 
+    pub fn any_held(&self) -> bool {
+        self.open.values().any(|open| !open.doomed && self.doubt.holds(&open.transaction))
+    }
+
     fn abortable(&self) -> impl Iterator<Item = &Open> {
         self.open.values().filter(|open| !open.aborted && !self.doubt.holds(&open.transaction))
     }

@@ -235,22 +235,25 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     async fn token(&mut self) -> String {
         let shown = self.freshness().catch_up(self.seen).await;
-        let mut token = self.shared().cluster.token(self.epoch.max(shown.unwrap_or_default()));
+        let cluster = &self.shared().cluster;
+        let mut token =
+            cluster.print_token(cluster.issue(self.epoch.max(shown.unwrap_or_default())));
         token.extend(shown.is_none().then_some(BEYOND));
         token
     }
 
     fn merge_token(&mut self, token: &str) -> SqlResult<()> {
         let plain = token.strip_suffix(BEYOND);
-        let epoch = self.shared().cluster.parse_token(plain.unwrap_or(token)).map_err(|error| {
+        let token = self.shared().cluster.read_token(plain.unwrap_or(token)).map_err(|error| {
             let message = format!("invalid value for parameter \"tributary.token\": {error}");
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
         })?;
         // Anyone can write a token, so an epoch that this node lacks may never come. A barrier shows
         // all that a real one could.
-        let is_here = epoch <= self.shared().cluster.newest();
+        let cluster = &self.shared().cluster;
+        let is_here = token.epoch <= cluster.newest() && cluster.vouches_for(token);
         if is_here {
-            self.epoch = self.epoch.max(epoch);
+            self.epoch = self.epoch.max(token.epoch);
         }
         if plain.is_some() || !is_here {
             self.seen = self.freshness().now();

@@ -98,7 +98,7 @@ fn is_undisturbed(old: &Catalog, new: &Catalog, rel: &Rel) -> bool {
 /// Waits until this node holds any catalog that the session may have seen.
 pub async fn catch_up_to_bind(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<()> {
     blocks.refresh_catalog();
-    if caller.progress.epoch() <= caller.cluster.newest() {
+    if caller.progress.epoch() <= caller.cluster.newest() && !caller.progress.has_claim() {
         return Ok(());
     }
     caller.catch_up().await

@@ -131,7 +131,9 @@ impl Reports<'_> {
                     |(name, value)| vec![Value::text(name), Value::text(value), Value::text("")];
                 return Ok(self.caller.settings().all().map(row).collect());
             }
-            settings::TOKEN => &self.shared.cluster.token(self.caller.progress.epoch()),
+            settings::TOKEN => {
+                &self.shared.cluster.print_token(self.caller.progress.token(&self.shared.cluster))
+            }
             _ => self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?,
         };
         Ok(vec![vec![Value::text(value)]])

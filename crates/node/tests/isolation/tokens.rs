@@ -45,6 +45,15 @@ async fn a_write_that_timed_out_does_not_land_on_a_later_one() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_hears_everything_late_still_knows_that_a_write_is_too_late() {
+    write_past_a_leader_that_lags(Duration::from_millis(600)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_has_heard_everything_late_for_minutes_knows_it_too() {
+    write_past_a_leader_that_lags(Duration::from_secs(100)).await;
+}
+
+async fn write_past_a_leader_that_lags(since: Duration) {
     let (network, nodes) = sessions().await;
     let mut in_doubt = 0;
     Connection::to(&nodes[0]).await.ok("INSERT INTO sessions SELECT generate_series(1, 8)").await;
@@ -61,7 +70,7 @@ async fn a_leader_that_hears_everything_late_still_knows_that_a_write_is_too_lat
         first.ok("SET statement_timeout = 100").await;
         let set = |owner| format!("UPDATE sessions SET owner = {owner} WHERE id = {id}");
         slow_down(250);
-        sleep(Duration::from_millis(600)).await;
+        sleep(since).await;
         in_doubt +=
             usize::from(first.query(&set(1)).await.is_err_and(|it| it.starts_with("40003")));
         second.ok(&set(2)).await;

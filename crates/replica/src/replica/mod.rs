@@ -29,7 +29,7 @@ use crate::shared::{Node, Shared, Waiter};
 use crate::snapshot::Applied;
 use crate::storage::Storage;
 use crate::wire::{Body, Envelope, Standing};
-use crate::{EntryId, LogWrite};
+use crate::{EntryId, Goal, LogWrite};
 
 /// For this many ticks after hearing from its leader, a follower helps nobody depose it. A leader
 /// steps down after as many without hearing from a majority.
@@ -65,6 +65,8 @@ pub struct Replica {
     meetings: u64,
     /// The last entry handed to the applier, and the membership as of then.
     applied: Applied,
+    /// The entry of the membership that a tick last found applied, and the first tick that did.
+    reseated: (EntryId, u64),
     /// Every other member, and any stranger heard from lately, by Raft id.
     peers: BTreeMap<u64, Peer>,
     /// Those who wait for a report.
@@ -189,6 +191,7 @@ impl Replica {
             farewells: Default::default(),
             meetings: 0,
             applied: Applied { entry, membership },
+            reseated: Default::default(),
             peers: BTreeMap::new(),
             surveyors: Vec::new(),
             unsynced: VecDeque::new(),
@@ -216,6 +219,7 @@ impl Replica {
     pub fn tick(&mut self, turn: &mut Turn) {
         self.now += 1;
         self.group.applier.wake();
+        self.publish_seats();
         if self.has_departed {
             return;
         }
@@ -243,6 +247,21 @@ impl Replica {
             self.survey(turn);
         }
         self.tick_election();
+    }
+
+    /// A leader changes seats only as its goal says, so this is still true after the tick's own steps.
+    fn publish_seats(&mut self) {
+        let membership = &self.applied.membership;
+        if self.reseated.0 != membership.entry {
+            self.reseated = (membership.entry, self.now);
+        }
+        let is_synced = self.unsynced.front().is_none_or(|write| write.since >= self.reseated.1);
+        let is_settled = is_synced
+            && membership.entry == self.recovery.newest.entry
+            && !self.raft.raft.has_pending_conf();
+        let goal = self.group.goal.lock();
+        let seats = |goal: &Goal| membership.seats.keys().chain(&goal.voters).cloned().collect();
+        *self.group.seats.lock() = goal.as_ref().filter(|_| is_settled).map(seats);
     }
 
     fn take_founders(&mut self) {

@@ -34,6 +34,9 @@ impl Replica {
         }
         self.attend_to_surveys(turn);
         self.campaign_if_due();
+        let log = &self.raft.raft.raft_log;
+        let logged = EntryId { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
+        *self.group.logged.lock() = logged;
         self.announce();
         let applied = self.applied.entry.index;
         self.raft.mut_store().end_turn(applied);

@@ -7,6 +7,7 @@
 //! aborts it. This node's own timeouts prove nothing.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -64,6 +65,15 @@ struct Poll<'a> {
     /// The part that refused the attempt before.
     contested: Option<usize>,
     ballots: Vec<Option<Ballot>>,
+}
+
+/// What the calls of one attempt and the wait for its abort tell each other.
+#[derive(Default)]
+struct Signals {
+    /// The attempt has been aborted, and only the word of some shard is still awaited.
+    is_over: AtomicBool,
+    /// A shard has voted, or is sure never to prepare.
+    answered: Notify,
 }
 
 impl Spanning<'_> {
@@ -163,7 +173,7 @@ impl Spanning<'_> {
 
     async fn decide(&self, pending: &mut Pending, poll: &mut Poll<'_>) -> Result<Outcome, Gone> {
         let transaction = pending.transaction().clone();
-        let (mut known, answered) = (None, Notify::new());
+        let (mut known, signals) = (None, Signals::default());
         let aborted = async {
             if let Ok(Outcome::Committed(_)) = known.insert(pending.outcome().await) {
                 // The replies are still needed, and every shard has them.
@@ -171,11 +181,12 @@ impl Spanning<'_> {
             }
             sleep(GRACE).await;
             // Until some shard says something, all may have prepared, and none can secure the abort.
-            answered.notified().await;
+            signals.is_over.store(true, Relaxed);
+            signals.answered.notified().await;
         };
         tokio::select! {
             biased;
-            () = self.collect(&transaction, poll, &answered) => {}
+            () = self.collect(&transaction, poll, &signals) => {}
             () = aborted => {}
         }
         match known {
@@ -189,17 +200,17 @@ impl Spanning<'_> {
         }
     }
 
-    async fn collect(&self, transaction: &Transaction, poll: &mut Poll<'_>, answered: &Notify) {
+    async fn collect(&self, transaction: &Transaction, poll: &mut Poll<'_>, signals: &Signals) {
         let (age, contested) = (poll.age, poll.contested);
         if let Some(first) = contested {
             // The others have not been asked, so they cannot have prepared.
-            answered.notify_one();
+            signals.answered.notify_one();
             poll.ballots[first] =
-                Some(self.canvass(&self.parts[first], transaction, (age, true), answered).await);
+                Some(self.canvass(&self.parts[first], transaction, (age, true), signals).await);
         }
         let rest = self.parts.iter().enumerate().filter(|(index, _)| Some(*index) != contested);
         let vote = |(index, part)| {
-            self.canvass(part, transaction, (age, false), answered).map(move |it| (index, it))
+            self.canvass(part, transaction, (age, false), signals).map(move |it| (index, it))
         };
         let mut votes: FuturesUnordered<_> = rest.map(vote).collect();
         while !poll.is_explained()
@@ -214,7 +225,7 @@ impl Spanning<'_> {
         part: &Part,
         transaction: &Transaction,
         (age, patient): (Age, bool),
-        answered: &Notify,
+        signals: &Signals,
     ) -> Ballot {
         let mut may_have_voted = false;
         let mut route = Route::new(self.leaders, part.shard, part.ops.len(), part.bytes);
@@ -230,12 +241,16 @@ impl Spanning<'_> {
             };
             match route.call(canvass).await {
                 Ok(ballot) => {
-                    answered.notify_one();
+                    signals.answered.notify_one();
                     return ballot;
                 }
                 Err(Miss::Unknown) => may_have_voted = true,
-                Err(_) if may_have_voted => {}
-                Err(_) => answered.notify_waiters(),
+                Err(_) if may_have_voted || !signals.is_over.load(Relaxed) => {}
+                // The refusal will rest on this shard's never preparing, so it is not asked again.
+                Err(_) => {
+                    signals.answered.notify_one();
+                    return std::future::pending().await;
+                }
             }
         }
     }

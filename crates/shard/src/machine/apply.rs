@@ -93,6 +93,7 @@ impl<'a> Applier<'a> {
     fn housekeep(&mut self, command: Command) -> Result<()> {
         match command {
             Command::Resolve(outcomes) => outcomes.iter().try_for_each(|it| self.resolve(it)),
+            Command::WriteOff(known) => self.write_off(&known),
             Command::Catalog(catalog) => self.install(&catalog),
             Command::Amend { after, delta } => self.amend(after, &delta),
             Command::Backfill { rows } => self.backfill(rows),

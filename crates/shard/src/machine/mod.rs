@@ -24,6 +24,7 @@ mod lapse;
 mod layout;
 mod log;
 mod lookup;
+mod loss;
 mod ops;
 mod progress;
 mod read_ahead;
@@ -241,6 +242,7 @@ impl State {
             last_deadline: header.last_deadline,
             extent: Arc::new(extent),
             division: layout.load(store, Private::Division)?,
+            lost_through: layout.load(store, Private::Loss)?.unwrap_or_default(),
         };
         Ok(Self {
             derivers: Derivers::new(&status.catalog, layout),

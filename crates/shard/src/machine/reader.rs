@@ -393,9 +393,16 @@ impl Reader {
                 found = Some(record).filter(|record| record.prepared.is_some());
                 ControlFlow::Break(())
             })?;
-            found.ok_or_else(|| nonsense("a position names no prepare"))
+            let status = self.0.status.load();
+            match found {
+                None if *position <= status.lost_through => Ok(None),
+                // A loss has yet to be written off.
+                None if *position > status.visible => Err(ReadFailure::Behind),
+                None => Err(nonsense("a position names no prepare")),
+                found => Ok(found),
+            }
         };
-        positions.iter().map(prepare).collect()
+        positions.iter().map(prepare).filter_map(Result::transpose).collect()
     }
 
     fn visit_records(

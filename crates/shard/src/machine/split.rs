@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_epoch::{Birth, Split};
+use tributary_epoch::{Birth, Position, Split};
 use tributary_schema::{SourceId, SourceKind};
 use tributary_store::{KeyRange, Result};
 
@@ -23,7 +23,7 @@ use super::edits::{Edits, HotRows};
 use super::lapse::Following;
 use super::layout::{BucketId, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
-use super::{Header, State, install};
+use super::{Header, State, install, loss};
 
 /// What maintains the copies that [`Division::halves`] lists.
 #[derive(Default)]
@@ -138,7 +138,12 @@ impl Applier<'_> {
             children,
         };
         let status = &mut state.status;
-        let header = Header { visible: since, log_floor: since, ..Header::default() };
+        let mut header = Header { visible: since, log_floor: since, ..Header::default() };
+        if status.lost_through > Position(0) {
+            // The child may have been born before, and its place in the cut be earlier than this.
+            header.log_floor = Position(0);
+            loss::note_loss(&upper, since, self.batch);
+        }
         self.batch.put(upper.private(Private::Header), encode(&header));
         install::save_whole(&status.catalog, &upper, self.batch);
         self.batch.put(upper.private(Private::Sources), encode(&status.sources));

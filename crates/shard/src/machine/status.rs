@@ -36,6 +36,8 @@ pub struct Status {
     pub extent: Arc<Extent>,
     /// The split that is being prepared.
     pub division: Option<Arc<Division>>,
+    /// Entries up to here may have been lost, with an operator's consent. Usually 0.
+    pub lost_through: Position,
 }
 
 /// What splits have left of a shard.

@@ -122,6 +122,10 @@ impl Applier<'_> {
         let Unresolved { transaction, prepare, outcome } = *unresolved;
         let pending = &mut self.state.status.pending;
         if pending.get(&prepare).is_none_or(|pending| pending.transaction.id != transaction) {
+            // The sequencer lists a prepare that was lost until it hears this.
+            self.record
+                .resolved
+                .extend((prepare <= self.state.status.lost_through).then_some(transaction));
             return Ok(());
         }
         let released = Arc::make_mut(pending).remove(&prepare);

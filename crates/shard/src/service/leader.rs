@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tributary_epoch::{ClusterTime, Ingestion, Load, Position, Reporter, Split};
+use tributary_epoch::{
+    ClusterTime, Ingestion, Load, Membership, Position, Reporter, ShardInfo, Split,
+};
 use tributary_host::watch;
 use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
@@ -27,7 +29,7 @@ use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
 use super::{Context, Task};
 use crate::messages::{Ballot, Declined, Results};
-use crate::{Applied, Command, ReadFailure};
+use crate::{Applied, Command, ReadFailure, Status};
 
 /// Calls that are proposed or queued on locks. More are declined.
 const MAX_JOBS: usize = 8192;
@@ -57,6 +59,7 @@ enum Purpose {
     },
     Trim,
     Split,
+    WriteOff,
 }
 
 pub(super) struct Leader<'a> {
@@ -131,6 +134,7 @@ impl<'a> Leader<'a> {
         let _renewing = Task(self.context.host.spawn(renew_lapsed(self.context.clone())));
         let mut schema = self.context.cluster.watch_schema();
         let mut membership = self.context.cluster.watch_membership();
+        self.write_off();
         let mut arrived = Vec::new();
         let mut alarm = pin!(sleep_until(Instant::now()));
         loop {
@@ -161,6 +165,16 @@ impl<'a> Leader<'a> {
 
     fn propose(&mut self, command: &Command, purpose: Purpose) {
         self.proposals.push_back((self.context.group.propose_in_term(self.term, command), purpose));
+    }
+
+    /// The cut ends at an entry that was worth a report. If the shard has none that late, it has lost
+    /// some. This is a leader's first command, so no other hides that before it is logged.
+    fn write_off(&mut self) {
+        let Context { cluster, shard, reader, accepts_loss, .. } = self.context;
+        let cut = cluster.steering().reached(shard.id).unwrap_or_default();
+        if *accepts_loss && reader.status().visible.0 < cut.index {
+            self.propose(&Command::WriteOff(self.reporter.unresolved()), Purpose::WriteOff);
+        }
     }
 
     fn admit(&mut self, job: Job) {
@@ -199,7 +213,7 @@ impl<'a> Leader<'a> {
             }
             Job::Write(mut write) => {
                 let cluster = &self.context.cluster;
-                write.refuse_late(cluster.steady_now(), cluster.revocations());
+                write.refuse_late(cluster.latest_now(), cluster.revocations());
                 Job::Write(write)
             }
         };
@@ -238,7 +252,12 @@ impl<'a> Leader<'a> {
                 let pause = if reply.is_ok() { self.pause_after(started.elapsed()) } else { TICK };
                 self.next_backfill = Some(Instant::now() + pause);
             }
-            Purpose::Split => self.splitting = false,
+            Purpose::Split => {
+                self.splitting = false;
+                self.take_order();
+            }
+            // Outcomes may have come meanwhile.
+            Purpose::WriteOff => self.remiss = true,
             Purpose::Trim => {}
         }
         self.remiss |= reply.is_err();
@@ -280,7 +299,9 @@ impl<'a> Leader<'a> {
         let status = self.context.reader.status();
         let mut outcomes = self.reporter.unresolved();
         outcomes.retain(|it| {
-            status.pending.contains_key(&it.prepare) && self.resolving.insert(it.prepare)
+            let is_owed =
+                status.pending.contains_key(&it.prepare) || it.prepare <= status.lost_through;
+            is_owed && self.resolving.insert(it.prepare)
         });
         if outcomes.is_empty() {
             return;
@@ -347,7 +368,10 @@ impl<'a> Leader<'a> {
 
     fn take_order(&mut self) {
         let membership = self.context.cluster.membership();
-        self.order = membership.shard(self.context.shard.id).and_then(|info| info.splitting);
+        let (info, status) =
+            (membership.shard(self.context.shard.id), self.context.reader.status());
+        let lost = info.and_then(|info| lost_split(&membership, info, &status));
+        self.order = lost.or(info.and_then(|info| info.splitting));
     }
 
     /// Whether a split waits only for locks, so that no more should be taken.
@@ -433,6 +457,16 @@ impl<'a> Leader<'a> {
         }
         false
     }
+}
+
+/// The earliest split that the membership has, and that went with the entries which the shard lost.
+fn lost_split(membership: &Membership, shard: &ShardInfo, status: &Status) -> Option<Split> {
+    if status.lost_through == Position(0) {
+        return None;
+    }
+    let heirs = membership.shards().filter(|it| it.first_end == status.extent.last);
+    let child = heirs.filter(|it| shard.is_ancestor_of(it)).min_by_key(|it| it.hashes.start())?;
+    Some(Split { child: child.id, at: *child.hashes.start() })
 }
 
 /// Waits for the oldest proposal, and takes with it those behind it that are also done.

@@ -173,6 +173,7 @@ struct Context {
     shard: ShardInfo,
     group: Group<ShardMachine>,
     reader: Reader,
+    accepts_loss: bool,
 }
 
 impl ShardHost for Hosting {
@@ -191,6 +192,7 @@ impl ShardHost for Hosting {
             shard: shard.clone(),
             group: group.clone(),
             reader: reader.clone(),
+            accepts_loss: self.replicas.accepts_loss(),
         };
         let (inbox, jobs) = mpsc::channel(INBOX);
         let _supervisor = Task(host.spawn(supervise(context, jobs)));

@@ -1,12 +1,15 @@
 //! What a writer is told, and how soon, in simulated time.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use tributary_epoch::ShardId;
+use tributary_epoch::{ShardId, ShardInfo};
 use tributary_host::Address;
 use tributary_host::memory::{Conditions, Network};
+use tributary_schema::Catalog;
 use tributary_shard::testing::{Setup, TestCluster};
 use tributary_shard::{Commit, Expect, Op, Verb, WriteError};
 use tributary_value::{Expr, SqlError, SqlState, Value};
@@ -280,4 +283,34 @@ async fn a_large_write_is_given_time_to_travel_and_is_logged_once() {
     cluster.network.set_link_conditions(&from, &to, NEAR);
     sleep(Duration::from_secs(2)).await;
     assert_eq!(position(bank.deposit(0, 1)).await, before + 2);
+}
+
+/// Its shards decline it just after its abort. Were it sent again and prepared, a sequencer that lost
+/// the abort would commit it.
+#[tokio::test(start_paused = true)]
+async fn no_prepare_is_on_its_way_when_a_write_that_no_shard_voted_on_is_refused() {
+    let setup = Setup { nodes: 4, shards: 4, ..Setup::default() };
+    let (cluster, bank) = Bank::open(setup, 24, Vec::new()).await;
+    let membership = cluster.node(0).await.cluster.membership().clone();
+    let away =
+        membership.shards().filter(|it| it.replication.leader != membership.sequencer().leader);
+    let [near, first, second] = Vec::from_iter(away)[..] else { panic!("leaders are not spread") };
+    let leader = |shard: &ShardInfo| cluster.node(shard.replication.leader.unwrap().0 as usize - 1);
+    let (client, prepares) = (leader(near).await, Arc::new(AtomicUsize::new(0)));
+    for shard in [first, second] {
+        let (far, prepares) = (leader(shard).await.host, prepares.clone());
+        let slow = Conditions { delay: Duration::from_millis(370), ..Conditions::default() };
+        cluster.network.set_link_conditions(client.host.address(), far.address(), slow);
+        far.screen(move |_, name| {
+            prepares.fetch_add(usize::from(name == "shard.canvass"), Relaxed);
+            true
+        });
+    }
+    let [from, to] = [first, second].map(|shard| bank.accounts_on(&client, shard.id)[0]);
+    let unheard_of = Catalog { version: bank.catalog.version + 1, ..Catalog::clone(&bank.catalog) };
+    let deadline = Instant::now() + Duration::from_millis(400);
+    let written = client.shards.write(&unheard_of, bank.transfer(0, from, to, 1), deadline).await;
+    assert!(matches!(written.result, Err(WriteError::Refused(_))), "{written:?}");
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(prepares.load(Relaxed), 2);
 }

@@ -310,9 +310,8 @@ async fn a_write_stays_whole_although_the_only_node_that_logged_its_outcome_come
     }
 }
 
-/// A known issue: the numbers of the lost epochs are used again while the write is held.
+/// The numbers of the lost epochs are used again while the write is held.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a client missed its own write")]
 async fn a_token_is_honoured_while_a_shard_of_its_write_is_missing() {
     let (stage, cast) = cast(8, 2).await;
     let (fleet, late) = (&stage.fleet, cast.witnesses[0]);
@@ -327,6 +326,77 @@ async fn a_token_is_honoured_while_a_shard_of_its_write_is_missing() {
             "a client missed its own write"
         );
     }
+}
+
+/// Unlike the stage's own, this token is the very text that the writer was given.
+#[tokio::test(start_paused = true)]
+async fn only_a_token_of_a_lost_epoch_waits_for_the_missing_shard() {
+    let (stage, cast) = cast(8, 2).await;
+    let (fleet, late, node) = (&stage.fleet, cast.witnesses[0], cast.losers[0]);
+    let script = "UPDATE users SET name = 'after'; SHOW tributary.token";
+    let lost = lose_a_decision((&stage, &cast), (None, 50), script).await.unwrap();
+    stage.forget_epoch();
+    (0..8).filter(|node| *node != late).for_each(|node| fleet.boot(node));
+    sleep(Duration::from_secs(10)).await;
+    let with = async |token: &str, sql: &str| {
+        let mut connection = fleet.connect(node).unwrap();
+        connection.execute("SET statement_timeout = 500", &[]).await?;
+        connection.execute(&format!("SET tributary.token = '{token}'"), &[]).await?;
+        let answer = connection.execute(sql, &[]).await?;
+        SqlResult::Ok(answer.rows[0][0].as_str().unwrap().to_owned())
+    };
+    let new = stage.on(node, "CREATE ROLE clerk; SHOW tributary.token").await;
+    let passed_on = with(&lost, "SHOW tributary.token").await.unwrap_or(lost.clone());
+    let mut answered = 0;
+    for id in 1..=10 {
+        let sql = format!("SELECT name FROM users WHERE id = {id}");
+        for token in [&lost, &passed_on] {
+            assert_eq!(with(token, &sql).await.map_err(|it| it.state), Err(SqlState::REFUSED));
+        }
+        answered += usize::from(with(&new, &sql).await.is_ok());
+    }
+    assert!(answered > 0);
+    boot_all(fleet).await;
+    assert_eq!(with(&lost, "SELECT max(name) FROM users").await.unwrap(), "after");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lone_ddl_is_kept_although_the_disks_go_as_it_is_acknowledged() {
+    for (ddl, proof) in [
+        ("CREATE ROLE clerk", "DROP ROLE clerk"),
+        ("CREATE TABLE orders (id int PRIMARY KEY)", "DROP TABLE orders"),
+        ("BEGIN; CREATE VIEW v AS SELECT id FROM users; COMMIT", "DROP VIEW v"),
+    ] {
+        let (stage, cast) = cast(8, 2).await;
+        lose_a_decision((&stage, &cast), (None, 400), ddl).await.unwrap();
+        boot_all(&stage.fleet).await;
+        stage.forget_epoch();
+        stage.run(proof).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_number_is_drawn_twice_although_the_disks_go_as_it_is_drawn() {
+    let (stage, cast) = cast(8, 2).await;
+    stage.run("CREATE SEQUENCE s").await;
+    let first = lose_a_decision((&stage, &cast), (None, 400), "SELECT nextval('s')").await.unwrap();
+    boot_all(&stage.fleet).await;
+    stage.forget_epoch();
+    assert_ne!(stage.run("SELECT nextval('s')").await, first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_does_not_use_up_a_small_sequence() {
+    let (stage, cast) = cast(8, 2).await;
+    stage.run("CREATE TABLE small (id smallserial PRIMARY KEY, n int)").await;
+    stage.run("ALTER SEQUENCE small_id_seq RESTART WITH 32000").await;
+    let disks = cast.part_voters(&stage.fleet).await;
+    for n in 0..5 {
+        stage.on(cast.client, &format!("INSERT INTO small (n) VALUES ({n})")).await;
+    }
+    cast.lose(&stage.fleet, disks, true);
+    boot_all(&stage.fleet).await;
+    stage.run("INSERT INTO small (n) VALUES (5)").await;
 }
 
 /// The write's time runs out before its shards have answered, or just as they do.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use tributary_epoch::ShardId;
 use tributary_sim::Layout;
 
 use crate::stage::Stage;
@@ -79,4 +81,91 @@ async fn a_shard_whose_survivor_has_every_write_needs_no_override() {
     lost.into_iter().for_each(|node| fleet.boot(node));
     timeout(LONG, fleet.until_healthy()).await.unwrap();
     stage.expect("SELECT count(*) FROM users", "19").await;
+}
+
+/// Returns the replicas of the first shard, and a node that has none of it.
+async fn fill_a_bank() -> (Stage, [usize; 3], usize) {
+    let stage = Stage::with(Layout { nodes: 5, shards: 6, ..Layout::default() }).await;
+    stage.run(&format!("CREATE CACHE c AS {BY_AUTHOR} $1")).await;
+    stage.run("INSERT INTO threads SELECT i, i % 3, 0 FROM generate_series(0, 299) i").await;
+    let membership = stage.fleet.membership().unwrap();
+    let replicas = &membership.shards().next().unwrap().replication.replicas;
+    let holders = [0, 1, 2].map(|place| stage.fleet.machine_of(replicas[place]).unwrap());
+    sleep(Duration::from_secs(1)).await;
+    (stage, holders, (0..5).find(|node| !holders.contains(node)).unwrap())
+}
+
+const BY_AUTHOR: &str = "SELECT count(*) FROM threads WHERE author =";
+
+/// Every row can be read and written afterwards, and also once the flag is gone.
+async fn lose_and_copy_out(mut stage: Stage, lost: [usize; 2]) {
+    lost.into_iter().for_each(|node| stage.fleet.empty_disk(node));
+    sleep(Duration::from_millis(500)).await;
+    for accepts_loss in [true, false] {
+        stage.fleet.layout.config.replicas.accepts_loss = accepts_loss;
+        let fleet = &stage.fleet;
+        (0..5).for_each(|node| fleet.kill(node));
+        (0..5).for_each(|node| fleet.boot(node));
+        let healthy = timeout(LONG, fleet.until_healthy()).await;
+        assert!(healthy.is_ok(), "{:?} {:?}", fleet.ailment(), fleet.network.failures());
+        stage.forget_epoch();
+        stage.expect("SELECT count(*), sum(id) FROM threads", "300,44850").await;
+        stage.run("UPDATE threads SET score = 7").await;
+        stage.expect("SELECT sum(score) FROM threads", "2100").await;
+        stage.expect(&format!("{BY_AUTHOR} 1"), "100").await;
+    }
+}
+
+/// The survivor stops, and later the others, each in the middle of writes across shards.
+#[tokio::test(start_paused = true)]
+async fn tables_can_be_copied_out_after_losing_writes_across_shards() {
+    for round in 0..6 {
+        let (stage, [a, b, survivor], client) = fill_a_bank().await;
+        (0..5).for_each(|node| stage.fleet.slow_disk(node, Duration::from_millis(3)));
+        let write = async |first: usize| {
+            for id in (first..).step_by(12) {
+                let ids = format!("{}, {}", id % 300, (id * 7 + 150) % 300);
+                let sql = format!("UPDATE threads SET score = score + 1 WHERE id IN ({ids})");
+                _ = stage.try_on(client, &sql).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let fail = async {
+            sleep(Duration::from_millis(100 + round)).await;
+            stage.fleet.kill(survivor);
+            sleep(Duration::from_millis(2000 + round)).await;
+        };
+        tokio::select! {
+            biased;
+            () = fail => {}
+            _ = join_all((0..12).map(write)) => {}
+        }
+        lose_and_copy_out(stage, [a, b]).await;
+    }
+}
+
+/// The new shard's lost log is shorter or longer than its parent's, or it has split in turn.
+#[tokio::test(start_paused = true)]
+async fn tables_can_be_copied_out_after_losing_splits() {
+    for (splits, is_written_after) in [(&[1][..], false), (&[1], true), (&[1, 7, 1], false)] {
+        let (stage, [a, b, survivor], client) = fill_a_bank().await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+        fleet.kill(survivor);
+        sleep(Duration::from_secs(2)).await;
+        for shard in splits {
+            tributary_fleet::split(&operator, &fleet.address(a), ShardId(*shard)).await.unwrap();
+        }
+        let (child_cut, mut count) = (|| fleet.node(a).unwrap().cluster.status().cut[6].1, 0);
+        for id in (0..300).filter(|_| is_written_after) {
+            let before = child_cut();
+            stage.on(client, &format!("UPDATE threads SET score = 1 WHERE id = {id}")).await;
+            while child_cut() > before && count < 100 {
+                stage
+                    .on(client, &format!("UPDATE threads SET score = {count} WHERE id = {id}"))
+                    .await;
+                count += 1;
+            }
+        }
+        lose_and_copy_out(stage, [a, b]).await;
+    }
 }

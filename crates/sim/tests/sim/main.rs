@@ -14,6 +14,7 @@ mod lists;
 mod losses;
 mod majorities;
 mod mirrors;
+mod operations;
 mod orphans;
 mod outages;
 mod panics;

@@ -1,0 +1,103 @@
+//! The latest that it can be on the sequencer's clock.
+//!
+//! Pulses show only the earliest: a node that has long heard all of them late cannot tell. But an answer
+//! is given after its question was sent. So each node asks the sequencer's leader for the time now and
+//! then, and counts on from the moment at which it asked.
+//!
+//! Invariant: while clocks drift by less than [`DRIFT`], a reading is never behind the clock of its term.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+use tributary_host::{Lane, Message, Request};
+
+use crate::ClusterTime;
+use crate::node::Node;
+use crate::relay::HEARTBEAT;
+
+/// One part in this many, which is several times what a quartz clock is off by.
+const DRIFT: u32 = 5000;
+/// An answer that is this prompt needs no other until clocks have drifted by about as much.
+const PROMPT: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct AskTime;
+
+impl Message for AskTime {
+    const NAME: &str = "epoch.time";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Request for AskTime {
+    /// With its term, from the node that leads the sequencer.
+    type Response = Option<(u64, ClusterTime)>;
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    term: u64,
+    time: ClusterTime,
+    asked: Instant,
+}
+
+impl Reading {
+    fn by(self, now: Instant) -> ClusterTime {
+        self.time + (now - self.asked) + (now - self.asked) / DRIFT
+    }
+}
+
+/// The tightest bound that any answer of the latest term gives.
+#[derive(Default)]
+pub(crate) struct Ceiling(Mutex<Option<Reading>>);
+
+impl Ceiling {
+    /// `None` until the leader of that term has answered.
+    pub fn read(&self, term: u64) -> Option<ClusterTime> {
+        self.0.lock().filter(|it| it.term == term).map(|it| it.by(Instant::now()))
+    }
+
+    fn note(&self, new: Reading) {
+        let (now, mut best) = (Instant::now(), self.0.lock());
+        if best.is_none_or(|best| best.term != new.term || best.by(now) >= new.by(now)) {
+            *best = Some(new);
+        }
+    }
+}
+
+pub(crate) async fn run(node: Arc<Node>) {
+    let this = node.clone();
+    node.host.on_request(move |_, AskTime, responder| {
+        let pulse = this.pulse();
+        responder.reply((pulse.root == this.id).then(|| (pulse.term, this.steady_clock())));
+    });
+    // Each new leader changes the membership.
+    let mut memberships = node.membership.watchers.subscribe();
+    let mut pause = HEARTBEAT;
+    loop {
+        let term = node.pulse().term;
+        pause = if ask(&node).await { LONGEST_PAUSE } else { LONGEST_PAUSE.min(2 * pause) };
+        let next = Instant::now() + pause;
+        while node.pulse().term == term
+            && let Ok(Ok(())) = timeout_at(next, memberships.changed()).await
+        {}
+        if node.pulse().term != term {
+            pause = HEARTBEAT;
+        }
+    }
+}
+
+/// Returns whether the answer was prompt.
+async fn ask(node: &Node) -> bool {
+    let (root, asked) = (node.pulse().root, Instant::now());
+    let Some(root) = node.membership.current.load().address(root).cloned() else { return false };
+    let Ok(Some((term, time))) = node.host.call(&root, AskTime, TIMEOUT).await else {
+        return false;
+    };
+    node.ceiling.note(Reading { term, time, asked });
+    asked.elapsed() <= PROMPT
+}
