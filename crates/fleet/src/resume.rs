@@ -116,6 +116,17 @@ async fn canvass(boot: &Boot, trusts_disks: bool) -> Inquiry {
             Err(_) => inquiry.missing.push(node),
         }
     }
+    let voters = boot.registry.charter().map(|charter| charter.voters).unwrap_or_default();
+    let gone = voters.iter().filter(|it| inquiry.missing.contains(it)).map(Address::as_str);
+    let gone: Vec<_> = gone.collect();
+    if 2 * gone.len() >= voters.len().max(1) {
+        let advice = format!(
+            "the sequencer has no majority without {}. Start them, with empty data directories if \
+             theirs are gone; see \"A lost majority\" in the runbook",
+            gone.join(", ")
+        );
+        inquiry.waiting.values_mut().for_each(|reasons| reasons.push(advice.clone()));
+    }
     inquiry
 }
 

@@ -175,6 +175,31 @@ async fn a_sequencer_that_has_lost_every_disk_is_founded_again() {
     }
 }
 
+/// The runbook's way, on whatever machines can be given those names.
+#[tokio::test(start_paused = true)]
+async fn three_dead_voters_are_named_and_then_replaced_by_empty_nodes() {
+    for is_power_cut in [false, true] {
+        let (stage, cast) = cast(8, 2).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("mender"));
+        write_what_will_be_forgotten(&stage, cast.client).await;
+        cast.lose(fleet, (0..3).map(|_| Disk::default()).collect(), is_power_cut);
+        (0..8).filter(|node| !cast.losers.contains(node)).for_each(|node| fleet.boot(node));
+        sleep(2 * LONG).await;
+        let asked = fleet.address(cast.client);
+        let inquiry = fleet.resume_service(cast.client).await.unwrap();
+        let advice = inquiry.waiting[&asked].last().unwrap();
+        let is_named = |node: &Address| advice.contains(node.as_str());
+        assert!(addresses(fleet, &cast.losers).iter().all(is_named), "{inquiry:?}");
+
+        boot_all(fleet).await;
+        expect_nothing_forgotten(&stage).await;
+        for node in cast.losers {
+            let id = fleet.node(node).unwrap().cluster.node_id();
+            tributary_fleet::drain(&operator, &asked, id).await.unwrap();
+        }
+    }
+}
+
 /// Moves one unit between accounts in a single write, which also leaves a receipt.
 async fn transfer(stage: &Stage, node: usize, id: usize) -> bool {
     let Some(mut connection) = stage.fleet.connect(node) else { return false };
