@@ -53,7 +53,7 @@ impl Transaction {
 
     /// The tables in which those checks will look for parents.
     pub(super) fn tables_owed(&self) -> impl Iterator<Item = TableId> {
-        self.overlay.deferrals().owed().iter().map(|(_, anchors, _)| *anchors)
+        self.overlay.deferrals().owed().iter().map(|(owner, _)| owner.anchors)
     }
 
     /// Before the commit. It may raise the context's epoch.

@@ -24,6 +24,16 @@ impl Schedule {
     pub(crate) const IMMEDIATE: Self = Self { keys: None, is_deferred: false };
 }
 
+/// The key that a duty is for. Another may have its name by the time of the check.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Owner {
+    pub name: KeyName,
+    pub columns: Vec<usize>,
+    /// The table in which the check will look for parents, and the columns.
+    pub anchors: TableId,
+    pub anchored: Vec<usize>,
+}
+
 /// What has to be true by the time that a key is checked.
 #[derive(Clone, Debug)]
 pub(crate) enum Duty {
@@ -36,8 +46,7 @@ pub(crate) enum Duty {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Deferral {
-    /// With the table in which the check will look for parents.
-    Owe(KeyName, TableId, Duty),
+    Owe(Owner, Duty),
     Reschedule(Schedule),
     /// The duties of these keys have been checked.
     Discharge(Vec<KeyName>),
@@ -48,28 +57,28 @@ pub(crate) struct Deferrals {
     all: Option<bool>,
     named: BTreeMap<KeyName, bool>,
     /// Oldest first.
-    owed: Vec<(KeyName, TableId, Duty)>,
+    owed: Vec<(Owner, Duty)>,
 }
 
 impl Deferrals {
     pub fn apply(&mut self, deferral: Deferral) {
         match deferral {
-            Deferral::Owe(key, anchors, duty) => self.owe(key, anchors, duty),
+            Deferral::Owe(owner, duty) => self.owe(owner, duty),
             Deferral::Reschedule(schedule) => self.reschedule(&schedule),
-            Deferral::Discharge(keys) => self.owed.retain(|(key, ..)| !keys.contains(key)),
+            Deferral::Discharge(keys) => self.owed.retain(|(it, _)| !keys.contains(&it.name)),
         }
     }
 
     /// Duties of a kind are checked together, however many statements they came from.
-    fn owe(&mut self, key: KeyName, anchors: TableId, mut duty: Duty) {
-        for (.., known) in self.owed.iter_mut().filter(|(it, ..)| *it == key) {
+    fn owe(&mut self, owner: Owner, mut duty: Duty) {
+        for (_, known) in self.owed.iter_mut().filter(|(it, _)| *it == owner) {
             if let (Duty::Parents(known), Duty::Parents(new))
             | (Duty::NoChildren(known), Duty::NoChildren(new)) = (known, &mut duty)
             {
                 return known.append(new);
             }
         }
-        self.owed.push((key, anchors, duty));
+        self.owed.push((owner, duty));
     }
 
     fn reschedule(&mut self, Schedule { keys, is_deferred }: &Schedule) {
@@ -91,7 +100,7 @@ impl Deferrals {
         timing != Timing::NotDeferrable && asked.unwrap_or(timing == Timing::Deferred)
     }
 
-    pub fn owed(&self) -> &[(KeyName, TableId, Duty)] {
+    pub fn owed(&self) -> &[(Owner, Duty)] {
         &self.owed
     }
 }

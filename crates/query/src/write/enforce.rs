@@ -112,12 +112,16 @@ impl<'a> Enforcer<'a> {
     pub async fn discharge(mut self, schedule: Option<&Schedule>) -> SqlResult<Draft> {
         let (catalog, deferrals) = (self.statement.catalog, self.views.plain.deferrals());
         let (timings, mut done) = (deferrals.rescheduled(schedule), Vec::new());
-        for (name, _, duty) in deferrals.owed() {
+        for (owner, duty) in deferrals.owed() {
+            let name = &owner.name;
             if let Some(key) = catalog.foreign_key(name.0, &name.1) {
                 if timings.is_deferred(name, key.rules.timing) {
                     continue;
                 }
-                self.check(&Link::new(key, catalog)?, duty).await?;
+                let link = Link::new(key, catalog)?;
+                if link.owner() == *owner {
+                    self.check(&link, duty).await?;
+                }
             }
             done.push(name.clone());
         }
@@ -164,7 +168,7 @@ impl<'a> Enforcer<'a> {
             return Ok(());
         }
         self.draft.keep(rows.iter().map(|row| row_size(row)).sum());
-        let owed = Deferral::Owe(link.key_name(), link.anchors.id, duty);
+        let owed = Deferral::Owe(link.owner(), duty);
         self.draft.edits.push(Edit::Defer(owed));
         Ok(())
     }

@@ -12,7 +12,7 @@ use tributary_value::resolve::{self, Coercion};
 use tributary_value::{Comparison, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_value::{key, wire};
 
-use super::deferral::KeyName;
+use super::deferral::{KeyName, Owner};
 use crate::scalar::{conjoin, is_value, pick};
 use crate::tables::{KeyOrder, Selection, Tables, table_of};
 
@@ -79,6 +79,11 @@ impl Link {
 
     pub fn key_name(&self) -> KeyName {
         (self.child.id, self.name.clone())
+    }
+
+    pub fn owner(&self) -> Owner {
+        let (columns, anchored) = (self.columns.clone(), self.anchored.clone());
+        Owner { name: self.key_name(), columns, anchors: self.anchors.id, anchored }
     }
 
     /// What `child` refers to, unless it needs no parent.

@@ -113,6 +113,12 @@ async fn a_deferred_key_is_checked_at_the_commit() {
         ("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM p WHERE id = 9; COMMIT", "23503"),
         ("BEGIN; INSERT INTO c VALUES (2, 8); SAVEPOINT s; INSERT INTO p VALUES (8); SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s; COMMIT", "23503"),
         ("BEGIN; CREATE TABLE other (); DELETE FROM p; COMMIT", "23503"),
+        (
+            "BEGIN; DELETE FROM p WHERE id = 3; ALTER TABLE p ADD UNIQUE (n, id);
+            ALTER TABLE c DROP CONSTRAINT k, ADD CONSTRAINT k FOREIGN KEY (q, p) REFERENCES p (n, id);
+            SET CONSTRAINTS ALL IMMEDIATE",
+            "",
+        ),
         ("BEGIN; DELETE FROM p; DELETE FROM c; COMMIT; SELECT count(*) FROM p", "0"),
     ])
     .await;
