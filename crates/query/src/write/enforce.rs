@@ -58,7 +58,8 @@ pub(crate) struct Enforcer<'a> {
     own: Overlay,
     size: Size,
     queue: VecDeque<(Arc<Target>, Changes)>,
-    /// The deferred duties of a statement that is a transaction of its own.
+    /// What is checked once all actions are done: the children that one of those may yet repair, and
+    /// the deferred duties of a statement that is a transaction of its own.
     last: Vec<(KeyName, Duty)>,
     /// For [`Draft::searched_parents`], each once however many keys refer to it.
     searched: BTreeMap<(TableId, Vec<u8>), (Arc<Table>, Row)>,
@@ -156,14 +157,14 @@ impl<'a> Enforcer<'a> {
         self.timings.is_deferred(&link.key_name(), link.rules.timing)
     }
 
-    /// Checks `duty` now, or leaves it for `later`.
+    /// Has this statement check `duty`, or leaves it for `later`.
     async fn require(&mut self, link: &Link, duty: Duty, later: bool) -> SqlResult<()> {
         let (Duty::Parents(rows) | Duty::NoChildren(rows)) = &duty;
         if rows.is_empty() {
             return Ok(());
-        } else if !later {
+        } else if !later && !self.may_be_repaired(link, &duty) {
             return self.check(link, &duty).await;
-        } else if self.assurance == Assurance::FromReplies {
+        } else if !later || self.assurance == Assurance::FromReplies {
             self.last.push((link.key_name(), duty));
             return Ok(());
         }
@@ -171,6 +172,12 @@ impl<'a> Enforcer<'a> {
         let owed = Deferral::Owe(link.owner(), duty);
         self.draft.edits.push(Edit::Defer(owed));
         Ok(())
+    }
+
+    /// Whether an action has written the children's table since, and what that causes is yet to come.
+    fn may_be_repaired(&self, link: &Link, duty: &Duty) -> bool {
+        matches!(duty, Duty::Parents(_))
+            && self.queue.iter().any(|(target, _)| target.table.id == link.child.id)
     }
 
     async fn check(&mut self, link: &Link, duty: &Duty) -> SqlResult<()> {

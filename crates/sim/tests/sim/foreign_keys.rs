@@ -69,6 +69,12 @@ async fn actions_do_what_was_declared() {
             UPDATE tree SET id = id + 100; SELECT min(up), max(up) FROM tree",
             "101,149",
         ),
+        (
+            "CREATE TABLE knot (id int PRIMARY KEY, u int UNIQUE REFERENCES knot ON UPDATE CASCADE,
+                b int REFERENCES knot (u) ON UPDATE CASCADE);
+            INSERT INTO knot VALUES (1, 1, 1); UPDATE knot SET id = 2; TABLE knot",
+            "2,2,2",
+        ),
         ("DELETE FROM tree WHERE id = 103; SELECT count(*) FROM tree", "64"),
         ("DELETE FROM tree WHERE id = 140; SELECT count(*) FROM tree", "0"),
     ])
