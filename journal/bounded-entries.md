@@ -52,8 +52,8 @@ a cache may sort by a thousand expressions over a text of 8 MiB. And a source's 
 so the row was silently missing. Deriving now runs under a meter, any failure makes the source lapse, and a step of a backfill
 ends early by cost.
 
-What is left: a parent with over 32,000 children that changes all the time keeps its cache rebuilding. Planning that cache
-again without the attachment would cure it.
+A parent with over 32,000 children made its cache lapse at every change, so the planner [no longer stores such a
+join](bugs/k3-one-update-took-a-cache-away.md). A shard still bounds that fan-out, for the sources in older logs.
 
 ## If a bug gets past all this
 

@@ -293,9 +293,12 @@ fn fuse(block: &Block, leader: usize, read: &Vars) -> Option<(Block, Var)> {
 }
 
 /// `item` as an attachment of `base`. The equalities that join them leave `conditions`.
+///
+/// Their keys must be equally long, so that a changed row changes one entry. A parent may have any
+/// number of rows under it, and a write that changed too many would cost the cache its source.
 fn attachment(base: &Base, item: &Item, conditions: &mut Vec<Expr>) -> Option<Attached> {
     let other = &item.stored()?.base;
-    if !base.colocated || !other.colocated || other.key.len() > base.key.len() {
+    if !base.colocated || !other.colocated || other.key.len() != base.key.len() {
         return None;
     }
     let own = item.vars();

@@ -9,7 +9,8 @@
 //!    known, starting from the cache's arguments, and finds the one that is in the query's order.
 //!    First, [`decorate`] takes out the joins that only add columns, [`split`] makes keys of lists
 //!    and of alternatives, and [`equalities`] and [`exists`] bring spellings to one form. Where only
-//!    the data can say which order is better, [`rivals`] keeps two.
+//!    the data can say which order is better, [`rivals`] keeps two. Where no relation is in the
+//!    query's order, [`children`] may still limit one.
 //! 3. [`lower`] builds the operators, and [`access`] picks the source behind each scan.
 //!
 //! The aim is that a fill asks one shard for each key, and costs in proportion to its answer.
@@ -18,6 +19,7 @@
 mod access;
 mod arrange;
 mod attempt;
+mod children;
 mod decorate;
 mod equalities;
 mod exists;

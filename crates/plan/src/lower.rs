@@ -7,6 +7,7 @@ use tributary_value::{Comparison, Expr};
 use crate::access::Sources;
 use crate::arrange::{JoinStep, Lead, arrange, tighten_outer_joins};
 use crate::attempt::storable_order;
+use crate::children::limit_children;
 use crate::decorate::{Decoration, defer_columns, peel};
 use crate::equalities::{drop_idle_tests, in_keyed_columns, name_rows_directly};
 use crate::exists::drive_if_keyless;
@@ -109,7 +110,11 @@ impl Lowering<'_, '_> {
         let order = order.as_deref();
         let contested = order.filter(|_| self.branches > 0);
         match contested.and_then(|order| rivals(&mut self.names, &block, (needed, &known), order)) {
-            None => self.steps(arrange(block, &known, order, Lead::InTurn), needed, env),
+            None => {
+                let mut steps = arrange(block, &known, order, Lead::InTurn);
+                window.into_iter().for_each(|window| limit_children(&mut steps, window));
+                self.steps(steps, needed, env)
+            }
             Some(both) => {
                 self.branches -= 1;
                 let [first, second] = both.map(|steps| self.steps(steps, needed, env));

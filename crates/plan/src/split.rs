@@ -126,12 +126,7 @@ pub fn limit_branches(block: &mut Block, Limited { ranking, ties }: Limited, nam
         return;
     }
     let conditions = std::mem::take(&mut block.conditions);
-    let limit = match ranking.offset.clone() {
-        None => ranking.limit.clone(),
-        Some(offset) => {
-            ranking.limit.clone().map(|it| sum_of_counts(it, Expr::Coalesce(vec![offset, int(0)])))
-        }
-    };
+    let limit = rows_needed(ranking);
     for branch in branches {
         let mut select = std::mem::take(branch);
         let inside = |expr: &Expr| substitute(expr, vars, &select.columns);
@@ -141,5 +136,15 @@ pub fn limit_branches(block: &mut Block, Limited { ranking, ties }: Limited, nam
         let (vars, form) = (names.fresh(vars.len()), Form::Top(Ranked { select, ranking, ties }));
         branch.columns = columns_of(&vars);
         branch.block = Block::of(Relation::Derived { vars, form });
+    }
+}
+
+/// The limit, with the rows that the offset passes over.
+pub fn rows_needed(ranking: &Ranking) -> Option<Expr> {
+    match ranking.offset.clone() {
+        None => ranking.limit.clone(),
+        Some(offset) => {
+            ranking.limit.clone().map(|it| sum_of_counts(it, Expr::Coalesce(vec![offset, int(0)])))
+        }
     }
 }

@@ -107,3 +107,8 @@ ORDER BY sent DESC LIMIT 10;
 CREATE CACHE voted_by_name AS
 SELECT t.id FROM threads t LEFT JOIN votes v ON v.thread_id = t.id LEFT JOIN users u ON u.id = v.user_id
 WHERE u.name = $1;
+
+-- An order that reads a parent and its children is not stored. Each parent has a window of its own.
+CREATE TABLE topics (id bigint PRIMARY KEY, board bigint, pinned boolean NOT NULL);
+CREATE TABLE remarks (topic bigint, id bigint, body text, PRIMARY KEY (topic, id));
+CREATE CACHE pinned_first AS SELECT r.id, r.body FROM remarks r JOIN topics t ON t.id = r.topic WHERE t.board = $1 ORDER BY t.pinned DESC, r.id DESC LIMIT 10 OFFSET $2;

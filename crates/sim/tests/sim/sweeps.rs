@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::stage::Stage;
+use crate::stage::{EVICTIONS, Stage};
 
 const COUNT: &str = "SELECT count(*) FROM items WHERE board = $1";
 const TOP: &str = "SELECT i.board, i.id FROM items i JOIN boards b ON b.id = i.board \
@@ -37,6 +37,19 @@ async fn a_change_to_a_row_that_orders_many_shows_at_once() {
     stage.run("UPDATE boards SET boost = 3 WHERE id = 1").await;
     stage.expect_resident(&count, "40000").await;
     expect_to_be_cached_again(&stage, &top, "1,1 1,101").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_to_a_row_that_orders_many_leaves_other_keys_resident() {
+    let stage = Stage::spread_out().await;
+    with_a_large_board(&stage).await;
+    stage.run("INSERT INTO items VALUES (2, 3, 500)").await;
+    let other = TOP.replace("$1", "500");
+    expect_to_be_cached_again(&stage, &other, "2,3").await;
+    let evictions = stage.total(EVICTIONS);
+    stage.run("UPDATE boards SET boost = 3 WHERE id = 1").await;
+    stage.expect_resident(&other, "2,3").await;
+    assert_eq!(stage.total(EVICTIONS), evictions);
 }
 
 #[tokio::test(start_paused = true)]

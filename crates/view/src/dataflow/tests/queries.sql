@@ -151,3 +151,9 @@ SELECT a, id, y FROM b WHERE x = $1 UNION SELECT a, id, y FROM b WHERE a = $1 OR
 SELECT sum(DISTINCT x), avg(DISTINCT y) FILTER (WHERE id > 2), sum(x::float8 / 4) FROM b WHERE a = $1;
 SELECT a.z, c.x, count(b.id) FROM a LEFT JOIN c ON c.p = a.y AND c.q = a.id LEFT JOIN b ON b.x = a.id WHERE a.x = $1
     GROUP BY a.id, c.p, c.q ORDER BY 3 DESC, a.id LIMIT 2;
+
+-- An order that reads a parent and its children.
+SELECT b.a, b.id, b.y FROM b JOIN a ON a.id = b.a WHERE a.y = $1 ORDER BY a.x DESC, b.id DESC, b.a LIMIT 2;
+SELECT b.a, b.id FROM b JOIN a ON a.id = b.a ORDER BY b.y, a.x, b.id, b.a LIMIT 1 OFFSET $1;
+SELECT b.id, b.x FROM b JOIN a ON a.id = b.a WHERE b.a = $1 AND b.x > a.y ORDER BY a.x, b.x DESC, b.id LIMIT 2;
+SELECT b.a, b.id FROM b LEFT JOIN a ON a.id = b.a WHERE b.x = $1 ORDER BY a.x, b.id, b.a LIMIT 3;
