@@ -134,6 +134,10 @@ impl Cluster {
         }
     }
 
+    pub fn naming(&self) -> crate::Naming {
+        self.node().config.naming
+    }
+
     /// How much further apart epochs are than in a small cluster.
     pub fn added_spacing(&self) -> Duration {
         self.node().config.added_spacing(self.membership().live_nodes().len())

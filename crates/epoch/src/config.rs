@@ -23,9 +23,27 @@ pub struct Config {
     /// The most bytes of one key's changes that ride in its notice, if some nodes lack a replica of
     /// its shard. Every node hears of them, and none has to pull them.
     pub inline_bytes: usize,
+    /// How many keys a report tells of, and in what way.
+    pub naming: Naming,
     /// In a larger cluster than this, two nodes that seldom talk do so by way of a third. A node
     /// with a machine to itself can afford four times as many peers.
     pub fully_connected: usize,
+}
+
+/// No answer depends on these, so a simulation lowers them.
+#[derive(Clone, Copy, Debug)]
+pub struct Naming {
+    /// This many of a source's changed keys get notices of their own. More are only listed.
+    pub noticed: usize,
+    /// The most that are listed for one write or report, at eight bytes each in a frame. Whoever
+    /// wants to know more has to ask the shard.
+    pub listed: usize,
+}
+
+impl Default for Naming {
+    fn default() -> Naming {
+        Naming { noticed: 1024, listed: 768 << 10 }
+    }
 }
 
 impl Config {
@@ -48,6 +66,7 @@ impl Default for Config {
             retained_bytes: 1 << 30,
             timeline_bytes: 32 << 20,
             inline_bytes: Config::INLINE_COUNT_BYTES,
+            naming: Naming::default(),
             fully_connected: 128,
         }
     }

@@ -50,11 +50,11 @@ mod trailing;
 mod witness;
 
 pub use cluster::Cluster;
-pub use config::Config;
+pub use config::{Config, Naming};
 pub use error::*;
 pub use frame::*;
 pub use membership::*;
-pub use notice::{Notice, Notices};
+pub use notice::{Notice, Notices, Roster};
 pub use pending::Pending;
 pub use relay::LONGEST_DISSENT;
 pub use report::*;

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Moment, Position, ShardId, Span};
 use tributary_host::{self as host, Address};
-use tributary_schema::{Definition, SourceId, Window};
+use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
 use crate::{
     Extract, KeyChanges, KeyRange, Labelled, Locks, Page, Prepare, ReadClass, ReadFailure, Request,
@@ -66,6 +66,11 @@ pub(crate) enum Question {
         selection: Selection,
         room: usize,
     },
+    /// Which keys of `source` the span changed.
+    Keys {
+        span: Span,
+        source: SourceId,
+    },
 }
 
 impl Question {
@@ -76,6 +81,7 @@ impl Question {
             Question::Scan { .. }
                 | Question::Extract { .. }
                 | Question::Portion { .. }
+                | Question::Keys { .. }
                 | Question::Changes { selection: Selection::Hashes { .. }, .. }
         )
     }
@@ -96,6 +102,7 @@ pub(crate) enum Answer {
     Portion(Vec<KeyChanges>, Option<Span>),
     /// The portion needs this much room.
     Oversized(usize),
+    Keys(Vec<KeyHash>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

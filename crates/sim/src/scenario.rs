@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use tributary_epoch::Naming;
 use tributary_host::memory::{Conditions, Stalls};
 use tributary_node::Config;
 
@@ -52,7 +53,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
-            CRAMPED.. => scenario.into_cramped(dice),
+            CRAMPED.. => scenario.into_cramped(dice).with_few_named(seed),
             UPHEAVALS.. => scenario.into_upheaval(dice),
             _ if seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 => scenario.into_large(dice),
             _ => scenario,
@@ -84,6 +85,19 @@ impl Scenario {
         let Layout { nodes, shards, replicas, config, .. } = &mut self.layout;
         (*nodes, *shards, *replicas) = (dice.pick(&[3, 4, 4, 5, 6, 7]), dice.pick(&[1, 1, 2]), 3);
         config.cluster.rebuild_after = Duration::from_millis(dice.pick(&[100, 500, 1500]));
+        self
+    }
+
+    /// Small writes are told of as large ones are, and pulls are soon late.
+    fn with_few_named(mut self, seed: u64) -> Scenario {
+        let config = &mut self.layout.config;
+        let (noticed, listed) =
+            [(1024, 1 << 20), (0, 1 << 20), (1, 1 << 20), (2, 64), (1, 3)][seed as usize % 5];
+        config.cluster.epochs.naming = Naming { noticed, listed };
+        config.thresholds.pull_patience = Duration::from_millis([0, 2, 40][seed as usize % 3]);
+        if seed.is_multiple_of(7) {
+            config.thresholds.longest_debt = Duration::from_millis(5);
+        }
         self
     }
 

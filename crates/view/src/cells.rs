@@ -8,11 +8,11 @@
 //! it hears of all that happens to its source. Whoever uses it compares its whole key.
 //!
 //! Invariant: if a key has no cell, or its cell has no row yet at some epoch, then every readable
-//! page's copy is exact at that epoch.
+//! page's copy is exact at that epoch. Neither a cell nor a copy says anything while its key is marked.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
@@ -28,6 +28,10 @@ pub struct Cells {
     cells: papaya::HashMap<CellId, Cell, FxBuildHasher>,
     /// For each bucket of hashes, the end of the last step that changed one of its cells.
     changed: Box<[AtomicU64]>,
+    /// The keys whose rows the maintainer is still waiting for.
+    marked: papaya::HashSet<CellId, FxBuildHasher>,
+    /// Spares nearly every hit a look at those.
+    has_marks: AtomicBool,
 }
 
 pub struct Cell {
@@ -64,7 +68,8 @@ impl Cells {
     pub fn new(budget: usize) -> Self {
         let buckets = (budget / 2048).clamp(256, 1 << 15).next_power_of_two();
         let changed = std::iter::repeat_with(AtomicU64::default).take(buckets).collect();
-        Self { cells: papaya::HashMap::default(), changed }
+        let (cells, marked, has_marks) = Default::default();
+        Self { cells, changed, marked, has_marks }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -122,6 +127,23 @@ impl Cells {
         let version = cell.history.push(step, content);
         self.bucket(id.1).fetch_max(step.end.0, Release);
         (version, cell.size() as isize - before as isize)
+    }
+
+    /// The key may have changed by `end`, in a way that is not known yet.
+    pub fn mark(&self, id: CellId, end: Epoch) {
+        self.marked.pin().insert(id);
+        self.has_marks.store(true, Release);
+        self.bucket(id.1).fetch_max(end.0, Release);
+    }
+
+    pub fn unmark(&self, id: CellId) {
+        self.marked.pin().remove(&id);
+        self.has_marks.store(!self.marked.is_empty(), Release);
+    }
+
+    /// A cell is set before it is unmarked, so a reader must ask this before it takes a version.
+    pub fn is_marked(&self, id: CellId) -> bool {
+        self.has_marks.load(Acquire) && self.marked.pin().contains(&id)
     }
 
     /// Returns the bytes freed. No readable page may still show the key.

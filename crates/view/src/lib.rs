@@ -74,6 +74,10 @@ pub struct Thresholds {
     /// About so many evicted results are freed at once, and then the maintainer pauses for so long.
     pub slice: usize,
     pub between_slices: Duration,
+    /// A step waits this long for a pull, or for a cell's lookup, and then goes on without it.
+    pub pull_patience: Duration,
+    /// If it has not come after this much longer, the results that need it are evicted.
+    pub longest_debt: Duration,
 }
 
 impl Default for Thresholds {
@@ -85,6 +89,8 @@ impl Default for Thresholds {
             most_put_off: 4096,
             slice: 128,
             between_slices: Duration::ZERO,
+            pull_patience: Duration::from_millis(40),
+            longest_debt: Duration::from_secs(4),
         }
     }
 }

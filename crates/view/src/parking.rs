@@ -109,6 +109,10 @@ impl Parking {
         !self.is_wanted.swap(true, SeqCst)
     }
 
+    pub fn is_wanted(&self) -> bool {
+        self.is_wanted.load(SeqCst)
+    }
+
     /// If a job is out for it, how long a reader should wait for that.
     pub fn away(&self) -> Option<Duration> {
         Some(Duration::from_micros(self.worth_waiting.load(SeqCst))).filter(|it| !it.is_zero())

@@ -275,6 +275,9 @@ impl Residents {
         let guard = self.cells.guard();
         let (mut overrides, mut changed) = (Overrides::new(), Epoch(0));
         for (slot, id) in shown.page.cells(&request.cache.definition.plan).enumerate() {
+            if self.cells.is_marked(id) {
+                return Ok(Epoch(u64::MAX));
+            }
             let Some(cell) = self.cells.get(id, &guard) else { continue };
             let version = cell.history.at(at);
             changed = changed.max(version.step.end);

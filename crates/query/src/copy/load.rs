@@ -3,6 +3,10 @@
 //! A batch has rows of one shard, so it is a plain write. Claims lie on other shards, so for a
 //! table with a `UNIQUE` a batch takes rows as they come, and commits through the sequencer.
 //!
+//! A shard is sent its next batch only once every node shows the last. Shards share their nodes'
+//! threads, so fewer get one at once while that is slow. Other clients' writes then wait behind little,
+//! and a load goes no faster than the caches can follow.
+//!
 //! Invariant: `loaded` counts exactly the rows of the batches that are known to have committed.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +15,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Epoch, ShardId};
 use tributary_schema::Catalog;
 use tributary_shard::{Commit, OnDuplicate, Op, WriteError, Written};
@@ -36,9 +40,16 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// A refused batch is sent again for this long, which outlasts an election. Failing would lose the
 /// rest of the load.
 pub(super) const INSISTENCE: Duration = Duration::from_secs(10);
+/// If a batch takes longer than this to show, half as much is kept in flight.
+const PROMPT: Duration = Duration::from_millis(200);
+/// A load goes on after this long, even if its last batch does not show yet.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Batch {
+    /// If the load is by shard.
+    shard: Option<ShardId>,
+    sent: Option<Instant>,
     ops: Vec<Op>,
     /// The line that each op came from.
     lines: Vec<u64>,
@@ -58,6 +69,8 @@ pub(super) struct Loader {
     sharded: bool,
     buffered: usize,
     in_flight: VecDeque<(Batch, BoxFuture<'static, Option<Written>>)>,
+    /// How many bytes may be in flight.
+    window: usize,
     /// Between them, they cover every batch that has been answered.
     commits: Vec<Commit>,
     loaded: u64,
@@ -75,6 +88,7 @@ impl Loader {
             sharded: false,
             buffered: 0,
             in_flight,
+            window: BATCH_BYTES,
             commits,
             loaded: 0,
         }
@@ -124,17 +138,21 @@ impl Loader {
         Ok(())
     }
 
-    fn has_room(&self) -> bool {
+    fn has_room(&self, shard: Option<ShardId>) -> bool {
         let bytes: usize = self.in_flight.iter().map(|(batch, _)| batch.bytes).sum();
-        // Batches that span shards would only wait for each other's locks.
-        self.in_flight.len() < if self.sharded { IN_FLIGHT } else { 1 } && bytes < BYTES_IN_FLIGHT
+        let is_free = self.in_flight.iter().all(|(batch, _)| batch.shard != shard);
+        is_free && self.in_flight.len() < IN_FLIGHT && bytes < self.window
     }
 
     async fn send(&mut self, shard: Option<ShardId>) -> Result<(), Fault> {
-        while !self.has_room() {
-            self.receive().await?;
+        while !self.has_room(shard) {
+            self.pace().await?;
         }
-        let mut batch = self.open.remove(&shard).unwrap_or_default();
+        let mut batch = Batch {
+            shard,
+            sent: Some(Instant::now()),
+            ..self.open.remove(&shard).unwrap_or_default()
+        };
         self.buffered -= batch.bytes;
         let (engine, catalog) = (self.engine.clone(), self.catalog.clone());
         let mut ops = std::mem::take(&mut batch.ops);
@@ -144,9 +162,23 @@ impl Loader {
         Ok(())
     }
 
+    /// Waits until the oldest batch in flight shows, and fits the window to how long that took.
+    async fn pace(&mut self) -> Result<(), Fault> {
+        let sent = self.in_flight.front().and_then(|(batch, _)| batch.sent);
+        if let Some(commit) = self.receive().await? {
+            let (cluster, shards) = (self.engine.cluster(), self.engine.shards());
+            let shown = async { cluster.wait_settled(shards.visible(commit).await).await };
+            _ = timeout(LONGEST_PAUSE, shown).await;
+        }
+        let is_slow = sent.is_some_and(|sent| sent.elapsed() > PROMPT);
+        let window = if is_slow { self.window / 2 } else { self.window + BATCH_BYTES / 2 };
+        self.window = window.clamp(BATCH_BYTES, BYTES_IN_FLIGHT);
+        Ok(())
+    }
+
     /// Waits for the oldest batch in flight.
-    async fn receive(&mut self) -> Result<(), Fault> {
-        let Some((batch, write)) = self.in_flight.pop_front() else { return Ok(()) };
+    async fn receive(&mut self) -> Result<Option<Commit>, Fault> {
+        let Some((batch, write)) = self.in_flight.pop_front() else { return Ok(None) };
         let unknown = Written { result: Err(WriteError::Unknown), commit: None };
         let Written { result, commit } = write.await.unwrap_or(unknown);
         if let Some(commit) = commit.filter(|new| !self.commits.iter().any(|old| old.covers(new))) {
@@ -156,7 +188,8 @@ impl Loader {
         result.map(|_| self.loaded += batch.rows).map_err(|error| {
             let line = failed_op(&error).and_then(|op| batch.lines.get(op)).copied();
             Fault { error: error.into(), line, column: None }
-        })
+        })?;
+        Ok(commit)
     }
 
     /// Waits for every batch in flight, and returns the faults among them.

@@ -94,6 +94,19 @@ pub(crate) async fn pull(
     answers.remove(0).into_changes()
 }
 
+/// See [`Shards::changed_keys`](super::Shards::changed_keys).
+pub(super) async fn keys(
+    fetcher: &Fetcher,
+    span: &Span,
+    source: SourceId,
+) -> Result<Vec<KeyHash>, ReadError> {
+    let question = Question::Keys { span: span.clone(), source };
+    match fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?.remove(0) {
+        Answer::Keys(hashes) => Ok(hashes),
+        _ => Err(ReadError::Unavailable),
+    }
+}
+
 /// Like [`pull`], but of only as much of `span` as makes one message. It also returns what is left.
 pub(crate) async fn pull_portion(
     fetcher: &Fetcher,

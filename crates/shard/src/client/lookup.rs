@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tributary_epoch::{Cluster, Epoch, Notice, ShardId};
+use tributary_epoch::{Advance, Cluster, Epoch, Notice, ShardId};
 use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
@@ -405,12 +405,12 @@ impl Lookup<'_> {
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
         let (first, mut positions) = (rolls.len(), FxHashMap::default());
         for touch in touches(self.cluster(), *source, hash, after, through).await? {
-            let span = &touch.advance().span;
+            let Advance { span, notices } = touch.advance();
             let at = *positions.entry(span.shard).or_insert(rolls.len());
             if at == rolls.len() {
                 rolls.push(Roll { slot, backward: label > self.epoch, trail: Trail::before(span) });
             }
-            let named = |notice: &Notice| notice.may_name(*source, hash);
+            let named = |notice: &Notice| notices.may_name(notice, *source, hash);
             rolls[at].trail.extend(touch.advance(), named, window.boundary.as_deref());
         }
         if label > self.epoch {

@@ -181,6 +181,15 @@ impl Shards {
         changes::of_advance(&self.0.fetcher, advance, wanted)
     }
 
+    /// Asks which keys of `source` differ across `span`.
+    pub fn changed_keys(
+        &self,
+        span: &Span,
+        source: SourceId,
+    ) -> impl Future<Output = Result<Vec<KeyHash>, ReadError>> {
+        changes::keys(&self.0.fetcher, span, source)
+    }
+
     /// Pulls what `span` changed of `selection`, without looking at notices.
     pub fn changes(
         &self,

@@ -13,7 +13,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
-use tributary_epoch::{Epoch, Moment, Position, Report, Span, Transaction, TransactionId};
+use tributary_epoch::{Epoch, Moment, Naming, Position, Report, Span, Transaction, TransactionId};
 use tributary_schema::{Blob, Change, Definition, KeyHash, Source, SourceId, SourceKind, Window};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
@@ -325,14 +325,14 @@ impl Reader {
     /// The next report after a position that is not behind the cut, or `None` if nothing there is
     /// worth an epoch. It stops short of [`Status::visible`] rather than grow very large.
     /// A key's changes ride in its notice if they take at most `inline` bytes.
-    pub fn report(&self, after: Position, inline: usize) -> Answer<Option<Report>> {
+    pub fn report(&self, after: Position, inline: usize, naming: Naming) -> Answer<Option<Report>> {
         self.consistently(|status| {
             if status.visible <= after {
                 return Ok(None);
             }
             let mut reporter = ReportMaker::new(after, status.visible);
             self.visit_records(after, status.visible, |record| reporter.add(record))?;
-            Ok(Some(reporter.finish(&status.catalog, inline)))
+            Ok(Some(reporter.finish(&status.catalog, inline, naming)))
         })
     }
 

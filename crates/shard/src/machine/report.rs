@@ -1,7 +1,8 @@
 //! Turning a run of the change log into a report.
 //!
 //! Invariant: every key whose entries differ across the run has a notice. A key's changes are
-//! netted first, so a burst of votes for one thread is one small notice.
+//! netted first, so a burst of votes for one thread is one small notice. A large write's keys are
+//! only listed, and the small writes beside it get their notices as if it were not there.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -9,14 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use tributary_epoch::{Notice, Notices, Position, Prepare, Report, Vote};
+use tributary_epoch::{Naming, Notice, Notices, Position, Prepare, Report, Roster, Vote};
 use tributary_schema::{Catalog, Change, KeyHash, Source, SourceId, SourceKind};
 
 use super::log::Record;
 use crate::KeyChanges;
 
-/// With more changed keys than this, one notice stands for the whole source.
-pub(super) const MAX_KEYS: usize = 1024;
 /// A report ends once it has this many changes, which also bounds a pull of its span.
 const MAX_CHANGES: usize = 32 * 1024;
 
@@ -32,18 +31,29 @@ const MOST_LIMITS: usize = 64;
 /// What a change adds to a pack that has an equal one.
 const REPEAT_BYTES: usize = 2;
 
-/// Which changes ride in their notices.
+/// What one entry of the log changed.
 #[derive(Clone, Copy)]
-struct Riding {
-    bytes: usize,
+struct Entry<'a> {
+    changes: &'a [KeyChanges],
     loading: bool,
 }
 
-impl Riding {
-    /// The most bytes for each of a source's changed `keys`.
-    fn limit(self, source: &Source, keys: usize) -> usize {
+/// Each changed key of a source, with its changes and whether a bulk load made any of them.
+type Keys<'a> = BTreeMap<&'a Bytes, (Vec<&'a Change>, bool)>;
+
+/// How much notices tell.
+#[derive(Clone, Copy)]
+struct Telling<'a> {
+    catalog: &'a Catalog,
+    inline: usize,
+    naming: Naming,
+}
+
+impl Telling<'_> {
+    /// The most bytes that ride for one of a source's changed `keys`.
+    fn limit(self, source: &Source, keys: usize, loading: bool) -> usize {
         let is_sparse = source.definition.kind == SourceKind::Index && keys <= FEW_KEYS;
-        if self.loading && !is_sparse { 0 } else { self.bytes }
+        if loading && !is_sparse { 0 } else { self.inline }
     }
 }
 
@@ -71,16 +81,17 @@ impl ReportMaker {
     }
 
     /// `inline` is the most bytes of key, places and rows that may ride in a notice.
-    pub fn finish(self, catalog: &Catalog, inline: usize) -> Report {
+    pub fn finish(self, catalog: &Catalog, inline: usize, naming: Naming) -> Report {
         let records = || self.records.iter();
         let bulk: Vec<SourceId> = records().flat_map(|it| it.bulk.iter().copied()).collect();
-        let riding = Riding { bytes: inline, loading: records().any(|it| it.loading) };
+        let telling = Telling { catalog, inline, naming };
+        let entries = records().map(|it| Entry { changes: &it.changes, loading: it.loading });
         let lapsed = records().flat_map(|it| &it.lapsed);
         Report {
             after: self.after,
             through: self.through,
-            notices: notices(records().flat_map(|it| &it.changes), &bulk, lapsed, catalog, riding),
-            votes: records().flat_map(|record| votes(record, catalog, riding)).collect(),
+            notices: notices(&entries.collect::<Vec<_>>(), &bulk, lapsed, telling),
+            votes: records().flat_map(|record| votes(record, telling)).collect(),
             resolved: records().flat_map(|it| it.resolved.iter().copied()).collect(),
             backfilled: records().flat_map(|it| it.backfilled.iter().copied()).collect(),
             birth: self.records.last().and_then(|it| it.birth.clone()),
@@ -88,10 +99,12 @@ impl ReportMaker {
     }
 }
 
-fn votes(record: &Record, catalog: &Catalog, riding: Riding) -> impl Iterator<Item = Vote> {
+fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
     let prepare = record.prepared.as_ref().map(|prepared| {
-        let notices =
-            notices(prepared.changes.iter(), &[], prepared.lapsed.iter(), catalog, riding);
+        // All the shards' rosters come together in the frame that commits it.
+        telling.naming.listed /= prepared.transaction.participants.len().max(1);
+        let entry = Entry { changes: &prepared.changes, loading: record.loading };
+        let notices = notices(&[entry], &[], prepared.lapsed.iter(), telling);
         let prepare = Some(Prepare { position: record.position, notices });
         Vote { transaction: prepared.transaction.clone(), prepare }
     });
@@ -99,34 +112,71 @@ fn votes(record: &Record, catalog: &Catalog, riding: Riding) -> impl Iterator<It
     refusals.map(|transaction| Vote { transaction, prepare: None }).chain(prepare)
 }
 
-fn notices<'a>(
-    changes: impl Iterator<Item = &'a KeyChanges>,
-    bulk: &[SourceId],
-    lapsed: impl Iterator<Item = &'a SourceId>,
-    catalog: &Catalog,
-    riding: Riding,
-) -> Notices {
-    let mut sources = BTreeMap::<SourceId, BTreeMap<&Bytes, Vec<&Change>>>::new();
-    for it in changes {
-        let keys = sources.entry(it.source).or_default();
-        if keys.len() <= MAX_KEYS {
-            keys.entry(&it.key).or_default().extend(&it.changes);
+/// By source. It stops at one more of a source's keys than `most`.
+fn by_key<'a>(
+    entries: impl Iterator<Item = Entry<'a>>,
+    most: usize,
+) -> BTreeMap<SourceId, Keys<'a>> {
+    let mut sources = BTreeMap::<SourceId, Keys>::new();
+    for Entry { changes, loading } in entries {
+        for it in changes {
+            let keys = sources.entry(it.source).or_default();
+            if keys.len() <= most {
+                let key = keys.entry(&it.key).or_default();
+                key.0.extend(&it.changes);
+                key.1 |= loading;
+            }
         }
     }
-    let (mut notices, mut riders, mut large) = (Vec::new(), Vec::new(), Vec::new());
-    for (source, keys) in sources {
-        let Some(known) = catalog.sources.get(&source) else { continue };
-        if keys.len() > MAX_KEYS || bulk.contains(&source) {
+    sources
+}
+
+/// Of a source with more than `most` changed keys: those that only small writes changed, unless
+/// even they are too many, and a roster of the others.
+fn set_apart<'a>(entries: &[Entry<'a>], source: SourceId, most: usize) -> (Keys<'a>, Roster) {
+    let is_small = |entry: &Entry| !entry.loading && entry.changes.len() <= most;
+    let mut small = by_key(entries.iter().copied().filter(is_small), most);
+    let small = small.remove(&source).filter(|keys| keys.len() <= most);
+    let listed = entries.iter().filter(|entry| small.is_none() || !is_small(entry));
+    let listed = listed.flat_map(|entry| entry.changes).filter(|it| it.source == source);
+    let roster = Roster::new(listed.map(|it| KeyHash::of(source, &it.key)).collect());
+    let mut small = small.unwrap_or_default();
+    small.retain(|key, _| !roster.contains(KeyHash::of(source, key)));
+    (small, roster)
+}
+
+fn notices<'a>(
+    entries: &[Entry],
+    bulk: &[SourceId],
+    lapsed: impl Iterator<Item = &'a SourceId>,
+    telling: Telling,
+) -> Notices {
+    let Naming { noticed, listed: mut room } = telling.naming;
+    let (mut notices, mut riders, mut large, mut rosters) =
+        <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
+    for (source, mut keys) in by_key(entries.iter().copied(), noticed) {
+        let Some(known) = telling.catalog.sources.get(&source) else { continue };
+        if bulk.contains(&source) {
             notices.push(Notice::All { source });
             continue;
         }
-        let inline = riding.limit(known, keys.len());
-        for (key, changes) in keys {
+        if keys.len() > noticed {
+            let (small, roster) = set_apart(entries, source, noticed);
+            let Some(left) = room.checked_sub(roster.hashes().len()) else {
+                notices.push(Notice::All { source });
+                continue;
+            };
+            (keys, room) = (small, left);
+            rosters.push((source, roster));
+        }
+        let count = keys.len();
+        for (key, (changes, loading)) in keys {
             let changes = known.definition.coalesce(changes);
             if changes.is_empty() {
                 continue;
             }
-            let inline = inline * (changes.len() / CHANGES_TO_A_LIMIT).clamp(1, MOST_LIMITS);
+            let inline = telling.limit(known, count, loading)
+                * (changes.len() / CHANGES_TO_A_LIMIT).clamp(1, MOST_LIMITS);
             let changes = KeyChanges { source, key: key.clone(), changes };
             if key.len() + changes.changes.iter().map(size).sum::<usize>() <= inline {
                 riders.push(changes);
@@ -143,7 +193,9 @@ fn notices<'a>(
         }
     }
     notices.extend(lapsed.map(|&source| Notice::All { source }));
-    Notices::new(&riders, notices)
+    let mut notices = Notices::new(&riders, notices);
+    rosters.into_iter().for_each(|(source, roster)| notices.list(source, roster));
+    notices
 }
 
 /// Says of each key that is over its limit whether it fits after all, because `riders` already have

@@ -439,7 +439,8 @@ impl<'a> Leader<'a> {
     /// node hears of them, and one report nets all the changes to a hot key.
     fn report(&mut self) -> bool {
         while let Some(after) = self.reporter.next_after() {
-            match self.context.reader.report(after, self.context.cluster.inline_bytes()) {
+            let Context { reader, cluster, .. } = self.context;
+            match reader.report(after, cluster.inline_bytes(), cluster.naming()) {
                 Ok(Some(report)) => {
                     self.reporter.send(report);
                     self.next_report = Instant::now() + self.context.cluster.added_spacing();

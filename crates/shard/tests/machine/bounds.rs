@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tributary_epoch::{Epoch, Moment, Notice, Outcome, Position, ShardId, Span, Unresolved};
+use tributary_epoch::{
+    Epoch, Moment, Naming, Notice, Outcome, Position, ShardId, Span, Unresolved,
+};
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_value::{Comparison, Expr, Row, SqlState, Value, row};
@@ -91,7 +93,7 @@ fn a_row_that_too_many_depend_on_changes_at_once_and_its_sources_are_built_again
     let before = replica.last();
     replica.write(vec![update(&threads, 7, None, vec![(1, Expr::Const(Value::Int(3)))])]).unwrap();
     let (now, changed) = (moment(replica.last()), span(before, replica.last(), &[]));
-    let notices = replica.reader.report(before, 0).unwrap().unwrap().notices;
+    let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
     assert_eq!(*notices, [4, 5].map(|id| Notice::All { source: SourceId(id) }));
     for _ in 0..2 {
         assert_eq!(read(&replica, 3, &now), Ok(vec![ints(&[7, MANY])]));

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tributary_epoch::{ClusterTime, Epoch, Notice, Outcome, Position, ShardId, Span, Unresolved};
+use tributary_epoch::{
+    ClusterTime, Epoch, Naming, Notice, Outcome, Position, ShardId, Span, Unresolved,
+};
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_value::{Expr, Row, SqlState, Value, row};
@@ -53,7 +55,7 @@ fn a_duplicate_key_is_worded_as_in_postgres_and_causes_no_epoch() {
     assert_eq!(error.message, "duplicate key value violates unique constraint \"t1_pkey\"");
     assert_eq!(error.detail.as_deref(), Some("Key (c0, c1)=(7, 1) already exists."));
     assert_eq!(position, cut);
-    assert_eq!(replica.reader.report(cut, INLINE_BYTES), Ok(None));
+    assert_eq!(replica.reader.report(cut, INLINE_BYTES, Naming::default()), Ok(None));
 }
 
 #[test]
@@ -95,7 +97,7 @@ fn a_refusal_is_the_only_vote_until_the_transaction_expires() {
     replica.commit(Command::Trim { log: cut, votes: ClusterTime(10) });
     assert_eq!(vote(replica.commit(late)), Err(Failure::Expired));
 
-    let report = replica.reader.report(cut, INLINE_BYTES).unwrap().unwrap();
+    let report = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap().unwrap();
     assert_eq!(report.votes.iter().map(|vote| &vote.prepare).collect::<Vec<_>>(), [&None]);
 }
 
@@ -144,19 +146,38 @@ fn a_replica_does_not_answer_for_what_it_has_not_applied() {
 }
 
 #[test]
-fn a_burst_on_one_key_is_one_inline_notice_and_a_bulk_load_is_one_for_all() {
+fn a_burst_on_one_key_is_one_inline_notice_and_a_bulk_load_is_one_roster() {
     let (votes, catalog) = votes();
     let mut replica = Replica::with(&catalog);
     let cut = replica.last();
     (0..50).for_each(|user| drop(replica.write(vec![insert(&votes, &[7, user, 2])])));
-    let report = replica.reader.report(cut, INLINE_BYTES).unwrap().unwrap();
+    let report = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap().unwrap();
     let riders = report.notices.riders(|_| true).unwrap();
     let [tributary_shard::KeyChanges { changes, .. }] = &riders[..] else { panic!("{report:?}") };
     assert_eq!(row::decode(changes[0].new.as_ref().unwrap()), Ok(ints(&[7, 50, 100])));
 
     replica.write((100..5100).map(|thread| insert(&votes, &[thread, 1, 0])).collect()).unwrap();
-    let report = replica.reader.report(report.through, INLINE_BYTES).unwrap().unwrap();
-    assert_eq!(*report.notices, [Notice::All { source: TALLY }]);
+    let report =
+        replica.reader.report(report.through, INLINE_BYTES, Naming::default()).unwrap().unwrap();
+    assert_eq!(*report.notices, [Notice::Many { source: TALLY }]);
+    assert_eq!(report.notices.rosters()[0].1.hashes().len(), 5000);
+}
+
+#[test]
+fn a_small_write_beside_a_load_still_rides_unless_the_load_has_its_key() {
+    let (votes, catalog) = votes();
+    let mut replica = Replica::with(&catalog);
+    let cut = replica.last();
+    let load = |thread| Op { loading: true, ..insert(&votes, &[thread, 1, 0]) };
+    replica.write((100..2100).map(load).collect()).unwrap();
+    replica.write([7, 100].map(|thread| insert(&votes, &[thread, 2, 0])).into()).unwrap();
+    let report = |naming| replica.reader.report(cut, INLINE_BYTES, naming).unwrap().unwrap();
+    assert!(matches!(
+        *report(Naming::default()).notices,
+        [Notice::Inline { .. }, Notice::Many { .. }]
+    ));
+    let cramped = Naming { listed: 1999, ..Naming::default() };
+    assert_eq!(*report(cramped).notices, [Notice::All { source: TALLY }]);
 }
 
 #[test]
@@ -166,7 +187,7 @@ fn a_loads_keys_are_named_but_its_rows_do_not_ride_along() {
     let cut = replica.last();
     let load = |thread| Op { loading: true, ..insert(&votes, &[thread, 1, 0]) };
     replica.write((0..3).map(load).collect()).unwrap();
-    let report = replica.reader.report(cut, INLINE_BYTES).unwrap().unwrap();
+    let report = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap().unwrap();
     assert!(matches!(
         *report.notices,
         [Notice::Key { .. }, Notice::Key { .. }, Notice::Key { .. }]
@@ -181,7 +202,7 @@ fn a_long_backlog_is_reported_in_contiguous_pieces() {
     for user in 0..8 {
         replica.write((0..10_000).map(|it| insert(&votes, &[it, user, 0])).collect()).unwrap();
     }
-    while let Some(report) = replica.reader.report(cut, INLINE_BYTES).unwrap() {
+    while let Some(report) = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap() {
         assert_eq!(report.after, cut);
         (cut, pieces) = (report.through, pieces + 1);
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use tributary_epoch::{
-    ClusterTime, Epoch, Moment, Notice, Notices, Outcome, Position, Report, ShardId, Span,
+    ClusterTime, Epoch, Moment, Naming, Notice, Notices, Outcome, Position, Report, ShardId, Span,
     Transaction, Unresolved,
 };
 use tributary_schema::*;
@@ -272,7 +272,9 @@ impl World {
     fn report(&mut self) {
         let after = self.reports.back().map_or(self.cut(), |report| report.through);
         let inline = [tributary_epoch::Config::INLINE_COUNT_BYTES, 2048][after.0 as usize % 2];
-        self.reports.extend(self.replica.reader.report(after, inline).unwrap());
+        let (noticed, listed) = [(1024, 1024), (2, 1024), (1, 4)][after.0 as usize % 3];
+        let report = self.replica.reader.report(after, inline, Naming { noticed, listed });
+        self.reports.extend(report.unwrap());
     }
 
     fn next_epoch(&mut self) {
@@ -487,7 +489,8 @@ impl World {
         assert_eq!(by_pull, after);
 
         let must_pull = |key: &[u8]| {
-            let mut named = notices.iter().filter(|it| it.may_name(*id, KeyHash::of(*id, key)));
+            let mut named =
+                notices.iter().filter(|it| notices.may_name(it, *id, KeyHash::of(*id, key)));
             named.any(|notice| !matches!(notice, Notice::Inline { .. }))
         };
         for it in pulled.iter().filter(|it| must_pull(&it.key)) {

@@ -11,6 +11,7 @@ mod growth;
 mod hazards;
 mod histories;
 mod lists;
+mod loads;
 mod losses;
 mod majorities;
 mod mirrors;

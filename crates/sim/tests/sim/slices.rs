@@ -86,6 +86,7 @@ async fn a_dead_result_is_not_read_and_makes_way_for_its_successor() {
 async fn no_page_shows_a_lost_cell_while_others_that_have_it_are_still_held() {
     let mut layout = held_still(Layout { replicas: 1, shards: 6, ..Layout::default() });
     (layout.config.lookup_memory, layout.config.cluster.epochs.inline_bytes) = (0, 0);
+    layout.config.thresholds.longest_debt = Duration::ZERO;
     let stage = with_pages(layout).await;
     let expect_all = async |name: &str| {
         for id in (1..=KEYS).step_by(40).flat_map(|id| [id, id]) {

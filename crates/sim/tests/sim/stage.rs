@@ -77,6 +77,11 @@ impl Stage {
 
     /// What the first node says to a client that sends these queries, and then leaves.
     pub async fn converse(&self, queries: &[&str]) -> String {
+        self.converse_with(queries, b"").await
+    }
+
+    /// The same, with `more` bytes after them.
+    pub async fn converse_with(&self, queries: &[&str], more: &[u8]) -> String {
         let mut sent = b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0".to_vec();
         for query in queries {
             sent.extend(
@@ -84,6 +89,7 @@ impl Stage {
                     .concat(),
             );
         }
+        sent.extend(more);
         let mut replies = Vec::new();
         self.fleet.node(0).unwrap().gateway.serve(tokio::io::join(&sent[..], &mut replies)).await;
         String::from_utf8_lossy(&replies).into_owned()

@@ -74,6 +74,14 @@ pub trait Sources: Sync {
         None
     }
 
+    /// Does `work` whose lookups can be done without, unless they fail or are slow.
+    fn attempt<T>(
+        &self,
+        work: impl Future<Output = SqlResult<T>> + Send,
+    ) -> impl Future<Output = Option<T>> + Send {
+        async { work.await.ok() }
+    }
+
     /// What has happened to a key since the epoch that the step starts from, in order.
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change>;
 

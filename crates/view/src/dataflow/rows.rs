@@ -134,6 +134,21 @@ impl Bag {
         Ok(())
     }
 
+    /// Keeps the first rows that come to `least`, each with all its copies. Returns how many went.
+    pub fn truncate(&mut self, least: usize) -> usize {
+        let mut kept = 0;
+        let is_kept = |(_, count): &&(Blob, i64)| {
+            kept += *count as usize;
+            kept - (*count as usize) < least
+        };
+        // Copies, so that the few do not keep alive the buffer of the many.
+        let first: Rows =
+            self.iter().take_while(is_kept).map(|it| (Blob::copy(&it.0), it.1)).collect();
+        let dropped = self.iter().skip(first.len()).map(|(_, count)| *count as usize).sum();
+        self.0 = Sorted::Flat(first);
+        dropped
+    }
+
     /// Takes out the first row, as many times as it is there but no more than `most`.
     pub fn take_first(&mut self, most: usize) -> Option<(Blob, usize)> {
         let (row, count) = self.iter().next()?.clone();

@@ -4,10 +4,11 @@
 //! a *cutoff*, a place in that order, and from then on maintains the query over the entries up to
 //! the cutoff. Filters and joins in between need no rule of their own for this.
 //!
-//! Invariant: it holds exactly the input's rows from entries up to the cutoff, and either there
-//! are at least `offset + limit` of them or there is no cutoff. No unseen row can outrank a held
-//! one, so the first rows held are the first rows of all. When too few are left, or far too many
-//! have gathered, the window is read again around a new cutoff.
+//! Invariant: it holds exactly the input's rows from entries up to the cutoff, as far as its *last*
+//! row if it has one. Either there are at least `offset + limit` of them, or there is no cutoff and
+//! no last row. No unseen row can outrank a held one, so the first rows held are the first rows of
+//! all. When too few are left, the window is read again around a new cutoff. When far too many have
+//! gathered, it picks a last row and drops the rest, which needs no shard.
 //!
 //! If its input is [either](Operator::Either) of two, each in turn may read four times as much as
 //! before, until one is done. That costs a small multiple of what the better one would alone.
@@ -20,7 +21,7 @@ use tributary_schema::{Blob, KeyHash, Operator, Ranking};
 use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 
 use super::join::beneath_maps;
-use super::rows::{Bag, Rows, Sorter, consolidate, count_copies};
+use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, require_present};
 use super::{Env, Opened, Sources, State, Stepping};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -57,6 +58,8 @@ pub struct Top {
     head: Vec<Blob>,
     /// The rows after those, in order. They may be far more, and most changes touch only them.
     tail: Bag,
+    /// Rows that rank after this one are not held.
+    last: Option<Blob>,
     /// How many rows it holds in all.
     length: usize,
     shown: Range<usize>,
@@ -67,6 +70,10 @@ pub struct Top {
 /// Rows held beyond the limit, so that a refill is needed only after several have left.
 pub fn spare(needed: usize) -> usize {
     (needed / 8).max(3)
+}
+
+fn capacity_for(length: usize, needed: usize) -> usize {
+    length.max(needed).saturating_add(spare(needed).saturating_mul(3))
 }
 
 /// How many entries to read next, if `read` of them gave only `found` of the rows that are needed.
@@ -117,9 +124,9 @@ impl Top {
     ) -> SqlResult<Top> {
         let (shown, length) = (shown_range(ranking, env)?, total(&opened.rows) as usize);
         let (head, tail) = Sorter::new(&ranking.order, env).split(opened.rows, shown.end)?;
-        let capacity = length.max(shown.end).saturating_add(spare(shown.end).saturating_mul(3));
+        let (capacity, last) = (capacity_for(length, shown.end), None);
         let cutoff = Cutoff { through, wanted, is_chosen: true, ..Cutoff::default() };
-        Ok(Top { input: opened.state, way, cutoff, head, tail, length, shown, capacity })
+        Ok(Top { input: opened.state, way, cutoff, head, tail, last, length, shown, capacity })
     }
 
     pub fn keys(&self, input: &Operator, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
@@ -138,12 +145,17 @@ impl Top {
         let input = &input.ways()[self.way];
         let mut delta =
             super::step(input, &mut self.input, env, &mut self.cutoff, stepping).await?;
-        self.length = self.length.saturating_add_signed(total(&delta) as isize);
-        if self.must_read_again(input) {
-            return Ok(Some(Rows::new()));
-        }
         consolidate(&mut delta);
         let mut sorter = Sorter::new(&ranking.order, env);
+        if let Some(last) = &self.last {
+            for (row, count) in std::mem::take(&mut delta) {
+                delta.extend(sorter.compare(&row, last)?.is_le().then_some((row, count)));
+            }
+        }
+        self.length = self.length.saturating_add_signed(total(&delta) as isize);
+        if self.must_read_again() {
+            return Ok(Some(Rows::new()));
+        }
         let (mut ahead, mut behind) = (Rows::new(), Rows::new());
         for (row, count) in delta {
             let in_tail = match self.tail.iter().next() {
@@ -157,7 +169,7 @@ impl Top {
             ahead.extend((count != in_tail).then(|| (row, count - in_tail)));
         }
         sorter.update(&mut self.tail, behind)?;
-        Ok(Some(ahead).filter(|ahead| !ahead.is_empty()))
+        Ok(Some(ahead).filter(|ahead| !ahead.is_empty() || self.is_long(input)))
     }
 
     pub async fn finish_step(
@@ -168,9 +180,18 @@ impl Top {
         env: &[Value],
         stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<()> {
-        if self.must_read_again(&input.ways()[self.way]) {
+        let (is_long, sources) = (self.is_long(&input.ways()[self.way]), stepping.sources);
+        let reopened = match () {
+            () if self.must_read_again() => Some(Top::open(input, ranking, env, sources).await?),
+            // Only a new cutoff makes the input let go of what it keeps for the rows that are dropped.
+            () if is_long && !matches!(self.input, State::None) => {
+                sources.attempt(Top::open(input, ranking, env, sources)).await
+            }
+            () => None,
+        };
+        if let Some(reopened) = reopened {
             self.keys(input, env, &mut |hash| stepping.reroutes.push((hash, -1)));
-            *self = Top::open(input, ranking, env, stepping.sources).await?;
+            *self = reopened;
             self.keys(input, env, &mut |hash| stepping.reroutes.push((hash, 1)));
             return Ok(());
         }
@@ -184,13 +205,22 @@ impl Top {
             count_copies(row.len(), copies as i64)?;
             self.head.extend(std::iter::repeat_n(row, copies));
         }
+        if is_long {
+            self.length -= self.tail.truncate(spare(end));
+            self.last = self.tail.iter().next_back().map(|(row, _)| row.clone());
+            require_present(self.last.is_some())?;
+            self.capacity = capacity_for(self.length, end);
+        }
         Ok(())
     }
 
-    fn must_read_again(&self, input: &Operator) -> bool {
-        let is_short = self.length < self.shown.end && self.cutoff.through.is_some();
-        let is_long = self.length > self.capacity && input.is_windowed();
-        is_short || is_long || self.cutoff.is_crowded
+    fn must_read_again(&self) -> bool {
+        let is_whole = self.cutoff.through.is_none() && self.last.is_none();
+        self.length < self.shown.end && !is_whole || self.cutoff.is_crowded
+    }
+
+    fn is_long(&self, input: &Operator) -> bool {
+        self.length > self.capacity && input.is_windowed()
     }
 
     fn shown_positions(&self) -> Range<usize> {

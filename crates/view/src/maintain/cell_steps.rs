@@ -4,16 +4,19 @@
 //! the first of several entries leaves, and when a cell is made from a change that does not tell all.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
-use tributary_schema::{Catalog, Change, Definition, Entry, SourceId};
+use tributary_epoch::{Membership, ShardId};
+use tributary_schema::{Catalog, Change, Definition, Entry, Source, SourceId};
 
 use super::changes::{Changes, Dated, Upqueries};
 use super::inventory::Inventory;
+use super::late_cells::LateCells;
 use crate::cells::CellId;
 use crate::dataflow::first_entry;
 use crate::history::Step;
@@ -21,21 +24,64 @@ use crate::history::Step;
 /// A key and its new first entry, or `None` if that could not be learned.
 type CellUpdate = (CellId, Option<(Bytes, Option<Entry>)>);
 
+/// A key that was looked up, and its first entry unless there was no answer.
+pub type Answer = (CellId, Bytes, Option<Option<Entry>>);
+
 #[derive(Default)]
 pub struct CellSteps {
-    known: Vec<CellUpdate>,
-    to_look_up: BTreeMap<SourceId, Vec<(CellId, Bytes)>>,
+    pub known: Vec<CellUpdate>,
+    pub to_look_up: Questions,
+}
+
+type Batch = Vec<(CellId, Bytes)>;
+
+/// Keys to look up. Each shard is asked by itself, so that one that is lost costs only its own cells.
+#[derive(Default)]
+pub struct Questions(BTreeMap<(SourceId, ShardId), Batch>);
+
+impl Questions {
+    pub fn add(&mut self, key @ ((source, hash), _): (CellId, Bytes), membership: &Membership) {
+        self.0.entry((source, membership.shard_of(hash.shard_hash()))).or_default().push(key);
+    }
+
+    pub fn batches(self, catalog: &Catalog) -> Vec<(Arc<Source>, Batch)> {
+        self.0.into_iter().map(|((id, _), keys)| (catalog.sources[&id].clone(), keys)).collect()
+    }
+
+    pub async fn ask(
+        self,
+        catalog: &Catalog,
+        upqueries: &Upqueries,
+        deadline: Instant,
+    ) -> Vec<Answer> {
+        let ask = async |(source, keys)| look_up(&source, keys, upqueries, deadline).await;
+        let lookups: Vec<_> = self.batches(catalog).into_iter().map(ask).collect();
+        join_all(lookups).await.into_iter().flatten().collect()
+    }
+}
+
+pub async fn look_up(
+    source: &Arc<Source>,
+    keys: Batch,
+    upqueries: &Upqueries,
+    deadline: Instant,
+) -> Vec<Answer> {
+    let ranges: Vec<_> = keys.iter().map(|it| first_entry(source, (&it.1).into())).collect();
+    let found = timeout_at(deadline, upqueries.lookup(source, &ranges)).await;
+    let mut windows = found.ok().and_then(Result::ok).into_iter().flatten();
+    let mut first = || windows.next().map(|window| window.entries.into_iter().next());
+    keys.into_iter().map(|(id, key)| (id, key, first())).collect()
 }
 
 /// What changes made of a key's first entry.
-enum First {
+pub enum First {
     Untouched,
     Became(Option<Entry>),
     Unknown,
 }
 
 impl First {
-    fn after<'a>(
+    pub fn after<'a>(
         mut first: Option<Entry>,
         changes: impl Iterator<Item = &'a Change>,
         definition: &Definition,
@@ -58,10 +104,19 @@ impl First {
 }
 
 impl CellSteps {
-    pub fn new(inventory: &Inventory, step: Step, changes: &Changes, catalog: &Catalog) -> Self {
+    pub fn new(
+        (inventory, late): (&Inventory, &LateCells),
+        step: Step,
+        changes: &Changes,
+        catalog: &Catalog,
+        membership: &Membership,
+    ) -> Self {
         let (mut steps, cells) = (Self::default(), inventory.cells());
         let guard = cells.guard();
         for (id @ (source, _), all) in watched(inventory, changes) {
+            if late.contains(id) {
+                continue;
+            }
             let (key, cell) = (&all[0].1.key, cells.get(id, &guard));
             let is_one_key = all.iter().all(|(_, it)| it.key == key)
                 && cell.is_none_or(|cell| *cell.key == **key);
@@ -87,32 +142,10 @@ impl CellSteps {
             match first {
                 First::Untouched => {}
                 First::Became(first) => steps.known.push((id, Some((key.clone(), first)))),
-                First::Unknown => {
-                    steps.to_look_up.entry(source).or_default().push((id, key.clone()))
-                }
+                First::Unknown => steps.to_look_up.add((id, key.clone()), membership),
             }
         }
         steps
-    }
-
-    pub async fn finish(
-        self,
-        catalog: &Catalog,
-        upqueries: &Upqueries,
-        deadline: Instant,
-    ) -> Vec<CellUpdate> {
-        let look_up = async |(source, keys): (SourceId, Vec<(CellId, Bytes)>)| {
-            let source = &catalog.sources[&source];
-            let ranges: Vec<_> =
-                keys.iter().map(|it| first_entry(source, (&it.1).into())).collect();
-            let found = timeout_at(deadline, upqueries.lookup(source, &ranges)).await;
-            let mut windows = found.ok().and_then(Result::ok).into_iter().flatten();
-            let mut first = || windows.next().map(|window| window.entries.into_iter().next());
-            let updates = keys.into_iter().map(|(id, key)| (id, first().map(|it| (key, it))));
-            updates.collect::<Vec<_>>()
-        };
-        let lookups: Vec<_> = self.to_look_up.into_iter().map(look_up).collect();
-        self.known.into_iter().chain(join_all(lookups).await.into_iter().flatten()).collect()
     }
 }
 

@@ -1,24 +1,25 @@
-//! Gathers what a run of epochs changed of the keys that this node depends on.
+//! The changes of a step, and those that one result has yet to take, as its operators see them.
 //!
-//! Notices say which keys changed, so a key that nothing here reads costs one probe, and a key that
-//! did not change costs nothing.
+//! Invariant: each change keeps its epoch, so they apply in order however they were put together.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt, Shared, join_all};
+use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use tokio::time::{Instant, timeout_at};
-use tributary_epoch::{Advance, Epoch, Frame, Notice};
+use tributary_epoch::Epoch;
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
-use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection, Shards};
+use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Shards};
 use tributary_value::{SqlResult, meter};
 
 use crate::dataflow::{Sources, count_read};
 
 /// What a row that was looked up may keep alive beside itself.
 const LOOKUP_BUFFER: usize = 2048;
+/// How long a job waits for lookups that it can do without. It is well within its own patience.
+const ATTEMPT_PATIENCE: Duration = Duration::from_millis(250);
 
 pub type Dated = (Epoch, Arc<KeyChanges>);
 
@@ -31,116 +32,9 @@ pub struct Changes {
     pub lost_sources: FxHashSet<SourceId>,
 }
 
-pub trait Interest: Sync {
-    fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool;
-    fn wants_source(&self, source: SourceId) -> bool;
-}
-
-/// What is wanted of one advance.
-struct Pull<'a> {
-    epoch: Epoch,
-    advance: &'a Advance,
-    keys: Vec<(SourceId, KeyHash)>,
-    /// Those with a notice for all of their keys.
-    sources: Vec<SourceId>,
-}
-
-impl<'a> Pull<'a> {
-    fn new(epoch: Epoch, advance: &'a Advance, interest: &impl Interest) -> Option<Self> {
-        let (mut keys, mut sources) = (Vec::new(), Vec::new());
-        for notice in advance.notices.iter() {
-            match notice {
-                Notice::All { source } => {
-                    sources.extend(interest.wants_source(*source).then_some(*source))
-                }
-                Notice::Key { source, hash } | Notice::Inline { source, hash } => {
-                    keys.extend(
-                        interest.wants_key(*source, *hash, epoch).then_some((*source, *hash)),
-                    );
-                }
-            }
-        }
-        sources.sort_unstable();
-        sources.dedup();
-        keys.retain(|(source, _)| !sources.contains(source));
-        keys.sort_unstable();
-        keys.dedup();
-        (!keys.is_empty() || !sources.is_empty()).then_some(Self { epoch, advance, keys, sources })
-    }
-
-    async fn run(&self, shards: &Shards) -> Result<Vec<KeyChanges>, ReadError> {
-        let mut changes = shards.advance_changes(self.advance, &self.keys).await?;
-        if !self.sources.is_empty() {
-            let everything = Selection::Named { hashes: Vec::new(), sources: self.sources.clone() };
-            changes.extend(shards.changes(&self.advance.span, everything).await?);
-        }
-        Ok(changes)
-    }
-}
-
 impl Changes {
-    pub async fn gather(
-        shards: &Shards,
-        frames: &[Arc<Frame>],
-        interest: &impl Interest,
-        deadline: Instant,
-    ) -> Self {
-        let (mut heard, mut pulls) = (Vec::new(), Vec::new());
-        for (epoch, advances) in frames.iter().map(|frame| (frame.epoch, &frame.advances)) {
-            let may_want = |it: &Notice| {
-                it.hash().is_none_or(|hash| interest.wants_key(it.source(), hash, epoch))
-            };
-            for advance in advances {
-                match advance.notices.riders(may_want) {
-                    Some(riders) => heard.extend(riders.into_iter().map(|it| Some((epoch, it)))),
-                    None => {
-                        let pull = Pull::new(epoch, advance, interest);
-                        heard.extend(pull.is_some().then_some(None));
-                        pulls.extend(pull);
-                    }
-                }
-            }
-        }
-        let running: Vec<_> =
-            pulls.iter().map(|pull| timeout_at(deadline, pull.run(shards))).collect();
-        let mut pulled = pulls.iter().zip(join_all(running).await);
-        let mut gathered = Self::default();
-        gathered.by_hash.reserve(heard.len());
-        // Each gap among the riders is a pull's place in the order.
-        for rider in heard {
-            match rider {
-                Some((epoch, changes)) => {
-                    gathered.add(KeyHash::of(changes.source, &changes.key), epoch, changes)
-                }
-                None => {
-                    let (pull, answer) = pulled.next().expect("one pull for each gap");
-                    gathered.add_pulled(pull, answer.ok().and_then(Result::ok), interest);
-                }
-            }
-        }
-        gathered
-    }
-
-    fn add_pulled(
-        &mut self,
-        pull: &Pull,
-        answer: Option<Vec<KeyChanges>>,
-        interest: &impl Interest,
-    ) {
-        let Some(answer) = answer else {
-            self.lost_keys.extend(&pull.keys);
-            return self.lost_sources.extend(&pull.sources);
-        };
-        for changes in answer {
-            let hash = KeyHash::of(changes.source, &changes.key);
-            if interest.wants_key(changes.source, hash, pull.epoch) {
-                self.add(hash, pull.epoch, changes);
-            }
-        }
-    }
-
     /// A ranking changes on hundreds of shards in one epoch. To its readers that is one piece of news.
-    fn add(&mut self, hash: KeyHash, epoch: Epoch, changes: KeyChanges) {
+    pub fn add(&mut self, hash: KeyHash, epoch: Epoch, changes: KeyChanges) {
         let known = self.by_hash.entry(hash).or_default();
         match known.last_mut() {
             Some((at, last))
@@ -287,6 +181,10 @@ impl Sources for Since<'_> {
             tokio::task::yield_now().await;
         }
         Ok(windows)
+    }
+
+    async fn attempt<T>(&self, work: impl Future<Output = SqlResult<T>> + Send) -> Option<T> {
+        tokio::time::timeout(ATTEMPT_PATIENCE, work).await.ok()?.ok()
     }
 
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change> {

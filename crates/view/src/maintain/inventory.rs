@@ -87,6 +87,8 @@ pub struct Held {
     crowds: Vec<KeyHash>,
     /// If it is parked: the epoch at which it was last exact, and what has changed since.
     parked: Option<Box<(Epoch, Backlog)>>,
+    /// How many late pulls it is [owed](super::debts), counting each of their keys that it reads.
+    pub claims: u32,
     saving: Saving,
     /// Its recent steps, and what one for a single row takes, once it has had any.
     pub steps: Frequency,
@@ -292,6 +294,10 @@ impl Inventory {
         self.results[slot].state.take()
     }
 
+    pub fn claims_mut(&mut self, slot: Slot) -> &mut u32 {
+        &mut self.results[slot].claims
+    }
+
     /// Puts off changes to a result that is exact, but for any that were put off before, at `exact_at`.
     pub fn park(&mut self, slot: Slot, exact_at: Epoch, changes: Backlog) {
         let held = &mut self.results[slot];
@@ -378,6 +384,7 @@ impl Inventory {
             keys: Sorted::Flat(keys.into_vec().into()),
             crowds,
             parked: None,
+            claims: 0,
             saving,
             steps: Frequency::default(),
             price: None,

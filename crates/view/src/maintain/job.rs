@@ -12,7 +12,7 @@ use tributary_value::{Meter, SqlError, SqlResult, row};
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
 use super::inventory::Slot;
-use crate::dataflow::{Page, Reroutes};
+use crate::dataflow::{Page, Reroutes, Sources};
 use crate::history::Step;
 use crate::policy::{Price, timed};
 use crate::resident::Resident;
@@ -92,22 +92,26 @@ impl Job {
         let redecorates = !self.is_awaited && !plan.decorations.is_empty();
         let stepping = async {
             let mut stepped = circuit.step(plan, &args, &old, weight.is_some(), &since).await?;
+            let mut stands_alone = plan.decorations.is_empty();
             if redecorates {
+                // Without this the page is still right once it is unparked, and has the cells again.
                 let page = stepped.page.as_ref().unwrap_or(&old);
-                stepped.page = Some(page.redecorated(plan, &args, &since).await?);
+                if let Some(page) = since.attempt(page.redecorated(plan, &args, &since)).await {
+                    (stepped.page, stands_alone) = (Some(page), true);
+                }
             }
-            Ok(stepped)
+            Ok((stepped, stands_alone))
         };
         let meter = Meter::new(if self.is_awaited { MOST_STEPS_IF_AWAITED } else { MOST_STEPS });
         let (stepped, took) = timed(meter.supervise(|_| Ok(()), stepping)).await;
-        let stepped = stepped?;
+        let (stepped, stands_alone) = stepped?;
         Ok(Update {
             state: Resting::after_step(circuit, weight, took.steps),
             reroutes: stepped.reroutes,
             // A page that ends as it began may have differed in between, so it gets a version all
             // the same, which moves a read inside the step up to its end.
             page: stepped.page.map(Arc::new).or(self.is_blurred.then_some(old)),
-            stands_alone: redecorates || plan.decorations.is_empty(),
+            stands_alone,
         })
     }
 }

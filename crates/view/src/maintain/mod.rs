@@ -8,8 +8,11 @@
 mod cell_steps;
 mod changes;
 mod cohorts;
+mod debts;
+mod gather;
 mod inventory;
 mod job;
+mod late_cells;
 #[cfg(test)]
 pub mod races;
 mod resting;
@@ -33,7 +36,9 @@ use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 
+use self::debts::Debts;
 use self::inventory::{Inventory, Slot, size_of_result};
+use self::late_cells::LateCells;
 pub use self::resting::Resting;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
@@ -186,6 +191,8 @@ pub struct Maintainer {
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
     chores: Chores,
+    debts: Debts,
+    late_cells: LateCells,
     /// Drives the sampling of victims.
     random: u64,
     evictions: Counter,
@@ -207,6 +214,8 @@ impl Maintainer {
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
             chores: Chores::default(),
+            debts: Debts::default(),
+            late_cells: LateCells::default(),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),
             inconsistencies: host.metrics().counter(

@@ -73,7 +73,11 @@ impl Routes {
     }
 
     pub fn is_read(&self, hash: KeyHash) -> bool {
-        self.readers(hash).next().is_some() || self.crowds.contains_key(&hash)
+        self.readers(hash).next().is_some() || self.has_crowd(hash)
+    }
+
+    pub fn has_crowd(&self, hash: KeyHash) -> bool {
+        self.crowds.contains_key(&hash)
     }
 
     /// Returns whether the result joined a crowd, and so got no route.

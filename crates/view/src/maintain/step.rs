@@ -1,15 +1,14 @@
 //! One step: takes every resident result, and every new one, to the newest epoch.
 //!
 //! A step covers all the epochs that have arrived, so a node that falls behind catches up with
-//! fewer, larger steps. A change that cannot be learned by the deadline costs only the results that
-//! depend on it, so one unreachable shard holds back nothing else.
+//! fewer, larger steps. A change that is late parks only the results that depend on it, and one that
+//! cannot be learned evicts only those. So one busy or unreachable shard holds back nothing else.
 //!
 //! Invariant: readers see a step's versions only once `done` reaches its end, and by then every
 //! result that missed a change has been parked or evicted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
@@ -19,14 +18,12 @@ use tributary_schema::{Catalog, KeyHash, SourceId};
 
 use super::Maintainer;
 use super::cell_steps::CellSteps;
-use super::changes::{Backlog, Changes, Dated, Interest, Upqueries};
+use super::changes::{Backlog, Changes, Dated, Upqueries};
+use super::gather::{Interest, gather};
 use super::inventory::{Inventory, Slot, distinct};
 use super::routes::raise;
 use crate::history::Step;
 use crate::resident::Resident;
-
-/// How long a step may spend on pulling changes, and then on looking up cells.
-const PATIENCE: Duration = Duration::from_millis(200);
 
 /// Results that readers will have again once this step is done.
 #[derive(Default)]
@@ -71,7 +68,7 @@ pub struct Work {
 }
 
 impl Work {
-    fn new(start: Epoch) -> Self {
+    pub fn new(start: Epoch) -> Self {
         Self { start, is_blurred: false, is_wanted: false, backlog: Backlog::default() }
     }
 
@@ -99,6 +96,10 @@ impl Interest for Wanted<'_> {
     fn wants_source(&self, source: SourceId) -> bool {
         self.inventory.uses(source)
     }
+
+    fn has_crowd(&self, hash: KeyHash) -> bool {
+        self.inventory.routes.has_crowd(hash)
+    }
 }
 
 impl Maintainer {
@@ -113,8 +114,10 @@ impl Maintainer {
     ) -> bool {
         let wanted = Wanted { inventory: &self.inventory, arrivals, start: step.start };
         let shards = self.keeping.shards.clone();
-        let mut changes =
-            Changes::gather(&shards, frames, &wanted, Instant::now() + PATIENCE).await;
+        let thresholds = self.config.thresholds;
+        let (mut changes, late) = gather(&shards, frames, &wanted, thresholds).await;
+        self.late_cells.hear(&self.inventory, step, &changes);
+        let repaid = self.repay(step);
         if self.keeping.host.has_bug(Bug::DeltaAppliedTwice) {
             repeat_rises(&mut changes, catalog);
         }
@@ -126,21 +129,33 @@ impl Maintainer {
         }
 
         let upqueries = Arc::new(Upqueries::new(shards, step.end));
-        let deadline = Instant::now() + PATIENCE;
-        let cells = CellSteps::new(&self.inventory, step, &changes, catalog);
-        let cells = cells.finish(catalog, &upqueries, deadline);
-        let work = self.work_for(step, &changes, arrivals);
-        let (cells, ()) =
-            futures::join!(cells, self.schedule(work, step.end, &upqueries, arrivals));
-        for (id, update) in cells {
+        let mut work = self.work_for(step, &changes, arrivals);
+        late.into_iter().for_each(|late| self.borrow(late, step, arrivals, &mut work));
+        self.hold_back(&mut work, &repaid, step);
+        let (kept, membership) =
+            ((&self.inventory, &self.late_cells), self.keeping.cluster.membership().clone());
+        let CellSteps { mut known, to_look_up } =
+            CellSteps::new(kept, step, &changes, catalog, &membership);
+        let asking = to_look_up.ask(catalog, &upqueries, Instant::now() + thresholds.pull_patience);
+        let (answers, ()) =
+            futures::join!(asking, self.schedule(work, step.end, &upqueries, arrivals));
+        for (id, key, first) in answers {
+            match first {
+                Some(first) => known.push((id, Some((key, first)))),
+                None => self.late_cells.miss((id, key), &self.inventory, step),
+            }
+        }
+        for (id, update) in known {
             match update {
                 Some((key, first)) => self.inventory.set_cell(id, &key, step, first),
                 None => _ = lost.insert(id),
             }
         }
-        self.lose_cells(lost.iter().copied(), step);
+        // A cell that was late is not known at earlier epochs either.
+        self.lose_cells(lost.iter().copied(), Step { start: Epoch(0), ..step });
+        let has_lost_cells = self.settle_cells(step.end, catalog, &upqueries);
         raise(signals);
-        !lost.is_empty() || !changes.lost_sources.is_empty()
+        has_lost_cells || !lost.is_empty() || !changes.lost_sources.is_empty()
     }
 
     /// The results that lack a change to a `lost` key. A crowd tells its own members, but only of

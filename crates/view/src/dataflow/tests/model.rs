@@ -95,6 +95,11 @@ impl Sources for Model {
         borrow(loan)
     }
 
+    /// As if a shard were lost in half of the steps.
+    async fn attempt<T>(&self, work: impl Future<Output = SqlResult<T>> + Send) -> Option<T> {
+        work.await.ok().filter(|_| self.changed().len().is_multiple_of(2))
+    }
+
     fn changes(&self, source: SourceId, key: &[u8]) -> impl Iterator<Item = &Change> {
         self.changes.get(&(source, Bytes::copy_from_slice(key))).into_iter().flatten()
     }
