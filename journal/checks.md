@@ -164,7 +164,7 @@ shared those cores for most of the time, so verdicts on time are weak. No run wa
 10. **A read of PostgreSQL and a cached read each showed a write that the other lacked.** Writes A and B both went straight to PostgreSQL. A took 15 ms, and B began and ended within that. A read sent straight
     to PostgreSQL then showed B and not A. 16 and 29 ms later, the caches of two nodes showed A and not B. Without that one read of PostgreSQL the history keeps every promise, so the reads through the nodes agreed with each other.
     The likely cause is that A came first in PostgreSQL's log, but was the later to become visible there; the caches go by the log, as a standby does. The log itself was not examined. Nothing was lost, and no session went back. It is F9 in the list.
-    A script in [tests/known](../tests/known), which holds the first commit back on purpose, has since shown the same at `77fb940` and at `cad0be8`.
+    A script that holds the first commit back on purpose has since shown the same at `77fb940` and at `cad0be8`. It is [now fixed](bugs/x21-caches-ordered-commits-otherwise.md).
 
 No run with old or empty disks needed `--accept-data-loss`.
 

@@ -11,5 +11,5 @@ still means the same relation. Large tables of other roles are copied by name, a
 
 **Test.** `crates/tributary/tests/process/transfer.rs`, `an_import_runs_nothing_that_is_planted_while_it_is_under_way`.
 
-**Cost.** Such a table is copied in one piece, on one connection. No lock keeps a schema's name, so its owner can still aim for the
-moment between that check and the query of a sequence, or of a table with a generated column.
+**Cost.** Such a table is copied in one piece, on one connection. The moment between that check and the query
+was [closed later](import-planned-a-query-for-a-renamed-schema.md).

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use tributary_schema::{
     Aggregate, AggregateFunction, Attribute, Catalog, Collation, Query, Rel, Upstream,
 };
-use tributary_value::{Comparison, Expr, Function, PatternOp, TextOp, Type};
+use tributary_value::{ArrayOp, Comparison, Expr, Function, PatternOp, TextOp, Type};
 
 use crate::holding::{Holding, limitation, stored_type};
 
@@ -322,6 +322,16 @@ impl<'a> Tracer<'a> {
             Function::Enumerate | Function::Text(Length | OctetLength | Position) => {
                 Ok(Trace::default())
             }
+            // These give no text, so no collation of their arguments reaches what is made of them.
+            Function::Text(TextOp::Ascii | TextOp::StartsWith)
+            | Function::Array(
+                ArrayOp::Length
+                | ArrayOp::Lower
+                | ArrayOp::Cardinality
+                | ArrayOp::Position
+                | ArrayOp::Contains
+                | ArrayOp::Overlaps,
+            ) => Ok(Trace::default()),
             Function::Print(ty) if ty.is_string() => Ok(trace),
             // A collation does not pass through a value of another type, so it may be the default.
             Function::Json(_)

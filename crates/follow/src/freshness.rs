@@ -30,7 +30,7 @@ use tributary_value::{SqlResult, SqlState};
 use crate::messages::{AskReach, Barrier};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
-const LEASE: Duration = Duration::from_secs(1);
+pub(crate) const LEASE: Duration = Duration::from_secs(1);
 const _: () = assert!(LEASE.as_millis() <= LONGEST_DISSENT.as_millis());
 /// Several renewals fit in a lease, so that one may be lost.
 const RENEWAL: Duration = Duration::from_millis(200);

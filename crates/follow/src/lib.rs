@@ -11,8 +11,8 @@
 //! definitions and privileges included. That is all that a session needs to know of PostgreSQL's
 //! log. docs/follow.md is the guide.
 //!
-//! Invariant: at any epoch, the tables of the caches in the catalog hold one prefix of PostgreSQL's
-//! commits, which PostgreSQL's own snapshots showed before that epoch.
+//! Invariant: at any epoch, the tables of the caches in the catalog hold the same whole commits, which
+//! PostgreSQL showed before that epoch. While a node has a lease, they are those of one of its snapshots.
 
 mod admin;
 mod caches;

@@ -7,9 +7,11 @@ use std::pin::pin;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use futures::{SinkExt, TryStreamExt};
+use futures::stream::LocalBoxStream;
+use futures::{SinkExt, StreamExt, TryStreamExt};
+use tokio_postgres::{Client, Row};
 
-use crate::source::{Part, Table, is_still_at};
+use crate::source::{Part, Table, is_still_at, select_from};
 use crate::{Lane, reason};
 
 /// 8 MiB, at PostgreSQL's usual size of a block.
@@ -23,28 +25,41 @@ pub struct Progress {
     pub estimated_rows: u64,
 }
 
-/// What to `COPY`, so that each row is given once. The last of a part has no upper end. A query is
+enum Piece {
+    /// What to `COPY`. No stranger can change what it names, or it is not planned.
+    Copy(String),
+    /// An array of each row's fields as text, and what to select that from.
+    Query { fields: String, from: String },
+}
+
+/// What to read, so that each row is given once. The last of a part has no upper end. A query is
 /// planned, and that can run a stranger's functions, where copying a table by its name cannot.
-fn pieces(table: &Table) -> impl Iterator<Item = (&Part, String)> {
+fn pieces(table: &Table) -> impl Iterator<Item = (&Part, Piece)> {
     let columns: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
+    // A cast could be a user's, where `format` uses the type's output function, as `COPY` does.
+    let field = |name| format!("CASE WHEN num_nulls({name}) = 0 THEN format('%s', {name}) END");
+    let fields = format!("ARRAY[{}]::text[]", Vec::from_iter(columns.iter().map(field)).join(", "));
     let columns = columns.join(", ");
     table.parts.iter().flat_map(move |part| {
         let only = if part.is_partitioned { "" } else { "ONLY " };
-        let select = format!("SELECT {columns} FROM {only}{}", part.path);
-        let whole = match part.needs_query {
-            true => format!("({select})"),
-            false if columns.is_empty() => part.path.clone(),
+        let (fields, from) = (fields.clone(), format!("{only}{}", part.path));
+        let select = format!("SELECT {columns} FROM {from}");
+        let whole = match columns.is_empty() {
+            true => part.path.clone(),
             false => format!("{} ({columns})", part.path),
         };
         let last = if part.stranger.is_some() { 0 } else { part.blocks / PIECE_BLOCKS };
         (0..=last).map(move |piece| {
             let (start, end) = (piece * PIECE_BLOCKS, (piece + 1) * PIECE_BLOCKS);
             let what = match piece {
+                _ if last == 0 && part.needs_query => {
+                    return (part, Piece::Query { fields: fields.clone(), from: from.clone() });
+                }
                 _ if last == 0 => whole.clone(),
                 _ if piece == last => format!("({select} WHERE ctid >= '({start},0)')"),
                 _ => format!("({select} WHERE ctid >= '({start},0)' AND ctid < '({end},0)')"),
             };
-            (part, what)
+            (part, Piece::Copy(what))
         })
     })
 }
@@ -52,7 +67,8 @@ fn pieces(table: &Table) -> impl Iterator<Item = (&Part, String)> {
 /// No rows yet, or why they cannot be read at all.
 fn check_readable(table: &Table) -> Result<u64, String> {
     let mut queried = table.parts.iter().filter(|part| part.needs_query);
-    queried.find_map(|part| part.stranger.as_ref()).map_or(Ok(0), |role| {
+    let stranger = queried.find_map(|part| part.stranger.as_ref().or(part.unbound_owner.as_ref()));
+    stranger.map_or(Ok(0), |role| {
         Err(format!("reading it could run functions of the role {role}; import it as that role"))
     })
 }
@@ -99,18 +115,14 @@ pub async fn copy(
 async fn pipe(
     Lane { source, target }: &Lane,
     part: &Part,
-    piece: &str,
+    piece: &Piece,
     table: &str,
     progress: impl Fn(u64),
 ) -> Result<Option<(u64, u64)>, tokio_postgres::Error> {
     source.batch_execute("SAVEPOINT piece").await?;
-    if !is_still_at(source, part.oid, &part.path).await? {
-        return Ok(None);
-    }
-    let mut lines = pin!(source.copy_out(&format!("COPY {piece} TO STDOUT")).await?);
+    let Some(mut lines) = read(source, part, piece).await? else { return Ok(None) };
     let mut sink = pin!(target.copy_in::<_, Bytes>(&format!("COPY {table} FROM STDIN")).await?);
     let (mut message, mut sent, mut reported) = (BytesMut::new(), 0, 0);
-    // PostgreSQL sends each row in a message of its own.
     while let Some(line) = lines.try_next().await? {
         message.extend_from_slice(&line);
         sent += 1;
@@ -124,4 +136,34 @@ async fn pipe(
     let taken = sink.finish().await?;
     source.batch_execute("RELEASE piece").await?;
     Ok(Some((sent, taken)))
+}
+
+type Lines = LocalBoxStream<'static, Result<Bytes, tokio_postgres::Error>>;
+
+/// The rows in `COPY`'s format, unless the part has lost its name.
+async fn read(
+    source: &Client,
+    part: &Part,
+    piece: &Piece,
+) -> Result<Option<Lines>, tokio_postgres::Error> {
+    Ok(match piece {
+        Piece::Copy(_) if !is_still_at(source, part.oid, &part.path).await? => None,
+        // PostgreSQL sends each row in a message of its own.
+        Piece::Copy(what) => {
+            Some(source.copy_out(&format!("COPY {what} TO STDOUT")).await?.boxed_local())
+        }
+        Piece::Query { fields, from } => {
+            let rows = select_from(source, part.oid, fields, from).await?;
+            rows.map(|rows| rows.map(|row| line_of(&row?)).boxed_local())
+        }
+    })
+}
+
+fn line_of(row: &Row) -> Result<Bytes, tokio_postgres::Error> {
+    let escape = |text: &str| {
+        text.replace('\\', "\\\\").replace('\t', "\\t").replace('\n', "\\n").replace('\r', "\\r")
+    };
+    let fields: Vec<Option<&str>> = row.try_get(1)?;
+    let fields = fields.into_iter().map(|field| field.map_or("\\N".into(), escape));
+    Ok((Vec::from_iter(fields).join("\t") + "\n").into())
 }

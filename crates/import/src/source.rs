@@ -4,7 +4,9 @@
 //! So every statement is parsed with only `pg_catalog` on its search path.
 
 use anyhow::{Context, Result, ensure};
-use tokio_postgres::{Client, Row};
+use futures::TryStreamExt;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Row, RowStream};
 
 use crate::{Lane, Omission};
 
@@ -28,15 +30,16 @@ const WITH_TABLES: &str = "
             SELECT FROM pg_partition_ancestors(c.oid) JOIN pg_class a ON a.oid = relid
             WHERE a.oid <> c.oid AND a.relnamespace = c.relnamespace))";
 
-/// The strangers' tables that only a query can read, for having a generated column, if we can keep
-/// their indexes as they are.
+/// The strangers' tables that only a query may be able to read, if we can keep their indexes as they are.
 const QUERIED: &str = "
     SELECT string_agg(path, ', ' ORDER BY name) FROM tables t
-    WHERE NOT pg_is_in_recovery() AND has_table_privilege(oid, 'UPDATE') AND EXISTS (
-        SELECT FROM pg_class c
-        WHERE oid IN (SELECT t.oid UNION SELECT relid FROM pg_partition_tree(t.oid))
-            AND NOT pg_has_role(relowner, current_user, 'MEMBER')
-            AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))";
+    WHERE NOT pg_is_in_recovery() AND has_table_privilege(oid, 'UPDATE') AND (
+        SELECT bool_or(NOT pg_has_role(relowner, current_user, 'MEMBER')) AND bool_or(
+            relkind = 'f' OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
+            OR t.relkind = 'p' AND (NOT has_table_privilege(oid, 'SELECT') OR row_security_active(oid)))
+        FROM pg_class c WHERE oid IN (SELECT t.oid UNION SELECT relid FROM pg_partition_tree(t.oid)))";
+/// How often a query is prepared while the source's definitions keep changing under it.
+const ATTEMPTS: usize = 10;
 
 pub struct Table {
     pub name: String,
@@ -61,6 +64,8 @@ pub struct Part {
     /// A role whose functions PostgreSQL could run while it plans such a query, as it does those
     /// with constant arguments in an index. Roles that have all our rights do not count.
     pub stranger: Option<String>,
+    /// Its owner, if that is such a role and no lock of ours keeps it from adding an index.
+    pub unbound_owner: Option<String>,
     pub is_partitioned: bool,
 }
 
@@ -208,7 +213,10 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
                 UNION ALL SELECT typowner FROM pg_type t
                 WHERE (t.tableoid, t.oid) = (refclassid, refobjid) AND typtype <> 'e'
              ) used (owner) WHERE NOT pg_has_role(owner, current_user, 'MEMBER')),
-            relkind = 'p', has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid), oid
+            relkind = 'p', has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid), oid,
+            CASE WHEN NOT pg_has_role(relowner, current_user, 'MEMBER') AND NOT EXISTS (
+                SELECT FROM pg_locks WHERE (relation, pid, mode) = (c.oid, pg_backend_pid(), 'ShareUpdateExclusiveLock'))
+            THEN relowner::regrole::text END
         FROM pg_class c
         WHERE oid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid))
         ORDER BY oid <> $1::oid, oid";
@@ -218,6 +226,7 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
         blocks: row.get(1),
         needs_query: row.get(2),
         stranger: row.get(3),
+        unbound_owner: row.get(7),
         is_partitioned: row.get(4),
     };
     let rows = client.query(select, &[&table]).await?;
@@ -225,7 +234,13 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
     if parts.len() > 1 && !rows.iter().all(|row| row.get(5)) {
         // The importer's rights may be on the parent alone.
         let stranger = parts.iter().find_map(|part| part.stranger.clone());
-        return Ok(vec![Part { needs_query: true, stranger, ..parts.swap_remove(0) }]);
+        let unbound_owner = parts.iter().find_map(|part| part.unbound_owner.clone());
+        return Ok(vec![Part {
+            needs_query: true,
+            stranger,
+            unbound_owner,
+            ..parts.swap_remove(0)
+        }]);
     }
     parts.retain(|part| !part.is_partitioned);
     Ok(parts)
@@ -269,6 +284,41 @@ pub async fn is_still_at(
     Ok(statement.columns()[0].table_oid() == Some(oid))
 }
 
+/// `SELECT tableoid, columns FROM from`, unless `from` no longer names the relation `oid`. It leaves
+/// the savepoint `planned`.
+///
+/// No lock keeps a schema's name, and PostgreSQL looks the name up again if any definition changes
+/// between preparing a query and planning it. So the query has a date that can be parsed only under
+/// the setting that it is prepared with. It is then planned for the relation that we saw, or not at all.
+pub async fn select_from(
+    client: &Client,
+    oid: u32,
+    columns: &str,
+    from: &str,
+) -> Result<Option<RowStream>, tokio_postgres::Error> {
+    let select =
+        format!("SELECT tableoid, {columns} FROM {from} WHERE '13/01/2000'::date IS NOT NULL");
+    let mut attempts = 1;
+    loop {
+        client.batch_execute("SET LOCAL DateStyle = 'ISO, DMY'").await?;
+        let statement = client.prepare(&select).await?;
+        client.batch_execute("SET LOCAL DateStyle = 'ISO, MDY'; SAVEPOINT planned").await?;
+        if statement.columns()[0].table_oid() != Some(oid) {
+            return Ok(None);
+        }
+        match client.query_raw(&statement, [0; 0]).await {
+            Err(error)
+                if error.code() == Some(&SqlState::DATETIME_FIELD_OVERFLOW)
+                    && attempts < ATTEMPTS =>
+            {
+                client.batch_execute("ROLLBACK TO planned; RELEASE planned").await?;
+            }
+            rows => return rows.map(Some),
+        }
+        attempts += 1;
+    }
+}
+
 /// Sequences are outside every snapshot, so each is at or past all its values in ours.
 pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let select = "
@@ -285,11 +335,12 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let mut sequences = Vec::new();
     for row in query(client, schema, select).await? {
         let (name, increment, first): (String, i64, i64) = (row.get(0), row.get(1), row.get(7));
-        let is_there = is_still_at(client, row.get(8), row.get(6)).await?;
-        ensure!(is_there, "the source's sequences are being changed; try again");
-        let state = format!("SELECT last_value, is_called FROM {}", row.get::<_, &str>(6));
-        let state = client.query_one(&state, &[]).await?;
-        let next = state.get::<_, i64>(0).saturating_add(if state.get(1) { increment } else { 0 });
+        let changed = "the source's sequences are being changed; try again";
+        let state = select_from(client, row.get(8), "last_value, is_called", row.get(6)).await?;
+        let state: Vec<Row> = state.context(changed)?.try_collect().await?;
+        client.batch_execute("RELEASE planned").await?;
+        let state = state.first().context(changed)?;
+        let next = state.get::<_, i64>(1).saturating_add(if state.get(2) { increment } else { 0 });
         sequences.push(Sequence {
             name,
             options: format!("START WITH {first} RESTART WITH {next} INCREMENT BY {increment}"),
@@ -383,11 +434,25 @@ pub async fn unportable(client: &Client, schema: &str) -> Result<Vec<Omission>> 
         WHERE nspname !~ '^pg_' AND nspname NOT IN ($1, 'information_schema')
             AND n.oid IN (SELECT relnamespace FROM pg_class)
         UNION ALL
-        SELECT format('collation %s', name), 'text sorts by its bytes here' FROM (
-            SELECT datcollate::text AS name FROM pg_database WHERE datname = current_database()
-            UNION SELECT collname::text FROM pg_collation k JOIN pg_attribute ON attcollation = k.oid
-            WHERE attrelid IN (SELECT oid FROM tables)) collations
-        WHERE name !~ '^(C|POSIX|default)($|[.])'";
+        SELECT format('column %s.%I', name, attname), 'citext is equal only if its case is too, also in keys'
+        FROM tables t JOIN pg_attribute ON attrelid = t.oid JOIN pg_type y ON y.oid = atttypid
+        JOIN pg_type base ON base.oid IN (y.oid, y.typbasetype, y.typelem) WHERE base.typname = 'citext'
+        UNION ALL
+        SELECT format('collation %s', name), change FROM (
+            SELECT coalesce(d ->> 'datlocale', d ->> 'daticulocale', nullif(d ->> 'datcollate', 'C'), d ->> 'datctype'),
+                coalesce(d ->> 'datlocprovider', 'c'), coalesce(d ->> 'datlocale', d ->> 'datcollate'),
+                coalesce(d ->> 'datlocale', d ->> 'datctype'), true
+            FROM pg_database, to_jsonb(pg_database) d WHERE datname = current_database()
+            UNION SELECT collname::text, collprovider::text, coalesce(k ->> 'colllocale', collcollate::text),
+                coalesce(k ->> 'colllocale', collctype::text), collisdeterministic
+            FROM pg_collation c JOIN pg_attribute ON attcollation = c.oid, to_jsonb(c) k
+            WHERE attrelid IN (SELECT oid FROM tables) AND collprovider <> 'd'
+        ) collations (name, provider, sort, ctype, is_exact), LATERAL (VALUES
+            (provider = 'i' OR sort !~ '^(C|POSIX)($|[.])', 'text sorts by its bytes here'),
+            (provider = 'i' OR ctype NOT IN ('C', 'POSIX'),
+             'only ASCII letters have a case here, for lower, upper, ILIKE, regular expressions and the indexes that use them'),
+            (NOT is_exact, 'text is equal only if its bytes are, also in keys')
+        ) changes (applies, change) WHERE applies";
     let omission = |row: &Row| Omission { what: row.get(0), why: row.get(1) };
     Ok(print(client, schema, select).await?.iter().map(omission).collect())
 }

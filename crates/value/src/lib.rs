@@ -35,7 +35,7 @@ pub use enumeration::Enum;
 pub use error::{SqlError, SqlResult, SqlState};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
-pub use function::{Function, JsonOp, MathOp, PatternOp, TextOp, TimeOp, row_count};
+pub use function::{ArrayOp, Function, JsonOp, MathOp, PatternOp, TextOp, TimeOp, row_count};
 pub use meter::Meter;
 pub use needle::sorted_distinct;
 pub use numeric::Numeric;

@@ -17,8 +17,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tributary_schema::{Attribute, Catalog, Followed, Relation, Table, TableId};
 use tributary_shard::{OnDuplicate, Op, Verb, WriteError};
-use tributary_upstream::{Change, Connection, Lsn, Snapshot, copied_fields, identifier};
-use tributary_value::{Row, SqlError, SqlResult, Value};
+use tributary_upstream::{Change, Connection, Snapshot, copied_fields, identifier};
+use tributary_value::{Row, SqlError, SqlResult, Value, row};
 
 use super::Task;
 use super::rows::Misfit;
@@ -57,8 +57,8 @@ pub struct Copy {
 /// All the rows of a snapshot are in the shards, and visible.
 pub struct Loaded {
     pub snapshot: Snapshot,
-    /// The snapshot shows no commit beyond this.
-    pub end: Lsn,
+    /// A cut that is asked for after this shows all that the snapshot does.
+    pub at: Instant,
     pub membership: u32,
 }
 
@@ -150,8 +150,7 @@ impl Loader {
         self.load(&mut surveyor.connection, &name).await?;
         // The stream carries this commit. So a history that lacks the snapshot will be found out.
         surveyor.connection.query("SELECT pg_logical_emit_message(true, 'tributary', '')").await?;
-        let [end] = surveyor.connection.query_one("SELECT pg_current_wal_insert_lsn()").await?;
-        Ok(Loaded { snapshot, end: end.parse()?, membership })
+        Ok(Loaded { snapshot, at: Instant::now(), membership })
     }
 
     async fn connect(&self, slot: &str) -> SqlResult<Connection> {
@@ -268,13 +267,19 @@ fn forgets_new_members(version: u32) -> bool {
 
 /// The line has no field for a column that has no decoder.
 fn decode(line: &[u8], decoders: &[Option<(i16, Decoder)>]) -> Result<Row, Misfit> {
+    // The shards would refuse it, but only once each had been sent it and had logged it.
+    let too_large = |_| Misfit::Lost(format!("a row is over {} MiB", row::MAX_BYTES >> 20));
+    // Text is at most about four times what it stands for, and decoding makes copies of it.
+    row::check_length(line.len() / 4).map_err(too_large)?;
     let mut fields = copied_fields(line);
     let value = |decoder: &Option<(i16, Decoder)>| {
         let Some((number, decoder)) = decoder else { return Ok(Value::Null) };
         let Some(text) = fields.next().flatten() else { return Ok(Value::Null) };
         decoder.read(&text).ok_or_else(|| Misfit::of(decoder, *number))
     };
-    decoders.iter().map(value).collect()
+    let row: Row = decoders.iter().map(value).collect::<Result<_, _>>()?;
+    row::check_size(&row).map_err(too_large)?;
+    Ok(row)
 }
 
 /// Waits for the transactions of this database that have written anything so far.

@@ -4,6 +4,7 @@
 //! theirs. That is safe, since each write also swaps the row that holds the position and the *term*,
 //! and each change of the catalog checks the term there.
 
+mod backlog;
 mod barriers;
 mod copy;
 mod rounds;

@@ -1,11 +1,11 @@
 //! The follower's loop.
 //!
-//! A round probes PostgreSQL, brings the catalog into line with its definitions, and then applies as
-//! one write the transactions that had arrived *before* the probe and that its snapshot shows.
+//! A round probes PostgreSQL and brings the catalog into line with its definitions. The probe's
+//! snapshot is a [cut](super::backlog), whose transactions are applied once they have all arrived.
 //!
-//! Invariant: the catalog has every change of definition that came before an applied transaction.
+//! Invariant: the catalog has every change of definition that the cut of an applied transaction shows.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,9 +16,9 @@ use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
 use tributary_schema::{Catalog, Followed, TableId, Upstream};
 use tributary_shard::{Op, WriteError};
-use tributary_upstream::{Commit, Lsn};
 use tributary_value::{SqlError, SqlResult};
 
+use super::backlog::{BATCH, Backlog, Batch, Cut, Mark, Size};
 use super::barriers::Barriers;
 use super::copy::{CopyResult, write_visibly};
 use super::rows::{Misfit, Translator};
@@ -38,14 +38,17 @@ const TICK: Duration = Duration::from_millis(100);
 const UNHURRIED: Duration = Duration::from_millis(10);
 /// For what is not urgent: storing a position that only keepalives have moved, and trying again.
 const CHORES: Duration = Duration::from_secs(1);
-/// How long PostgreSQL is given to show a commit that it has sent.
-const SHOWING: Duration = Duration::from_millis(1);
 /// About what a new catalog takes to reach the shards.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
-/// A write takes no more transactions once it has this much.
-const BATCH_CHANGES: usize = 10_000;
-/// The same in bytes, well below what one write may hold.
-const BATCH_BYTES: usize = 8 << 20;
+
+/// Why a write changed nothing.
+#[derive(Clone, Copy)]
+enum Unwritten {
+    /// It may be tried again.
+    Refused,
+    /// At an op for this table.
+    Failed(TableId),
+}
 
 pub struct Follower {
     node: Arc<Node>,
@@ -55,19 +58,19 @@ pub struct Follower {
     slot: Slot,
     /// As the shards have it.
     position: Bookmark,
-    /// How far the stream is applied, and an epoch that shows that and the catalog.
-    applied: Lsn,
+    backlog: Backlog,
+    /// It shows what is applied, and the catalog.
     epoch: Epoch,
-    /// The last transaction up to `applied`.
-    last: Commit,
-    pending: VecDeque<Transaction>,
     barriers: Barriers,
     tables: Tables,
     /// The catalog as it was last reconciled, unless that is due again.
     reconciled: Option<u64>,
     must_unpublish: bool,
     last_probe: Option<Probe>,
-    last_round: Instant,
+    /// When the last probe began, and the catalog that agrees with it.
+    probed: (Instant, Arc<Catalog>),
+    /// Whether the last step applied something, so that there may be more.
+    is_busy: bool,
     next_chores: Instant,
     transactions: Counter,
 }
@@ -78,7 +81,7 @@ impl Follower {
         surveyor: Surveyor,
         publication: String,
         stream: Stream,
-        next: Option<Transaction>,
+        pending: Vec<Transaction>,
         position: Bookmark,
         epoch: Epoch,
     ) -> SqlResult<Follower> {
@@ -88,14 +91,13 @@ impl Follower {
         Ok(Follower {
             transactions: node.host.metrics().counter("tributary_follow_transactions_total", help),
             barriers: Barriers::open(&node.desk),
-            applied: position.lsn,
-            last: position.last,
-            pending: next.into_iter().collect(),
+            backlog: Backlog::new(position.mark.clone(), pending, now),
             slot: Slot::new(),
             reconciled: None,
             must_unpublish: false,
             last_probe: None,
-            last_round: now,
+            probed: (now, catalog),
+            is_busy: false,
             next_chores: now,
             node,
             surveyor,
@@ -110,12 +112,12 @@ impl Follower {
     pub async fn run(mut self) -> SqlResult<Infallible> {
         loop {
             self.gather().await?;
-            self.pass_news();
             if self.is_round_due() {
                 self.round().await?;
-                self.pass_news();
             }
-            self.barriers.nudge(&mut self.surveyor.connection, self.applied).await?;
+            self.is_busy = self.reconciled.is_some() && self.apply().await?;
+            self.barriers.answer(self.backlog.reached(), self.epoch);
+            self.nudge().await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
             }
@@ -124,27 +126,29 @@ impl Follower {
 
     /// When a round is due, unless something hurries it.
     fn next_round(&self) -> Instant {
-        self.last_round + if self.pending.is_empty() { TICK } else { UNHURRIED }
+        self.probed.0 + if self.backlog.is_empty() { TICK } else { UNHURRIED }
     }
 
     fn is_round_due(&self) -> bool {
-        (!self.pending.is_empty() && self.barriers.is_waiting())
-            || self.barriers.is_urgent()
+        self.barriers.is_urgent()
             || self.reconciled != Some(self.node.cluster.catalog_version())
-            || self.tables.caught_up(self.applied).next().is_some()
+            || self.tables.is_loaded_since(self.probed.0)
+            || self.tables.caught_up(self.backlog.reached()).next().is_some()
             || Instant::now() >= self.next_round()
     }
 
     /// Waits for anything to do, and then takes all that has come.
     async fn gather(&mut self) -> SqlResult<()> {
         let mut schema = self.node.cluster.watch_schema();
-        let round = if self.is_round_due() { Instant::now() } else { self.next_round() };
-        let wake = self.barriers.next_nudge().map_or(round, |nudge| nudge.min(round));
+        let is_due = self.is_busy || self.is_round_due();
+        let round = if is_due { Instant::now() } else { self.next_round() };
+        let wake = self.next_nudge().map_or(round, |nudge| nudge.min(round));
+        let is_listening = self.backlog.is_empty() || self.backlog.awaits_stream();
         tokio::select! {
             biased;
             () = self.barriers.arrival() => {}
             Some(outcome) = self.tables.outcomes.1.recv() => self.conclude_copy(outcome),
-            Some(transaction) = self.stream.transactions.recv(), if self.pending.is_empty() => self.pending.push_back(transaction?),
+            Some(transaction) = self.stream.transactions.recv(), if is_listening => self.backlog.push(transaction?),
             () = std::future::ready(()), if wake <= Instant::now() => tokio::task::yield_now().await,
             _ = schema.changed() => {}
             () = sleep_until(wake) => {}
@@ -154,40 +158,52 @@ impl Follower {
             self.conclude_copy(outcome);
         }
         while let Ok(transaction) = self.stream.transactions.try_recv() {
-            self.pending.push_back(transaction?);
+            self.backlog.push(transaction?);
         }
         Ok(())
     }
 
-    /// Moves past what changes nothing, and answers the barriers that the stream has reached.
-    fn pass_news(&mut self) {
-        let is_news = |it: &mut Transaction| it.changes.is_empty() && it.spoils.is_empty();
-        while let Some(news) = self.pending.pop_front_if(is_news) {
-            self.applied = self.applied.max(news.end);
-            self.last = news.commit.unwrap_or(self.last);
-        }
-        self.barriers.answer(self.applied, self.epoch);
+    async fn round(&mut self) -> SqlResult<()> {
+        self.finish_copies().await?;
+        let asked = Instant::now();
+        let (probe, catalog) = self.look().await?;
+        self.probed = (asked, catalog);
+        self.barriers.note_probe();
+        // While transactions are coming, it would seldom still hold.
+        self.last_probe = self.backlog.is_empty().then(|| probe.clone());
+        let Probe { snapshot, inserted: end, flushed, .. } = probe;
+        self.backlog.add_cut(Cut { snapshot, end, is_flushed: flushed >= end, asked });
+        Ok(())
     }
 
-    async fn round(&mut self) -> SqlResult<()> {
-        self.last_round = Instant::now();
-        self.finish_copies().await?;
-        let (probe, catalog) = self.look().await?;
-        self.barriers.note_probe(&probe);
-        self.pass_news();
-        // While transactions are coming, it would seldom still hold.
-        self.last_probe = self.pending.is_empty().then(|| probe.clone());
-        self.apply(&probe, &catalog).await
+    fn next_nudge(&mut self) -> Option<Instant> {
+        let is_wanted = self.barriers.is_waiting() || !self.backlog.is_empty();
+        self.backlog.unflushed().filter(|_| is_wanted).map(|(at, _)| at)
+    }
+
+    /// A commit may be shown before it is flushed. PostgreSQL flushes its log for a commit of ours.
+    async fn nudge(&mut self) -> SqlResult<()> {
+        if self.next_nudge().is_some_and(|at| at <= Instant::now())
+            && let Some((_, Cut { end, is_flushed, .. })) = self.backlog.unflushed()
+        {
+            *is_flushed = true;
+            let flush = format!(
+                "SELECT pg_logical_emit_message(true, 'tributary', '') WHERE pg_current_wal_flush_lsn() < '{end}'"
+            );
+            promptly(self.surveyor.connection.query(&flush)).await?;
+        }
+        Ok(())
     }
 
     async fn do_chores(&mut self) -> SqlResult<()> {
         self.next_chores = Instant::now() + CHORES;
         if self.store_position().await? {
             let connection = &mut self.surveyor.connection;
-            let released = self.slot.release(&self.node, connection, &self.stream, self.applied);
+            let released =
+                self.slot.release(&self.node, connection, &self.stream, &self.position.mark);
             if let Some(stream) = released.await? {
                 self.stream = stream;
-                self.pending.clear();
+                self.backlog.rewind();
             }
         }
         let slot = slot_name(self.node.cluster.id());
@@ -199,9 +215,12 @@ impl Follower {
 
     /// Returns whether the shards now know how far the stream is applied.
     async fn store_position(&mut self) -> SqlResult<bool> {
-        let catalog = self.node.cluster.catalog();
-        Ok(self.applied == self.position.lsn
-            || self.write(&catalog, Vec::new(), self.applied, self.last).await?)
+        let (catalog, mark) = (self.node.cluster.catalog(), self.backlog.applied().clone());
+        let mut cuts = Vec::new();
+        let is_stored = mark == self.position.mark
+            || self.write(&catalog, Vec::new(), mark, &mut cuts).await?.is_ok();
+        cuts.into_iter().for_each(|cut| self.backlog.add_cut(cut));
+        Ok(is_stored)
     }
 }
 
@@ -217,7 +236,7 @@ impl Follower {
             }
             let names = catalog::wanted_tables(upstream);
             if self.reconciled == Some(catalog.version) {
-                if let Some(last) = self.last_probe.take().filter(|_| self.pending.is_empty())
+                if let Some(last) = self.last_probe.take().filter(|_| self.backlog.is_empty())
                     && promptly(self.surveyor.is_quiet_since(&last)).await?
                 {
                     return Ok((last, catalog));
@@ -317,7 +336,7 @@ impl Follower {
 
     /// Applies the backlog of each copy whose snapshot the stream has passed.
     async fn finish_copies(&mut self) -> SqlResult<()> {
-        let caught_up: Vec<_> = self.tables.caught_up(self.applied).collect();
+        let caught_up: Vec<_> = self.tables.caught_up(self.backlog.reached()).collect();
         // What a copy holds made no write. Once the catalog calls it finished, a follower that
         // resumed from an earlier position would apply those transactions to it again.
         if caught_up.is_empty() || !self.store_position().await? {
@@ -327,11 +346,16 @@ impl Follower {
         for (id, membership) in caught_up {
             let Some(copy) = self.tables.copies.remove(&id) else { continue };
             let mut translator = Translator::new(&catalog, &self.tables.earlier)?;
-            let backlog: Vec<_> = copy.lacking().collect();
             let apply = async {
-                for changes in backlog.chunks(BATCH_CHANGES) {
-                    let mut ops = Vec::new();
-                    changes.iter().try_for_each(|change| translator.translate(change, &mut ops))?;
+                let (mut ops, mut size) = (Vec::new(), Size::default());
+                for change in copy.lacking() {
+                    translator.translate(change, &mut ops)?;
+                    if !size.grow(1, change.bytes(), BATCH) {
+                        size = Size::default();
+                        write_visibly(&self.node, &catalog, std::mem::take(&mut ops)).await?;
+                    }
+                }
+                if !ops.is_empty() {
                     write_visibly(&self.node, &catalog, ops).await?;
                 }
                 Ok(())
@@ -348,53 +372,48 @@ impl Follower {
 
 /// Rows.
 impl Follower {
-    /// How many of the pending transactions go into the next write.
-    fn batch_length(&self, probe: &Probe) -> usize {
-        let (mut changes, mut bytes) = (0, 0);
-        let fits = |transaction: &&Transaction| {
-            let has_room = changes < BATCH_CHANGES && bytes < BATCH_BYTES;
-            (changes, bytes) = (changes + transaction.changes.len(), bytes + transaction.bytes);
-            // Otherwise a client could see it here, and then not upstream.
-            has_room && transaction.xid.is_none_or(|xid| probe.snapshot.shows(xid))
+    /// Returns whether it applied a batch. Whatever goes wrong leaves that pending, for a round with
+    /// another catalog.
+    async fn apply(&mut self) -> SqlResult<bool> {
+        let (probed, catalog) = self.probed.clone();
+        let Some(batch) = self.backlog.next(probed, self.stream.is_full(), Instant::now()) else {
+            return Ok(false);
         };
-        self.pending.iter().take_while(fits).count()
-    }
-
-    /// Whatever goes wrong leaves the transactions pending, for a round with another catalog.
-    async fn apply(&mut self, probe: &Probe, catalog: &Catalog) -> SqlResult<()> {
-        let length = self.batch_length(probe);
-        let Some(end) = length.checked_sub(1).map(|last| self.pending[last].end) else {
-            if !self.pending.is_empty() {
-                sleep(SHOWING).await;
-            }
-            return Ok(());
-        };
-        let ops = match self.translate(length, catalog).await? {
+        let ops = match self.translate(batch, &catalog).await? {
             Ok(ops) => ops,
             Err((followed, misfit)) => {
                 self.give_up(followed, misfit);
-                return Ok(());
+                return Ok(false);
             }
         };
-        let end = end.max(self.applied);
-        let last = self.pending.range(..length).rev().find_map(|it| it.commit).unwrap_or(self.last);
-        if !ops.is_empty() && !self.write(catalog, ops, end, last).await? {
-            return Ok(());
+        let (mut cuts, mut written) = (Vec::new(), Ok(()));
+        if !ops.is_empty() {
+            written = self.write(&catalog, ops, self.backlog.mark_after(batch), &mut cuts).await?;
         }
-        (self.applied, self.last) = (end, last);
-        self.set_aside(length, upstream_of(catalog)?);
-        Ok(())
+        match written {
+            Ok(()) => self.set_aside(batch, upstream_of(&catalog)?),
+            Err(Unwritten::Refused) => {}
+            // It may only have been too much work.
+            Err(Unwritten::Failed(_)) if batch.is_stretched => self.backlog.split(),
+            Err(Unwritten::Failed(id)) => {
+                let followed = upstream_of(&catalog)?.tables.values().find(|it| it.id == id);
+                let why = "a change did not fit the rows that are held".into();
+                self.give_up(followed.ok_or_else(superseded)?, Misfit::Lost(why));
+            }
+        }
+        cuts.into_iter().for_each(|cut| self.backlog.add_cut(cut));
+        Ok(written.is_ok())
     }
 
-    /// The ops of the first transactions, for the tables that are copied.
+    /// The ops of a batch, for the tables that are copied.
     async fn translate<'c>(
         &self,
-        length: usize,
+        batch: Batch,
         catalog: &'c Catalog,
     ) -> SqlResult<Result<Vec<Op>, (&'c Followed, Misfit)>> {
         let (mut translator, mut ops) =
             (Translator::new(catalog, &self.tables.earlier)?, Vec::new());
-        for Transaction { xid, changes, spoils, .. } in self.pending.iter().take(length) {
+        for Transaction { xid, changes, spoils, .. } in self.backlog.transactions(batch) {
             let is_in_copy = |followed: &&Followed| {
                 self.tables.copies.get(&followed.id).zip(*xid).is_some_and(|(it, xid)| it.has(xid))
             };
@@ -416,15 +435,17 @@ impl Follower {
         Ok(Ok(ops))
     }
 
-    /// Returns whether the ops were applied, and the position moved to `end`. If not, nothing was.
+    /// Applies the ops and moves the position to `mark`, or does neither. It adds to `cuts` meanwhile.
     async fn write(
         &mut self,
         catalog: &Catalog,
         mut ops: Vec<Op>,
-        end: Lsn,
-        last: Commit,
-    ) -> SqlResult<bool> {
-        ops.splice(..0, self.position.swap(end, last));
+        mark: Mark,
+        cuts: &mut Vec<Cut>,
+    ) -> SqlResult<Result<(), Unwritten>> {
+        let swaps = self.position.swap(&mark);
+        let own = swaps.len();
+        ops.splice(..0, swaps);
         let tables: Vec<_> = ops.iter().map(|op| op.table).collect();
         let shards = &self.node.shards;
         let write = async {
@@ -432,32 +453,31 @@ impl Follower {
             let commit = written.result.and(written.commit.ok_or(WriteError::Unknown))?;
             Ok(shards.visible(commit).await)
         };
-        match self.barriers.aim_during(write, &mut self.surveyor.connection).await? {
+        match self.barriers.cut_during(write, &mut self.surveyor.connection, cuts).await? {
             Ok(epoch) => {
                 self.epoch = self.epoch.max(epoch);
-                (self.position.lsn, self.position.last) = (end, last);
+                self.position.mark = mark;
                 self.node.desk.stream_failures.store(0, Relaxed);
-                return Ok(true);
+                Ok(Ok(()))
             }
-            Err(WriteError::Conflict { op: 0 | 1 }) => return Err(superseded()),
+            Err(WriteError::Conflict { op }) if op < own => Err(superseded()),
             Err(WriteError::Conflict { op } | WriteError::Failed { op, .. }) => {
-                let blamed = tables.get(op).or(tables.last());
-                let mut followed = upstream_of(catalog)?.tables.values();
-                let followed = followed.find(|followed| Some(&followed.id) == blamed);
-                let why = "a change did not fit the rows that are held".into();
-                self.give_up(followed.ok_or_else(superseded)?, Misfit::Lost(why));
+                let blamed = tables[own..].get(op.saturating_sub(own)).or(tables[own..].last());
+                Ok(Err(Unwritten::Failed(*blamed.ok_or_else(superseded)?)))
             }
-            Err(WriteError::Stale | WriteError::Refused(_)) => sleep(REFUSAL_PAUSE).await,
-            Err(unknown @ WriteError::Unknown) => return Err(unknown.into()),
+            Err(WriteError::Stale | WriteError::Refused(_)) => {
+                sleep(REFUSAL_PAUSE).await;
+                Ok(Err(Unwritten::Refused))
+            }
+            Err(unknown @ WriteError::Unknown) => Err(unknown.into()),
         }
-        Ok(false)
     }
 
-    /// Lets go of the first transactions, but for their changes to tables that are being copied.
-    fn set_aside(&mut self, length: usize, upstream: &Upstream) {
+    /// Lets go of a batch, but for its changes to tables that are being copied.
+    fn set_aside(&mut self, batch: Batch, upstream: &Upstream) {
         let copying = upstream.tables.values().filter(|followed| !followed.is_copied);
         let copying: BTreeMap<_, _> = copying.map(|it| (it.relation.oid, it.id)).collect();
-        for Transaction { xid, changes, .. } in self.pending.drain(..length).collect::<Vec<_>>() {
+        for Transaction { xid, changes, .. } in self.backlog.remove(batch) {
             let Some(xid) = xid else { continue };
             self.transactions.increment();
             for change in changes {

@@ -4,15 +4,19 @@
 //! acknowledgement if `synchronous_standby_names` matches us, as `*` does. There the stream is
 //! stopped now and then instead, and the slot is advanced by a query.
 //!
+//! The setting can change at any moment, also between our reading it and confirming. So while it names
+//! any standby, a position is confirmed only once no commit before it can still be waiting.
+//!
 //! Invariant: no commit is ever acknowledged on our word, and none waits for it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_upstream::{Connection, Lsn, Replication};
+use tributary_upstream::{Connection, Lsn, Replication, Rows};
 use tributary_value::SqlResult;
 
+use super::backlog::Mark;
 use super::start::{free_slot, open_beside, promptly};
 use super::stream::Stream;
 use crate::{Node, slot_name, upstream_of};
@@ -26,27 +30,36 @@ const RUN_PER_STOP: u32 = 100;
 pub struct Slot {
     advanced: Lsn,
     next_stop: Instant,
+    /// A position, and those of the transactions that were open once it was reached that still are.
+    unconfirmed: Option<(Lsn, Rows)>,
 }
 
 impl Slot {
     pub fn new() -> Slot {
-        Slot { advanced: Lsn(0), next_stop: Instant::now() + PERIOD }
+        Slot { advanced: Lsn(0), next_stop: Instant::now() + PERIOD, unconfirmed: None }
     }
 
-    /// For a position that the shards hold. It may return a stream that begins there, to replace `stream`.
+    /// For a mark that the shards hold. It may return a stream that begins there, to replace `stream`.
     pub async fn release(
         &mut self,
         node: &Arc<Node>,
         connection: &mut Connection,
         stream: &Stream,
-        position: Lsn,
+        mark: &Mark,
     ) -> SqlResult<Option<Stream>> {
+        let position = mark.needed();
         // This is asked after the position was reached, so it holds for any commit that still waits.
         let [standbys] = promptly(connection.query_one("SHOW synchronous_standby_names")).await?;
-        if !standbys.contains('*') && !standbys.to_lowercase().contains("tributary") {
+        if standbys.is_empty() {
+            self.unconfirmed = None;
             stream.release(position);
             return Ok(None);
         }
+        if !standbys.contains('*') && !standbys.to_lowercase().contains("tributary") {
+            self.confirm_later(connection, stream, position).await?;
+            return Ok(None);
+        }
+        self.unconfirmed = None;
         let began = Instant::now();
         if began < self.next_stop || position <= self.advanced {
             return Ok(None);
@@ -58,9 +71,30 @@ impl Slot {
         connection
             .query(&format!("SELECT pg_replication_slot_advance('{name}', '{position}')"))
             .await?;
-        let replication = promptly(Replication::start(replication, &name, position)).await?;
+        let replication = promptly(Replication::start(replication, &name, mark.lsn)).await?;
         self.advanced = position;
         self.next_stop = Instant::now() + PERIOD.max(began.elapsed() * RUN_PER_STOP);
         Ok(Some(Stream::start(node, replication, Lsn(0))))
+    }
+
+    /// A commit that waits counts as open. So does a long transaction, but PostgreSQL keeps its log
+    /// for that whatever we confirm.
+    async fn confirm_later(
+        &mut self,
+        connection: &mut Connection,
+        stream: &Stream,
+        position: Lsn,
+    ) -> SqlResult<()> {
+        let sql = "SELECT backend_xid::text FROM pg_stat_activity WHERE backend_xid IS NOT NULL
+            UNION ALL SELECT transaction::text FROM pg_prepared_xacts";
+        let open = promptly(connection.query(sql)).await?;
+        if let Some((_, older)) = &mut self.unconfirmed {
+            older.retain(|xid| open.contains(xid));
+        }
+        if let Some((earlier, _)) = self.unconfirmed.take_if(|(_, older)| older.is_empty()) {
+            stream.release(earlier);
+        }
+        self.unconfirmed.get_or_insert((position, open));
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Taking over the following: the term, the publication, the slot and the stream.
 //!
 //! Invariant: the stream resumes exactly where the shards' position says, or no copy is kept. The
-//! slot is never confirmed beyond that position, so one that is beyond it is not the one we left.
+//! slot is never confirmed beyond what that position needs, so one that is beyond it is not the one we left.
 //!
 //! A slot that is behind the position proves nothing, since a copy of PostgreSQL's disk has one too,
 //! with the same system id and timeline. So the stream is *retraced* from the slot to the position,
@@ -21,6 +21,7 @@ use tributary_shard::{OnDuplicate, Op, Verb};
 use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
+use super::backlog::{Held, Mark};
 use super::copy::session_name;
 use super::rounds::Follower;
 use super::stream::{Stream, Transaction};
@@ -40,56 +41,85 @@ const STREAM_ATTEMPTS: u32 = 3;
 /// Part of the lineage, so that copies which were kept under earlier rules are made again.
 const RULES: u32 = 2;
 
-/// The two rows that say who follows, how far the stream has been applied, and to which commit.
+/// The rows that say who follows, and how much of the stream has been applied. The first has the
+/// term and the place, the second the last commit, and the third how many more there are: one for
+/// each transaction that is held.
 pub struct Bookmark {
     table: Arc<Table>,
     pub term: u64,
-    pub lsn: Lsn,
-    pub last: Commit,
+    pub mark: Mark,
 }
 
 impl Bookmark {
-    fn rows(&self, lsn: Lsn, last: Commit) -> [Row; 2] {
-        let rows = [[0, self.term, lsn.0], [1, last.time, last.end.0]];
-        rows.map(|row| row.map(|number| Value::Int(number as i64)).into())
+    fn rows(&self, Mark { lsn, last, held }: &Mark) -> Vec<Row> {
+        let fixed = [[self.term, lsn.0], [last.time, last.end.0], [held.len() as u64, 0]];
+        let pairs = fixed.into_iter().chain(held.iter().map(|it| [it.after.0, it.end.0]));
+        (0..)
+            .zip(pairs)
+            .map(|(at, [a, b])| [at, a, b].map(|it| Value::Int(it as i64)).into())
+            .collect()
     }
 
     /// The first fails the write that it is part of, unless the row is as we left it.
-    pub fn swap(&self, lsn: Lsn, last: Commit) -> [Op; 2] {
-        let (old, new) = (self.rows(self.lsn, self.last), self.rows(lsn, last));
-        [0, 1].map(|at| {
+    pub fn swap(&self, mark: &Mark) -> Vec<Op> {
+        let (old, new) = (self.rows(&self.mark), self.rows(mark));
+        let changed =
+            (0..old.len().max(new.len())).filter(|at| *at == 0 || old.get(*at) != new.get(*at));
+        let swap = |at: usize| {
             let key = vec![Value::Int(at as i64)];
-            let (old, new) = (Some(old[at].clone()), Some(new[at].clone()));
+            let (old, new) = (old.get(at).cloned(), new.get(at).cloned());
             Op::new(&self.table, Verb::Swap { key, old, new })
-        })
+        };
+        changed.map(swap).collect()
     }
 
     /// Puts our term in the row, after which no earlier follower can write.
     async fn take(node: &Node, term: u64) -> SqlResult<(Bookmark, Epoch)> {
         let catalog = node.cluster.catalog();
         let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
-        let blank = Bookmark { table, term, lsn: Lsn(0), last: Commit::default() };
-        let upsert = |row, second: Expr| {
+        let mut bookmark = Bookmark { table, term, mark: Mark::default() };
+        let (mut pairs, epoch) = bookmark.read(node, bookmark.claim()).await?;
+        let count = pairs[2][0] as i64;
+        if count > 0 {
+            // If another follower has changed them since, we shall never write.
+            let keys = (3..3 + count).map(|at| vec![Value::Int(at)]);
+            let reads =
+                keys.map(|key| Verb::Update { key, filter: None, set: vec![(1, Expr::Column(1))] });
+            pairs.extend(bookmark.read(node, reads.collect()).await?.0);
+        }
+        let held = pairs[3..].iter().map(|&[after, end]| Held { after: Lsn(after), end: Lsn(end) });
+        let last = Commit { time: pairs[1][0], end: Lsn(pairs[1][1]) };
+        bookmark.mark = Mark { lsn: Lsn(pairs[0][1]), last, held: held.collect() };
+        Ok((bookmark, epoch))
+    }
+
+    /// Stores the term, and those of the mark's rows that are missing.
+    fn claim(&self) -> Vec<Verb> {
+        let upsert = |(at, row): (usize, Row)| {
+            let second = if at == 0 { Expr::Const(row[1].clone()) } else { Expr::Column(1) };
             let upsert = Upsert { set: vec![(1, second)], condition: None };
-            let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Update(Box::new(upsert)) };
-            Op { returning: true, ..Op::new(&blank.table, insert) }
+            Verb::Insert { row, on_duplicate: OnDuplicate::Update(Box::new(upsert)) }
         };
-        let [position, last] = blank.rows(blank.lsn, blank.last);
-        let term = Expr::Const(Value::Int(term as i64));
-        let (rows, epoch) =
-            write(node, [upsert(position, term), upsert(last, Expr::Column(1))]).await?;
-        let number = |row: usize, column: usize| {
-            let number = rows.get(row).and_then(|row| row.get(column)?.as_int());
-            number.map(|it| it as u64).ok_or_else(|| SqlError::internal("there is no position"))
+        self.rows(&self.mark).into_iter().enumerate().map(upsert).collect()
+    }
+
+    /// What the row of each verb then holds.
+    async fn read(&self, node: &Node, verbs: Vec<Verb>) -> SqlResult<(Vec<[u64; 2]>, Epoch)> {
+        let returning = |verb| Op { returning: true, ..Op::new(&self.table, verb) };
+        let ops: Vec<_> = verbs.into_iter().map(returning).collect();
+        let (count, (rows, epoch)) = (ops.len(), write(node, ops).await?);
+        let pair = |at: usize| {
+            let number = |column: usize| Some(rows.get(at)?.get(column)?.as_int()? as u64);
+            Some([number(1)?, number(2)?])
         };
-        let last = Commit { time: number(1, 1)?, end: Lsn(number(1, 2)?) };
-        Ok((Bookmark { lsn: Lsn(number(0, 2)?), last, ..blank }, epoch))
+        let pairs = (0..count).map(pair).collect::<Option<_>>();
+        Ok((pairs.ok_or_else(|| SqlError::internal("there is no position"))?, epoch))
     }
 }
 
-async fn write(node: &Node, ops: [Op; 2]) -> SqlResult<(Vec<Row>, Epoch)> {
+async fn write(node: &Node, ops: Vec<Op>) -> SqlResult<(Vec<Row>, Epoch)> {
     let deadline = Instant::now() + WRITE_PATIENCE;
-    let written = node.shards.write(&node.cluster.catalog(), ops.into(), deadline).await;
+    let written = node.shards.write(&node.cluster.catalog(), ops, deadline).await;
     let rows = written.result?.into_iter().flat_map(|outcome| outcome.rows).collect();
     Ok((rows, node.shards.visible(written.commit.ok_or_else(superseded)?).await))
 }
@@ -129,9 +159,9 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let may_be_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage(&publication)
         && node.desk.stream_failures.load(Relaxed) < STREAM_ATTEMPTS
         // An earlier follower may have gone on since the server told us where its log ends.
-        && (position.lsn <= end
-            || position.lsn <= promptly(surveyor.probe(&Default::default())).await?.inserted);
-    let from = match confirmed.filter(|it| may_be_continuous && *it <= position.lsn) {
+        && (position.mark.lsn <= end
+            || position.mark.lsn <= promptly(surveyor.probe(&Default::default())).await?.inserted);
+    let from = match confirmed.filter(|it| may_be_continuous && *it <= position.mark.needed()) {
         Some(confirmed) => confirmed,
         None => {
             tracing::info!(slot = name, "making a new slot; all tables will be copied");
@@ -144,9 +174,10 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
             let create =
                 format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput NOEXPORT_SNAPSHOT");
             let [_, start, _, _] = replication.query_one(&create).await?;
-            let (start, last) = (start.parse()?, Commit::default());
-            epoch = write(node, position.swap(start, last)).await?.1;
-            (position.lsn, position.last) = (start, last);
+            let start = start.parse()?;
+            let mark = Mark { lsn: start, ..Mark::default() };
+            epoch = write(node, position.swap(&mark)).await?.1;
+            position.mark = mark;
             begin_lineage(node, term, &lineage(&publication)).await?;
             node.desk.stream_failures.store(0, Relaxed);
             start
@@ -154,10 +185,10 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     };
     let replication = promptly(Replication::start(replication, &name, from)).await?;
     let mut stream = Stream::start(node, replication, end);
-    let next = verify_history(node, &mut stream, from, &position).await?;
-    tracing::info!(slot = name, from = %position.lsn, "following PostgreSQL");
+    let pending = verify_history(node, &mut stream, from, &position).await?;
+    tracing::info!(slot = name, from = %position.mark.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;
-    Follower::new(node.clone(), surveyor, publication, stream, next, position, epoch)
+    Follower::new(node.clone(), surveyor, publication, stream, pending, position, epoch)
 }
 
 /// A connection for replication, to the very server that `connection` is to.
@@ -180,22 +211,25 @@ async fn begin_lineage(node: &Node, term: u64, lineage: &str) -> SqlResult<()> {
     node.alter(emptied).await
 }
 
-/// Retraces a stream that begins at `from`. Returns what it has read beyond the position.
+/// Retraces a stream that begins at `from`. Returns what it has read that is yet to be applied.
 async fn verify_history(
     node: &Node,
     stream: &mut Stream,
     from: Lsn,
     position: &Bookmark,
-) -> SqlResult<Option<Transaction>> {
-    if from == position.lsn {
-        return Ok(None);
+) -> SqlResult<Vec<Transaction>> {
+    let mark = &position.mark;
+    if from == mark.lsn {
+        return Ok(Vec::new());
     }
-    let (last, next) = stream.retrace(position.lsn).await?;
-    if last != Some(position.last).filter(|last| last.end > from) {
+    let (last, pending) = stream.retrace(mark).await?;
+    let has_held =
+        pending.iter().filter(|it| it.end <= mark.lsn && !it.is_news()).count() == mark.held.len();
+    if !has_held || last != Some(mark.last).filter(|last| last.end > from) {
         begin_lineage(node, position.term, "").await?;
         return Err(SqlError::refused("PostgreSQL's history is not the one that was followed"));
     }
-    Ok(next)
+    Ok(pending)
 }
 
 /// A follower that is paused would otherwise keep the locks of its copies, and hold up migrations.

@@ -11,18 +11,19 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
-use tributary_upstream::{Change, Commit, Connection, Event, Lsn, Replication};
+use tributary_upstream::{Change, Commit, Connection, Event, Lsn, Replication, Snapshot};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Task;
+use super::backlog::Mark;
 use super::start::promptly;
 use crate::{Node, slot_name, upstream_of};
 
 /// A transaction has to be applied as one write. The tables of a larger one are copied again
 /// instead.
-const MAX_CHANGES: usize = 100_000;
+pub const MAX_CHANGES: usize = 100_000;
 /// The same in bytes.
-const MAX_BYTES: usize = 64 << 20;
+pub const MAX_BYTES: usize = 64 << 20;
 /// Room for the largest transaction to arrive while another waits. Then PostgreSQL has to wait.
 const QUEUE_BYTES: usize = 2 * MAX_BYTES;
 /// How often PostgreSQL is shown that we are alive, and asked to show that it is.
@@ -45,6 +46,16 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// Whether it only says how far the stream has come.
+    pub fn is_news(&self) -> bool {
+        self.changes.is_empty() && self.spoils.is_empty()
+    }
+
+    /// Whether it changes something, and the snapshot shows that.
+    pub fn is_in(&self, snapshot: &Snapshot) -> bool {
+        !self.is_news() && self.xid.is_some_and(|xid| snapshot.shows(xid))
+    }
+
     fn add(&mut self, change: Change) {
         self.bytes += change.bytes();
         self.changes.push(change);
@@ -58,6 +69,7 @@ impl Transaction {
 pub struct Stream {
     pub transactions: mpsc::UnboundedReceiver<SqlResult<Transaction>>,
     released: watch::Sender<Lsn>,
+    room: Arc<Semaphore>,
     task: Task,
 }
 
@@ -66,7 +78,9 @@ impl Stream {
     pub fn start(node: &Arc<Node>, replication: Replication, backlog_end: Lsn) -> Stream {
         let (sender, transactions) = mpsc::unbounded_channel();
         let released = watch::Sender::new(Lsn(0));
+        let room = Arc::new(Semaphore::new(QUEUE_BYTES));
         let reader = Reader {
+            room: room.clone(),
             node: node.clone(),
             replication,
             backlog_end: Some(backlog_end),
@@ -77,7 +91,12 @@ impl Stream {
             let Err(error) = reader.run().await;
             _ = sender.send(Err(error));
         });
-        Stream { transactions, released, task: Task(task) }
+        Stream { transactions, released, room, task: Task(task) }
+    }
+
+    /// Whether a transaction waits for room. It takes whatever there is meanwhile.
+    pub fn is_full(&self) -> bool {
+        self.room.available_permits() == 0
     }
 
     /// As [`Replication::release`]. Only for a position that the shards hold.
@@ -90,27 +109,32 @@ impl Stream {
         self.task.0.abort();
     }
 
-    /// Reads up to `position`. Returns the last commit on the way, and whatever was read beyond.
-    pub async fn retrace(
-        &mut self,
-        position: Lsn,
-    ) -> SqlResult<(Option<Commit>, Option<Transaction>)> {
-        let mut last = None;
+    /// Reads up to the mark. Returns the last commit on the way, and the transactions that the mark
+    /// holds followed by whatever was read beyond it.
+    pub async fn retrace(&mut self, mark: &Mark) -> SqlResult<(Option<Commit>, Vec<Transaction>)> {
+        let (mut last, mut kept) = (None, Vec::new());
         loop {
             let ended = || SqlError::refused("the stream has ended");
             let transaction = self.transactions.recv().await.ok_or_else(ended)??;
-            if transaction.end > position {
-                return Ok((last, Some(transaction)));
+            let (end, commit) = (transaction.end, transaction.commit);
+            if end > mark.lsn {
+                kept.push(transaction);
+                return Ok((last, kept));
             }
-            last = transaction.commit.or(last);
-            if transaction.end == position {
-                return Ok((last, None));
+            last = commit.or(last);
+            if commit.is_some() && mark.held.get(kept.len()).is_some_and(|it| it.end == end) {
+                // Nothing can be applied yet, so it must not keep the rest from coming.
+                kept.push(Transaction { _room: None, ..transaction });
+            }
+            if end == mark.lsn {
+                return Ok((last, kept));
             }
         }
     }
 }
 
 struct Reader {
+    room: Arc<Semaphore>,
     node: Arc<Node>,
     replication: Replication,
     /// Until it has been reached.
@@ -121,7 +145,7 @@ struct Reader {
 
 impl Reader {
     async fn run(mut self) -> SqlResult<Infallible> {
-        let room = Arc::new(Semaphore::new(QUEUE_BYTES));
+        let room = self.room.clone();
         let mut reports = interval(REPORT_PERIOD);
         reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut open, mut heard) = (Transaction::default(), Instant::now());

@@ -9,7 +9,6 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Relation, TableId, Upstream};
-use tributary_upstream::Lsn;
 use tributary_value::SqlResult;
 
 use super::copy::{Copy, CopyResult};
@@ -62,10 +61,15 @@ impl Tables {
             && !std::mem::take(&mut self.findings.setbacks).is_empty()
     }
 
+    /// Whether a copy needs a later cut than one that was asked for at `moment`.
+    pub fn is_loaded_since(&self, moment: Instant) -> bool {
+        self.copies.values().any(|copy| copy.loaded.as_ref().is_some_and(|it| it.at >= moment))
+    }
+
     /// The copies whose snapshots the stream has passed, each with its membership of the publication.
-    pub fn caught_up(&self, applied: Lsn) -> impl Iterator<Item = (TableId, u32)> {
+    pub fn caught_up(&self, reached: Instant) -> impl Iterator<Item = (TableId, u32)> {
         self.copies.iter().filter_map(move |(id, copy)| {
-            let loaded = copy.loaded.as_ref().filter(|loaded| loaded.end <= applied)?;
+            let loaded = copy.loaded.as_ref().filter(|loaded| loaded.at < reached)?;
             Some((*id, loaded.membership))
         })
     }

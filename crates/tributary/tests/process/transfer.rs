@@ -251,7 +251,7 @@ async fn an_import_runs_nothing_that_is_planted_while_it_is_under_way() {
         ALTER SEQUENCE old.s SET SCHEMA public;
         CREATE TABLE doubles (n int, twice int); CREATE INDEX ON doubles ((n + old.trap(1)))";
     let plants = [
-        ("reader", format!("{undo}; {index}")),
+        ("reader", format!("{undo}; {index}; CREATE INDEX ON doubles ((n + trap(1)))")),
         ("postgres", swap.into()),
         ("postgres", format!("{undo}; {swap_schema}")),
     ];
@@ -271,17 +271,85 @@ async fn an_import_runs_nothing_that_is_planted_while_it_is_under_way() {
         source.batch_execute(&format!("{plant}; COMMIT")).await.unwrap();
         let output = import.join().unwrap();
         assert!(!postgres.log().contains(&format!("sprung by {user}")), "{}", postgres.log());
-        assert_eq!(output.status.success(), user == "reader", "{output:?}");
+        // One that may only read cannot keep an index off `doubles`, so it takes only the other.
+        let has_large = String::from_utf8_lossy(&output.stdout).contains("9000 row(s) in large");
+        assert!(!output.status.success() && (has_large || user != "reader"), "{output:?}");
         cluster
             .connect(0)
             .await
             .batch_execute("DROP TABLE IF EXISTS large, doubles")
             .await
             .unwrap();
+        if user == "reader" {
+            source.batch_execute("DROP INDEX doubles_expr_idx").await.unwrap();
+        }
         if plant == swap {
             source.batch_execute(&format!("DROP TABLE s; {undo}")).await.unwrap();
         }
     }
+}
+
+/// Passes connections on to PostgreSQL, but runs `sql` there before whatever is sent after `text`.
+fn interpose(postgres: &Postgres, text: &'static str, sql: &'static str) -> String {
+    use std::io::{Read, Write};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, port) = (url_of(postgres), postgres.port());
+    let ours = format!("postgres://postgres@{}/postgres", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let mut near = listener.accept().unwrap().0;
+        let mut far = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let (mut buffer, mut has_seen, mut sql) = (vec![0; 1 << 16], false, Some(sql));
+        while let Ok(length @ 1..) = near.read(&mut buffer) {
+            if let Some(sql) = sql.take_if(|_| has_seen) {
+                // So many changes make even an idle session look at its prepared statements again.
+                let churn = "DO $$ BEGIN FOR n IN 1..300 LOOP CREATE TABLE x (t text); DROP TABLE x; END LOOP; END $$";
+                let mut psql = std::process::Command::new(Postgres::binary("psql"));
+                succeed(psql.args([&url, "-c", sql, "-c", churn]));
+            }
+            has_seen |= String::from_utf8_lossy(&buffer[..length]).contains(text);
+            far.write_all(&buffer[..length]).unwrap();
+        }
+        _ = far.shutdown(Shutdown::Both);
+    });
+    ours
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_plans_no_query_of_a_table_that_has_just_taken_anothers_name() {
+    let swap = "ALTER SCHEMA public RENAME TO old; ALTER SCHEMA decoy RENAME TO public";
+    let undo = "ALTER SCHEMA public RENAME TO decoy; ALTER SCHEMA old RENAME TO public";
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
+    let source = connect(&url_of(&postgres)).await.unwrap();
+    let planted = r"CREATE ROLE app; ALTER DATABASE postgres OWNER TO app; SET ROLE app;
+        CREATE SCHEMA decoy; CREATE SEQUENCE s;
+        CREATE FUNCTION decoy.trap(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_user <> 'app' THEN RAISE LOG 'sprung by %', current_user; END IF; RETURN 1; END $$;
+        CREATE TABLE doubles (n int, t text, b bytea, twice int GENERATED ALWAYS AS (2 * n) STORED);
+        INSERT INTO doubles VALUES (1, E'a\t\\N\r\n', '\x00ff'), (2, '', NULL), (3, '\N', '');
+        CREATE TABLE decoy.doubles (LIKE doubles); CREATE INDEX ON decoy.doubles ((n + decoy.trap(1)));
+        CREATE TABLE decoy.s (last_value int8, is_called bool);
+        CREATE INDEX ON decoy.s ((last_value + decoy.trap(1)))";
+    source.batch_execute(planted).await.unwrap();
+    for text in ["public.s", "ONLY public.doubles"] {
+        let from = interpose(&postgres, text, swap);
+        tributary(&format!("import {from} --jobs 1 --into {}", cluster.url(0))).output().unwrap();
+        assert!(!postgres.log().contains("sprung by postgres"), "{}", postgres.log());
+        cluster
+            .connect(0)
+            .await
+            .batch_execute("DROP TABLE IF EXISTS doubles; DROP SEQUENCE IF EXISTS s")
+            .await
+            .unwrap();
+        source.batch_execute(undo).await.unwrap();
+    }
+    // Any other change to a schema only makes it prepare the query again.
+    let from = interpose(&postgres, "FROM ONLY public.doubles", "CREATE SCHEMA other");
+    succeed(&mut tributary(&format!("import {from} --jobs 1 --into {}", cluster.url(0))));
+    let all = "SELECT * FROM doubles ORDER BY n";
+    assert_eq!(rows(&cluster.connect(0).await, all).await, rows(&source, all).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -361,5 +429,33 @@ async fn what_pg_dump_writes_under_transfers_restores_into_postgresql() {
         assert!(
             rows(&target, "SELECT FROM pg_namespace WHERE nspname = 'tributary'").await.is_empty()
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_says_how_text_will_behave_otherwise() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
+    let admin = connect(&url_of(&postgres)).await.unwrap();
+    let (sorts, case) = ("text sorts by its bytes", "only ASCII letters have a case");
+    let folded = "CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false)";
+    let sources = [
+        ("", "", vec![]),
+        ("LOCALE 'C.utf8'", "", vec![case]),
+        ("LOCALE_PROVIDER icu ICU_LOCALE 'en'", "", vec![sorts, case]),
+        (
+            "",
+            &*format!("{folded}; CREATE TABLE a (t text COLLATE folded)"),
+            vec![sorts, case, "is equal only"],
+        ),
+        ("", "CREATE EXTENSION citext; CREATE TABLE b (t citext)", vec!["is equal only"]),
+    ];
+    for (number, (options, sql, expected)) in sources.into_iter().enumerate() {
+        let create = format!("CREATE DATABASE d{number} TEMPLATE template0 {options}");
+        admin.batch_execute(&create).await.unwrap();
+        let from = format!("postgres://postgres@127.0.0.1:{}/d{number}", postgres.port());
+        connect(&from).await.unwrap().batch_execute(sql).await.unwrap();
+        let said = succeed(&mut tributary(&format!("import {from} --into {}", cluster.url(0))));
+        let found = [sorts, case, "is equal only"].into_iter().filter(|it| said.contains(it));
+        assert_eq!(Vec::from_iter(found), expected, "{said}");
     }
 }

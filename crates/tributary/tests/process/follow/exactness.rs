@@ -343,6 +343,8 @@ async fn what_the_binder_takes_for_granted_is_not_taken_for_granted_upstream() {
         "SELECT net::json FROM t WHERE id = 1",
         "SELECT id FROM t ORDER BY json_build_object('a', c) ->> 'a'",
         "SELECT id FROM t ORDER BY chr(ascii(c))",
+        "SELECT lower(left('Éé', ascii(c))) FROM t WHERE id = 1",
+        "SELECT lower(repeat('É', cardinality(ARRAY[c]))) FROM t WHERE id = 1",
         "SELECT id FROM t ORDER BY c COLLATE \"default\"",
         "SELECT json_build_object('took', at - '2020-01-01Z') FROM t WHERE id = 1",
         "SELECT concat(at - '2020-01-01Z') FROM t WHERE id = 1",

@@ -154,3 +154,60 @@ async fn a_new_address_ends_the_old_sessions_and_names_the_old_slot() {
     )));
     assert_eq!(answer(&new, "SELECT 1").await, "1");
 }
+
+#[tokio::test]
+async fn a_commit_that_stalls_is_passed_as_in_postgresql_also_by_the_next_follower() {
+    let pair = with_table().await;
+    let (admin, writer) = (pair.direct("postgres").await, pair.direct("app").await);
+    run(&admin, "ALTER DATABASE app SET synchronous_commit = local").await;
+    run(&admin, "ALTER SYSTEM SET synchronous_standby_names = 'nobody'").await;
+    run(&admin, "SET synchronous_commit = local; SELECT pg_reload_conf()").await;
+    let setting = "SHOW synchronous_standby_names";
+    until("the setting", async || answer(&admin, setting).await == "nobody").await;
+    run(&admin, "CHECKPOINT").await;
+    let copies = pair.copies();
+    let pass = async {
+        let waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        let count = format!("SELECT count(*) {waiting}");
+        until("the commit to wait", async || answer(&admin, &count).await == "1").await;
+        for id in [4, 5] {
+            run(&admin, &format!("INSERT INTO t VALUES ({id}, 0)")).await;
+            agree(&pair).await;
+            run(&admin, "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots")
+                .await;
+            agree(&pair).await;
+        }
+        run(&admin, &format!("SELECT pg_cancel_backend(pid) {waiting}")).await;
+    };
+    tokio::join!(run(&writer, "INSERT INTO t VALUES (3, 3)"), pass);
+    pair.expect_cached(&pair.through(0, "app").await, READ, "1|1;2|2;3|3;4|0;5|0").await;
+    assert_eq!(pair.copies(), copies);
+}
+
+#[tokio::test]
+async fn a_backlog_that_is_too_long_for_one_write_needs_no_new_copy() {
+    let pair = with_table().await;
+    let (app, count) = (pair.direct("app").await, "SELECT count(*) FROM t");
+    run(&pair.through(0, "app").await, &format!("CREATE CACHE d AS {count}")).await;
+    pair.cluster.down();
+    for part in 1..=4 {
+        let rows = format!("SELECT {part}00000 + n, n FROM generate_series(1, 30000) n");
+        run(&app, &format!("INSERT INTO t {rows}")).await;
+    }
+    pair.cluster.up();
+    pair.expect_cached(&pair.through(0, "app").await, count, "120002").await;
+    assert_eq!(pair.copies(), 1);
+}
+
+#[tokio::test]
+async fn a_row_that_is_too_large_is_not_sent_to_the_shards() {
+    let pair = with_table().await;
+    let client = pair.through(0, "app").await;
+    run(&client, "ALTER TABLE t ADD body text; UPDATE t SET body = repeat('xxxxxxxxxx', 7000000) WHERE id = 1").await;
+    let tables = async || answer(&client, "SHOW tributary.tables").await;
+    // A shard that was sent the row would say so in other words.
+    until("the copy to refuse it", async || tables().await.contains("a row is over 64 MiB")).await;
+    assert_eq!(answer(&client, READ).await, "1|1;2|2");
+    run(&client, "UPDATE t SET body = NULL").await;
+    pair.expect_cached(&client, READ, "1|1;2|2").await;
+}

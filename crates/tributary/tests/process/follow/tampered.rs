@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread::spawn;
 
-use super::{Pair, answer, run};
+use super::{Pair, answer, run, until};
 use crate::cluster::succeed;
 
 const READ: &str = "SELECT n FROM t WHERE id = 1";
@@ -107,4 +107,40 @@ async fn a_table_that_version_18_could_not_update_is_not_published() {
     run(&client, &format!("{TABLE}; {generated}; {CACHE}")).await;
     assert_eq!(answer(&client, "SELECT count(*) FROM pg_publication_rel").await, "0");
     pair.expect_relayed(&client, READ, "0", "generated column").await;
+}
+
+/// As when the setting comes to match us just after we have read it.
+#[tokio::test]
+async fn a_commit_that_waits_for_a_standby_is_not_confirmed_whatever_the_setting_was() {
+    let pair = start(|tag, body| {
+        if let Some(at) = find(body, "*, standby").filter(|_| tag == b'D') {
+            body[at] = b'a';
+        }
+        true
+    })
+    .await;
+    let (admin, writer) = (pair.direct("postgres").await, pair.direct("app").await);
+    run(&writer, "CREATE TABLE other (n int)").await;
+    run(&admin, "ALTER SYSTEM SET log_statement = 'all'").await;
+    run(&admin, "ALTER SYSTEM SET synchronous_standby_names = '*, standby'").await;
+    run(&admin, "SET synchronous_commit = local; SELECT pg_reload_conf()").await;
+    let setting = "SELECT current_setting('synchronous_standby_names')";
+    until("the setting", async || answer(&admin, setting).await == "*, standby").await;
+    run(&admin, "CHECKPOINT").await;
+    let watch = async {
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        until("the commit to wait", async || answer(&admin, waiting).await == "1").await;
+        let looks = || pair.postgres.log().matches("SHOW synchronous_standby_names").count();
+        let before = looks();
+        until("the follower to look again", async || looks() > before + 3).await;
+    };
+    tokio::select! {
+        () = run(&writer, "INSERT INTO other VALUES (1)") => panic!("a commit with no second copy"),
+        () = watch => {}
+    }
+    run(&admin, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+        .await;
+    let end = answer(&admin, "SELECT pg_current_wal_lsn()").await;
+    let is_past = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+    until("the slot to advance", async || answer(&admin, &is_past).await == "t").await;
 }
