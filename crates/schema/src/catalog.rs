@@ -19,6 +19,10 @@ use crate::{
 /// The only database, unless a PostgreSQL is followed.
 pub const DATABASE: &str = "tributary";
 
+/// An oid has only 32 bits, and each `setval` takes an id. So oids repeat after this many ids, and no
+/// two tables or sequences that exist together have ids that differ by a multiple of it.
+pub const ID_PERIOD: u32 = 1_900_000;
+
 macro_rules! ids {
     ($($name:ident),*) => {$(
         /// From [`Catalog::next_id`].
@@ -94,7 +98,17 @@ impl Catalog {
     /// Tables, sources, caches and sequences share one series of ids, so none is ever reused.
     pub fn next_id(&mut self) -> u32 {
         self.last_id += 1;
+        while self.last_id >= ID_PERIOD && self.id_like(self.last_id).is_some() {
+            self.last_id += 1;
+        }
         self.last_id
+    }
+
+    /// The id of the one table or sequence whose id differs from `id` by whole [`ID_PERIOD`]s.
+    pub fn id_like(&self, id: u32) -> Option<u32> {
+        (id % ID_PERIOD..=self.last_id.max(id)).step_by(ID_PERIOD as usize).find(|id| {
+            self.tables.contains_key(&TableId(*id)) || self.sequences.contains_key(&SequenceId(*id))
+        })
     }
 
     /// Never a table of claims.

@@ -67,7 +67,7 @@ pub struct Attribute {
 }
 
 pub fn oid_of(id: u32) -> i64 {
-    FIRST_BLOCK + BLOCK * i64::from(id)
+    FIRST_BLOCK + BLOCK * i64::from(id % schema::ID_PERIOD)
 }
 
 /// In `pg_attrdef`, where it need only differ from the others: a table has at most 1,600 columns.
@@ -132,6 +132,9 @@ pub fn near(oid: i64, catalog: &Catalog) -> SqlResult<Vec<Relation<'_>>> {
             .chain(views(catalog))
             .filter(|known| known.oid == oid)
             .collect());
+    };
+    let Some(id) = catalog.id_like(id).filter(|_| id < schema::ID_PERIOD) else {
+        return Ok(Vec::new());
     };
     match catalog.tables.get(&TableId(id)).filter(|table| !table.hidden) {
         Some(table) => table_and_indexes(table, catalog),
@@ -356,5 +359,36 @@ impl Relation<'_> {
             identity: None,
         };
         fields.into_iter().zip(1..).map(attribute).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn oids_fit_and_differ_however_many_ids_have_been_used() {
+        let mut catalog = Catalog::default();
+        for last_id in [7, 7 + schema::ID_PERIOD, 7 + 3 * schema::ID_PERIOD, 4_200_000_000] {
+            catalog.last_id = last_id;
+            let (id, name) = (SequenceId(catalog.next_id()), last_id.to_string());
+            let made = Sequence {
+                id,
+                name,
+                start: 1,
+                first: 1,
+                increment: 1,
+                owner: None,
+                identity: None,
+            };
+            catalog.sequences.insert(id, Arc::new(made));
+        }
+        for known in catalog.sequences.values() {
+            let oid = sequence(known).oid;
+            assert!(default_oid(oid, 1600) <= u32::MAX.into());
+            assert_eq!(near(oid, &catalog).unwrap()[0].name, known.name);
+        }
     }
 }

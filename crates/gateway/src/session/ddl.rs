@@ -83,7 +83,12 @@ impl Definer<'_> {
         &mut self,
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)>,
     ) -> SqlResult<T> {
-        let shared = self.shared;
+        let (shared, migration) = (self.shared, self.blocks.migration());
+        // A migration's `setval` comes here. It must not wait for its own locks, nor for ever for
+        // those of another that may be waiting for them.
+        let own = migration.map(|it| it.tenancy.id);
+        let holds_locks = migration.is_some_and(|it| !it.lease.locked.is_empty());
+        let patience = if holds_locks { PATIENCE } else { NO_TIMEOUT };
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.caller.interrupts.cancellable(shared.ddl_turn.lock()).await?;
             let current = shared.cluster.catalog();
@@ -100,11 +105,12 @@ impl Definer<'_> {
                 let changed = delta.definitions.tables.iter().map(|(table, _)| *table);
                 let checked =
                     next.unfinished().filter(|it| !current.leases.contains_key(&it.owner));
-                changed.chain(checked.map(Unfinished::table)).any(|it| catalog.lessee(it).is_some())
+                let mut tables = changed.chain(checked.map(Unfinished::table));
+                tables.any(|it| catalog.lessee(it).is_some_and(|lessee| Some(lessee) != own))
             };
             if is_locked(&current) {
                 drop(turn);
-                self.caller.await_unlocked(Instant::now() + NO_TIMEOUT, is_locked).await?;
+                self.caller.await_unlocked(Instant::now() + patience, is_locked).await?;
             } else if delta.is_empty() {
                 if leave_as_it_is(self.caller, &current).await? {
                     return Ok(extra);
@@ -260,28 +266,39 @@ impl Definer<'_> {
         }
     }
 
-    /// For `setval`.
+    /// For `setval`. As in PostgreSQL, it is rolled back only with a transaction that has made or
+    /// restarted the sequence, or changed its type.
     pub async fn restart_sequences(&mut self, restarts: BTreeMap<String, i64>) -> SqlResult<()> {
-        let change = restart(restarts);
-        // As in PostgreSQL it is not rolled back, unless the transaction is a migration.
-        if self.blocks.migration().is_some() {
-            self.alter(change).await?;
-        } else {
-            let change = |catalog: &Catalog| {
-                let (next, ()) = super::bounds::apply(catalog, &change)?;
-                let installed = Catalog { version: catalog.version + 1, ..next.clone() };
-                Ok((next, (catalog.version, installed)))
-            };
-            let (replaced, installed) = self.alter_now(change).await?;
-            // The new catalog describes a snapshot as well as the one that it replaced, and DDL
-            // that follows needs the newest.
-            let pinned = self.blocks.open.as_mut().and_then(|block| block.pinned.as_mut());
-            if let Some(pinned) = pinned.filter(|pinned| pinned.version == replaced) {
-                *pinned = Arc::new(installed);
-            }
+        let migration = self.blocks.migration();
+        let is_own = |(name, _): &(String, i64)| migration.is_some_and(|it| it.has_defined(name));
+        let (own, common): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            restarts.into_iter().partition(is_own);
+        if !common.is_empty() {
+            self.restart_now(common).await?;
+        }
+        if !own.is_empty() {
+            self.alter(restart(own)).await?;
         }
         self.caller.start_clock();
         Ok(())
+    }
+
+    async fn restart_now(&mut self, restarts: BTreeMap<String, i64>) -> SqlResult<()> {
+        let change = restart(restarts);
+        let change = |catalog: &Catalog| {
+            let (next, ()) = super::bounds::apply(catalog, &change)?;
+            let installed = Catalog { version: catalog.version + 1, ..next.clone() };
+            Ok((next, (catalog.clone(), installed)))
+        };
+        let (replaced, installed) = self.alter_now(change).await?;
+        let Some(block) = self.blocks.open.as_mut() else { return Ok(()) };
+        // The new catalog describes a snapshot as well as the one that it replaced, and DDL
+        // that follows needs the newest.
+        let installed = Arc::new(installed);
+        if let Some(pinned) = block.pinned.as_mut().filter(|it| it.version == replaced.version) {
+            *pinned = installed.clone();
+        }
+        block.migration.iter_mut().try_for_each(|it| it.pass_restart(&replaced, &installed))
     }
 
     pub async fn create_cache(&mut self, prepared: &Prepared) -> SqlResult<Tag> {

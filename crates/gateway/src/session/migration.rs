@@ -192,6 +192,22 @@ impl Migration {
         Ok(())
     }
 
+    /// Whether it has made or restarted the sequence of this name, or changed its type.
+    pub fn has_defined(&self, sequence: &str) -> bool {
+        let of =
+            |it: &Catalog| it.sequence_named(sequence).map(|one| (one.id, it.sequence_type(one)));
+        of(&self.private) != of(&self.base)
+    }
+
+    /// Moves on past a `setval` of its own, which has made `installed` of `replaced`. That changes
+    /// nothing that a snapshot reads.
+    pub fn pass_restart(&mut self, replaced: &Catalog, installed: &Arc<Catalog>) -> SqlResult<()> {
+        self.rebase(Arc::new(replaced.clone()))?;
+        self.adopt(self.replayed(installed)?);
+        self.base = installed.clone();
+        Ok(())
+    }
+
     /// Its lease, with all of `tables`, which `next` or the private catalog defines, and their claims.
     pub fn lease_for(&self, tables: &BTreeSet<TableId>, next: &Catalog) -> Lease {
         let mut lease = self.lease.clone();

@@ -4,12 +4,14 @@
 //! plan also runs a subquery for each outer row and for its seed, and one side of a join for each block.
 //! Among rows that tie, each copy would take those that it meets first. That depends on its plan, and
 //! even on where a page or a batch ends. So the copies must share one evaluation, or have no ties.
+//!
+//! Grouping chooses too, among equal values that print differently, such as `1.0` and `1.00`.
 
 use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tributary_schema::Rel;
-use tributary_value::{Expr, Value};
+use tributary_schema::{Aggregate, AggregateFunction, Catalog, Rel};
+use tributary_value::{Expr, Function, TimeOp, Value};
 
 use super::Demand;
 use crate::scalar::outer_references;
@@ -31,8 +33,10 @@ impl Copies {
     }
 
     /// Adds those that `rel` has twice. Like the others, it takes its slots from the count of `slots`.
-    pub fn add_written_twice(&mut self, rel: &Rel, slots: &mut usize) {
-        let (choices, mut seen) = (choices(rel), FxHashSet::default());
+    pub fn add_written_twice(&mut self, rel: &Rel, catalog: &Catalog, slots: &mut usize) {
+        let chooses = |rel: &Rel| chooses_rows(rel) || chooses_values(rel, catalog);
+        let (mut choices, mut seen) = (Vec::new(), FxHashSet::default());
+        find_choices(rel, 0, &chooses, &mut choices);
         if choices.len() > 1 {
             let copies = choices.into_iter().filter_map(|(it, _)| seen.replace(anywhere(it)));
             copies.for_each(|copy| self.add(copy, slots));
@@ -84,20 +88,83 @@ impl Copies {
 /// Each with the number of subqueries between `rel` and it.
 fn choices(rel: &Rel) -> Vec<(&Rel, usize)> {
     let mut choices = Vec::new();
-    find_choices(rel, 0, &mut choices);
+    find_choices(rel, 0, &chooses_rows, &mut choices);
     choices
 }
 
-fn find_choices<'a>(rel: &'a Rel, level: usize, choices: &mut Vec<(&'a Rel, usize)>) {
-    let chooses = match rel {
-        Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,
-        // The binder never copies what is volatile, so two of those are two draws.
-        Rel::Limit { .. } | Rel::DistinctOn { .. } => !rel.is_volatile(),
-        _ => false,
-    };
-    choices.extend(chooses.then_some((rel, level)));
+fn find_choices<'a>(
+    rel: &'a Rel,
+    level: usize,
+    chooses: &impl Fn(&Rel) -> bool,
+    choices: &mut Vec<(&'a Rel, usize)>,
+) {
+    // The binder never copies what is volatile, so two of those are two draws.
+    choices.extend((chooses(rel) && !rel.is_volatile()).then_some((rel, level)));
     for (input, deeper) in rel.inputs() {
-        find_choices(input, level + deeper, choices);
+        find_choices(input, level + deeper, chooses, choices);
+    }
+}
+
+fn chooses_rows(rel: &Rel) -> bool {
+    match rel {
+        Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,
+        _ => matches!(rel, Rel::Limit { .. } | Rel::DistinctOn { .. }),
+    }
+}
+
+/// Whether it has groups, and what one shows may depend on the order in which its rows come.
+pub(super) fn chooses_values(rel: &Rel, catalog: &Catalog) -> bool {
+    use AggregateFunction as F;
+    let (input, keys, aggregates) = match rel {
+        Rel::Aggregate { input, groups, aggregates } => (input, groups, &aggregates[..]),
+        Rel::DistinctOn { input, on } => (input, on, &[][..]),
+        _ => return false,
+    };
+    let depends =
+        |Aggregate { function, argument, argument_type: ty, distinct, order, .. }: &Aggregate| {
+            let is_spelled = || ty.has_spellings(-1) && !has_one_spelling(argument, input, catalog);
+            match function {
+                F::Count | F::BoolAnd | F::BoolOr => false,
+                F::Min | F::Max => is_spelled(),
+                F::Sum | F::Avg => ty.is_float() || *distinct && is_spelled(),
+                _ if *distinct => is_spelled(),
+                _ => order.is_empty(),
+            }
+        };
+    keys.iter().any(|key| !has_one_spelling(key, input, catalog)) || aggregates.iter().any(depends)
+}
+
+/// `true` promises that if `expr` is equal for two of `input`'s rows, it is the same.
+fn has_one_spelling(expr: &Expr, input: &Rel, catalog: &Catalog) -> bool {
+    match expr {
+        Expr::Column(at) => is_plain(input, *at, catalog),
+        Expr::Cast { to, modifier, .. } => !to.has_spellings(*modifier),
+        Expr::Call(Function::Text(_) | Function::Time(TimeOp::Truncate), _) => true,
+        Expr::Call(Function::Math(_, ty), _) => !ty.has_spellings(-1),
+        _ => matches!(expr, Expr::Const(_) | Expr::Param(_) | Expr::Compare(..) | Expr::IsNull(_)),
+    }
+}
+
+fn is_plain(rel: &Rel, at: usize, catalog: &Catalog) -> bool {
+    match rel {
+        Rel::Table { table, .. } => {
+            let column = catalog.tables.get(table).and_then(|table| table.columns.get(at));
+            column.is_some_and(|it| !it.ty.has_spellings(it.modifier))
+        }
+        Rel::System { .. } => true,
+        Rel::Project { input, columns } | Rel::Aggregate { input, groups: columns, .. } => {
+            columns.get(at).is_some_and(|it| has_one_spelling(it, input, catalog))
+        }
+        Rel::Join { left, right, .. } => match at.checked_sub(left.width()) {
+            Some(at) => is_plain(right, at, catalog),
+            None => is_plain(left, at, catalog),
+        },
+        Rel::Filter { input, .. }
+        | Rel::Sort { input, .. }
+        | Rel::Limit { input, .. }
+        | Rel::DistinctOn { input, .. }
+        | Rel::Subquery { input, .. } => at < input.width() && is_plain(input, at, catalog),
+        _ => false,
     }
 }
 

@@ -234,7 +234,7 @@ impl Planned {
         loop {
             let mut planner =
                 Planner { catalog, published, copies, is_steady, depth, slots, alternatives: 64 };
-            planner.copies.add_written_twice(rel, &mut planner.slots);
+            planner.copies.add_written_twice(rel, catalog, &mut planner.slots);
             let plan = planner.plan(rel, Demand::all(rel))?;
             match planner.copies.for_another_pass() {
                 Some(wider) => copies = wider,
@@ -281,7 +281,11 @@ impl Planner<'_> {
                 return self.apply(input, query, Combine::Column(*kind), demand);
             }
             Rel::Aggregate { input, groups, aggregates } => {
-                return self.aggregate(rel, input, groups, aggregates, demand);
+                let Some(slot) = self.copies.slot_of(rel) else {
+                    return self.aggregate(rel, input, groups, aggregates, demand);
+                };
+                let whole = self.aggregate(rel, input, groups, aggregates, Demand::default())?;
+                return Ok(self.copy(rel, slot, whole, demand));
             }
             Rel::DistinctOn { input, on } => {
                 let Some(slot) = self.copies.slot_of(rel) else {
@@ -289,7 +293,10 @@ impl Planner<'_> {
                 };
                 let columns = self.copies.columns_of(rel, &demand);
                 // Without ties, each copy can still be narrowed to the keys that are wanted of it.
-                if let Some(sorted) = sorted_completely(input, &columns) {
+                // But a condition on a key could tell its spellings apart.
+                if let Some(sorted) = sorted_completely(input, &columns)
+                    && !copies::chooses_values(rel, self.catalog)
+                {
                     demand.exact = columns.into_iter().collect();
                     return self.distinct_on(rel, &sorted, on, demand);
                 }

@@ -43,14 +43,150 @@ async fn a_sequence_moves_only_where_its_call_is_reached() {
         ("UPDATE users SET name = coalesce(name, nextval('s')::text) WHERE id = 1; SELECT nextval('s')", "4"),
         ("UPDATE users SET name = nextval('s') WHERE id = 2; SELECT nextval('s')", "5"),
         ("BEGIN; UPDATE users SET name = CASE WHEN id = 1 THEN nextval('s') END; COMMIT; SELECT name FROM users", "6"),
-        ("SELECT CASE WHEN id = 2 THEN (SELECT setval('s', 1)) END FROM users", "0A000"),
-        ("SELECT CASE WHEN id = 1 THEN 1 WHEN (SELECT setval('s', 1)) > 0 THEN 2 END FROM users", "0A000"),
-        ("SELECT CASE id WHEN 1 THEN 1 WHEN (SELECT setval('s', 1)) THEN 2 END FROM users", "0A000"),
-        ("SELECT coalesce(name, (SELECT set_config('app.u', 'ann', false))) FROM users", "0A000"),
+        ("SELECT CASE WHEN id = 2 THEN (SELECT setval('s', 1)) END IS NULL FROM users", "t"),
+        ("SELECT CASE WHEN id = 1 THEN 1 WHEN (SELECT setval('s', 1)) > 0 THEN 2 END FROM users", "1"),
+        ("SELECT CASE id WHEN 1 THEN 1 WHEN (SELECT setval('s', 1)) THEN 2 END FROM users", "1"),
+        ("SELECT coalesce(name, (SELECT set_config('app.u', 'ann', false))), current_setting('app.u', true) IS NULL FROM users", "6,t"),
         ("SELECT CASE WHEN id = 2 THEN setval('s', (SELECT 1)) END IS NULL FROM users", "t"),
         ("SELECT coalesce((SELECT setval('s', nextval('s'))), 0)", "7"),
         ("SELECT CASE WHEN (SELECT setval('s', 9)) = 9 THEN 1 WHEN true THEN 2 END", "1"),
         ("SELECT CASE (SELECT setval('s', 9)) WHEN 8 THEN 1 WHEN 9 THEN 2 END", "2"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subquery_that_is_skipped_has_no_effect() {
+    let (next, set) = ("(SELECT nextval('s'))", "(SELECT setval('s', 50))");
+    let cases = [
+        (format!("SELECT coalesce((SELECT 1), {next})"), "1 1"),
+        (format!("SELECT coalesce(NULL, NULL, {next}, {next})"), "1 2"),
+        (format!("SELECT n > 5 AND {set} > 0 FROM t"), "f f f 1"),
+        (format!("SELECT n < 5 OR {set} > 0 FROM t"), "t t t 1"),
+        (format!("SELECT count(NULL AND {set} < 0) FROM t"), "3 51"),
+        (format!("SELECT count(*) FROM t WHERE n > 5 AND {set} > n"), "0 1"),
+        (format!("SELECT CASE WHEN n > 1 THEN {next} ELSE 0 END FROM t ORDER BY n"), "0 1 1 2"),
+        (format!("SELECT CASE WHEN n > 0 THEN 0 ELSE {set} END FROM t GROUP BY n"), "0 0 0 1"),
+        (format!("SELECT CASE WHEN count(*) = 0 THEN {set} ELSE 7 END FROM t"), "7 1"),
+        (format!("SELECT CASE WHEN false THEN sum({next}) ELSE 7 END FROM t"), "7 2"),
+        (format!("SELECT CASE WHEN true THEN 1 ELSE CASE WHEN true THEN {set} END END"), "1 1"),
+        (format!("SELECT CASE WHEN EXISTS (TABLE t) THEN 1 ELSE {set} END"), "1 1"),
+        (format!("SELECT true OR EXISTS (SELECT WHERE {set} > 0)"), "t 1"),
+        (format!("SELECT CASE WHEN random() < 0 THEN {set} END"), "0A000 1"),
+        ("SELECT max(CASE n WHEN 2 THEN (SELECT nextval('s') + n) END) FROM t".into(), "3 2"),
+        (format!("UPDATE t SET n = coalesce(n, {next})"), "1"),
+        ("SELECT setval('s', coalesce((SELECT max(n) FROM t), 1), (SELECT max(n) IS NOT NULL FROM t))".into(), "3 4"),
+    ];
+    let mut steps = vec![(
+        "CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2), (3)".to_owned(),
+        "",
+    )];
+    // Each has its own rows, and then the next number.
+    for (sql, expected) in cases {
+        let (rows, number) = expected.rsplit_once(' ').unwrap_or(("", expected));
+        steps.push((format!("ALTER SEQUENCE s RESTART; COMMIT; {sql}"), rows));
+        steps.push(("SELECT nextval('s')".into(), number));
+    }
+    expect_all(&Vec::from_iter(steps.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn setval_is_rolled_back_only_with_the_sequence_itself() {
+    expect_all(&[
+        ("CREATE TABLE t (id serial PRIMARY KEY); CREATE SEQUENCE q", ""),
+        ("BEGIN; TRUNCATE t; SELECT setval('q', 50); ROLLBACK; SELECT nextval('q')", "51"),
+        ("BEGIN; TRUNCATE t; SELECT setval('t_id_seq', 50); INSERT INTO t DEFAULT VALUES; COMMIT; TABLE t", "51"),
+        ("BEGIN; ALTER TABLE t ADD n int; SELECT setval('t_id_seq', 60); INSERT INTO t (n) VALUES (1) RETURNING id; ROLLBACK; SELECT nextval('t_id_seq')", "62"),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; ALTER TABLE t ADD n int; SAVEPOINT a; SELECT setval('t_id_seq', 70); ROLLBACK TO a;
+          INSERT INTO t (n) VALUES (1); COMMIT; SELECT id FROM t WHERE n = 1", "71"),
+        ("BEGIN; CREATE TABLE u (n int DEFAULT nextval('q')); SELECT setval('q', 80); INSERT INTO u DEFAULT VALUES; COMMIT; TABLE u", "81"),
+        ("SELECT setval('q', 85); BEGIN; ALTER SEQUENCE q RESTART; SELECT setval('q', 90); ROLLBACK; SELECT nextval('q')", "86"),
+        ("BEGIN; CREATE SEQUENCE r; SELECT setval('r', 5), setval('q', 6); COMMIT; SELECT nextval('r'), nextval('q')", "6,7"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_identity_is_widened_with_its_column() {
+    expect_all(&[
+        ("CREATE TABLE t (id int GENERATED BY DEFAULT AS IDENTITY, n serial); ALTER SEQUENCE t_id_seq AS int; ALTER SEQUENCE t_n_seq AS int", ""),
+        ("ALTER TABLE t ALTER id TYPE bigint, ALTER n TYPE bigint; SELECT setval('t_id_seq', 3000000000)", "3000000000"),
+        ("SELECT setval('t_n_seq', 3000000000)", "22003"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subquery_is_refused_for_its_place_before_its_names_are_looked_up() {
+    let insert = "WITH w AS (SELECT 'a' AS n) INSERT INTO users VALUES (1, 'a')";
+    expect_all(&[
+        (&format!("{insert} RETURNING (SELECT n FROM w)"), "0A000"),
+        (&format!("{insert} ON CONFLICT (id) DO UPDATE SET name = (SELECT n FROM w)"), "0A000"),
+        ("WITH w AS (SELECT 7 AS n) DELETE FROM users RETURNING id IN (TABLE w)", "0A000"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_similar_substring_of_a_long_text_takes_one_pass() {
+    let of = |pattern| {
+        format!("SELECT substring(repeat('a', 50000) || 'b12c' SIMILAR '{pattern}' ESCAPE '#')")
+    };
+    expect_all(&[
+        (&of(r#"%#"b#"%"#), "b"),
+        (&of(r#"%#"[0-9]+#"%"#), "12"),
+        (&of(r#"a{2,}b?#"[b-c0-9]{1,3}#"(c|2c)"#), "b12"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_group_show_one_spelling() {
+    let mut cases = vec![(
+        "CREATE TABLE o (id int PRIMARY KEY, shop int, v numeric); CREATE INDEX ON o (shop);
+         INSERT INTO o SELECT n, n % 5, CASE WHEN n / 5 % 2 = 0 THEN 1.00 ELSE 1.0 END FROM generate_series(0, 59) n".to_owned(),
+        "",
+    )];
+    for with in ["DISTINCT ON (v) v FROM o ORDER BY v", "DISTINCT v FROM o", "v FROM o GROUP BY v"]
+    {
+        let count = |test| format!("(SELECT count(*) FROM b WHERE v::text {test} '1.00')");
+        cases.push((
+            format!("WITH b AS (SELECT {with}) SELECT {} + {}", count("="), count("<>")),
+            "1",
+        ));
+    }
+    for with in [
+        "shop, max(v) v FROM o GROUP BY 1",
+        "DISTINCT shop, v FROM o",
+        "shop, array_agg(id) v FROM o GROUP BY 1",
+    ] {
+        let of = |shop| format!("(SELECT v::text FROM b WHERE {shop} = 3)");
+        cases.push((
+            format!("WITH b AS (SELECT {with}) SELECT {} = {}", of("shop + 0"), of("shop")),
+            "t",
+        ));
+    }
+    expect_all(&Vec::from_iter(cases.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_database_claims_and_takes_no_locale_but_c() {
+    expect_all(&[
+        ("SELECT current_setting('lc_ctype'), current_setting('lc_collate'), datcollate, datctype FROM pg_database", "C,C,C,C"),
+        ("SELECT lower('É'), upper('é' COLLATE \"C\"), 'É' ILIKE 'é'", "É,é,f"),
+        ("SET lc_ctype = 'en_US.UTF-8'", "55P02"),
+        ("SELECT lower('É' COLLATE \"en_US\")", "0A000"),
+        ("SELECT lower('É' COLLATE \"C.utf8\")", "0A000"),
+        ("CREATE TABLE t (a text COLLATE \"und-x-icu\")", "0A000"),
+        ("ALTER TABLE users ADD a text COLLATE \"en_US\"", "0A000"),
+        ("ALTER TABLE users ALTER name TYPE text COLLATE \"en_US\"", "0A000"),
+        ("CREATE INDEX ON users (name COLLATE \"en_US\")", "0A000"),
+        ("CREATE INDEX ON users USING gin (lower(name) COLLATE \"en_US\")", "0A000"),
+        ("CREATE UNIQUE INDEX ON users (lower(name COLLATE \"en_US\"))", "0A000"),
+        ("CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false)", "0A000"),
+        ("CREATE DATABASE other LC_CTYPE 'en_US.UTF-8'", "0A000"),
+        ("CREATE EXTENSION IF NOT EXISTS citext", "0A000"),
+        ("CREATE TABLE t (a citext)", "42704"),
     ])
     .await;
 }

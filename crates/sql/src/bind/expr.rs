@@ -32,7 +32,7 @@ impl Binder<'_> {
             N::CaseExpr(case) => self.without_sets("CASE", |binder| binder.case(case)),
             N::CoalesceExpr(coalesce) => {
                 let args = self.without_sets("COALESCE", |binder| binder.exprs(&coalesce.args))?;
-                self.check_skippable(args.iter().skip(1).map(|it| &it.expr), None)?;
+                self.skip_later_effects(args.iter().map(|it| &it.expr), |it| not(is_null(it)))?;
                 self.unify("COALESCE", args, Expr::Coalesce)
             }
             N::MinMaxExpr(extreme) => self.extreme(extreme),
@@ -106,13 +106,15 @@ impl Binder<'_> {
     }
 
     fn logic(&mut self, logic: &pg::BoolExpr) -> SqlResult<Expr> {
-        let mut terms = |construct| -> SqlResult<Vec<Expr>> {
-            logic.args.iter().map(|arg| self.boolean(arg, construct)).collect()
+        let mut terms = |construct, stops| -> SqlResult<Vec<Expr>> {
+            let terms = logic.args.iter().map(|arg| self.boolean(arg, construct));
+            let terms = terms.collect::<SqlResult<Vec<_>>>()?;
+            self.skip_later_effects(terms.iter(), stops).map(|()| terms)
         };
         Ok(match logic.boolop() {
-            BoolExprType::AndExpr => Expr::all(terms("AND")?),
-            BoolExprType::OrExpr => build::any(terms("OR")?),
-            _ => not(Expr::all(terms("NOT")?)),
+            BoolExprType::AndExpr => Expr::all(terms("AND", not)?),
+            BoolExprType::OrExpr => build::any(terms("OR", std::convert::identity)?),
+            _ => not(Expr::all(terms("NOT", not)?)),
         })
     }
 
@@ -152,8 +154,12 @@ impl Binder<'_> {
         // PostgreSQL gives `ELSE` the first say in the result's type.
         let otherwise = case.defresult.as_deref().map(|node| self.expr(node)).transpose()?;
         results.insert(0, otherwise.unwrap_or(Typed::new(Expr::NULL, Type::Unknown)));
-        let later = conditions.iter().skip(1).chain(results.iter().map(|it| &it.expr));
-        self.check_skippable(later, subject.as_ref())?;
+        self.skip_later_effects(conditions.iter(), std::convert::identity)?;
+        self.skip_effects(&results[0].expr, conditions.iter().cloned())?;
+        for (at, result) in results[1..].iter().enumerate() {
+            let own = conditions[at..=at].iter().cloned().map(super::subquery::is_not_true);
+            self.skip_effects(&result.expr, conditions[..at].iter().cloned().chain(own))?;
+        }
         self.unify("CASE", results, |mut results| Expr::Case {
             otherwise: Box::new(results.remove(0)),
             arms: conditions.into_iter().zip(results).collect(),

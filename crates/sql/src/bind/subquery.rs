@@ -4,7 +4,7 @@
 //! *placeholder*: a column number far beyond any row. A [`Stage`] later puts each operator just
 //! below the first one that needs it, and the real column in place of the placeholder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::{BoolExprType, SubLinkType};
 use tributary_schema::{Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind};
@@ -94,12 +94,18 @@ impl Binder<'_> {
         check_depth(&stage.rel)
     }
 
+    fn check_takes_subqueries(&mut self) -> SqlResult<()> {
+        let clause = &self.level().clause;
+        match clause.subqueries {
+            true => Ok(()),
+            false => unsupported(format_args!("a subquery in {}", clause.name)),
+        }
+    }
+
     /// Equal subqueries share a placeholder, which is how `GROUP BY` recognises its own.
     pub(super) fn append(&mut self, new: Appended) -> SqlResult<Expr> {
+        self.check_takes_subqueries()?;
         let level = self.level();
-        if !level.clause.subqueries {
-            return unsupported(format_args!("a subquery in {}", level.clause.name));
-        }
         let known = level.appended.iter().position(|known| *known == new);
         if let Some(index) = known.filter(|_| !new.query.is_volatile()) {
             return Ok(Expr::Column(APPENDED + index));
@@ -112,27 +118,59 @@ impl Binder<'_> {
         Ok(Expr::Column(APPENDED + level.appended.len() - 1))
     }
 
-    /// For the arguments that a `CASE` or a `COALESCE` may skip. Their subqueries run all the same,
-    /// which would move a sequence or change a setting that the statement meant to leave alone.
-    /// The `subject` of a `CASE` is part of each condition, but is never skipped.
-    pub(super) fn check_skippable<'e>(
-        &self,
-        values: impl Iterator<Item = &'e Expr>,
-        subject: Option<&Typed>,
+    /// For a `value` that is skipped if any of `stops` is true. Its subqueries are run before that is
+    /// known, so each one that would move a sequence or change a setting gets a limit of no rows then.
+    pub(super) fn skip_effects(
+        &mut self,
+        value: &Expr,
+        stops: impl Iterator<Item = Expr>,
     ) -> SqlResult<()> {
-        let Some(level) = self.levels.last() else { return Ok(()) };
-        let sets = |call| matches!(call, AmbientCall::SetVal | AmbientCall::SetConfig);
-        let has_effect = |column: usize| {
-            let appended = column.checked_sub(APPENDED).and_then(|at| level.appended.get(at));
-            appended.is_some_and(|it| it.query.calls(sets))
-                && subject.is_none_or(|it| !it.expr.columns().contains(&column))
-        };
-        if !level.appended.is_empty() && values.flat_map(Expr::columns).any(has_effect) {
-            return unsupported(
-                "setval or set_config in a subquery that CASE or COALESCE may skip",
-            );
+        if self.levels.last().is_none_or(|level| level.appended.is_empty()) {
+            return Ok(());
+        }
+        let mut skipped = self.subqueries_of(value);
+        let appended = &self.level().appended;
+        skipped.retain(|at| appended[*at].query.calls(AmbientCall::has_effect));
+        if skipped.is_empty() {
+            return Ok(());
+        }
+        let arms: Vec<_> = stops.map(|stop| (stop, Expr::Const(Value::Int(0)))).collect();
+        if arms.is_empty() {
+            return Ok(());
+        }
+        let limit = Expr::Case { arms, otherwise: Box::new(Expr::NULL) };
+        // What decides is never skipped. The subject of a `CASE` is part of each condition.
+        for at in &skipped - &self.subqueries_of(&limit) {
+            let limit = Some(lift(self.repeat(&limit)?, 1));
+            let query = &mut self.level().appended[at].query;
+            let input = Box::new(std::mem::replace(query, build::unit()));
+            *query = Rel::Limit { input, limit, offset: None };
         }
         Ok(())
+    }
+
+    /// For operands that are evaluated in turn, until one passes `stops`.
+    pub(super) fn skip_later_effects<'e>(
+        &mut self,
+        operands: impl Iterator<Item = &'e Expr> + Clone,
+        stops: fn(Expr) -> Expr,
+    ) -> SqlResult<()> {
+        operands.clone().enumerate().skip(1).try_for_each(|(at, operand)| {
+            self.skip_effects(operand, operands.clone().take(at).cloned().map(stops))
+        })
+    }
+
+    /// Those of this level that `value` needs, by their places.
+    fn subqueries_of(&mut self, value: &Expr) -> BTreeSet<usize> {
+        let (appended, mut found) = (&self.level().appended, BTreeSet::new());
+        let mut columns = Vec::from_iter(value.columns());
+        while let Some(column) = columns.pop() {
+            let at = column.checked_sub(APPENDED).filter(|at| *at < appended.len());
+            if let Some(at) = at.filter(|at| appended[*at].kind.is_some() && found.insert(*at)) {
+                columns.extend(correlated_columns(&appended[at].query));
+            }
+        }
+        found
     }
 
     fn exists(&mut self, query: Rel) -> SqlResult<Expr> {
@@ -140,6 +178,8 @@ impl Binder<'_> {
     }
 
     fn subselect(&mut self, link: &pg::SubLink) -> SqlResult<Selection> {
+        // Where none is taken, its names may not even be in scope.
+        self.check_takes_subqueries()?;
         let mut selection = self.select(ast::select(required(&link.subselect)?)?)?;
         self.resolve_unknowns(&mut selection.outputs)?;
         Ok(selection)
@@ -222,7 +262,9 @@ impl Binder<'_> {
             N::BoolExpr(logic) => match (logic.boolop(), &logic.args[..]) {
                 (BoolExprType::AndExpr, args) => {
                     let terms = args.iter().map(|arg| self.condition(arg, "AND"));
-                    Ok(Expr::all(terms.collect::<SqlResult<Vec<_>>>()?))
+                    let terms = terms.collect::<SqlResult<Vec<_>>>()?;
+                    self.skip_later_effects(terms.iter(), is_not_true)?;
+                    Ok(Expr::all(terms))
                 }
                 (BoolExprType::NotExpr, [Node { node: Some(N::SubLink(link)) }])
                     if is_any(link) =>
@@ -242,6 +284,10 @@ impl Binder<'_> {
         let test = if negated { Expr::Coalesce(vec![test, Expr::TRUE]) } else { test };
         Ok(not_if(negated, self.exists(build::filter(selection.input, test))?))
     }
+}
+
+pub(super) fn is_not_true(condition: Expr) -> Expr {
+    build::not(Expr::Coalesce(vec![condition, Expr::FALSE]))
 }
 
 /// PostgreSQL evaluates a subquery again for each row only if it reads that row.

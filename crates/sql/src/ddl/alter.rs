@@ -274,6 +274,11 @@ impl Editor {
             text.sql = format!("{}::{}", text.sql, old.ty);
         }
         self.revise(id).columns[index] = Column { default, ..new };
+        // An identity takes its column's type, whatever `AS` it has been given.
+        let identity = self.catalog.sequence_of(id, index).filter(|it| it.identity.is_some());
+        if let Some(name) = identity.map(|sequence| sequence.name.clone()) {
+            self.catalog.declare_sequence_type(&name, None);
+        }
         for unique in &table.uniques {
             let claims = self
                 .revise(unique.claims)

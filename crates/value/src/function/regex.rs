@@ -162,6 +162,28 @@ pub(super) fn check_one_match(pattern: &str) -> SqlResult<()> {
     Ok(())
 }
 
+/// The pattern with each quantifier made lazy, if all are greedy and only single characters repeat.
+pub(super) fn lazily(pattern: &str) -> Option<String> {
+    check_one_match(pattern).ok()?;
+    let (mut lazy, mut previous, mut is_bound) = (String::new(), "", false);
+    for (token, rest) in tokens(pattern) {
+        let ends_quantifier = match token {
+            "*" | "+" => true,
+            "?" => previous != "(",
+            "}" => std::mem::take(&mut is_bound),
+            // These mean the start of a piece, and not of the whole.
+            r"\A" => return None,
+            _ => false,
+        };
+        if ends_quantifier && rest.starts_with('?') {
+            return None;
+        }
+        lazy.extend([token, if ends_quantifier { "?" } else { "" }]);
+        (previous, is_bound) = (token, is_bound || token == "{");
+    }
+    Some(lazy)
+}
+
 /// Refuses what the library lacks or reads otherwise, such as `\b`, which is PostgreSQL's backspace.
 fn check_dialect(pattern: &str) -> SqlResult<()> {
     let pattern = pattern.strip_prefix("(?i)").unwrap_or(pattern);

@@ -2,9 +2,9 @@
 //!
 //! Two separators, each the escape and `"`, cut the pattern into three parts. The first takes as
 //! little of the text as it can, and the second, which is the answer, as much. The library would take
-//! the first match that it finds, so it is only ever asked whether a whole piece matches.
+//! the first match that it finds, so in general it is only asked whether a whole piece matches.
 
-use super::regex::Regex;
+use super::regex::{Regex, lazily};
 use crate::{SqlError, SqlResult, SqlState, meter};
 
 pub(super) fn extract<'t>(
@@ -21,6 +21,13 @@ pub(super) fn extract<'t>(
     let fits = |regex: &Regex, piece: &str| SqlResult::Ok(regex.over(piece)?.is_match(piece));
     if !fits(&*whole(&parts)?, text)? {
         return Ok(None);
+    }
+    // Where only single characters repeat, the earliest ends of two matches' repeats are a match too,
+    // and so are the latest. So the first that is found is the right one, and takes one pass.
+    if let (Some(first), Some(_)) = (lazily(&parts[0]), lazily(&parts[1])) {
+        let regex = Regex::get(&format!("^(?:{first})({})(?:{})$", parts[1], parts[2]), false)?;
+        let found = regex.over(text)?.captures(text).and_then(|groups| groups.get(1));
+        return Ok(found.map(|found| found.as_str()));
     }
     let cuts = || (0..=text.len()).filter(|at| text.is_char_boundary(*at));
     let (first, later) = (whole(&parts[..1])?, whole(&parts[1..])?);
