@@ -14,6 +14,7 @@ use tributary_value::{Comparison, Direction, Expr, Type, Value};
 use crate::arrange::tighten_outer_joins;
 use crate::logic::*;
 use crate::regroup::{before_joins, for_each_row, in_parts, side_by_side};
+use crate::spelling::{has_spellings, spelling_of};
 use crate::stages::{count_all, int, numeric};
 use crate::tally::{optional, table_of, tally};
 
@@ -125,7 +126,8 @@ fn first_value(block: &Block, aggregate: &Aggregate, direction: Direction) -> Ra
     let expr = aggregate.argument.clone();
     let mut block = block.clone();
     block.conditions.extend(aggregate.filter.iter().cloned().chain([is_not_null(expr.clone())]));
-    let order = vec![SortKey { expr: expr.clone(), direction }];
+    let mut order = vec![SortKey { expr: expr.clone(), direction }];
+    order_spellings(&mut order, &block);
     let ranking = Ranking { order, limit: Some(int(1)), offset: None };
     Ranked::new(Select { block, columns: vec![expr] }, ranking)
 }
@@ -147,10 +149,18 @@ pub fn as_first_row(form: &Form) -> Option<Ranked> {
     let fixed: Vec<Expr> = fixed.map(|(inside, _)| inside.clone()).collect();
     if let Form::Aggregate { .. } = form {
         select.columns.extend(sorted_by(&order).cloned());
+        order_spellings(&mut order, &select.block);
     }
     order.retain(|key| !fixed.contains(&key.expr));
     let is_one_group = select.columns[..groups].iter().all(|group| fixed.contains(group));
     is_one_group.then(|| Ranked::new(select, Ranking { order, limit: Some(int(1)), offset: None }))
+}
+
+/// Of `1.0` and `1.00`, a `min` or `max` must take the one that it would take in memory, since a copy
+/// of its subquery may be evaluated there.
+fn order_spellings(order: &mut Vec<SortKey>, block: &Block) {
+    let spelled = order.first().filter(|key| has_spellings(&key.expr, block));
+    order.extend(spelled.map(|key| SortKey { expr: spelling_of(&key.expr), ..*key }));
 }
 
 /// The order in which a `min` or `max` comes first.

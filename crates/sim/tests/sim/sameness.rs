@@ -55,6 +55,27 @@ async fn a_stored_group_is_spelled_as_one_of_its_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_of_a_min_or_max_take_the_same_spelling() {
+    let stage = Stage::new().await;
+    stage.run("CREATE TABLE o (id int PRIMARY KEY, shop int, v numeric)").await;
+    for rows in ["(1, 3, 1.0), (2, 3, 1.00)", "(1, 3, 1.00), (2, 3, 1.0)"] {
+        for columns in ["max(v) v", "min(v) v", "max(v) v, min(v) w, count(*)"] {
+            let of = |shop| format!("(SELECT v::text FROM b WHERE {shop} = $1)");
+            let with = format!("WITH b AS (SELECT shop, {columns} FROM o GROUP BY shop)");
+            let sql =
+                format!("{with} SELECT {} = {} FROM o WHERE shop = $1", of("shop + 0"), of("shop"));
+            expect(
+                &stage,
+                (&sql, "3"),
+                &format!("DELETE FROM o; INSERT INTO o VALUES {rows}"),
+                "t t",
+            )
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cache_adds_no_error_and_loses_none() {
     let stage = Stage::new().await;
     stage.run("INSERT INTO threads SELECT n, 1, n FROM generate_series(1, 8) n").await;

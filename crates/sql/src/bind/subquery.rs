@@ -263,7 +263,10 @@ impl Binder<'_> {
                 (BoolExprType::AndExpr, args) => {
                     let terms = args.iter().map(|arg| self.condition(arg, "AND"));
                     let terms = terms.collect::<SqlResult<Vec<_>>>()?;
-                    self.skip_later_effects(terms.iter(), is_not_true)?;
+                    // PostgreSQL tests these in any order, so one that cannot be repeated may be last.
+                    let stops =
+                        |it: Expr| if it.is_volatile() { Expr::FALSE } else { is_not_true(it) };
+                    self.skip_later_effects(terms.iter(), stops)?;
                     Ok(Expr::all(terms))
                 }
                 (BoolExprType::NotExpr, [Node { node: Some(N::SubLink(link)) }])
