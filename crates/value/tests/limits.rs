@@ -41,6 +41,17 @@ fn a_regular_expression_that_is_too_large_is_never_compiled() {
 }
 
 #[test]
+fn no_part_of_a_regular_expression_hides_from_its_price_in_a_class() {
+    for class in ["[!-[:]", "[!-[:alpha:]", r"[\--[:]", r"[\\!-[:]"] {
+        let error = matches("~", "a", &format!("{class}?(?:(?:a?){{200}}){{200}}]")).unwrap_err();
+        assert_eq!(error.state, SqlState::INVALID_REGULAR_EXPRESSION, "{class}");
+    }
+    for class in ["[-[:alpha:]]", "[^-[:digit:]]", r"[_\-[:alpha:]]", "[[:alpha:]-]", "[0-[a]"] {
+        assert_eq!(matches("~", "a", class), Ok(true.into()), "{class}");
+    }
+}
+
+#[test]
 fn a_search_that_is_too_long_is_never_begun() {
     let error = matches("~", &"a".repeat(1 << 20), &("a?".repeat(5000) + "b")).unwrap_err();
     assert_eq!(error.state, TOO_COSTLY);

@@ -205,6 +205,20 @@ fn check_dialect(pattern: &str) -> SqlResult<()> {
     Ok(())
 }
 
+/// The library takes the `[` of `[a-[:x]` for the end of a range, and so ends the class before
+/// [`first_token`] does. What lay between would not be priced. PostgreSQL rejects it.
+fn check_ranges(pattern: &str) -> SqlResult<()> {
+    let ends_range_with_name = |class: &str| {
+        let items = class.strip_prefix('^').unwrap_or(class).trim_start_matches('-');
+        items.replace(r"\\", "x").replace(r"\-", "x").contains("-[:")
+    };
+    if tokens(pattern).filter_map(|(token, _)| token.strip_prefix('[')).any(ends_range_with_name) {
+        let message = "invalid regular expression: invalid character range";
+        return Err(SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, message));
+    }
+    Ok(())
+}
+
 /// The library allows spaces between braces, and repeats a repetition. PostgreSQL takes a brace that no
 /// digit follows for itself, and rejects the rest.
 fn check_quantifiers(pattern: &str) -> SqlResult<()> {
@@ -237,6 +251,7 @@ fn check_quantifiers(pattern: &str) -> SqlResult<()> {
 fn compile(pattern: &str, any_case: bool) -> SqlResult<regex_lite::Regex> {
     check_dialect(pattern)?;
     check_quantifiers(pattern)?;
+    check_ranges(pattern)?;
     RegexBuilder::new(pattern)
         .case_insensitive(any_case)
         .dot_matches_new_line(true)
