@@ -312,7 +312,9 @@ impl Transaction {
         let epoch = self.epoch(context.epoch);
         let frozen = match self.has_snapshot() {
             true => self.frozen(context),
-            false => Arc::new(Frozen::new(&self.engine, epoch, query.rel.tables())),
+            false => {
+                Arc::new(Frozen::new(&self.engine, epoch, query.rel.tables(), context.environment))
+            }
         };
         let export = Some((&outlet, &*frozen));
         self.query((&query.rel, false), &[], Tape::default(), epoch, export, context)
@@ -335,8 +337,8 @@ impl Transaction {
     fn frozen(&mut self, context: &Context<'_>) -> Arc<Frozen> {
         let epoch = self.epoch(context.epoch);
         let tables = context.catalog.tables.values().filter(|table| !table.hidden);
-        let all =
-            || Frozen::new(&self.engine, epoch, tables.map(|table| table.id).collect()).into();
+        let tables = tables.map(|table| table.id);
+        let all = || Frozen::new(&self.engine, epoch, tables.collect(), context.environment).into();
         self.frozen.get_or_insert_with(all).clone()
     }
 

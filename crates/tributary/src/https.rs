@@ -3,7 +3,8 @@
 //! Invariant: only the two probes answer without a password, or without TLS. The check wraps the
 //! whole router, so a route cannot be added outside it.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -12,7 +13,7 @@ use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tributary_host::Counter;
 use tributary_security::NodeSecrets;
@@ -25,9 +26,32 @@ const TLS_HANDSHAKE: u8 = 0x16;
 struct Guard {
     process: Arc<Process>,
     secrets: Arc<NodeSecrets>,
-    /// Checking a password takes a millisecond, so guessers are kept to one thread.
-    turn: Arc<Semaphore>,
+    turns: Turns,
     failed_logins: Counter,
+}
+
+/// Keeps the checking of passwords to one thread. A check takes a millisecond, but a role can give
+/// itself a password that takes hundreds. So only one request of each role queues at a time.
+struct Turns {
+    of_all: Arc<Semaphore>,
+    by_role: Mutex<BTreeMap<String, Weak<Semaphore>>>,
+}
+
+impl Turns {
+    fn new() -> Turns {
+        Turns { of_all: Semaphore::new(1).into(), by_role: Mutex::default() }
+    }
+
+    async fn take(&self, role: &str) -> Option<[OwnedSemaphorePermit; 2]> {
+        let mut by_role = self.by_role.lock().await;
+        by_role.retain(|_, turn| turn.strong_count() > 0);
+        let own = by_role.get(role).and_then(Weak::upgrade);
+        let own = own.unwrap_or_else(|| Semaphore::new(1).into());
+        by_role.insert(role.into(), Arc::downgrade(&own));
+        drop(by_role);
+        let own = own.acquire_owned().await.ok()?;
+        Some([self.of_all.clone().acquire_owned().await.ok()?, own])
+    }
 }
 
 pub async fn serve(
@@ -38,8 +62,7 @@ pub async fn serve(
 ) {
     let host = process.host.clone();
     let failed_logins = tributary_gateway::failed_logins(&host, "http");
-    let guard =
-        Guard { process, secrets: secrets.clone(), turn: Semaphore::new(1).into(), failed_logins };
+    let guard = Guard { process, secrets: secrets.clone(), turns: Turns::new(), failed_logins };
     let plain = routes.clone().layer(from_fn(only_probes));
     let guarded = routes.layer(from_fn_with_state(Arc::new(guard), demand_password));
     let serve = |stream| {
@@ -87,12 +110,12 @@ async fn demand_password(
 impl Guard {
     async fn admits(&self, headers: &HeaderMap) -> bool {
         let Some((user, password)) = credentials(headers) else { return false };
-        let turn = self.turn.clone().acquire_owned().await;
+        let turn = self.turns.take(&user).await;
         // Before the node has joined, it knows only the built-in role.
         let catalog =
             self.process.node.get().map(|node| node.cluster.catalog()).unwrap_or_default();
         let verifier = tributary_gateway::verifier_of(&user, &self.secrets, &catalog);
-        let check = move || turn.is_ok_and(|_turn| verifier.accepts(&password));
+        let check = move || turn.is_some_and(|_turn| verifier.accepts(&password));
         let admitted = self.process.host.blocking(check).await;
         self.failed_logins.add((!admitted).into());
         admitted
@@ -104,4 +127,21 @@ fn credentials(headers: &HeaderMap) -> Option<(String, String)> {
     let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
     let (user, password) = decoded.split_once(':')?;
     scheme.eq_ignore_ascii_case("basic").then(|| (user.into(), password.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_role_waits_for_one_check_of_another_however_many_that_asks_for() {
+        let (turns, order) = (Turns::new(), Mutex::new(Vec::new()));
+        let check = async |role| {
+            let _turn = turns.take(role).await;
+            tokio::task::yield_now().await;
+            order.lock().await.push(role);
+        };
+        tokio::join!(biased; check("hog"), check("hog"), check("hog"), check("admin"));
+        assert_eq!(order.into_inner(), ["hog", "admin", "hog", "hog"]);
+    }
 }

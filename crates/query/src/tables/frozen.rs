@@ -11,15 +11,16 @@ use tokio::sync::{OnceCell, oneshot};
 use tributary_epoch::Epoch;
 use tributary_schema::{Table, TableId};
 use tributary_shard::{Purpose, Snapshot};
-use tributary_value::{SqlError, SqlResult, row};
+use tributary_value::{AmbientCall, SqlError, SqlResult, key, row};
 
 use super::Batches;
-use crate::Engine;
+use crate::{Engine, Environment};
 
 pub(crate) struct Frozen {
     engine: Engine,
     epoch: Epoch,
     tables: Vec<TableId>,
+    purpose: Purpose,
     lease: OnceCell<Renewal>,
 }
 
@@ -30,8 +31,15 @@ struct Renewal {
 }
 
 impl Frozen {
-    pub fn new(engine: &Engine, epoch: Epoch, tables: Vec<TableId>) -> Self {
-        Self { engine: engine.clone(), epoch, tables, lease: OnceCell::new() }
+    pub fn new(
+        engine: &Engine,
+        epoch: Epoch,
+        tables: Vec<TableId>,
+        client: &dyn Environment,
+    ) -> Self {
+        let role = client.call(AmbientCall::CurrentUser, &[]);
+        let purpose = Purpose::Export(role.map_or(0, |name| key::shard_hash(&name)));
+        Self { engine: engine.clone(), epoch, tables, purpose, lease: OnceCell::new() }
     }
 
     pub fn has(&self, table: TableId) -> bool {
@@ -46,7 +54,7 @@ impl Frozen {
     async fn freeze(&self) -> SqlResult<Renewal> {
         let (host, cluster) = (self.engine.host(), self.engine.cluster());
         let (membership, time) = (Arc::clone(&cluster.membership()), (cluster.id(), self.epoch));
-        let taken = Snapshot::take(host, &membership, time, self.tables.clone(), Purpose::Export);
+        let taken = Snapshot::take(host, &membership, time, self.tables.clone(), self.purpose);
         let snapshot = Arc::new(taken.await.map_err(SqlError::refused)?);
         let ((_keeper, dropped), kept) = (oneshot::channel(), snapshot.clone());
         host.spawn(async move {

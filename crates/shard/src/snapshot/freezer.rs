@@ -27,6 +27,8 @@ pub(super) const LEASE: Duration = Duration::from_secs(30);
 pub(super) const CATCH_UP: Duration = Duration::from_secs(2);
 /// A restore applies one page at a time, and its shard applies nothing else meanwhile.
 const PAGE_BYTES: usize = 128 << 10;
+/// Of all roles together: four times what one may have.
+const MOST_EXPORTS: usize = 256;
 /// How many pages a node reads at once. The others wait, and are few: see [`Purpose::limit`].
 const READS: usize = 8;
 const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
@@ -46,19 +48,20 @@ struct Freezer {
     reads: Arc<Semaphore>,
 }
 
-fn count(holds: &BTreeMap<u64, Freezing>, purpose: Purpose) -> usize {
-    holds.values().filter(|hold| hold.purpose == purpose).count()
+fn count(holds: &BTreeMap<u64, Freezing>, is_counted: impl Fn(Purpose) -> bool) -> usize {
+    holds.values().filter(|hold| is_counted(hold.purpose)).count()
 }
 
 pub(crate) fn serve(host: Host, cluster: Cluster, service: Arc<Service>) {
     let (holds, reads) = (Arc::default(), Semaphore::new(READS).into());
     let freezer = Freezer { host, cluster, service, holds, reads };
-    for (purpose, name, help) in [
-        (Purpose::Backup, "tributary_backups", "Backups for which this node holds snapshots."),
-        (Purpose::Export, "tributary_exports", "Clients for which this node holds snapshots."),
+    for (are_exports, name, help) in [
+        (false, "tributary_backups", "Backups for which this node holds snapshots."),
+        (true, "tributary_exports", "Clients for which this node holds snapshots."),
     ] {
         let holds = freezer.holds.clone();
-        freezer.host.metrics().gauge_fn(name, help, move || count(&holds.lock(), purpose) as f64);
+        let held = move || count(&holds.lock(), |it| it.is_export() == are_exports) as f64;
+        freezer.host.metrics().gauge_fn(name, help, held);
     }
     freezer.answer(Freezer::freeze);
     freezer.answer(Freezer::read);
@@ -128,8 +131,11 @@ impl Freezer {
     fn reserve(&self, id: u64, purpose: Purpose) -> Reply<()> {
         let mut holds = self.holds.lock();
         let (limit, readers) = purpose.limit();
-        if count(&holds, purpose) >= limit {
+        if count(&holds, |it| it == purpose) >= limit {
             return Err(format!("{limit} {readers} are already running"));
+        }
+        if purpose.is_export() && count(&holds, Purpose::is_export) >= MOST_EXPORTS {
+            return Err(format!("{MOST_EXPORTS} exports are already running"));
         }
         holds.insert(
             id,

@@ -38,11 +38,13 @@ const PAGES_IN_FLIGHT: usize = 8;
 /// The error is for a person to read.
 type Reply<T> = Result<T, String>;
 
-/// Each has an allowance of its own, so that no client can keep a backup from being taken.
+/// Each has an allowance of its own, so that no client can keep a backup from being taken, and
+/// no role can keep another from exporting.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Backup,
-    Export,
+    /// With a hash of the role's name.
+    Export(u32),
 }
 
 impl Purpose {
@@ -50,8 +52,12 @@ impl Purpose {
     fn limit(self) -> (usize, &'static str) {
         match self {
             Purpose::Backup => (4, "backups"),
-            Purpose::Export => (64, "exports"),
+            Purpose::Export(_) => (64, "exports of this role"),
         }
+    }
+
+    fn is_export(self) -> bool {
+        matches!(self, Purpose::Export(_))
     }
 }
 

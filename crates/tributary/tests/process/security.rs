@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Ports, connect, succeed, tributary};
 const TABLE: &str = "CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (7);
     CREATE CACHE one AS SELECT n FROM t WHERE id = $1";
 
-fn certs_dir(cluster: &Cluster) -> PathBuf {
+pub fn certs_dir(cluster: &Cluster) -> PathBuf {
     cluster.dir().join("certs")
 }
 
@@ -213,4 +213,21 @@ fn renewed_certificates_are_trusted_by_the_same_authority() {
     assert!(succeed(tributary("certs --dir").arg(&dir)).starts_with("made node.key, node.crt in"));
     cluster.up();
     assert_eq!(admin_password(&cluster), password);
+}
+
+#[tokio::test]
+async fn one_role_cannot_hold_every_export() {
+    const HOLD: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK t IN ACCESS SHARE MODE";
+    let cluster = Cluster::start_secure(1);
+    let admin = log_in(admin_url(&cluster, 0)).await.unwrap();
+    admin.batch_execute(TABLE).await.unwrap();
+    admin.batch_execute("CREATE USER r PASSWORD 'pw'").await.unwrap();
+    let mut holders = Vec::new();
+    for nth in 1..=65 {
+        let holder = holders.push_mut(log_in(url(&cluster, 0, "r", "pw")).await.unwrap());
+        holder.batch_execute("SET statement_timeout = 0").await.unwrap();
+        assert_eq!(outcome(holder, HOLD).await, if nth <= 64 { "ok" } else { "40001" });
+    }
+    admin.batch_execute("SET statement_timeout = 0").await.unwrap();
+    assert_eq!(outcome(&admin, HOLD).await, "ok");
 }
