@@ -10,11 +10,14 @@ use tributary_follow::Candidate;
 use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
 use tributary_sql::Statement;
+use tributary_value::planning::{self, Limits};
 use tributary_value::{SqlError, SqlResult};
 
 use crate::prepared;
 use crate::uncached::Cost;
 
+/// For each shape, since any role can have one advised on. It is some tenths of a second.
+const LIMITS: Limits = Limits { nodes: 1 << 23, bytes: 64 << 20 };
 /// With fewer calls, that none repeats says nothing.
 const TELLING_CALLS: u64 = 50;
 /// The share of calls that must repeat an earlier one's arguments.
@@ -36,6 +39,18 @@ pub struct Advice {
     pub warning: Option<String>,
 }
 
+impl Advice {
+    fn against(shape: &str, cost: &Cost, reason: &str) -> Advice {
+        let suggestion = format!("-- {reason}: {shape}").replace(['\n', '\r'], " ");
+        let (saving, bytes_per_key) = (Duration::ZERO, bytes_per_key(cost));
+        Advice { suggestion, saving, bytes_per_key, warning: None }
+    }
+}
+
+fn bytes_per_key(cost: &Cost) -> u64 {
+    KEY_OVERHEAD + cost.bytes / cost.calls.max(1)
+}
+
 /// Advises on one shape after another, and gives each a name of its own.
 pub struct Adviser<'a> {
     catalog: &'a Catalog,
@@ -52,17 +67,19 @@ impl<'a> Adviser<'a> {
 
     /// `None` if a cache now serves the shape, or it no longer means anything.
     pub fn advise(&mut self, shape: &str, cost: &Cost) -> Option<Advice> {
+        let advice = planning::within(LIMITS, || Ok(self.weigh(shape, cost)));
+        advice.unwrap_or_else(|_| {
+            Some(Advice::against(shape, cost, "it is too complex to advise on"))
+        })
+    }
+
+    fn weigh(&mut self, shape: &str, cost: &Cost) -> Option<Advice> {
         let Statement::Select { query, .. } = bind(shape, self.catalog).ok()? else { return None };
         if !prepared::matches(&query, 0, self.catalog).is_empty() {
             return None;
         }
-        let bytes_per_key = KEY_OVERHEAD + cost.bytes / cost.calls.max(1);
-        let decline = |reason: &str| Advice {
-            suggestion: format!("-- {reason}: {shape}").replace(['\n', '\r'], " "),
-            saving: Duration::ZERO,
-            bytes_per_key,
-            warning: None,
-        };
+        let bytes_per_key = bytes_per_key(cost);
+        let decline = |reason: &str| Advice::against(shape, cost, reason);
         if self.catalog.upstream.is_some() {
             if tables(&query.rel).is_empty() {
                 return None;

@@ -68,8 +68,10 @@ struct Shared {
     results: Arc<codec::Pool>,
     /// DDL from one node takes turns, rather than lose races for the catalog to itself.
     ddl_turn: tokio::sync::Mutex<()>,
-    /// Large statements take turns to be parsed and bound, which takes a core and much memory.
+    /// Large statements take turns to be parsed, which takes a core and much memory.
     parsing_turns: Arc<tokio::sync::Semaphore>,
+    /// And to be bound. That frees their trees, so it must not queue behind the parsing of more.
+    binding_turns: Arc<tokio::sync::Semaphore>,
     tenants: Arc<leases::Tenants>,
     secrets: Option<Arc<NodeSecrets>>,
     metrics: Metrics,
@@ -128,6 +130,7 @@ impl Gateway {
             results: Arc::default(),
             ddl_turn: tokio::sync::Mutex::new(()),
             parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
+            binding_turns: Arc::new(tokio::sync::Semaphore::new(2)),
             tenants: leases::Tenants::start(&host, &cluster),
             secrets: config.secrets,
             metrics,

@@ -10,7 +10,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
 use tributary_sql::{Bound, Parsed, Statement};
-use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics};
+use tributary_value::heap::{self, Claim};
+use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics, planning};
 use tributary_view::{CacheHandle, Views};
 
 use crate::codec::{RowDescription, is_instant};
@@ -22,6 +23,10 @@ const GENERATION_STATEMENTS: usize = 2048;
 const GENERATION_TEXT_BYTES: usize = 1 << 20;
 /// A longer statement is nearly always a bulk write that is sent once.
 const MAX_SHARED_TEXT_BYTES: usize = 32 << 10;
+/// More than a statement of that length takes, unless it repeats much once it is written out.
+const MAX_SHARED_BYTES: usize = 32 << 20;
+/// So much memory counts as a byte of text. A generation then takes 128 MiB at most.
+const BYTES_FOR_TEXT: usize = 128;
 
 pub struct Prepared {
     /// `None` for the empty query.
@@ -44,6 +49,8 @@ pub struct Prepared {
     shape: OnceLock<String>,
     /// At most what its constants take, which may be far more than their text.
     constant_bytes: usize,
+    /// For what binding has made. A transaction that keeps the write keeps this too.
+    pub claim: Arc<Claim>,
 }
 
 /// A cache that can serve a statement.
@@ -82,10 +89,19 @@ impl Prepared {
         catalog: Arc<Catalog>,
         zones: [Option<&Zone>; 2],
     ) -> SqlResult<Prepared> {
+        let parsed = parsed.map(Parsed::with_tree).transpose()?;
         let mut meter = Meter::new(meter::EVALUATION_STEPS);
         let bind = || panics::contain(|| Self::bind_unmetered(parsed, declared, catalog, zones));
-        let bound = meter.run(bind)?;
-        Ok(Prepared { constant_bytes: (meter.used() / meter::STEPS_PER_BYTE) as usize, ..bound })
+        let (bound, bytes) = heap::measure(|| meter.run(|| planning::run(bind)));
+        let mut bound = bound?;
+        bound.constant_bytes = (meter.used() / meter::STEPS_PER_BYTE) as usize;
+        bound.claim = Arc::new(Claim::of(bytes));
+        let is_long =
+            bound.parsed.as_ref().is_some_and(|it| it.text().len() > MAX_SHARED_TEXT_BYTES);
+        if is_long && matches!(bound.statement, Statement::Select { .. } | Statement::Mutation(_)) {
+            bound.parsed = bound.parsed.map(Parsed::without_tree);
+        }
+        Ok(bound)
     }
 
     fn bind_unmetered(
@@ -117,6 +133,7 @@ impl Prepared {
             write: analyse_write(&statement, &catalog)?,
             shape: OnceLock::new(),
             constant_bytes: 0,
+            claim: Arc::default(),
             zone: zone.cloned(),
             has_local_literal,
             literal_zone: literal_zone.cloned(),
@@ -145,10 +162,15 @@ impl Prepared {
         self.description.as_ref().map_or(&[], RowDescription::fields)
     }
 
-    /// A rough guess at the memory that it takes.
+    /// The memory that it keeps alive, as far as the allocator has measured that.
+    pub fn bytes(&self) -> usize {
+        self.claim.bytes() + self.parsed.as_ref().map_or(0, Parsed::bytes)
+    }
+
+    /// What it counts for against a connection's limits. It goes by the text, unless that misleads.
     pub fn weight(&self) -> usize {
-        2048 + self.constant_bytes
-            + 16 * self.parsed.as_ref().map_or(0, |parsed| parsed.text().len())
+        let text = self.parsed.as_ref().map_or(0, |parsed| parsed.text().len());
+        (2048 + self.constant_bytes + 16 * text).max(self.bytes() / 8)
     }
 
     /// About what a transaction holds of it until it ends. The limit on rows covers a short write.
@@ -278,9 +300,10 @@ impl Statements {
 
     pub fn insert(&self, text: &str, declared: &[Option<Type>], prepared: &Arc<Prepared>) {
         let bytes = text.len() + prepared.constant_bytes / 16;
-        if bytes > MAX_SHARED_TEXT_BYTES {
+        if bytes > MAX_SHARED_TEXT_BYTES || prepared.bytes() > MAX_SHARED_BYTES {
             return;
         }
+        let bytes = bytes.max(prepared.bytes() / BYTES_FOR_TEXT);
         let hash = FxBuildHasher.hash_one((text, declared));
         let entry =
             Filed { text: text.into(), declared: declared.into(), prepared: prepared.clone() };

@@ -43,10 +43,14 @@ mod translate;
 use std::sync::Arc;
 
 use tributary_schema::{Cache, CacheId, Catalog, Query};
+use tributary_value::planning::{self, Limits};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use explain::{Explained, explain, outline};
 pub use footprint::{Excess, describe, excess};
+
+/// Other DDL waits meanwhile, and no plan of anything like this size could be stored.
+const LIMITS: Limits = Limits { nodes: 1 << 29, bytes: 256 << 20 };
 
 /// The catalog with a new cache for `query`, and the sources that it needs.
 pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
@@ -54,6 +58,10 @@ pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> S
         let message = format!("cache \"{name}\" already exists");
         return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
     }
+    planning::within(LIMITS, || add_cache(catalog, name, sql, query))
+}
+
+fn add_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
     let ranked = translate::translate(catalog, &query)?;
     let mut catalog = catalog.clone();
     if catalog.caches.is_empty() {

@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, SEQUENCE_PREFIX, Sequence, SequenceId};
+use tributary_value::heap::Account;
 use tributary_value::{
     AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter, panics,
 };
@@ -31,6 +32,8 @@ use crate::{Context, Engine, system};
 
 /// Later answers are not kept, and are drawn afresh if the statement is evaluated again.
 const MAX_TAPED: usize = 1 << 18;
+/// An answer counts as one more for each so many bytes.
+const TAPED_BYTES: usize = 256;
 /// The fewest numbers to take from a sequence at once.
 const MIN_DRAW: u64 = 64;
 /// A `smallint` sequence has too few numbers for more of them to be left unused.
@@ -245,7 +248,8 @@ impl<'a> Ambience<'a> {
         loop {
             let mut meter = Meter::new(meter::EVALUATION_STEPS);
             let attempt = || panics::contain(|| attempt(&self.statement()));
-            let result = meter.watch(&|_| self.watch(), attempt).flatten();
+            let watched = || meter.watch(&|_| self.watch(), attempt).flatten();
+            let result = Account::default().run(watched);
             let Some(want) = self.take_want() else { return result };
             Box::pin(self.supply(want)).await?;
         }
@@ -260,7 +264,8 @@ impl<'a> Ambience<'a> {
             let attempt = pin!(attempt(self.statement()));
             let watched =
                 pin!(Meter::new(u64::MAX).supervise(|_| self.watch(), contained(attempt)));
-            let result = timeout_at(self.deadline, aside_if_costly(Duration::ZERO, watched)).await;
+            let counted = pin!(Account::default().over(watched));
+            let result = timeout_at(self.deadline, aside_if_costly(Duration::ZERO, counted)).await;
             let result = result.map_err(|_| timed_out())?;
             let Some(want) = self.take_want() else { return result };
             self.supply(want).await?;
@@ -471,7 +476,8 @@ impl Tape {
     /// may use more numbers or fewer, and its own must follow theirs.
     pub fn forget_numbers(&mut self) {
         self.tracks.retain(|(call, _), _| *call != AmbientCall::NextVal);
-        self.length = self.tracks.values().map(|track| track.answers.len()).sum();
+        let answers = self.tracks.values().flat_map(|track| &track.answers);
+        self.length = answers.map(|answer| 1 + answer.weight() / TAPED_BYTES).sum();
         self.before = None;
     }
 
@@ -504,7 +510,7 @@ impl Tape {
         let answer = track.answers.get(track.played).cloned().map_or_else(draw, Ok)?;
         if !full && track.played == track.answers.len() {
             track.answers.push(answer.clone());
-            self.length += 1;
+            self.length += 1 + answer.weight() / TAPED_BYTES;
         }
         track.played += 1;
         self.has_gaps |= track.played > track.answers.len();

@@ -3,7 +3,7 @@
 //! A subquery, or the right side of a lateral join, is one *level* deeper than its operator. An
 //! `Outer` reference escapes from a tree if its depth is at least the level at which it stands.
 
-use tributary_value::Expr;
+use tributary_value::{Expr, planning};
 
 use crate::Rel;
 
@@ -12,6 +12,7 @@ macro_rules! traversals {
     ($inputs:ident, $expressions:ident, $each:ident, $iter:ident $(, $mutable:tt)?) => {
         /// The operators that this one reads, each with how many levels deeper it is.
         pub fn $inputs(&$($mutable)? self) -> Vec<(&$($mutable)? Rel, usize)> {
+            planning::checkpoint();
             match self {
                 Rel::Table { .. } | Rel::System { .. } | Rel::Values { .. } | Rel::Unnest { .. } => {
                     Vec::new()

@@ -18,9 +18,10 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use mimalloc::MiMalloc;
 use tributary_host::recycling::Recycling;
+use tributary_value::heap::Counting;
 
 #[global_allocator]
-static ALLOCATOR: Recycling<MiMalloc> = Recycling(MiMalloc);
+static ALLOCATOR: Counting<Recycling<MiMalloc>> = Counting(Recycling(MiMalloc));
 
 /// Precomputed answers to SQL queries, kept correct as writes stream in.
 #[derive(Parser)]

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::planning::checkpoint;
 use crate::{AmbientCall, Function, Type, Value};
 
 /// An expression over one row. It holds no subquery: those are operators that append a column.
 ///
 /// A cast that cannot change a [`Value`] (`integer` to `bigint`, `varchar` to `text`) is left out,
 /// so a planner sees `a = b` on two columns as exactly that.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Const(Value),
     Column(usize),
@@ -45,6 +46,34 @@ pub enum Expr {
         explicit: bool,
     },
     Call(Function, Vec<Expr>),
+}
+
+impl Clone for Expr {
+    /// As it would be derived, but for the [`checkpoint`].
+    fn clone(&self) -> Expr {
+        checkpoint();
+        match self {
+            Expr::Const(value) => Expr::Const(value.clone()),
+            Expr::Column(column) => Expr::Column(*column),
+            &Expr::Outer { depth, column } => Expr::Outer { depth, column },
+            Expr::Param(index) => Expr::Param(*index),
+            Expr::Compare(how, left, right) => Expr::Compare(*how, left.clone(), right.clone()),
+            Expr::Any(how, value, array) => Expr::Any(*how, value.clone(), array.clone()),
+            Expr::And(list) => Expr::And(list.clone()),
+            Expr::Or(list) => Expr::Or(list.clone()),
+            Expr::Not(input) => Expr::Not(input.clone()),
+            Expr::IsNull(input) => Expr::IsNull(input.clone()),
+            Expr::Coalesce(list) => Expr::Coalesce(list.clone()),
+            Expr::Array(list) => Expr::Array(list.clone()),
+            Expr::Case { arms, otherwise } => {
+                Expr::Case { arms: arms.clone(), otherwise: otherwise.clone() }
+            }
+            &Expr::Cast { ref input, from, to, modifier, explicit } => {
+                Expr::Cast { input: input.clone(), from, to, modifier, explicit }
+            }
+            Expr::Call(function, args) => Expr::Call(Function::clone(function), args.clone()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -163,10 +192,12 @@ impl Expr {
     }
 
     pub fn children(&self) -> Vec<&Expr> {
+        checkpoint();
         children!(self, iter)
     }
 
     pub fn children_mut(&mut self) -> Vec<&mut Expr> {
+        checkpoint();
         children!(self, iter_mut)
     }
 

@@ -18,7 +18,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll};
 
-use crate::{SqlError, SqlResult, SqlState};
+use crate::{SqlError, SqlResult, SqlState, heap};
 
 /// The most that one expression may take for one row: about a second, or 256 MiB made.
 pub const EVALUATION_STEPS: u64 = 1 << 30;
@@ -98,7 +98,7 @@ impl Meter {
 }
 
 /// Also runs if a test catches a panic, so that the thread's next evaluation is not affected.
-struct Finally<F: FnMut()>(F);
+pub(crate) struct Finally<F: FnMut()>(pub F);
 
 impl<F: FnMut()> Drop for Finally<F> {
     #[inline]
@@ -275,23 +275,37 @@ pub fn is_turn_over() -> bool {
     COUNT.with(is_over).unwrap_or(false)
 }
 
-/// The rest of [`spend`], when some mark has been reached.
-#[cold]
-fn look(count: &Count, taken: u64) -> SqlResult<()> {
+/// Has the next [`spend`] ask the watch, if there is one.
+pub(crate) fn look_soon() {
+    COUNT.with(|count| with_watching(count, |_| count.next_look.set(0)));
+}
+
+/// Asks the watch now, if there is one, whatever the meter has left.
+pub(crate) fn ask_watch() -> SqlResult<()> {
+    look_soon();
+    COUNT.with(|count| verdict(count, count.taken.get()))
+}
+
+/// The watch's. It also covers the memory of the running [account](heap::Account).
+fn verdict(count: &Count, taken: u64) -> SqlResult<()> {
     let verdict = with_watching(count, |it| {
         if it.verdict.get().is_none() && taken >= count.next_look.get() {
             count.next_look.set(taken.saturating_add(TURN_STEPS));
             let used = it.earlier + (count.taken.get() - it.started);
-            if let Err(error) = (it.watch)(used) {
+            if let Err(error) = (it.watch)(used).and_then(|()| heap::check()) {
                 _ = it.verdict.set(error);
                 count.next_look.set(0);
             }
         }
         it.verdict.get().cloned()
     });
-    if let Some(error) = verdict.flatten() {
-        return Err(error);
-    }
+    verdict.flatten().map_or(Ok(()), Err)
+}
+
+/// The rest of [`spend`], when some mark has been reached.
+#[cold]
+fn look(count: &Count, taken: u64) -> SqlResult<()> {
+    verdict(count, taken)?;
     let ends = count.meter_ends.get().min(count.evaluation_ends.get());
     if taken >= ends {
         // Work that is refused is not done, but all that follows must be refused too.

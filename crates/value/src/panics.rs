@@ -49,10 +49,11 @@ pub fn contain<T>(work: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
     }
 }
 
-/// Runs `work`, which may change shared state, so that no [`contain`] around it applies.
+/// Runs `work`, which may change shared state, so that no [`contain`] around it applies. Nor is its
+/// memory the statement's.
 #[inline]
 pub fn expose<T>(work: impl FnOnce() -> T) -> T {
-    within(Place::Exposed, work)
+    within(Place::Exposed, || crate::heap::apart(work))
 }
 
 /// Runs `work` so that no [`contain`] applies, around it or inside it.

@@ -10,6 +10,7 @@ use tributary_epoch::Cluster;
 use tributary_query::{Engine, Isolation, Savepoint, Transaction};
 use tributary_schema::Catalog;
 use tributary_sql::{Modes, Parsed};
+use tributary_value::heap::{self, Claim};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::migration::Migration;
@@ -18,6 +19,8 @@ use crate::prepared::Prepared;
 
 /// Each holds the settings of its moment. A loader that sets one for each row has to release them.
 const MAX_SAVEPOINTS: usize = 10_000;
+/// About what one takes beside its settings.
+const SAVEPOINT_BYTES: usize = 1 << 10;
 /// A commit may run each write and each change of the catalog again, so all are kept.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 
@@ -35,9 +38,11 @@ pub struct Block {
     explicit: bool,
     failed: bool,
     kept_bytes: usize,
+    /// Those of the writes that it keeps, each with their sum so far and how many savepoints there were.
+    claims: Vec<(Arc<Claim>, usize, usize)>,
     pub settings_before: Overrides,
     /// Each with the number of DDL statements before it.
-    savepoints: Vec<(String, (Savepoint, usize), Overrides)>,
+    savepoints: Vec<(String, (Savepoint, usize), Overrides, Claim)>,
 }
 
 impl Block {
@@ -48,7 +53,21 @@ impl Block {
                 format!("the transaction's statements exceed {} MiB", MAX_KEPT_BYTES >> 20);
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        if statement.changes_catalog() {
+            heap::check_room(bytes)?;
+        }
         self.kept_bytes = bytes;
+        Ok(())
+    }
+
+    /// For a write that the transaction keeps, which may outlive its statement.
+    pub fn keep_claim(&mut self, write: &Prepared) -> SqlResult<()> {
+        let last = self.claims.last();
+        if !last.is_some_and(|(last, ..)| Arc::ptr_eq(last, &write.claim)) {
+            let sum = last.map_or(0, |(_, sum, _)| *sum) + write.claim.bytes();
+            heap::check_room(sum)?;
+            self.claims.push((write.claim.clone(), sum, self.savepoints.len()));
+        }
         Ok(())
     }
 
@@ -156,6 +175,7 @@ impl Blocks {
                 explicit: false,
                 failed: false,
                 kept_bytes: 0,
+                claims: Vec::new(),
                 settings_before: self
                     .settings_before
                     .take()
@@ -215,18 +235,23 @@ impl Blocks {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many savepoints"));
         }
         let settings = settings.overrides();
+        let claim = Claim::of(SAVEPOINT_BYTES + settings.bytes());
+        heap::check_room(block.savepoints.len() * SAVEPOINT_BYTES + claim.bytes())?;
         let steps = block.migration.as_ref().map_or(0, |migration| migration.savepoint());
-        block.savepoints.push((name.into(), (block.transaction.savepoint(), steps), settings));
+        let savepoint = (block.transaction.savepoint(), steps);
+        block.savepoints.push((name.into(), savepoint, settings, claim));
         Ok(())
     }
 
     pub fn release(&mut self, name: &str, settings: &mut Settings) -> SqlResult<()> {
         let block = explicit(&mut self.open, "RELEASE SAVEPOINT")?;
         let position = block.find(name)?;
-        let (_, (savepoint, _), before) = &block.savepoints[position];
+        let (_, (savepoint, _), before, _) = &block.savepoints[position];
         block.transaction.release(*savepoint);
         settings.restore_read_only(before);
         block.savepoints.truncate(position);
+        let released = block.claims.iter_mut().rev().take_while(|(.., depth)| *depth > position);
+        released.for_each(|(.., depth)| *depth = position);
         Ok(())
     }
 
@@ -234,7 +259,8 @@ impl Blocks {
         let block = explicit(&mut self.open, "ROLLBACK TO SAVEPOINT")?;
         let position = block.find(name)?;
         block.savepoints.truncate(position + 1);
-        let (_, (savepoint, steps), before) = &block.savepoints[position];
+        block.claims.truncate(block.claims.partition_point(|(.., depth)| *depth <= position));
+        let (_, (savepoint, steps), before, _) = &block.savepoints[position];
         block.transaction.rollback_to(*savepoint);
         block.migration.iter_mut().try_for_each(|migration| migration.roll_back_to(*steps))?;
         block.failed = false;

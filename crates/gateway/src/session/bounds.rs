@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use tributary_schema::{Catalog, Delta};
-use tributary_value::{Meter, SqlError, SqlResult, SqlState, panics};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, meter, panics, planning};
 
 /// For a table, view, cache or source, once it is encoded. A table of 1,600 columns takes a quarter.
 const MOST_BYTES: usize = 1 << 20;
@@ -25,8 +25,10 @@ pub fn apply<T>(
     catalog: &Catalog,
     change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)>,
 ) -> SqlResult<(Catalog, T)> {
-    let change = || panics::contain(|| change(catalog));
-    let (next, extra) = Meter::new(MOST_STEPS).watch(&|_| Ok(()), change)??;
+    let change = || panics::contain(|| planning::run(|| change(catalog)));
+    // Folding ignores a meter that is used up, so that is asked again at the end.
+    let (changed, has_steps) = Meter::new(MOST_STEPS).run(|| (change(), meter::spend(0)));
+    let (next, extra) = has_steps.and(changed)?;
     tributary_sql::check_finished(catalog, &next)?;
     let changed = Delta::between(catalog, &next).definitions;
     let mut columns = changed.tables.iter().flat_map(|(_, table)| table).flat_map(|it| &it.columns);

@@ -3,6 +3,7 @@
 //! Invariant: `progress` is raised before a reply that depends on it is released, and every wait
 //! here ends at the statement's deadline.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -11,9 +12,10 @@ use tributary_host::{Bug, Host};
 use tributary_query::{Context, Engine, Outcome, SessionState};
 use tributary_schema::{Catalog, TableId};
 use tributary_shard::Shards;
-use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
+use tributary_value::heap::Account;
+use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
 
-use super::interrupts::Interrupts;
+use super::interrupts::{Interrupts, check_deadline};
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
 
@@ -46,6 +48,12 @@ impl Locals {
     pub fn context<'a>(&'a mut self, catalog: &'a Catalog, epoch: Epoch) -> Context<'a> {
         let (session, environment) = (&mut self.state, &self.settings);
         Context { catalog, epoch, deadline: self.deadline, session, environment }
+    }
+
+    /// Binds or plans, until the statement times out, is cancelled or takes too much memory.
+    pub fn plan<T>(&self, work: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
+        let watch = |_| self.settings.canceller.check().and(check_deadline(self.deadline));
+        planning::watched(&watch, work)
     }
 }
 
@@ -216,10 +224,13 @@ impl Caller {
         catalog: &Catalog,
     ) -> SqlResult<Vec<Value>> {
         let mut context = self.locals.context(catalog, self.cluster.settled());
-        let mut values = Vec::new();
-        for expression in expressions {
-            values.push(engine.constant(expression, &[], &mut context).await?);
-        }
-        Ok(values)
+        let values = pin!(async {
+            let mut values = Vec::new();
+            for expression in expressions {
+                values.push(engine.constant(expression, &[], &mut context).await?);
+            }
+            Ok(values)
+        });
+        Account::default().over(values).await
     }
 }

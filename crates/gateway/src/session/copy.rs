@@ -1,6 +1,7 @@
 //! `COPY`, in both directions. Neither has a `statement_timeout` as a whole.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,17 +11,19 @@ use tributary_epoch::Epoch;
 use tributary_query::{CopyIn, CopyOut, Outlet};
 use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field};
 use tributary_sql::Statement;
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Zone};
+use tributary_value::heap::{Account, Claim};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Zone, meter};
 
-use super::Done;
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::epoch_for;
 use super::ddl::Definer;
 use super::settings::COPY_IN_BATCHES;
+use super::{Canceller, Done};
 use crate::Shared;
 use crate::codec::{Output, Signal, Tag, is_instant};
 use crate::prepared::Prepared;
+use crate::wire::attend;
 
 /// `COPY … TO` writes to the client in pieces of about this size.
 const PIECE_BYTES: usize = 64 << 10;
@@ -116,6 +119,12 @@ impl Copier<'_> {
         let Statement::CopyTo { query, options } = &prepared.statement else {
             unreachable!("only this statement leads here")
         };
+        // A row is made in one piece, and then copied.
+        let (nulls, mut room) = (options.null.len() * query.columns.len(), Claim::default());
+        if let Err(error) = meter::check_size(nulls).and_then(|()| room.resize(2 * nulls)) {
+            return Ok(Err(error));
+        }
+        let canceller = self.caller.interrupts.canceller().clone();
         self.caller.locals.deadline += super::settings::NO_TIMEOUT;
         let (zone, deadline) =
             (self.caller.settings().zone().cloned(), self.caller.locals.deadline);
@@ -130,8 +139,10 @@ impl Copier<'_> {
         // Cancelling stops the rows, and not a message that is half written.
         let export = async { Ok(self.caller.interrupts.guard(deadline, export).await.flatten()) };
         self.out.start_copy(b'H', query.columns.len(), options.format == CopyFormat::Binary);
-        let send = send_rows(rows, (&query.columns, options), zone, self.out, client);
-        let (exported, (copy, count)) = tokio::try_join!(biased; export, send)?;
+        let send = send_rows(rows, (&query.columns, options), zone, self.out, (client, &canceller));
+        // The query's rows are freed as they are sent, so the two have one account.
+        let both = async { tokio::try_join!(biased; export, send) };
+        let (exported, (copy, count)) = Account::default().over(pin!(both)).await?;
         Ok(self.definer().conclude_query(exported).await.map(|()| {
             copy.finish(|data| copy_data(self.out, data));
             self.out.signal(Signal::CopyDone);
@@ -163,11 +174,11 @@ async fn send_rows<'a>(
     (fields, options): (&'a [Field], &'a CopyOptions),
     zone: Option<Zone>,
     out: &mut Output,
-    client: &mut (impl AsyncWrite + Unpin),
+    (client, canceller): (&mut (impl AsyncWrite + Unpin), &Canceller),
 ) -> io::Result<(CopyOut<'a>, u64)> {
     let zone = zone.filter(|_| options.format != CopyFormat::Binary);
     let (mut copy, mut count) = (CopyOut::start(fields, options, |data| copy_data(out, data)), 0);
-    while let Some(batch) = rows.recv().await {
+    while let Some(batch) = attend(client, canceller, false, pin!(rows.recv())).await? {
         for mut row in batch {
             let encoded = out.encode(|out| {
                 if let Some(zone) = &zone {

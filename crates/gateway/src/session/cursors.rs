@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use tributary_schema::Query;
+use tributary_value::heap::{self, Claim};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::Call;
@@ -16,6 +17,8 @@ use crate::codec::{Output, Room, RowDescription, Tag, Unsent};
 const MAX_CURSORS: usize = 256;
 /// As much as one statement's result may take.
 const MAX_BYTES: usize = 256 << 20;
+/// About what the description of a column takes.
+const COLUMN_BYTES: usize = 192;
 
 #[derive(Default)]
 pub struct Cursors(BTreeMap<String, Cursor>);
@@ -25,6 +28,8 @@ struct Cursor {
     rows: std::vec::IntoIter<Row>,
     bytes: usize,
     _room: Room,
+    /// For what is left over from the whole mebibytes of that.
+    _claim: Claim,
     hold: bool,
     /// Whether the transaction that declared it has committed.
     committed: bool,
@@ -97,7 +102,7 @@ impl Cursors {
             size_of::<Row>()
                 + row.iter().map(|value| size_of::<Value>() + value.heap_size()).sum::<usize>()
         };
-        let bytes = rows.iter().map(size).sum();
+        let bytes = rows.iter().map(size).sum::<usize>() + COLUMN_BYTES * query.columns.len();
         let held: usize = self.0.values().map(|cursor| cursor.bytes).sum();
         if self.0.len() == MAX_CURSORS || held + bytes > MAX_BYTES {
             return Err(SqlError::new(
@@ -105,6 +110,7 @@ impl Cursors {
                 "too many cursors are open, or they hold too much",
             ));
         }
+        heap::check_room(held + bytes)?;
         let mut room = Room::new(reader.shared.results.clone());
         room.grow(bytes >> 20)?;
         let description = RowDescription::new(query.columns.clone());
@@ -116,6 +122,7 @@ impl Cursors {
                 rows: rows.into_iter(),
                 bytes,
                 _room: room,
+                _claim: Claim::of(bytes % (1 << 20)),
                 hold,
                 committed: false,
                 depth,

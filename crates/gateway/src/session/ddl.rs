@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_schema::{CacheId, Catalog, Delta, LeaseId, SourceId, Unfinished};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
-use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState};
+use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, planning};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -75,7 +75,11 @@ impl Definer<'_> {
         let change = move |catalog: &Catalog| super::bounds::apply(catalog, &change);
         match self.blocks.open {
             Some(_) => self.migrator().alter(change).await,
-            None => self.alter_now(change).await,
+            None => {
+                let canceller = self.caller.settings().canceller.clone();
+                let watch = |_| canceller.check();
+                self.alter_now(|catalog| planning::watched(&watch, || change(catalog))).await
+            }
         }
     }
 

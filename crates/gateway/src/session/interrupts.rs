@@ -7,11 +7,17 @@ use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep};
-use tributary_host::workers::HangUp;
+use tributary_host::workers::{HangUp, Presence};
 use tributary_value::{SqlError, SqlResult, SqlState};
+
+/// Work that never pauses keeps its connection from asking a client that has finished sending
+/// whether it is still there. After this long, it is taken to have gone.
+const UNASKED_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Interrupts {
     timer: Pin<Box<Sleep>>,
@@ -26,6 +32,8 @@ pub struct Canceller {
     /// For an evaluation, which does not wait. Each message from the client clears it.
     is_cancelled: AtomicBool,
     pub hang_up: OnceLock<HangUp>,
+    /// Since when such work has known that its client has finished sending.
+    unasked_since: Mutex<Option<Instant>>,
 }
 
 impl Canceller {
@@ -47,8 +55,24 @@ impl Canceller {
         self.is_cancelled.store(false, Relaxed);
     }
 
+    /// The connection is free to [ask](crate::wire::attend) whether its client is there.
+    pub fn note_asking(&self) {
+        *self.unasked_since.lock() = None;
+    }
+
+    fn has_client_gone(&self) -> bool {
+        match self.hang_up.get().map(HangUp::presence) {
+            Some(Presence::Gone) => true,
+            Some(Presence::Finished) => {
+                self.unasked_since.lock().get_or_insert_with(Instant::now).elapsed()
+                    > UNASKED_PATIENCE
+            }
+            _ => false,
+        }
+    }
+
     pub fn check(&self) -> SqlResult<()> {
-        if self.hang_up.get().is_some_and(HangUp::has_happened) {
+        if self.has_client_gone() {
             return Err(SqlError::new(SqlState::CONNECTION_FAILURE, "the client has disconnected"));
         }
         self.check_is_not_cancelled()
@@ -99,10 +123,14 @@ impl Interrupts {
     }
 }
 
+pub fn check_deadline(deadline: Instant) -> SqlResult<()> {
+    if Instant::now() < deadline { Ok(()) } else { Err(timed_out()) }
+}
+
 pub fn timed_out() -> SqlError {
     SqlError::refused("canceling statement due to statement timeout")
 }
 
-fn cancelled() -> SqlError {
+pub fn cancelled() -> SqlError {
     SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
 }

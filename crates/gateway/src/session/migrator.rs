@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::{Task, is_being_altered};
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult, SqlState, planning};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -57,7 +57,7 @@ impl<'a> Migrator<'a> {
         &mut self,
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
-        let change = Arc::new(change);
+        let (change, canceller) = (Arc::new(change), self.caller.settings().canceller.clone());
         let replay: CatalogEdit = {
             let change = change.clone();
             Arc::new(move |catalog| Ok(change(catalog)?.0))
@@ -66,7 +66,8 @@ impl<'a> Migrator<'a> {
             let migration = self.migrate()?;
             let last_id = migration.private.last_id.max(migration.base.last_id);
             let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
-            let (new, extra) = match change(&old) {
+            let watch = |_| canceller.check();
+            let (new, extra) = match planning::watched(&watch, || change(&old)) {
                 Err(error) if is_being_altered(&error) => {
                     await_finished(self.caller, &old).await?;
                     continue;

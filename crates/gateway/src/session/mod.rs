@@ -51,8 +51,9 @@ use tributary_epoch::Epoch;
 use tributary_query::{Schedule, SessionState};
 use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Statement};
+use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
-use tributary_value::{SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
 
 use self::block::Blocks;
 use self::caller::Caller;
@@ -466,9 +467,14 @@ impl Session {
     /// `EXPLAIN EXECUTE`. A plan does not depend on the arguments, so they are only checked.
     fn explain_named(&mut self, name: &str, arguments: &Arguments, call: Call) -> SqlResult<Tag> {
         let prepared = self.binder().statement(name.as_bytes())?.0.clone();
-        arguments.bind(&prepared.catalog, &prepared.params, self.caller.settings().zone())?;
+        self.bind_arguments(arguments, &prepared)?;
         let reports = Reports { shared: &self.shared, caller: &mut self.caller };
         reports.report_plan(&prepared.statement, &prepared.catalog, call, &mut self.out)
+    }
+
+    fn bind_arguments(&self, arguments: &Arguments, to: &Prepared) -> SqlResult<Vec<Expr>> {
+        let zone = self.caller.settings().zone();
+        self.caller.locals.plan(|| arguments.bind(&to.catalog, &to.params, zone))
     }
 
     /// SQL's `EXECUTE`.
@@ -483,10 +489,11 @@ impl Session {
             return Err(SqlError::unsupported("EXECUTE of an EXECUTE"));
         }
         same_result(call.prepared, prepared)?;
-        let arguments =
-            arguments.bind(&prepared.catalog, &prepared.params, self.caller.settings().zone())?;
+        let arguments = self.bind_arguments(arguments, prepared)?;
         let params =
             &self.caller.constants(&self.shared.engine, &arguments, &prepared.catalog).await?;
+        let mut claim = Claim::default();
+        claim.resize(params.iter().map(Value::heap_size).sum())?;
         let call = Call { prepared, params, formats: call.formats };
         if prepared.description.is_some() {
             return Box::pin(self.run_now(call)).await.map(Done::Complete);

@@ -104,7 +104,7 @@ impl Reports<'_> {
         call: Call,
         out: &mut Output,
     ) -> SqlResult<Tag> {
-        let lines = self.explain(statement, catalog)?;
+        let lines = self.caller.locals.plan(|| self.explain(statement, catalog))?;
         let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::text(line)]).collect();
         out.rows(&rows, call.prepared.fields(), call.formats)?;
         Ok(Tag::plain("EXPLAIN"))
@@ -118,7 +118,10 @@ impl Reports<'_> {
             }
             Statement::Show { name } => self.show(name).await?,
             Statement::ShowCaches => self.show_caches(catalog).await?,
-            _ => uncached_rows(self.shared.uncached.costliest_first(), catalog),
+            _ => {
+                let shapes = self.shared.uncached.costliest_first();
+                self.caller.locals.plan(|| Ok(uncached_rows(shapes, catalog)))?
+            }
         };
         out.rows(&rows, call.prepared.fields(), call.formats)?;
         Ok(Tag::plain("SHOW"))

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tributary_query::{Environment, Isolation};
 use tributary_schema::Access;
 use tributary_system::{DATABASE, USER};
+use tributary_value::heap::Claim;
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, Zone};
 
@@ -227,6 +228,15 @@ pub fn normalize(name: &str, value: &str) -> SqlResult<String> {
     })
 }
 
+/// Fails if a setting may not be added to so many others.
+fn check_size(others: usize, name: &str, value: &str) -> SqlResult<()> {
+    if others > MAX_OVERRIDES || name.len() + value.len() > MAX_SETTING_BYTES {
+        let message = "too many parameters are set, or this one is too long";
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
+
 /// Each savepoint may hold a copy, which shares the text.
 type Layer = BTreeMap<Arc<str>, Arc<str>>;
 
@@ -240,10 +250,19 @@ pub struct Overrides {
     read_only: bool,
 }
 
+impl Overrides {
+    /// About what they take if they share nothing with others.
+    pub fn bytes(&self) -> usize {
+        let all = self.session.iter().chain(&*self.local);
+        all.map(|(name, value)| 64 + name.len() + value.len()).sum()
+    }
+}
+
 pub struct Settings {
     /// From the startup packet: what `RESET` returns to.
     startup: Layer,
     overrides: Overrides,
+    claim: Claim,
     /// What the client was last told of the reported settings, and whether any may have changed.
     told: Vec<String>,
     changed: bool,
@@ -266,6 +285,7 @@ impl Default for Settings {
         let mut settings = Settings {
             startup: BTreeMap::new(),
             overrides: Overrides::default(),
+            claim: Claim::default(),
             told: Vec::new(),
             changed: true,
             requested: Mutex::default(),
@@ -347,13 +367,9 @@ impl Settings {
         let default = definition(name).map_or("", |definition| definition.default);
         let value = value.or(self.startup.get(name).map(|it| &**it)).unwrap_or(default);
         let value = normalize(name, value)?;
+        check_size(self.overrides.session.len() + self.overrides.local.len(), name, &value)?;
+        self.claim.resize(self.overrides.bytes())?;
         let Overrides { session, local: locals, .. } = &mut self.overrides;
-        if session.len() + locals.len() > MAX_OVERRIDES
-            || name.len() + value.len() > MAX_SETTING_BYTES
-        {
-            let message = "too many parameters are set, or this one is too long";
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
         Arc::make_mut(locals).remove(name);
         Arc::make_mut(if local { locals } else { session }).insert(name.into(), value.into());
         self.refresh();
@@ -509,7 +525,9 @@ impl Environment for Settings {
             },
             AmbientCall::SetConfig => {
                 let value = if name == TOKEN { text(1).into() } else { normalize(&name, text(1))? };
-                self.requested.lock().insert(name, (value.clone(), flag(2)));
+                let mut requested = self.requested.lock();
+                check_size(requested.len(), &name, &value)?;
+                requested.insert(name, (value.clone(), flag(2)));
                 Value::text(value)
             }
             other => return Err(SqlError::internal(format!("a session cannot answer {other:?}"))),

@@ -7,20 +7,26 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tributary_sql::{Parsed, Statement, Template};
-use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone};
+use tributary_value::heap::{self, Claim};
+use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone, planning};
 
 use super::block::Blocks;
-use super::caller::Caller;
+use super::caller::{Caller, Locals};
 use super::catalog::catch_up_to_bind;
 use super::cursors::Cursors;
-use super::settings::{self, Settings};
+use super::interrupts::{cancelled, check_deadline};
+use super::settings::{self, NO_TIMEOUT};
 use crate::Shared;
 use crate::codec::Tag;
 use crate::prepared::Prepared;
 
 /// No more statements are named while those that are take this much.
 const MAX_NAMED_BYTES: usize = 128 << 20;
+/// What a name takes beside its bytes.
+const ENTRY_BYTES: usize = 128;
 /// Parsing more than this would hold up the other connections of a thread.
 const INLINE_PARSE_BYTES: usize = 32 << 10;
 
@@ -36,6 +42,9 @@ pub type Name = SmallVec<[u8; 24]>;
 pub struct Named {
     statements: FxHashMap<Name, Arc<Held>>,
     bytes: usize,
+    /// Of the names and their entries. Each statement has a claim of its own.
+    own_bytes: usize,
+    claim: Claim,
 }
 
 impl Named {
@@ -46,6 +55,7 @@ impl Named {
     fn insert(&mut self, name: &[u8], prepared: Arc<Prepared>) {
         self.remove(name);
         self.bytes += name.len() + prepared.weight();
+        self.own_bytes += name.len() + ENTRY_BYTES;
         self.statements.insert(name.into(), Arc::new(Held(prepared)));
     }
 
@@ -58,6 +68,10 @@ impl Named {
         if !name.is_empty() && self.bytes > MAX_NAMED_BYTES {
             let message = "too many statements are prepared on this connection";
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        if !name.is_empty() {
+            heap::check_room(self.bytes + prepared.bytes())?;
+            self.claim.resize(self.own_bytes + name.len())?;
         }
         self.insert(name, prepared);
         Ok(())
@@ -84,6 +98,8 @@ impl Named {
     pub fn remove(&mut self, name: &[u8]) -> bool {
         let Some(held) = self.statements.remove(name) else { return false };
         self.bytes -= name.len() + held.0.weight();
+        self.own_bytes -= name.len() + ENTRY_BYTES;
+        _ = self.claim.resize(self.own_bytes);
         true
     }
 }
@@ -122,15 +138,15 @@ impl Common<'_> {
     pub fn rebound(
         &self,
         old: &Prepared,
-        settings: &Settings,
+        locals: &Locals,
         finish: impl FnOnce(Prepared) -> SqlResult<Arc<Prepared>>,
     ) -> SqlResult<Option<Arc<Prepared>>> {
-        if self.blocks.is_current(old, settings) {
+        if self.blocks.is_current(old, &locals.settings) {
             return Ok(None);
         }
-        let zone = settings.zone();
+        let zone = locals.settings.zone();
         if let Some(literals) = &old.literal_zone {
-            let new = finish(old.pinned(self.blocks.catalog(), zone, literals)?)?;
+            let new = finish(locals.plan(|| old.pinned(self.blocks.catalog(), zone, literals))?)?;
             return same_result(old, &new).map(|()| Some(new));
         }
         let declared: Vec<_> = old.params.iter().copied().map(Some).collect();
@@ -141,9 +157,9 @@ impl Common<'_> {
         let new = match self.get(text, &declared) {
             Some(new) => new,
             None => {
+                let (parsed, catalog) = (old.parsed.clone(), self.blocks.catalog());
                 let new =
-                    Prepared::bind(old.parsed.clone(), &declared, self.blocks.catalog(), zone)?;
-                let new = finish(new)?;
+                    finish(locals.plan(|| Prepared::bind(parsed, &declared, catalog, zone))?)?;
                 self.share(text, &declared, &new);
                 new
             }
@@ -169,7 +185,7 @@ impl<'a> Binder<'a> {
 
     /// See [`Common::rebound`].
     pub fn rebound(&self, old: &Prepared) -> SqlResult<Option<Arc<Prepared>>> {
-        self.common().rebound(old, self.caller.settings(), |new| self.finish_binding(new))
+        self.common().rebound(old, &self.caller.locals, |new| self.finish_binding(new))
     }
 
     /// [`Common::get`], once this node has caught up.
@@ -186,22 +202,27 @@ impl<'a> Binder<'a> {
         if text.len() <= INLINE_PARSE_BYTES {
             return tributary_sql::parse(text);
         }
-        let text = text.to_owned();
-        self.off_the_worker(move || tributary_sql::parse(&text)).await
+        // It may be a script, each of whose statements has a timeout of its own.
+        let (text, deadline) = (text.to_owned(), Instant::now() + NO_TIMEOUT);
+        let parse = move || tributary_sql::parse(&text);
+        self.off_the_worker(&self.shared.parsing_turns, deadline, parse).await
     }
 
-    /// Parses or binds a large statement. If that is cancelled it keeps its turn until it ends.
+    /// Parses or binds a large statement, until `deadline` or until nobody waits for it.
     async fn off_the_worker<T: Send + 'static>(
         &mut self,
+        turns: &Arc<Semaphore>,
+        deadline: Instant,
         work: impl FnOnce() -> SqlResult<T> + Send + 'static,
     ) -> SqlResult<T> {
         let shared = &self.shared;
-        let turn = shared.parsing_turns.clone().acquire_owned();
+        let turn = turns.clone().acquire_owned();
         let turn = self.caller.interrupts.guard(self.caller.locals.deadline, turn).await?;
-        self.caller
-            .interrupts
-            .cancellable(shared.host.blocking(move || (work(), drop(turn)).0))
-            .await?
+        let waiting = Arc::new(());
+        let waiter = Arc::downgrade(&waiting);
+        let watch = move |_| waiter.upgrade().ok_or_else(cancelled).and(check_deadline(deadline));
+        let work = move || (planning::watched(&watch, work), drop(turn)).0;
+        self.caller.interrupts.cancellable(shared.host.blocking(work)).await?
     }
 
     pub async fn prepare(
@@ -259,11 +280,11 @@ impl<'a> Binder<'a> {
         let catalog = self.blocks.catalog();
         let prepared =
             if parsed.as_ref().is_some_and(|parsed| parsed.text().len() > INLINE_PARSE_BYTES) {
-                let declared = declared.to_vec();
-                self.off_the_worker(move || Prepared::bind(parsed, &declared, catalog, None))
-                    .await?
+                let (declared, deadline) = (declared.to_vec(), self.caller.locals.deadline);
+                let bind = move || Prepared::bind(parsed, &declared, catalog, None);
+                self.off_the_worker(&self.shared.binding_turns, deadline, bind).await?
             } else {
-                Prepared::bind(parsed, declared, catalog, None)?
+                self.caller.locals.plan(|| Prepared::bind(parsed, declared, catalog, None))?
             };
         self.finish_binding(prepared)
     }
@@ -292,8 +313,8 @@ impl<'a> Binder<'a> {
         if prepared.has_local_literal && !name.is_empty() {
             let zone = self.caller.settings().zone();
             let literals = zone.cloned().map_or_else(|| Zone::named("UTC"), Ok)?;
-            let pinned = prepared.pinned(prepared.catalog.clone(), zone, &literals)?;
-            prepared = self.finish_binding(pinned)?;
+            let pin = || prepared.pinned(prepared.catalog.clone(), zone, &literals);
+            prepared = self.finish_binding(self.caller.locals.plan(pin)?)?;
         }
         self.named.add(name, prepared)
     }

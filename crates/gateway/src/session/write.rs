@@ -18,6 +18,7 @@ use tributary_query::{Affected, Isolation, PreparedWrite};
 use tributary_schema::Catalog;
 use tributary_shard::WriteError;
 use tributary_sql::Statement;
+use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Value, Zone};
 
@@ -45,6 +46,7 @@ pub struct Deferred {
     writes: Vec<(Arc<PreparedWrite>, Vec<Value>)>,
     gaps: Vec<Gap>,
     bytes: usize,
+    claim: Claim,
     truncates: bool,
     searches: bool,
 }
@@ -127,7 +129,7 @@ impl Writer<'_> {
     /// A write's result depends on nothing else of the session.
     fn rebound(&self, old: &Prepared) -> SqlResult<Option<Arc<Prepared>>> {
         let common = Common { shared: self.shared, blocks: self.blocks };
-        common.rebound(old, self.caller.settings(), |new| Ok(Arc::new(new)))
+        common.rebound(old, &self.caller.locals, |new| Ok(Arc::new(new)))
     }
 
     /// Only a transaction keeps to a snapshot, and checks what a write found there. And only there is
@@ -167,7 +169,10 @@ impl Writer<'_> {
     }
 
     pub async fn limit_deferred(&mut self) -> SqlResult<()> {
-        if self.deferred.bytes + self.out.0.len() > MAX_DEFERRED_BYTES {
+        let bytes = self.deferred.bytes + self.out.0.len();
+        if !self.deferred.is_empty()
+            && (bytes > MAX_DEFERRED_BYTES || self.deferred.claim.resize(bytes).is_err())
+        {
             self.undefer().await?;
         }
         Ok(())
@@ -202,6 +207,7 @@ impl Writer<'_> {
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
+        block.keep_claim(prepared)?;
         if analysed(prepared).searches() {
             block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
             block.is_unconfirmed = false;

@@ -6,6 +6,7 @@
 //! Invariant: nothing more is read from a client until it has taken what it was sent.
 
 mod connections;
+mod departure;
 mod login;
 mod portal;
 mod protocol;
@@ -13,16 +14,19 @@ mod spare;
 mod startup;
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tributary_host::workers::{HangUp, Socket};
+use tributary_value::heap::Claim;
 use tributary_value::{SqlError, SqlState};
 
 use crate::codec::{HEADER_BYTES, LARGE_MESSAGE_BYTES, message_size};
 use crate::{Gateway, Shared};
 pub use connections::Connections;
+pub use departure::attend;
 pub use login::encrypt;
 use protocol::Protocol;
 pub use startup::{CANCEL_REQUEST, refuse, say_farewell, startup_packet};
@@ -69,7 +73,7 @@ impl Gateway {
         self.serve_stream(stream, None).await;
     }
 
-    /// The same, and a long statement stops if its client disconnects.
+    /// The same, and a statement that waits or takes long stops if its client disconnects.
     pub async fn serve_socket(&self, socket: Socket) {
         let hang_up = socket.hang_up();
         self.serve_stream(socket, Some(hang_up)).await;
@@ -136,6 +140,7 @@ async fn converse(
 ) -> Result<(), Closed> {
     let mut input = BytesMut::with_capacity(READ_BYTES);
     let (mut is_new, mut statements) = (true, 0);
+    let canceller = protocol.session.canceller().clone();
     loop {
         while protocol.is_copying_out() {
             Box::pin(protocol.copy_out(stream)).await?;
@@ -181,7 +186,8 @@ async fn converse(
             if protocol.has_finished_reply() {
                 send(stream, protocol).await?;
             }
-            protocol.handle(tag, body, &input[size..]).await?;
+            let handled = pin!(protocol.handle(tag, body, &input[size..]));
+            attend(stream, &canceller, tag == protocol::COPY_DATA, handled).await??;
         }
         input.advance(size);
         if protocol.sendable().len() >= SEND_BYTES {
@@ -216,35 +222,39 @@ async fn receive(
 /// Reads and handles a message of `size` bytes, of which `start` has arrived, in a buffer of its own.
 async fn receive_large(
     shared: &Shared,
-    stream: &mut (impl AsyncRead + Unpin),
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     protocol: &mut Protocol,
     start: &[u8],
     size: usize,
 ) -> Result<(), Closed> {
     let mut message = start.to_vec();
-    let mut room = Vec::new();
+    let (mut room, mut first_piece) = (Vec::new(), Claim::default());
+    let too_many =
+        || SqlError::new(SqlState::OUT_OF_MEMORY, "too many large messages are arriving at once");
     while message.len() < size {
         // Room is claimed as bytes arrive, so announcing a huge message takes none from others.
         if message.len() >= LARGE_MESSAGE_BYTES {
-            room.push(shared.connections.large_message_mebibytes.try_acquire().map_err(|_| {
-                SqlError::new(
-                    SqlState::OUT_OF_MEMORY,
-                    "too many large messages are arriving at once",
-                )
-            })?);
+            let mebibyte = shared.connections.large_message_mebibytes.try_acquire();
+            room.push(mebibyte.map_err(|_| too_many())?);
+        } else {
+            first_piece.resize(message.len()).map_err(|_| too_many())?;
         }
-        let wanted = LARGE_MESSAGE_BYTES.min(size - message.len());
+        let piece = if room.is_empty() { BUFFER_BYTES } else { LARGE_MESSAGE_BYTES };
+        let wanted = piece.min(size - message.len());
         if (&mut *stream).take(wanted as u64).read_to_end(&mut message).await? < wanted {
             return Err(Closed::ByClient);
         }
     }
-    Box::pin(protocol.handle(message[0], &message[HEADER_BYTES..], &[])).await
+    let canceller = protocol.session.canceller().clone();
+    let mut handled = Box::pin(protocol.handle(message[0], &message[HEADER_BYTES..], &[]));
+    attend(stream, &canceller, message[0] == protocol::COPY_DATA, handled.as_mut()).await?
 }
 
 async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -> io::Result<()> {
     let bytes = protocol.sendable();
     if !bytes.is_empty() {
-        if bytes.len() < LARGE_MESSAGE_BYTES {
+        let mut claim = Claim::default();
+        if bytes.len() < LARGE_MESSAGE_BYTES && claim.resize(bytes.len()).is_ok() {
             stream.write_all(bytes).await?;
         } else {
             Box::pin(send_large(stream, protocol)).await?;
@@ -263,7 +273,8 @@ async fn send_large(
 ) -> io::Result<()> {
     let has_room = protocol.session.unsent.cover_or_overdraw(protocol.sendable().len());
     let bytes = protocol.sendable();
-    if !has_room {
+    // A smaller one is here because the node had no room for it.
+    if !has_room || bytes.len() < LARGE_MESSAGE_BYTES {
         let patience = OVERDRAWN_PATIENCE + OVERDRAWN_MEBIBYTE * (bytes.len() >> 20) as u32;
         return tokio::time::timeout(patience, stream.write_all(bytes)).await?;
     }

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
@@ -15,6 +16,8 @@ use crate::session::{Call, Held, Name};
 const MAX_PORTALS: usize = 256;
 /// No more are opened while the open ones hold this much.
 const MAX_HELD_BYTES: usize = 128 << 20;
+/// A closed one keeps room for no more than this many.
+const KEPT_PARAMS: usize = 1024;
 
 pub struct Portal {
     name: Name,
@@ -39,15 +42,21 @@ impl Portal {
 
     fn clear(&mut self) {
         self.name.clear();
+        self.name.shrink_to_fit();
         self.params.clear();
+        self.params.shrink_to(KEPT_PARAMS);
         self.formats.clear();
         self.stage = Stage::Bound;
     }
 
     fn bytes(&self) -> usize {
         let rows = if let Stage::Ran(rows, _) = &self.stage { rows.len() } else { 0 };
-        let params: usize = self.params.iter().map(Value::heap_size).sum();
-        self.name.len() + self.statement.0.weight() + params + rows
+        self.bound_bytes() + self.statement.0.weight() + rows
+    }
+
+    fn bound_bytes(&self) -> usize {
+        let values: usize = self.params.iter().map(Value::heap_size).sum();
+        self.name.len() + size_of_val(&self.params[..]) + values
     }
 
     /// Sends up to `limit` of the rows that are left, if it has run.
@@ -69,6 +78,8 @@ pub struct Portals {
     /// The open ones come first.
     slots: Vec<Portal>,
     open: usize,
+    /// For their names and parameters. Statements and rows have room of their own.
+    claim: Claim,
 }
 
 impl Portals {
@@ -109,6 +120,8 @@ impl Portals {
         let codes = body.formats(columns, "columns")?;
         portal.formats.extend((0..columns).map(|i| codes.get(i)));
         body.end()?;
+        let bytes = self.slots[..=self.open].iter().map(Portal::bound_bytes).sum();
+        self.claim.resize(bytes).inspect_err(|_| self.slots.truncate(self.open))?;
         self.open += 1;
         Ok(())
     }
@@ -155,6 +168,6 @@ impl Portals {
     pub fn close_all(&mut self) {
         self.slots.truncate(1);
         self.slots.iter_mut().for_each(Portal::clear);
-        self.open = 0;
+        (self.open, self.claim) = (0, Claim::default());
     }
 }

@@ -33,7 +33,7 @@ pub(super) const QUERY: u8 = b'Q';
 const SYNC: u8 = b'S';
 const TERMINATE: u8 = b'X';
 const COPY_DONE: u8 = b'c';
-const COPY_DATA: u8 = b'd';
+pub(super) const COPY_DATA: u8 = b'd';
 const COPY_FAIL: u8 = b'f';
 
 pub struct Protocol {
@@ -158,9 +158,10 @@ impl Protocol {
     }
 
     /// After a panic the session's own state cannot be trusted, and a write may have committed. So
-    /// the connection ends, as it would if the node had died.
+    /// the connection ends, as it would if the node had died. Nor is anything run that a client sent
+    /// before it disconnected.
     async fn fail(&mut self, error: SqlError) -> Result<(), Closed> {
-        if error.is_panic() {
+        if error.is_panic() || error.state == SqlState::CONNECTION_FAILURE {
             return Err(Closed::Fatal(error));
         }
         Box::pin(self.session.fail(error)).await;
@@ -278,6 +279,10 @@ impl Protocol {
         {
             // Each of a hundred thousand statements may be too short to look for itself.
             self.session.canceller().check_is_not_cancelled()?;
+            // Nothing is sent until the last has run.
+            if !self.session.has_deferred() {
+                self.session.unsent.cover(self.session.out.0.len())?;
+            }
             self.session.caller.start_clock();
             self.session.writer().limit_deferred().await?;
             let prepared = self.session.binder().bind(Some(parsed), &[]).await?;

@@ -32,7 +32,7 @@ use self::aside::{Aside, GOES_ASIDE};
 pub use self::aside::{COSTLY, aside_if_costly};
 use self::queue::Cause;
 pub use self::relief::is_one_too_many;
-pub use self::socket::{HangUp, Socket};
+pub use self::socket::{HangUp, Presence, Socket};
 use self::worker::Worker;
 
 type Task = async_task::Runnable<Affinity>;

@@ -3,9 +3,10 @@
 //! Invariant: readiness is used up before the system call that acts on it, never after, so an event
 //! that arrives during the call is kept. Too much readiness costs only a call that would block.
 
+use std::future::poll_fn;
 use std::io::{self, Write};
 use std::net::Shutdown;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use mio::{Events, Interest, Registry, Token};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::io::Errno;
+use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -24,6 +25,8 @@ use super::{DOING, Doing};
 /// How many ready sockets one poll returns. Any others come with the next.
 const EVENTS: usize = 1024;
 const INTERRUPT: Token = Token(usize::MAX);
+/// A socket takes in at least this much before its other end has to wait.
+const SURELY_TAKEN_BYTES: u64 = 8 << 10;
 
 /// One worker's.
 pub struct Sockets {
@@ -43,6 +46,8 @@ pub struct Watch<'a> {
 struct Readiness {
     read: Mutex<Direction>,
     write: Mutex<Direction>,
+    /// The socket's, for as long as it is open.
+    descriptor: Mutex<Option<RawFd>>,
 }
 
 #[derive(Default)]
@@ -50,6 +55,8 @@ struct Direction {
     is_ready: bool,
     /// The other end has closed. If that came with data, no later event will say so.
     is_closed: bool,
+    /// The connection has been reset, or has timed out.
+    is_broken: bool,
     waiter: Option<Waker>,
 }
 
@@ -61,6 +68,15 @@ impl Direction {
         }
         self.waiter = Some(context.waker().clone());
         Poll::Pending
+    }
+
+    fn presence(&self) -> Presence {
+        match self {
+            Direction { is_broken: true, .. } => Presence::Gone,
+            Direction { is_closed: true, .. } => Presence::Finished,
+            Direction { is_ready: true, .. } => Presence::Sending,
+            _ => Presence::Quiet,
+        }
     }
 
     fn give(&mut self, is_closed: bool) -> Option<Waker> {
@@ -105,7 +121,10 @@ impl Watch<'_> {
             let Some(socket) = open.get(event.token().0) else { continue };
             let is_closed = event.is_read_closed() || event.is_error();
             if event.is_readable() || is_closed {
-                let waiter = socket.read.lock().give(is_closed);
+                let mut read = socket.read.lock();
+                read.is_broken |= event.is_error() || event.is_write_closed();
+                let waiter = read.give(is_closed);
+                drop(read);
                 waiter.into_iter().for_each(Waker::wake);
             }
             // A write to a closed socket fails rather than blocks, so that needs no remembering.
@@ -123,13 +142,44 @@ pub struct Socket {
     token: usize,
 }
 
-/// Tells a task that is not reading its socket whether the other end has closed.
+/// What is known of a socket's other end. While nothing is read, it only moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    Quiet,
+    /// It may have sent more.
+    Sending,
+    /// It will send no more. It may have gone, or may still be reading.
+    Finished,
+    Gone,
+}
+
+/// Tells a socket's own task, while that is not reading, what has become of the other end.
 pub struct HangUp(Arc<Readiness>);
 
 impl HangUp {
-    /// Whether the other end has closed the connection.
-    pub fn has_happened(&self) -> bool {
-        self.0.read.lock().is_closed
+    /// By the events so far.
+    pub fn presence(&self) -> Presence {
+        self.0.read.lock().presence()
+    }
+
+    /// Ends once the other end is past `known`.
+    pub fn passes(&self, known: Presence) -> impl Future<Output = ()> {
+        poll_fn(move |context| {
+            let mut read = self.0.read.lock();
+            if read.presence() > known {
+                return Poll::Ready(());
+            }
+            read.waiter = Some(context.waker().clone());
+            Poll::Pending
+        })
+    }
+
+    /// Whether so much is unread that the other end's close could be held up behind it.
+    pub fn is_backed_up(&self) -> bool {
+        let descriptor = self.0.descriptor.lock();
+        // SAFETY: the socket takes its descriptor away, under this lock, before it closes it.
+        let unread = descriptor.map(|it| ioctl_fionread(unsafe { BorrowedFd::borrow_raw(it) }));
+        matches!(unread, Some(Ok(SURELY_TAKEN_BYTES..)))
     }
 }
 
@@ -151,6 +201,7 @@ impl Socket {
         };
         let stream = mio::net::TcpStream::from_std(stream.into_std()?);
         let (sockets, readiness) = (&home.sockets, Arc::<Readiness>::default());
+        *readiness.descriptor.lock() = Some(stream.as_raw_fd());
         let token = sockets.open.lock().insert(readiness.clone());
         let mut socket = Socket { stream, readiness, sockets, token };
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -167,6 +218,7 @@ impl AsFd for Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
+        *self.readiness.descriptor.lock() = None;
         _ = self.sockets.registry.deregister(&mut self.stream);
         self.sockets.open.lock().remove(self.token);
     }

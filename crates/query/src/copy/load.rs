@@ -98,6 +98,11 @@ impl Loader {
         self.loaded
     }
 
+    /// Of the rows that it holds.
+    pub fn bytes(&self) -> usize {
+        self.buffered + self.in_flight.iter().map(|(batch, _)| batch.bytes).sum::<usize>()
+    }
+
     /// Takes rows, each with its line, and waits while too many are in flight.
     pub async fn add(&mut self, mut rows: Vec<(u64, Row)>) -> Result<(), Fault> {
         if let Some((head, bytes)) = &mut self.head {

@@ -16,15 +16,19 @@ pub use out::{CopyOut, Outlet};
 use split::{Record, Splitter, malformed};
 use tokio::time::{Duration, Instant};
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};
+use tributary_value::heap::{Account, Claim};
 use tributary_value::wire::Format;
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, panics};
+use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, panics};
 
 use crate::ambient::{Ambience, Tape, clock};
+use crate::scalar::row_size;
 use crate::write::Target;
 use crate::{Context, Engine, Outcome, PreparedWrite, Transaction};
 
 /// How many rows are parsed before they are passed on, and other tasks get a turn.
 const RUN_ROWS: usize = 1024;
+/// Or how much. A short field can be a large value.
+const RUN_BYTES: usize = 8 << 20;
 /// How long the reads and sequences behind one such run may take.
 const RUN_TIME: Duration = Duration::from_secs(30);
 
@@ -43,6 +47,8 @@ pub struct CopyIn {
     /// How many rows a transaction has taken.
     buffered: u64,
     fault: Option<Fault>,
+    /// For what it holds between two messages.
+    claim: Claim,
 }
 
 /// An error, and where in the input it arose.
@@ -73,6 +79,7 @@ impl Engine {
             catalog,
             buffered: 0,
             fault: None,
+            claim: Claim::default(),
         })
     }
 }
@@ -179,8 +186,10 @@ impl CopyIn {
         let catalog = self.catalog.clone();
         let now = transaction.as_ref().map_or(self.started.clone(), |t| t.started());
         loop {
-            let (mut rows, deadline) = (self.parse()?, Instant::now() + RUN_TIME);
-            let more = rows.len() == RUN_ROWS;
+            self.claim.resize(self.splitter.bytes() + self.loader.bytes())?;
+            let parse = || Meter::new(u64::MAX).watch(&|_| Ok(()), || self.parse());
+            let (mut rows, more) = Account::default().run(parse)??;
+            let deadline = Instant::now() + RUN_TIME;
             let session = &mut *context.session;
             let Context { epoch, environment, .. } = *context;
             let mut context = Context { catalog: &catalog, epoch, deadline, session, environment };
@@ -208,20 +217,22 @@ impl CopyIn {
         }
     }
 
-    /// The fields of the next records, each with its line.
-    fn parse(&mut self) -> Result<Vec<(u64, Row)>, Fault> {
-        let (mut rows, mut record) = (Vec::new(), Record::default());
-        while rows.len() < RUN_ROWS {
+    /// The fields of the next records, each with its line, and whether more may have arrived.
+    fn parse(&mut self) -> Result<(Vec<(u64, Row)>, bool), Fault> {
+        let (mut rows, mut record, mut bytes) = (Vec::new(), Record::default(), 0);
+        while rows.len() < RUN_ROWS && bytes < RUN_BYTES {
             let found = panics::contain(|| self.splitter.next(&mut record));
             let line = self.splitter.line();
             let row = match found {
                 Ok(true) => self.read(&record),
-                Ok(false) => break,
+                Ok(false) => return Ok((rows, false)),
                 Err(error) => Err(error.into()),
             };
-            rows.push((line, row.map_err(|fault| Fault { line: Some(line), ..fault })?));
+            let row = row.map_err(|fault| Fault { line: Some(line), ..fault })?;
+            bytes += row_size(&row);
+            rows.push((line, row));
         }
-        Ok(rows)
+        Ok((rows, true))
     }
 
     fn read(&self, record: &Record) -> Result<Row, Fault> {

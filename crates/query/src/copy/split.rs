@@ -79,6 +79,11 @@ impl Splitter {
         }
     }
 
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.buffer.capacity()
+    }
+
     pub fn close(&mut self) {
         self.closed = true;
     }

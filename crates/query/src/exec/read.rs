@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use tributary_schema::Blob;
 use tributary_schema::{Index, Table};
 use tributary_shard::KeyRange;
-use tributary_value::{Direction, Expr, Row, SqlResult, Value, key};
+use tributary_value::{Direction, Expr, Row, SqlResult, Value, key, meter};
 
 use super::{BATCH_ROWS, Cursor, Operator, batches};
 use crate::plan::{Access, Part, Path};
@@ -20,6 +20,8 @@ use crate::tables::{Batches, KeyOrder, Selection, Tables};
 const REQUEST_RANGES: usize = 512;
 /// Enough to spread a call's cost, and few enough not to hold a replica's thread for long.
 const REQUEST_ROWS: usize = 4096;
+/// A bound is sent with each range, so it is cut to this. The filter still has all of it.
+const BOUND_BYTES: usize = 1 << 10;
 
 /// The rows of `table` with these encoded keys.
 pub(crate) async fn fetch(
@@ -91,6 +93,8 @@ impl<'a> Operator<'a, '_> {
     pub(super) fn read(self, access: &'a Access, probe: &[Row]) -> SqlResult<Batches<'a>> {
         let tables = self.execution.tables;
         let filter = access.filter.as_ref().map(|filter| self.without_outer_rows(filter));
+        // Copies of a constant share its memory only until the filter is sent to a shard.
+        meter::check_size(filter.as_ref().map_or(0, Expr::weight) / 4)?;
         let (table, columns) = (access.table.clone(), access.columns.clone());
         let selection = Selection { table, width: access.width, filter, columns };
         let rows = match &access.path {
@@ -176,6 +180,8 @@ impl<'a> Operator<'a, '_> {
             key::write(&mut place, &self.eval(expr, &[])?, direction);
             SqlResult::Ok(place)
         };
+        // All that starts as a bound does is taken in, if only its start is known.
+        let cut = |place: Vec<u8>| place[..place.len().min(BOUND_BYTES)].to_vec();
         let after = match first {
             Bound::Included(value) => Some(just_before(encode(value)?)),
             Bound::Excluded(value) => Some(encode(value)?),
@@ -186,7 +192,11 @@ impl<'a> Operator<'a, '_> {
             Bound::Excluded(value) => Some(encode(value)?),
             Bound::Unbounded => None,
         };
-        Ok((after.map(Blob::from), through.map(Blob::from)))
+        let through = match through {
+            Some(place) if place.len() > BOUND_BYTES => past_extensions(cut(place)),
+            whole => whole,
+        };
+        Ok((after.map(cut).map(Blob::from), through.map(Blob::from)))
     }
 }
 

@@ -19,7 +19,7 @@ pub(crate) use access::{Access, Part, Path, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
 use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, SortKey, SourceId, SubqueryKind};
-use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value};
+use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
 use self::copies::Copies;
 use crate::scalar::{conjoin, conjuncts, is_correlated, outer_references};
@@ -231,16 +231,25 @@ impl Planned {
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
         let (mut copies, is_steady, depth, slots) = Default::default();
-        loop {
-            let mut planner =
-                Planner { catalog, published, copies, is_steady, depth, slots, alternatives: 64 };
-            planner.copies.add_written_twice(rel, catalog, &mut planner.slots);
-            let plan = planner.plan(rel, Demand::all(rel))?;
-            match planner.copies.for_another_pass() {
-                Some(wider) => copies = wider,
-                None => return Ok(Self { plan, slots: planner.slots }),
+        planning::run(|| {
+            loop {
+                let mut planner = Planner {
+                    catalog,
+                    published,
+                    copies,
+                    is_steady,
+                    depth,
+                    slots,
+                    alternatives: 64,
+                };
+                planner.copies.add_written_twice(rel, catalog, &mut planner.slots);
+                let plan = planner.plan(rel, Demand::all(rel))?;
+                match planner.copies.for_another_pass() {
+                    Some(wider) => copies = wider,
+                    None => return Ok(Self { plan, slots: planner.slots }),
+                }
             }
-        }
+        })
     }
 }
 
@@ -259,6 +268,7 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     fn plan(&mut self, rel: &Rel, mut demand: Demand) -> SqlResult<Plan> {
+        planning::checkpoint();
         let leaf = match rel {
             Rel::System { name, .. } => PlanNode::System { name: name.clone() },
             Rel::Values { rows, .. } => PlanNode::Values { rows: rows.clone() },

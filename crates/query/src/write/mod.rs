@@ -26,7 +26,9 @@ use tributary_schema::{
     TableId, Unique, Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
-use tributary_value::{AmbientCall, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter};
+use tributary_value::{
+    AmbientCall, Expr, Row, Scope, SqlError, SqlResult, SqlState, Type, Value, meter,
+};
 
 use crate::exec::Statement;
 use crate::plan::{self, fixed_value};
@@ -37,6 +39,8 @@ use crate::tables::table_of;
 const MAX_OPS: usize = 250_000;
 /// Room for the largest row and more. Every replica holds a write whole, in one entry of its log.
 const MAX_BYTES: usize = 96 << 20;
+/// What a `RETURNING` that cannot be refused may add to each row.
+const MOST_ADDED_BYTES: usize = 1 << 10;
 
 /// What an `INSERT`, `UPDATE` or `DELETE` did.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -476,7 +480,10 @@ impl RowWrite {
         let is_safe = |expr: &Expr| expr.is_total() && expr.is_deterministic() && is_small(expr);
         let are_safe = self.returning.iter().all(is_safe);
         shown.sort_unstable();
-        are_safe && shown.chunk_by(|a, b| a == b).all(|copies| copies.len() <= 2)
+        let added: usize = self.returning.iter().map(most_added).sum();
+        are_safe
+            && added <= MOST_ADDED_BYTES
+            && shown.chunk_by(|a, b| a == b).all(|copies| copies.len() <= 2)
     }
 
     /// The key of the only row that it can affect, if there is one and it has no null.
@@ -485,6 +492,22 @@ impl RowWrite {
         let key = statement.eval_all(key, &[], &Scope::new(params))?;
         Ok(Some(key).filter(|key| !key.iter().any(Value::is_null)))
     }
+}
+
+/// About how much larger the value of a total expression can be than the columns that it reads.
+fn most_added(expr: &Expr) -> usize {
+    if matches!(expr, Expr::Column(_)) {
+        return 0;
+    }
+    let mut bytes = size_of::<Value>() + expr.weight();
+    expr.visit(&mut |node| {
+        if let Expr::Cast { to, modifier, .. } = node
+            && to.element().unwrap_or(*to) == Type::Bpchar
+        {
+            bytes += usize::try_from(*modifier).unwrap_or(0);
+        }
+    });
+    bytes
 }
 
 /// The filter of a `rel` that is no more than a filtered table.

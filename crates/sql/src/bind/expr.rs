@@ -19,6 +19,7 @@ const MAX_PARAMS: i32 = u16::MAX as i32;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> SqlResult<Typed> {
+        tributary_value::planning::checkpoint();
         match ast::kind(node)? {
             N::AConst(constant) => literal(constant),
             N::ColumnRef(column) if is_star(column) => unsupported("a whole row as a value"),

@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 
 use tributary_schema::{Catalog, Column, Query, Rel, Table, View};
 use tributary_value::resolve::Coercion;
-use tributary_value::{Expr, SqlResult, Type, Zone, panics};
+use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
 
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
@@ -78,7 +78,7 @@ pub fn bind_in(
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
 pub fn bind(parsed: &Parsed, catalog: &Catalog, declared: &[Option<Type>]) -> SqlResult<Statement> {
-    panics::contain(|| Binder::new(catalog).parsed(parsed, declared))
+    panics::contain(|| planning::run(|| Binder::new(catalog).parsed(parsed, declared)))
 }
 
 /// A place where a query names a table.
@@ -158,6 +158,7 @@ impl<'a> Binder<'a> {
             }
             Syntax::ShowCaches => Ok(Statement::ShowCaches),
             Syntax::ShowUncachedQueries => Ok(Statement::ShowUncachedQueries),
+            Syntax::Forgotten => self.parsed(&parsed.clone().with_tree()?, declared),
         }
     }
 

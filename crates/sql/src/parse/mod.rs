@@ -5,12 +5,14 @@
 //! the decoder that brings the tree into Rust stops at that depth.
 
 mod normalize;
+mod room;
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use pg_query::protobuf::{KeywordKind, ScanToken, Token, TransactionStmtKind};
-use tributary_value::{SqlError, SqlResult, panics};
+use tributary_value::heap::{self, Claim};
+use tributary_value::{SqlError, SqlResult, panics, planning};
 
 use crate::ast::{N, Node, pg};
 use crate::error::{error, too_complex};
@@ -18,34 +20,95 @@ use crate::error::{error, too_complex};
 /// A tree takes some hundreds of bytes for each token, so this bounds a statement's memory.
 const MAX_TOKENS: usize = 1_000_000;
 const MAX_BYTES: usize = 16 << 20;
+/// No tree claims more, so that a node that is doing nothing else has room to bind any two.
+const MOST_CLAIMED: usize = 896 << 20;
 /// Bytes in an identifier. As in PostgreSQL, a longer one is cut short.
 pub(crate) const MAX_NAME: usize = 63;
 
 /// One statement, parsed but not bound. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Parsed {
-    source: Arc<str>,
+    source: Arc<Source>,
     range: Range<usize>,
     /// The byte of `source` from which the tree's locations count.
     origin: usize,
     pub(crate) syntax: Arc<Syntax>,
+    /// For the memory of `syntax`.
+    claim: Arc<Claim>,
+}
+
+/// The whole text that a statement was part of.
+#[derive(Debug)]
+struct Source {
+    text: Box<str>,
+    _claim: Claim,
+}
+
+impl Deref for Source {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.text
+    }
 }
 
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "it is only ever held in an `Arc`")]
 pub(crate) enum Syntax {
     Postgres(N),
-    CreateCache { name: String, if_not_exists: bool, select: Parsed },
-    DropCache { name: String, if_exists: bool },
-    EvictCache { name: String, arguments: Vec<Node> },
+    CreateCache {
+        name: String,
+        if_not_exists: bool,
+        select: Parsed,
+    },
+    DropCache {
+        name: String,
+        if_exists: bool,
+    },
+    EvictCache {
+        name: String,
+        arguments: Vec<Node>,
+    },
     ShowCaches,
     ShowUncachedQueries,
+    /// See [`Parsed::without_tree`].
+    Forgotten,
 }
 
 impl Parsed {
     /// This statement's own text.
     pub fn text(&self) -> &str {
         &self.source[self.range.clone()]
+    }
+
+    /// The memory that it keeps alive.
+    pub fn bytes(&self) -> usize {
+        self.source.len() + self.claim.bytes()
+    }
+
+    /// For a long query or write that has been bound, since its tree is far larger than its text or
+    /// what it was bound to. To be bound again, it is parsed again.
+    pub fn without_tree(self) -> Parsed {
+        Parsed { syntax: Arc::new(Syntax::Forgotten), claim: Arc::default(), ..self }
+    }
+
+    /// Undoes [`Parsed::without_tree`].
+    pub fn with_tree(self) -> SqlResult<Parsed> {
+        match *self.syntax {
+            Syntax::Forgotten => {
+                Tokens { source: &self.source, tokens: &self.tokens()? }.postgres()
+            }
+            _ => Ok(self),
+        }
+    }
+
+    fn tokens(&self) -> SqlResult<Vec<ScanToken>> {
+        let mut tokens = scan(self.text())?;
+        for token in &mut tokens {
+            token.start += self.range.start as i32;
+            token.end += self.range.start as i32;
+        }
+        Ok(tokens)
     }
 
     /// Whether a transaction that has failed accepts it: `COMMIT`, `ROLLBACK` or `ROLLBACK TO`.
@@ -76,11 +139,7 @@ impl Parsed {
 
     /// The statement that follows the first `AS` outside parentheses, as in `PREPARE`.
     pub(crate) fn after_as(&self) -> SqlResult<Parsed> {
-        let mut tokens = scan(self.text())?;
-        for token in &mut tokens {
-            token.start += self.range.start as i32;
-            token.end += self.range.start as i32;
-        }
+        let tokens = self.tokens()?;
         let rest = split(&tokens, Token::As).first().map_or(0, |head| head.len() + 1);
         Tokens { source: &self.source, tokens: tokens.get(rest..).unwrap_or_default() }.postgres()
     }
@@ -98,10 +157,19 @@ pub fn parse(text: &str) -> SqlResult<Vec<Parsed>> {
         return Err(too_complex("it is longer than 16 MiB"));
     }
     panics::contain(|| {
-        let (tokens, source) = (scan(text)?, Arc::from(text));
+        let tokens = scan(text)?;
+        let source = Arc::new(Source { text: text.into(), _claim: Claim::of(text.len()) });
         tokens.iter().try_for_each(|token| check_escapes(text, token))?;
         let statements = split(&tokens, Token::Ascii59).into_iter().filter(|it| !it.is_empty());
-        statements.map(|tokens| Tokens { source: &source, tokens }.statement()).collect()
+        let mut held = text.len();
+        let parse = |tokens| {
+            planning::checkpoint();
+            planning::insist(heap::check_room(held))?;
+            let parsed = Tokens { source: &source, tokens }.statement()?;
+            held += parsed.claim.bytes();
+            Ok(parsed)
+        };
+        statements.map(parse).collect()
     })
 }
 
@@ -170,10 +238,22 @@ fn parse_one(text: &str) -> SqlResult<N> {
     statement.ok_or_else(|| error!(SYNTAX_ERROR, "syntax error at end of input"))
 }
 
+/// Has `parse` make a tree of `tokens`, if the node has room for that, and claims it.
+fn claimed<T>(
+    tokens: &[ScanToken],
+    parse: impl FnOnce() -> SqlResult<T>,
+) -> SqlResult<(T, Arc<Claim>)> {
+    let mut room = Claim::default();
+    planning::insist(room.resize(room::needed(tokens)?.min(MOST_CLAIMED)))?;
+    // The claim goes with the tree, so no account around this may count it too.
+    let (tree, bytes) = heap::apart(|| heap::measure(parse));
+    Ok((tree?, Arc::new(Claim::of(bytes.min(MOST_CLAIMED) + size_of::<Syntax>()))))
+}
+
 /// What remains of one statement.
 #[derive(Clone, Copy)]
 struct Tokens<'a> {
-    source: &'a Arc<str>,
+    source: &'a Arc<Source>,
     tokens: &'a [ScanToken],
 }
 
@@ -231,7 +311,7 @@ impl Tokens<'_> {
 
     fn statement(mut self) -> SqlResult<Parsed> {
         let range = self.range();
-        let mut origin = range.start;
+        let (mut origin, mut claim) = (range.start, Arc::default());
         let syntax = if self.take(&["create", "cache"]) {
             self.create_cache()?
         } else if self.take(&["drop", "cache"]) {
@@ -240,7 +320,7 @@ impl Tokens<'_> {
         } else if self.take(&["evict", "cache"]) {
             let name = self.name()?;
             let arguments;
-            (origin, arguments) = self.arguments()?;
+            ((origin, arguments), claim) = claimed(self.tokens, || self.arguments())?;
             Syntax::EvictCache { name, arguments }
         } else if self.take(&["show", "caches"]) {
             Syntax::ShowCaches
@@ -252,7 +332,7 @@ impl Tokens<'_> {
         if !self.tokens.is_empty() {
             return Err(self.unexpected());
         }
-        Ok(Parsed { source: self.source.clone(), range, origin, syntax: Arc::new(syntax) })
+        Ok(Parsed { source: self.source.clone(), range, origin, syntax: Arc::new(syntax), claim })
     }
 
     fn create_cache(&mut self) -> SqlResult<Syntax> {
@@ -287,9 +367,10 @@ impl Tokens<'_> {
 
     fn postgres(&self) -> SqlResult<Parsed> {
         let range = self.range();
-        let node = parse_one(&self.source[range.clone()]).map_err(|error| self.place(error))?;
+        let parse = || parse_one(&self.source[range.clone()]).map_err(|error| self.place(error));
+        let (node, claim) = claimed(self.tokens, parse)?;
         let syntax = Arc::new(Syntax::Postgres(node));
-        Ok(Parsed { source: self.source.clone(), origin: range.start, range, syntax })
+        Ok(Parsed { source: self.source.clone(), origin: range.start, range, syntax, claim })
     }
 
     /// The parser's bindings say which word was unexpected, but not where. It is the first such

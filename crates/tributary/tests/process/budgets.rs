@@ -10,14 +10,14 @@ use crate::raw::{Raw, encode};
 /// It would take days, in one expression for each of its rows.
 const ENDLESS: &str = "SELECT count(*) FROM t a, t b WHERE md5(repeat(a.s || b.s, 4000)) = ''";
 
-fn start(cluster: &Cluster) -> Raw {
+pub fn start(cluster: &Cluster) -> Raw {
     let mut client = Raw::start(cluster.port(0), "tributary");
     client.query("SET statement_timeout = 0");
     client
 }
 
 #[track_caller]
-fn run(client: &mut Raw, sql: &str) -> Vec<String> {
+pub fn run(client: &mut Raw, sql: &str) -> Vec<String> {
     let replies = client.query(sql);
     assert!(!replies.iter().any(|reply| reply.starts_with('E')), "{sql}: {replies:?}");
     replies
@@ -41,6 +41,12 @@ fn has_connections(cluster: &Cluster, count: usize) -> bool {
     page.lines().any(|line| line == format!("tributary_connections {count}"))
 }
 
+#[track_caller]
+pub fn await_connections(cluster: &Cluster, count: usize) {
+    let pause = || std::thread::sleep(Duration::from_millis(50));
+    assert!((0..1200).inspect(|_| pause()).any(|_| has_connections(cluster, count)));
+}
+
 #[test]
 fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
     let (cluster, mut client) = node_with_rows();
@@ -53,8 +59,7 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
         run(&mut client, "SELECT id FROM t WHERE k = 1 AND id = 7");
     }
     drop(leavers);
-    let pause = || std::thread::sleep(Duration::from_millis(50));
-    assert!((0..1200).inspect(|_| pause()).any(|_| has_connections(&cluster, 1)));
+    await_connections(&cluster, 1);
     run(&mut client, "SET statement_timeout = 100");
     assert!(client.query(ENDLESS).contains(&"E ERROR 40001".into()));
 }

@@ -1,0 +1,130 @@
+//! What no other limit counts still cannot take a node's memory, or keep a statement from stopping.
+
+use crate::budgets::{await_connections, run, start};
+use crate::cluster::Cluster;
+use crate::raw::{Raw, encode};
+
+fn node() -> (Cluster, Raw) {
+    let cluster = Cluster::start(1);
+    let mut client = start(&cluster);
+    run(&mut client, "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a')");
+    (cluster, client)
+}
+
+fn times(count: usize, item: &str) -> String {
+    vec![item; count].join(",")
+}
+
+/// A `WITH` whose `c{levels}` is two to that power copies of `first`.
+fn doubled(first: &str, levels: usize) -> String {
+    let level = |i| format!(", c{} AS (SELECT x FROM c{i} UNION ALL SELECT x FROM c{i})", i + 1);
+    format!("WITH c0 AS ({first}){}", String::from_iter((0..levels).map(level)))
+}
+
+fn error(client: &mut Raw, sql: &str) -> String {
+    let replies = client.query(sql).into_iter();
+    replies.filter_map(|reply| Some(reply.strip_prefix("E ERROR ")?.to_owned())).collect()
+}
+
+/// Each would take well under twice the limit, and so succeeds if nothing counts it.
+#[test]
+fn memory_that_only_the_allocator_sees_is_counted_in_binding_planning_and_evaluating() {
+    let (_cluster, mut client) = node();
+    let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(1 << 20));
+    let copied = format!("{} SELECT 1 FROM c9 LIMIT 1", doubled(&separator, 9));
+    assert_eq!(error(&mut client, &copied), "53200");
+    let (rows, list) = (doubled("SELECT id x FROM t", 11), times(18_000, "x"));
+    let pushed = format!("EXPLAIN {rows} SELECT 1 FROM c11 WHERE x = ANY (ARRAY[{list}])");
+    assert_eq!(error(&mut client, &pushed), "53200");
+    run(&mut client, &format!("PREPARE p ({}) AS SELECT 1", times(24, "text")));
+    let arguments = times(24, "repeat('xxxxxxxxxx', 6000000)");
+    assert_eq!(error(&mut client, &format!("EXECUTE p ({arguments})")), "53200");
+    run(&mut client, "SELECT * FROM t");
+}
+
+#[test]
+fn what_is_small_in_memory_and_huge_once_it_is_written_out_is_refused() {
+    let (_cluster, mut client) = node();
+    let (long, copies) = ("x".repeat(1 << 20), times(300, "c"));
+    let assigned = format!("UPDATE t SET ({}) = ('{long}')", times(400, "v"));
+    assert_eq!(error(&mut client, &assigned), "54001");
+    let nulls = format!("COPY (SELECT {}) TO STDOUT (NULL '{long}')", times(100, "NULL"));
+    assert_eq!(error(&mut client, &nulls), "54000");
+    let filter = format!("SELECT 1 FROM (SELECT v, '{long}' c FROM t) s WHERE v IN ({copies})");
+    assert_eq!(error(&mut client, &filter), "54000");
+    let rows = "SELECT g FROM generate_series(2, 30000) g";
+    let returned = format!("INSERT INTO t {rows} RETURNING {}", times(1000, "1"));
+    assert_eq!(error(&mut client, &returned), "54000");
+    assert!(run(&mut client, "SELECT * FROM t").contains(&"C SELECT 1.".into()));
+}
+
+#[test]
+fn a_bound_that_is_cut_short_finds_the_same_rows() {
+    let (_cluster, mut client) = node();
+    run(&mut client, "CREATE TABLE k (a int, b text, PRIMARY KEY (a, b))");
+    run(&mut client, "INSERT INTO k SELECT 1, repeat('x', 2000) || g FROM generate_series(1, 9) g");
+    for order in ["ASC", "DESC"] {
+        for (low, high, count) in [(">", "<", 3), (">=", "<=", 5)] {
+            let bounds =
+                format!("b {low} repeat('x', 2000) || 3 AND b {high} repeat('x', 2000) || 7");
+            let sql =
+                format!("SELECT a FROM k WHERE a = 1 AND {bounds} ORDER BY b {order} LIMIT 8");
+            assert!(run(&mut client, &sql).contains(&format!("C SELECT {count}.")), "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_query_that_is_too_much_to_plan_a_cache_for_is_declined() {
+    let (_cluster, mut client) = node();
+    let wider =
+        String::from_iter((0..13).map(|i| format!(", a{} AS (SELECT x | x x FROM a{i})", i + 1)));
+    let query = format!(
+        "WITH a0 AS (SELECT id x FROM t){wider}, b AS (SELECT {} FROM a13) SELECT count(*) FROM b",
+        times(1000, "x")
+    );
+    run(&mut client, &query);
+    let advice = run(&mut client, "SHOW UNCACHED QUERIES");
+    assert!(
+        advice[1].contains("-- out of memory") || advice[1].contains("too complex"),
+        "{advice:?}"
+    );
+    assert_eq!(error(&mut client, &format!("CREATE CACHE c AS {query}")), "53200");
+}
+
+#[test]
+fn binding_obeys_the_timeout_and_gives_up_its_turn_with_its_client() {
+    let (cluster, mut client) = node();
+    let name = "a".repeat(50);
+    let columns = Vec::from_iter((0..1600).map(|i| format!("1 {name}{i:04}"))).join(",");
+    let joined = Vec::from_iter((0..20).map(|i| format!("w w{i}"))).join(",");
+    let list = times(200_000, &format!("{name}zzzz"));
+    // It would take half a minute, and then fail in another way.
+    let slow = format!(
+        "WITH w AS (SELECT {columns}) SELECT coalesce({list}, missing) FROM {joined}, (SELECT 1 {name}zzzz) z"
+    );
+    let mut leavers = [(); 2].map(|()| start(&cluster));
+    leavers.iter_mut().for_each(|leaver| leaver.send(&encode(&format!("Query {slow}"))));
+    drop(leavers);
+    await_connections(&cluster, 1);
+    run(&mut client, &format!("SELECT {} IN ({})", 1, times(20_000, "2")));
+    run(&mut client, "SET statement_timeout = 100");
+    assert_eq!(error(&mut client, &slow), "40001");
+}
+
+#[test]
+fn what_connections_keep_is_bounded_for_all_together() {
+    let (cluster, mut client) = node();
+    let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(1 << 20));
+    let prepare = format!("PREPARE p AS {} SELECT 1 FROM c7", doubled(&separator, 7));
+    let mut keepers = Vec::new();
+    let refusal = (0..20).find_map(|_| {
+        let refusal = error(keepers.push_mut(start(&cluster)), &prepare);
+        Some(refusal).filter(|it| !it.is_empty())
+    });
+    assert_eq!(refusal.as_deref(), Some("40001"));
+    run(&mut client, "PREPARE small AS SELECT * FROM t; EXECUTE small");
+    drop(keepers);
+    await_connections(&cluster, 1);
+    run(&mut client, &prepare);
+}
