@@ -62,6 +62,8 @@ struct Shared {
     relaying: relay::Relaying,
     statements: prepared::Statements,
     uncached: uncached::Costs,
+    /// For the keys that their caches cannot fill.
+    unfillable: session::Unfillable,
     sampler: sampler::Sampler,
     connections: wire::Connections,
     /// For the large results that clients have yet to take.
@@ -125,6 +127,7 @@ impl Gateway {
             relaying: relay::Relaying::new(&host, follow),
             statements: prepared::Statements::default(),
             uncached: uncached::Costs::default(),
+            unfillable: Default::default(),
             sampler: sampler::Sampler::default(),
             connections: wire::Connections::new(&host, config.max_connections),
             results: Arc::default(),

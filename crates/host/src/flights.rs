@@ -36,6 +36,7 @@ pub struct Flight<K: Hash + Eq, T> {
 }
 
 /// A wait for another's request.
+#[derive(Clone)]
 pub struct Passenger<T>(watch::Receiver<Option<T>>);
 
 impl<K, T> Default for Flights<K, T> {
@@ -45,10 +46,19 @@ impl<K, T> Default for Flights<K, T> {
 }
 
 impl<K: Hash + Eq + Clone, T> Flights<K, T> {
+    /// The table inside uses the low bits and the highest.
+    fn stripe(&self, key: &K) -> &Stripe<K, T> {
+        &self.0[(FxBuildHasher.hash_one(key) >> 32) as usize % STRIPES]
+    }
+
+    /// Whether some flight for the key has yet to end.
+    pub fn contains(&self, key: &K) -> bool {
+        self.stripe(key).lock().contains_key(key)
+    }
+
     /// The first to ask for a key leads.
     pub fn join(&self, key: &K) -> Role<K, T> {
-        // The table inside uses the low bits and the highest.
-        let stripe = &self.0[(FxBuildHasher.hash_one(key) >> 32) as usize % STRIPES];
+        let stripe = self.stripe(key);
         match stripe.lock().entry(key.clone()) {
             Entry::Occupied(flight) => Role::Passenger(Passenger(flight.get().clone())),
             Entry::Vacant(gap) => {
@@ -57,6 +67,13 @@ impl<K: Hash + Eq + Clone, T> Flights<K, T> {
                 Role::Leader(Flight { stripe: stripe.clone(), key: key.clone(), answer })
             }
         }
+    }
+}
+
+impl<K: Hash + Eq, T> Role<K, T> {
+    /// For a caller that would not wait for another.
+    pub fn lead(self) -> Option<Flight<K, T>> {
+        if let Role::Leader(flight) = self { Some(flight) } else { None }
     }
 }
 

@@ -57,17 +57,47 @@ pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Pla
     Plan { body: body.operator, ranking, decorations, outputs, list }
 }
 
-/// An argument that is read by one `= ANY` among the block's conditions, and nowhere else.
+/// An argument that is read by one `= ANY`, and nowhere else, and whose elements each give rows
+/// of their own.
 fn find_list(Select { block, columns }: &Select, env: &[Var]) -> Option<usize> {
-    block.conditions.iter().enumerate().find_map(|(position, condition)| {
+    let is_read = |list: &Var, rest: &Block| {
+        rest.mentions().contains(list) || mentions(columns).contains(list)
+    };
+    let mut lists = lists_of(block, &|_| true).into_iter();
+    lists.find(|(list, rest)| env.contains(list) && !is_read(list, rest)).map(|(list, _)| list)
+}
+
+/// Each array that some value which `suits` is looked for in, and the block without that search.
+/// It may be among the conditions, or beneath a grouping by that value, since no group then has
+/// the rows of two elements.
+fn lists_of(block: &Block, suits: &dyn Fn(&Expr) -> bool) -> Vec<(Var, Block)> {
+    let search = |(position, condition): (usize, &Expr)| {
         let Expr::Any(Comparison::Eq, value, array) = condition else { return None };
         let Expr::Column(list) = **array else { return None };
         let mut rest = block.clone();
         rest.conditions[position] = (**value).clone();
-        let is_read_elsewhere =
-            rest.mentions().contains(&list) || mentions(columns).contains(&list);
-        (env.contains(&list) && !is_read_elsewhere).then_some(list)
-    })
+        suits(value).then_some((list, rest))
+    };
+    let mut lists: Vec<_> = block.conditions.iter().enumerate().filter_map(search).collect();
+    for (position, item) in block.items.iter().enumerate().filter(|(_, item)| item.is_inner()) {
+        let Relation::Derived { vars, form: Form::Aggregate { input, aggregates } } =
+            &item.relation
+        else {
+            continue;
+        };
+        let is_group = |value: &Expr| {
+            let mut groups = input.columns.iter().zip(vars);
+            groups.any(|(group, var)| group == value && suits(&Expr::Column(*var)))
+        };
+        for (list, rest) in lists_of(&input.block, &is_group) {
+            let input = Select { block: rest, columns: input.columns.clone() };
+            let (form, mut rest) =
+                (Form::Aggregate { input, aggregates: aggregates.clone() }, block.clone());
+            rest.items[position].relation = Relation::Derived { vars: vars.clone(), form };
+            lists.push((list, rest));
+        }
+    }
+    lists
 }
 
 /// The ranking, if only its first rows are wanted.

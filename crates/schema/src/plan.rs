@@ -12,7 +12,7 @@ use tributary_value::Expr;
 use crate::{Aggregate, Catalog, SortKey, Source, TableId};
 
 /// Rises when a planner is found to have made plans that give wrong answers, or that one write can
-/// take out of use.
+/// take out of use, or that keep a herd from sharing its fills.
 const PLANNER: &str = "2";
 /// Where [`Texts::constraints`](crate::Texts::constraints) has that. No sequence has this name.
 const PLANNED_BY: (TableId, String) = (TableId::LOCKS, String::new());

@@ -16,7 +16,8 @@ use crate::{CacheHandle, CacheStats, Published};
 const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
 const MISSES: (&str, &str) =
     ("tributary_cache_misses_total", "Reads that found no resident result.");
-const FILLS: (&str, &str) = ("tributary_cache_fills_total", "Results computed from the shards.");
+const FILLS: (&str, &str) =
+    ("tributary_cache_fills_total", "Keys whose results were asked of the shards.");
 
 pub struct Caches {
     host: Host,

@@ -78,6 +78,8 @@ pub struct Thresholds {
     pub pull_patience: Duration,
     /// If it has not come after this much longer, the results that need it are evicted.
     pub longest_debt: Duration,
+    /// A test holds the maintainer still for so long before each step.
+    pub before_steps: Duration,
 }
 
 impl Default for Thresholds {
@@ -91,6 +93,7 @@ impl Default for Thresholds {
             between_slices: Duration::ZERO,
             pull_patience: Duration::from_millis(40),
             longest_debt: Duration::from_secs(4),
+            before_steps: Duration::ZERO,
         }
     }
 }
@@ -183,6 +186,11 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
+    /// Whether only one epoch will do.
+    fn is_exact(&self) -> bool {
+        matches!(self.at, At::Exactly(_))
+    }
+
     /// The earliest epoch at which it may be answered.
     fn earliest(&self, cluster: &Cluster) -> Epoch {
         match self.at {
@@ -261,7 +269,7 @@ impl Views {
             policy,
             inbox: inbox.clone(),
         });
-        let misses = Misses::start(keeping.clone(), caches.clone());
+        let misses = Misses::start(keeping.clone(), caches.clone(), budget);
         stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
         host.spawn(Maintainer::new(keeping, caches.clone(), config, offers).run());
@@ -275,13 +283,9 @@ impl Views {
 
     /// Appends the result if it is resident on this node. Otherwise, call [`Views::read`].
     pub fn hit(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
-        let (start, epoch) = (out.len(), request.earliest(&self.0.cluster));
-        let served =
-            self.0.residents.read(request, &Key::new(request.cache, request.args), epoch, out)?;
-        if matches!(request.at, At::Exactly(_)) && served.epoch != epoch {
-            out.truncate(start);
-            return None;
-        }
+        let (key, epoch) =
+            (Key::new(request.cache, request.args), request.earliest(&self.0.cluster));
+        let served = self.0.residents.read(request, &key, epoch, out)?;
         request.cache.hits.increment();
         Some(served)
     }

@@ -148,7 +148,7 @@ pub struct Policy {
 /// What a read of a key costs if it is not resident here, in the microseconds of a typical machine.
 /// It is reckoned from counts, which unlike one fill's time do not depend on luck, and then
 /// [corrected](Policy::saving_of_fill) by what such fills have really taken here.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Saving(f32);
 
 impl Saving {
@@ -171,6 +171,29 @@ impl Saving {
 
     pub fn shared_by(self, parts: usize) -> Self {
         Self(self.0 / parts.max(1) as f32)
+    }
+
+    pub fn times(self, share: f32) -> Self {
+        Self(self.0 * share)
+    }
+
+    /// Each part's share in the cost of a fill, from its lookups and the bytes that they brought.
+    pub fn shares(parts: impl Iterator<Item = (usize, usize)>) -> Vec<f32> {
+        let mut weights: Vec<_> =
+            parts.map(|(lookups, bytes)| 1.0 + Self::of_part(lookups, bytes).0).collect();
+        let total: f32 = weights.iter().sum();
+        weights.iter_mut().for_each(|weight| *weight /= total);
+        weights
+    }
+
+    /// Past the first lookups, which a fill makes however short its list is.
+    fn of_part(lookups: usize, bytes_read: usize) -> Self {
+        Self(Self::of_fill(100 + lookups, bytes_read).0 - Self::of_fill(100, 0).0)
+    }
+
+    /// Whether it is far more than any bookkeeping that could spare a second such fill.
+    pub fn is_costly(self) -> bool {
+        self.0 > 10.0 * Self::of_hop(0).0
     }
 
     /// Whether so many reads have lost as much as it takes to fill a small key and let it in.
@@ -373,10 +396,11 @@ impl FillCost {
     }
 
     pub fn record_parts(&self, parts: usize, lookups: usize, bytes_read: usize) {
-        // Past the first lookups, which a fill makes however short its list is.
-        let [with, without] = [(100 + lookups, bytes_read), (100, 0)]
-            .map(|(lookups, bytes)| Saving::of_fill(lookups, bytes).0);
-        self.part.record((with - without) / parts.max(1) as f32);
+        self.part.record(Saving::of_part(lookups, bytes_read).shared_by(parts).0);
+    }
+
+    pub fn usual_saving(&self) -> Saving {
+        Saving(self.in_hops() * Saving::of_hop(0).0)
     }
 
     /// Whether asking an element's owner is less work than adding the element to a fill.
@@ -514,7 +538,7 @@ impl Policy {
     pub fn may_admit(&self, cache: &Published, hash: u64) -> bool {
         let (reads, keys) = (self.estimate(hash), cache.keys.load(Relaxed));
         let bytes = cache.bytes.load(Relaxed).checked_div(2 * keys).unwrap_or(RESULT_OVERHEAD);
-        let saving = Saving(cache.fill_cost.in_hops() * Saving::of_hop(0).0);
+        let saving = cache.fill_cost.usual_saving();
         reads >= POPULAR || self.admits(saving, reads, bytes.max(RESULT_OVERHEAD))
     }
 
@@ -525,7 +549,7 @@ impl Policy {
         }
         let reads = self.estimate(hash);
         cache.wagers.count(reads);
-        reads < 2 && !cache.wagers.place(Saving(cache.fill_cost.in_hops() * Saving::of_hop(0).0))
+        reads < 2 && !cache.wagers.place(cache.fill_cost.usual_saving())
     }
 
     /// What a copy of another node's result would save, if one should be made here. A copy takes a

@@ -58,6 +58,8 @@ pub struct Resident {
     pub reads: Popularity,
     pub history: History<Shown>,
     pub parking: Parking,
+    /// Whether its fill was.
+    pub is_costly: bool,
 }
 
 impl Resident {
@@ -185,9 +187,8 @@ impl Residents {
         self.table.pin().get(&key.hash).is_some_and(|resident| resident.is_of(key))
     }
 
-    pub fn parked(&self, key: &Key) -> Option<Arc<Resident>> {
-        let table = self.table.pin();
-        table.get(&key.hash).filter(|it| it.is_of(key) && it.parking.is_parked()).cloned()
+    pub fn find(&self, key: &Key) -> Option<Arc<Resident>> {
+        self.table.pin().get(&key.hash).filter(|resident| resident.is_of(key)).cloned()
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -199,6 +200,7 @@ impl Residents {
     }
 
     /// Appends the result, labelled with the first epoch from `floor` on at which it is exact.
+    /// A request for exactly `floor` gets it only if that is the one.
     pub fn read(
         &self,
         request: &Request,
@@ -242,6 +244,10 @@ impl Residents {
             may_be_overtaken();
             if changed <= at && !shown.is_retired.load(SeqCst) {
                 let epoch = floor.max(version.step.end).max(changed);
+                if request.is_exact() && epoch != floor {
+                    out.truncate(start);
+                    return None;
+                }
                 return Some(Served { epoch, rows: shown.page.rows as u64 });
             }
             out.truncate(start);

@@ -70,6 +70,7 @@ pub use self::login::verifier_of;
 pub(crate) use self::migration::is_private;
 use self::migrator::Migrator;
 use self::read::Reader;
+pub(crate) use self::read::Unfillable;
 pub(crate) use self::replan::renew_older_plans;
 use self::report::Reports;
 pub(crate) use self::report::{reads_tables, report_fields, uncached_rows};

@@ -3,6 +3,8 @@
 //! Invariant: a read is answered at or after the session's epoch, and raises the session to the
 //! epoch at which it was answered. A read that fails leaves no rows in the output.
 
+mod unfillable;
+
 use std::borrow::Cow;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,13 +12,13 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
-use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{Work, Worth};
 use tributary_value::wire::Format;
 use tributary_value::{Row, Scope, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
+pub use self::unfillable::Unfillable;
 use super::Call;
 use super::block::Blocks;
 use super::caller::Caller;
@@ -173,6 +175,7 @@ impl Reader<'_> {
         }
         let (request, views) = (cached.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
+        let floor = self.caller.progress.epoch().max(self.shared.cluster.settled());
         let served = {
             let read = pin!(async {
                 let served = views.read(&request, &mut self.out.0).await?;
@@ -186,8 +189,7 @@ impl Reader<'_> {
         let served = match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
             Err(error) if may_be_the_plans_own(error.state) => {
-                let uncached = Box::pin(self.select_uncached(call, query, locks));
-                return aside_if_costly(COSTLY, uncached).await;
+                Box::pin(self.select_unfillable(call, query, locks, &cached, floor)).await?
             }
             served => served?,
         };
@@ -207,9 +209,21 @@ impl Reader<'_> {
         query: &Query,
         locks: bool,
     ) -> SqlResult<u64> {
+        let ((_, rows), start) = (self.rows_uncached(call, query, locks).await?, self.out.0.len());
+        self.out.rows(&rows, &query.columns, call.formats)?;
+        call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
+        Ok(rows.len() as u64)
+    }
+
+    async fn rows_uncached(
+        &mut self,
+        call: Call<'_>,
+        query: &Query,
+        locks: bool,
+    ) -> SqlResult<(Epoch, Vec<Row>)> {
         let started = Instant::now();
         let (shards, reads_tables) = (&self.shared.shards, reads_tables(&query.rel));
-        let rows = self.evaluate(query, call.params, locks, &call.prepared.catalog);
+        let rows = self.evaluate_dated(query, call.params, locks, &call.prepared.catalog);
         // What asks only about the cluster itself is most needed when that is overloaded.
         let rows = if reads_tables {
             shards.admission().run(Work::Read(Worth::OneRead), rows).await?
@@ -220,14 +234,11 @@ impl Reader<'_> {
         self.shared.metrics.uncached_reads.observe(time);
         if !locks && reads_tables {
             let (shape, hash) = (call.prepared.shape(), call.prepared.hash_of_call(call.params));
-            let values = rows.iter().flatten().flatten();
+            let values = rows.iter().flat_map(|(_, rows)| rows).flatten();
             let bytes = values.map(|value| value.heap_size().max(8)).sum();
             self.shared.uncached.record(shape, hash, time, bytes);
         }
-        let (rows, start) = (rows?, self.out.0.len());
-        self.out.rows(&rows, &query.columns, call.formats)?;
-        call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
-        Ok(rows.len() as u64)
+        rows
     }
 
     /// Without a cache, and over the writes of the open transaction.
@@ -238,6 +249,17 @@ impl Reader<'_> {
         locks: bool,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Vec<Row>> {
+        Ok(self.evaluate_dated(query, params, locks, catalog).await?.1)
+    }
+
+    /// The same, with the epoch that it reads at unless its transaction has a snapshot.
+    async fn evaluate_dated(
+        &mut self,
+        query: &Query,
+        params: &[Value],
+        locks: bool,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<(Epoch, Vec<Row>)> {
         self.blocks.start_query(self.caller.settings());
         if locks {
             // It looks for rows to write, and no commit can notice one that it missed.
@@ -257,6 +279,6 @@ impl Reader<'_> {
             }
         };
         let rows = self.caller.interrupts.guard(deadline, rows).await.flatten();
-        self.definer().conclude_query(rows).await
+        Ok((epoch, self.definer().conclude_query(rows).await?))
     }
 }

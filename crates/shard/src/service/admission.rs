@@ -15,7 +15,10 @@
 //! neighbour cannot cause a refusal. Everything that waits here is a client's statement or holds a
 //! place for a peer's call, which bounds the queue.
 //!
-//! Invariant: work is refused before it has begun, or not at all.
+//! A resident key that has to be filled after all is *owed* its answer. Such fills have a turnstile
+//! and places of their own, for which they wait as long as it takes.
+//!
+//! Invariant: work is refused before it has begun, or not at all. Work that is owed never is.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -82,6 +85,8 @@ pub enum Work<'a> {
     /// A client's uncached statement, or a peer's call.
     Read(Worth),
     Fill(Worth, Calls<'a>),
+    /// The fill of a key that is resident, but not at the epoch that its reader needs.
+    Owed(Worth, Calls<'a>),
 }
 
 /// What a fill is likely to ask of other nodes.
@@ -100,10 +105,24 @@ pub struct Admission {
     turnstile: Semaphore,
     waiting: AtomicU32,
     pressure: AtomicU32,
-    wide_calls: Arc<Semaphore>,
-    fills: Semaphore,
+    places: Places,
+    owed_turnstile: Semaphore,
+    owed_places: Places,
     calls: Arc<Semaphore>,
     shed: Counter,
+}
+
+/// Room for fills that are under way.
+struct Places {
+    wide_calls: Arc<Semaphore>,
+    fills: Semaphore,
+}
+
+impl Places {
+    fn new(threads: usize) -> Self {
+        let wide_calls = Arc::new(Semaphore::new(WIDE_CALLS_PER_THREAD * threads));
+        Self { wide_calls, fills: Semaphore::new(MOST_FILLS) }
+    }
 }
 
 impl Admission {
@@ -115,8 +134,9 @@ impl Admission {
             turnstile: Semaphore::new(TURNS as usize * host.threads()),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
-            wide_calls: Arc::new(Semaphore::new(WIDE_CALLS_PER_THREAD * host.threads())),
-            fills: Semaphore::new(MOST_FILLS),
+            places: Places::new(host.threads()),
+            owed_turnstile: Semaphore::new(TURNS as usize * host.threads()),
+            owed_places: Places::new(host.threads()),
             calls: Arc::new(Semaphore::new(MOST_CALLS)),
             shed: host.metrics().counter("tributary_shed_reads_total", help),
             host,
@@ -129,17 +149,21 @@ impl Admission {
         work: Work<'_>,
         task: impl Future<Output = T>,
     ) -> Result<T, ReadError> {
-        let (Work::Read(worth) | Work::Fill(worth, _)) = work;
+        let (Work::Read(worth) | Work::Fill(worth, _) | Work::Owed(worth, _)) = work;
         let refuse = || {
             self.shed.increment();
             ReadError::Overloaded
         };
         if worth != Worth::Trifle && self.must_wait() {
-            Box::pin(self.wait_turn(worth)).await.ok_or_else(refuse)?;
+            match work {
+                Work::Owed(..) => Box::pin(self.wait_owed_turn()).await,
+                _ => Box::pin(self.wait_turn(worth)).await.ok_or_else(refuse)?,
+            }
         }
         let _places = match work {
             Work::Read(_) => None,
             Work::Fill(_, calls) => Some(self.places_for_fill(calls).await.ok_or_else(refuse)?),
+            Work::Owed(_, calls) => Box::pin(self.places_for_owed(calls)).await,
         };
         if worth == Worth::Trifle {
             return Ok(task.await);
@@ -167,19 +191,33 @@ impl Admission {
         calls: Calls<'a>,
     ) -> Option<(Option<Wide<'a>>, SemaphorePermit<'a>)> {
         let wide = match calls.count >= WIDE_CALLS {
-            true => Some(Box::pin(self.places_for_calls(calls)).await?),
+            true => {
+                let places = self.places_for_calls(&self.places, calls);
+                Some(Box::pin(timeout(WIDE_PATIENCE, places)).await.ok()??)
+            }
             false => None,
         };
-        Some((wide, self.fills.try_acquire().ok()?))
+        Some((wide, self.places.fills.try_acquire().ok()?))
+    }
+
+    async fn places_for_owed<'a>(
+        &'a self,
+        calls: Calls<'a>,
+    ) -> Option<(Option<Wide<'a>>, SemaphorePermit<'a>)> {
+        let wide = match calls.count >= WIDE_CALLS {
+            true => self.places_for_calls(&self.owed_places, calls).await,
+            false => None,
+        };
+        Some((wide, self.owed_places.fills.acquire().await.ok()?))
     }
 
     async fn places_for_calls<'a>(
         &'a self,
+        among: &Places,
         Calls { count, health }: Calls<'a>,
     ) -> Option<Wide<'a>> {
         let count = count.min(WIDE_CALLS_PER_THREAD as f32) as u32;
-        let places = timeout(WIDE_PATIENCE, self.wide_calls.clone().acquire_many_owned(count));
-        let places = Some(places.await.ok()?.ok()?);
+        let places = Some(among.wide_calls.clone().acquire_many_owned(count).await.ok()?);
         Some(Wide { host: &self.host, places, began: Instant::now(), health })
     }
 
@@ -189,6 +227,11 @@ impl Admission {
 
     fn must_wait(&self) -> bool {
         self.is_slice_over() || self.is_overloaded()
+    }
+
+    /// Whether misses want more time than there is, so that work of low priority would get little.
+    pub fn is_contended(&self) -> bool {
+        self.is_overloaded() || self.waiting.load(Relaxed) > 0
     }
 
     /// Whether work is waiting so long for its turn that some is refused.
@@ -212,13 +255,24 @@ impl Admission {
         };
         if self.must_wait() {
             go_last().await;
-            // Nothing else would make a simulation's clock show the time that work has taken.
-            if !self.host.hidden_work().is_zero() {
-                sleep(self.host.hidden_work()).await;
-            }
-            self.start_slice();
+            self.take_turn().await;
         }
         Some(())
+    }
+
+    /// It lets the hits that are waiting go first, but none of the misses.
+    async fn wait_owed_turn(&self) {
+        let _permit = self.owed_turnstile.acquire().await;
+        tokio::task::yield_now().await;
+        self.take_turn().await;
+    }
+
+    async fn take_turn(&self) {
+        // Nothing else would make a simulation's clock show the time that work has taken.
+        if !self.host.hidden_work().is_zero() {
+            sleep(self.host.hidden_work()).await;
+        }
+        self.start_slice();
     }
 
     fn start_slice(&self) {

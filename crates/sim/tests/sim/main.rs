@@ -9,6 +9,7 @@ mod crowds;
 mod foreign_keys;
 mod growth;
 mod hazards;
+mod herds;
 mod histories;
 mod lists;
 mod loads;

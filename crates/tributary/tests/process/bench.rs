@@ -174,10 +174,7 @@ fn play(scenario: &str, exact: &[&str]) {
 
 #[test]
 fn a_herd_makes_one_fill_on_each_node() {
-    play(
-        "herd --rate 2000 --duration 3",
-        &["the same, to a tenth", "fills, usual", "fills, worst"],
-    );
+    play("herd --rate 2000 --duration 3", &["fills, usual", "fills, worst"]);
 }
 
 #[test]

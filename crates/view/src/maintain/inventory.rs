@@ -379,7 +379,14 @@ impl Inventory {
         let reads = Popularity::new(reads, self.residents.now());
         parking.set_heard(epoch.max(step.start));
         let held = Held {
-            resident: Arc::new(Resident { cache, key, reads, history, parking }),
+            resident: Arc::new(Resident {
+                cache,
+                key,
+                reads,
+                history,
+                parking,
+                is_costly: saving.is_costly(),
+            }),
             state: Some(state),
             keys: Sorted::Flat(keys.into_vec().into()),
             crowds,

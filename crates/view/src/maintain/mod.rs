@@ -267,8 +267,10 @@ impl Maintainer {
             let rest = std::iter::from_fn(|| self.offers.0.try_recv().ok());
             let rest = rest.take(if has_room { MOST_NEWCOMERS - 1 } else { 0 });
             let (candidates, _room): (Vec<_>, Vec<_>) = first.into_iter().chain(rest).unzip();
-            if self.is_planted_to_stall() {
-                tokio::time::sleep(Duration::from_secs(3)).await;
+            let planted = Duration::from_secs(if self.is_planted_to_stall() { 3 } else { 0 });
+            let stall = planted + self.config.thresholds.before_steps;
+            if !stall.is_zero() {
+                tokio::time::sleep(stall).await;
             }
             self.advance(candidates).await;
             self.tidy();
@@ -290,6 +292,7 @@ impl Maintainer {
         // The epoch is read first, so that the schema is at least as new.
         let step = Step { start: residents.done(), end: cluster.newest() };
         self.follow_schema();
+        let has_left_offers = candidates.len() == MOST_NEWCOMERS || self.chores.is_over_budget();
         let oldest = cluster.oldest().max(Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND)));
         candidates.retain(|candidate| candidate.epoch >= oldest && self.is_welcome(candidate));
         let late = self.late_outcomes(oldest);
@@ -329,12 +332,21 @@ impl Maintainer {
         let unparked = arrivals.unparked.iter().map(|resident| &resident.parking);
         unparked.filter(|parking| !parking.is_evicted()).for_each(|parking| parking.unmark());
         drop(flights);
+        if has_left_offers && !announced.is_empty() {
+            self.decline_offers();
+        }
         // Last, so that it also reaches a key that was filled just before it was announced.
         announced.into_iter().for_each(|eviction| self.obey(eviction));
         keeping.inbox.done.send_replace(step.end);
         if step.end > step.start {
             cluster.report_done(step.end);
         }
+    }
+
+    /// A fill that this step had no room for must not outlive an eviction that came after it.
+    fn decline_offers(&mut self) {
+        let offers: Vec<_> = std::iter::from_fn(|| self.offers.0.try_recv().ok()).collect();
+        self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(offers) })));
     }
 
     /// Those whose results are still here. One from before `oldest` cannot be rolled forward.

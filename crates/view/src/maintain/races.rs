@@ -58,6 +58,8 @@ struct Writer {
     inventory: Inventory,
     slot: Slot,
     moves: u64,
+    /// Whether it evicts the whole cache at every other write, and frees the result later.
+    kills: bool,
 }
 
 impl Writer {
@@ -69,7 +71,7 @@ impl Writer {
             Routes::new(0, crate::Thresholds::default().longest_log),
             1 << 20,
         );
-        let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0 };
+        let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0, kills: false };
         writer.admit(1);
         writer
     }
@@ -116,9 +118,11 @@ impl Writer {
     /// to the one after it, in the maintainer's order.
     fn go_on(&mut self) {
         let (n, slot) = (2 * (self.moves / MOVES) + 3, self.slot);
-        let (is_put_off, is_lost) = (!n.is_multiple_of(3), n.is_multiple_of(23));
+        let is_killed = self.kills && n % 4 == 1;
+        let (is_put_off, is_lost) = (!n.is_multiple_of(3), is_killed || n.is_multiple_of(23));
         let step = Step { start: Epoch(n - 1), end: Epoch(n) };
         match self.moves % MOVES {
+            0 if is_killed => _ = self.inventory.kill(|_| true),
             0 if is_put_off => self.inventory.park(slot, step.start, Backlog::default()),
             0 => self.update(slot, n, n),
             1 => self.set_cell(n, step),
@@ -191,9 +195,9 @@ fn a_hit_is_exact_at_its_label_wherever_maintenance_overtakes_it() {
     let gaps = (0..GAPS).flat_map(|first| (first + 1..GAPS).map(move |second| (first, second)));
     let lengths = || (0..=2 * MOVES).flat_map(|one| (1..=2 * MOVES).map(move |other| (one, other)));
     for ((first, second), (one, other)) in gaps.flat_map(|it| lengths().map(move |by| (it, by))) {
-        for start in 0..3 * MOVES {
+        for (start, kills) in (0..3 * MOVES).flat_map(|start| [(start, false), (start, true)]) {
             let (mut writer, mut moves) = (Writer::new(cache.clone()), VecDeque::from([0; GAPS]));
-            (moves[first], moves[second]) = (one, other);
+            (moves[first], moves[second], writer.kills) = (one, other, kills);
             (0..start).for_each(|_| writer.go_on());
             let residents = writer.residents.clone();
             OVERTAKER.set(Some((writer, moves)));
@@ -210,11 +214,11 @@ fn a_key_is_not_given_the_result_of_another_with_its_hash() {
     let slot = writer.slot;
     writer.inventory.park(slot, Epoch(2), Backlog::default());
     let (id, own) = (writer.cache.definition.id, Key::new(&writer.cache, &ARGS));
-    assert!(writer.residents.parked(&own).is_some());
+    assert!(writer.residents.find(&own).is_some());
     for mut twin in [Key::of(id, &[Value::Int(2)]), Key::of(CacheId(id.0 + 1), &ARGS)] {
         twin.hash = own.hash;
         assert_ne!(twin, own, "they would share a fill");
-        assert!(writer.residents.parked(&twin).is_none() && !writer.residents.contains(&twin));
+        assert!(writer.residents.find(&twin).is_none() && !writer.residents.contains(&twin));
     }
 }
 

@@ -23,9 +23,9 @@ use super::changes::{Backlog, Upqueries};
 use super::inventory::Slot;
 use super::job::{Job, JobResult, Update, run_all};
 use super::step::{Arrival, Arrivals, Work};
-use crate::Thresholds;
 use crate::history::Step;
 use crate::policy::Price;
+use crate::{Keeping, Thresholds};
 
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.
@@ -48,6 +48,8 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 /// Jobs that run elsewhere than in the maintainer's task.
 pub struct Elsewhere {
     lanes: Arc<Semaphore>,
+    /// For the jobs that readers are waiting for, so that they queue behind no others.
+    wanted_lanes: Arc<Semaphore>,
     sender: mpsc::UnboundedSender<JobResult>,
     /// Bounded, since a result has at most one job.
     pub outcomes: mpsc::UnboundedReceiver<JobResult>,
@@ -58,8 +60,8 @@ pub struct Elsewhere {
 impl Elsewhere {
     pub fn new(host: &Host) -> Self {
         let (sender, outcomes) = mpsc::unbounded_channel();
-        let lanes = Arc::new(Semaphore::new(LANES * host.threads()));
-        Self { lanes, sender, outcomes, late: Vec::new() }
+        let lanes = || Arc::new(Semaphore::new(LANES * host.threads()));
+        Self { lanes: lanes(), wanted_lanes: lanes(), sender, outcomes, late: Vec::new() }
     }
 
     fn run(&self, host: &Host, outcomes: impl StreamExt<Item = JobResult> + Send + 'static) {
@@ -67,13 +69,24 @@ impl Elsewhere {
         host.spawn(outcomes.for_each(move |outcome| std::future::ready(_ = sender.send(outcome))));
     }
 
-    fn run_in_background(&self, host: &Host, job: Job, price: Price) {
-        let (lanes, sender) = (self.lanes.clone(), self.sender.clone());
-        host.spawn(async move {
+    /// A job that `is_wanted` by a reader goes before misses: it neither goes last as they do, nor
+    /// aside while they would take the core from it.
+    fn run_in_background(&self, keeping: &Keeping, job: Job, price: Price, is_wanted: bool) {
+        let lanes = if is_wanted { &self.wanted_lanes } else { &self.lanes };
+        let (lanes, sender, shards) = (lanes.clone(), self.sender.clone(), keeping.shards.clone());
+        keeping.host.spawn(async move {
             let lane = timeout(LONGEST_QUEUE, lanes.acquire()).await;
-            go_last().await;
+            if is_wanted {
+                tokio::task::yield_now().await
+            } else {
+                go_last().await
+            }
             let running = async { if lane.is_ok() { job.run().await } else { job.give_up() } };
-            _ = sender.send(aside_if_costly(price.time(), Box::pin(running)).await);
+            let running = Box::pin(running);
+            _ = sender.send(match is_wanted && shards.admission().is_contended() {
+                true => running.await,
+                false => aside_if_costly(price.time(), running).await,
+            });
         });
     }
 }
@@ -124,6 +137,7 @@ impl Maintainer {
                 }
                 When::OnceWanted => self.inventory.park(slot, work.start, work.backlog),
                 When::Now | When::Perhaps | When::InBackground => {
+                    let is_wanted = work.is_wanted;
                     let Some(mut job) = self.job(slot, work, end, upqueries, arrivals) else {
                         continue;
                     };
@@ -136,7 +150,7 @@ impl Maintainer {
                         awaited.push(job);
                     } else {
                         self.leave_behind(slot, end);
-                        self.elsewhere.run_in_background(&host, job, own);
+                        self.elsewhere.run_in_background(&self.keeping, job, own, is_wanted);
                     }
                 }
             }

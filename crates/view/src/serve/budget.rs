@@ -15,20 +15,34 @@ use tributary_value::{Meter, SqlError, SqlResult, meter};
 const MOST_STEPS: u64 = 1 << 30;
 /// For all of a node's fills: four of the largest.
 const MOST_BYTES_IN_ALL: usize = 1 << 30;
+/// One more, for resident keys alone, so that misses cannot keep those waiting.
+const RESERVED_BYTES: usize = 1 << 28;
+const NO_ROOM: &str = "too many large keys are being filled";
+
+/// Whether a fill failed only because of the others.
+pub fn is_want_of_room(error: &SqlError) -> bool {
+    error.message == NO_ROOM
+}
 
 /// The bytes that a node's large fills hold.
 #[derive(Default)]
 pub struct FillBudget(AtomicUsize);
 
 impl FillBudget {
-    pub async fn run<T>(&self, fill: impl Future<Output = SqlResult<T>>) -> SqlResult<T> {
-        let share = Share { all: &self.0, own: AtomicUsize::new(0) };
+    pub async fn run<T>(
+        &self,
+        is_owed: bool,
+        fill: impl Future<Output = SqlResult<T>>,
+    ) -> SqlResult<T> {
+        let most = MOST_BYTES_IN_ALL + if is_owed { RESERVED_BYTES } else { 0 };
+        let share = Share { all: &self.0, most, own: AtomicUsize::new(0) };
         Meter::new(MOST_STEPS).supervise(|steps| share.grow(steps), fill).await
     }
 }
 
 struct Share<'a> {
     all: &'a AtomicUsize,
+    most: usize,
     own: AtomicUsize,
 }
 
@@ -37,8 +51,8 @@ impl Share<'_> {
     fn grow(&self, steps: u64) -> SqlResult<()> {
         let bytes = (steps / meter::STEPS_PER_BYTE) as usize;
         let more = bytes - self.own.swap(bytes, Relaxed);
-        if self.all.fetch_add(more, Relaxed) + more > MOST_BYTES_IN_ALL || is_one_too_many() {
-            return Err(SqlError::refused("too many large keys are being filled"));
+        if self.all.fetch_add(more, Relaxed) + more > self.most || is_one_too_many() {
+            return Err(SqlError::refused(NO_ROOM));
         }
         Ok(())
     }

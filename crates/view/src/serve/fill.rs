@@ -1,4 +1,4 @@
-//! Fills: evaluating one key at one fixed epoch.
+//! Fills: evaluating one key, or some parts of a list, at one fixed epoch.
 //!
 //! A fill touches no resident state, so many run side by side, and it ends however fast writes come.
 //! It answers its waiters first. Only then, if the key deserves memory, is it offered to the
@@ -7,28 +7,26 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 
-use bytes::BytesMut;
+use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::sleep;
 use tributary_epoch::Epoch;
-use tributary_host::flights::{Flight, Flights, Role};
 use tributary_host::workers::aside_if_costly;
-use tributary_schema::{Blob, Change, Source, SourceId, Window};
+use tributary_schema::{Blob, Change, Plan, Source, SourceId, Window};
 use tributary_shard::{Calls, KeyRange, Loan, ReadClass, Shards, Work, Worth};
-use tributary_value::{Row, SqlError, SqlResult, Value, meter};
+use tributary_value::{SqlError, SqlResult, Value, meter};
 
-use super::Answer;
-use super::budget::FillBudget;
+use super::budget::{FillBudget, is_want_of_room};
+use super::together::{Part, Together};
 use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
-use crate::maintain::{Candidate, Resting, least_size};
-use crate::policy::{POPULAR, Saving, timed};
-use crate::render::{Overrides, render};
+use crate::policy::{Saving, timed};
 use crate::resident::Key;
-use crate::{CacheHandle, Keeping, Request, Served};
+use crate::{CacheHandle, Keeping};
 
 /// One lookup has at most this many ranges, so that it is counted before more are read.
 const MOST_RANGES: usize = 4096;
@@ -36,15 +34,17 @@ const MOST_RANGES: usize = 4096;
 const TURN_BYTES: usize = 128 << 10;
 /// Or has made this many local lookups.
 const TURN_LOOKUPS: usize = 256;
-
-type Filled = (Epoch, SqlResult<Arc<Page>>);
-pub type FillFlight = Flight<Key, Filled>;
+/// A resident key's fill that found too many other large ones begins again after this long.
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// If a list is too large to fill, a part that has read more than this share of it is to blame.
+const MOSTLY: f32 = 0.75;
 
 /// The shards at a fill's epoch.
 struct Upqueries<'a> {
     shards: &'a Shards,
     cache: &'a CacheHandle,
     epoch: Epoch,
+    class: ReadClass,
     lookups: AtomicUsize,
     bytes: AtomicUsize,
     /// To other nodes, as may be expected.
@@ -65,7 +65,7 @@ impl Upqueries<'_> {
         let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
-            let found = self.shards.lookup(source, self.epoch, part, ReadClass::Fill).await?;
+            let found = self.shards.lookup(source, self.epoch, part, self.class).await?;
             let read = count_read(&found)?;
             if windows.is_empty() {
                 windows = found
@@ -112,230 +112,127 @@ impl Sources for Upqueries<'_> {
     }
 }
 
-struct Evaluated {
+pub struct Evaluated {
     /// Unless the fill was flat.
-    circuit: Option<Circuit>,
-    page: Page,
-    cost: Saving,
+    pub circuit: Option<Circuit>,
+    pub page: Arc<Page>,
+    pub cost: Saving,
 }
 
-/// What a fill is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    OneAnswer,
-    Keeping(Worth),
+/// One key to be filled.
+pub struct Piece<'a> {
+    pub key: &'a Key,
+    pub args: &'a [Value],
+    /// Without it the fill is flat.
+    pub has_state: bool,
 }
 
-/// Answers reads on this node, from its memory or by filling their keys.
-pub(super) struct Filler {
+/// What one read needs filled: its key, or some parts of its list.
+pub struct Order<'a> {
+    pub cache: &'a CacheHandle,
+    pub whole: &'a Key,
+    pub pieces: &'a [Piece<'a>],
+    pub epoch: Epoch,
+    pub worth: Worth,
+    /// Whether the key is resident.
+    pub is_owed: bool,
+}
+
+type Opened = (Option<Circuit>, Page);
+
+impl Piece<'_> {
+    /// Each future that wraps another holds it twice and copies it, so this large one is boxed.
+    fn open<'a>(
+        &'a self,
+        plan: &'a Plan,
+        sources: &'a impl Sources,
+    ) -> BoxFuture<'a, SqlResult<Opened>> {
+        match self.has_state {
+            false => flat::fill(plan, self.args, sources).map_ok(|page| (None, page)).boxed(),
+            true => Circuit::open(plan, self.args, sources).map_ok(|it| (Some(it.0), it.1)).boxed(),
+        }
+    }
+}
+
+/// Makes fills, within what the node can afford.
+pub struct Evaluator {
     keeping: Arc<Keeping>,
-    fills: Flights<Key, Filled>,
     budget: FillBudget,
-    /// The done epoch at which a reader last gave up waiting for the maintainer.
-    stuck_at: AtomicU64,
 }
 
-impl Filler {
+impl Evaluator {
     pub fn new(keeping: Arc<Keeping>) -> Self {
-        let (fills, budget) = Default::default();
-        Self { keeping, fills, budget, stuck_at: AtomicU64::new(u64::MAX) }
+        Self { keeping, budget: FillBudget::default() }
     }
 
-    /// Whether resident results show `epoch`, after a wait no longer than asking another node takes.
-    /// Once one reader has waited in vain, no other does until the maintainer has moved on.
-    pub async fn is_done_soon(&self, epoch: Epoch) -> bool {
-        let (done, stuck_at) = (self.keeping.residents.done(), &self.stuck_at);
-        if epoch <= done || stuck_at.load(Relaxed) == done.0 {
-            return epoch <= done;
-        }
-        let patience = self.keeping.shards.health().patience();
-        let is_done =
-            Box::pin(timeout(patience, self.keeping.inbox.wait_done(epoch))).await.is_ok();
-        if !is_done && self.keeping.cluster.newest() > done {
-            stuck_at.store(done.0, Relaxed);
-        }
-        is_done
-    }
-
-    /// Answers at `epoch` or later, from this node's memory or by a fill here.
-    pub(super) async fn read_here(
-        &self,
-        request: &Request<'_>,
-        key: &Key,
-        epoch: Epoch,
-        out: &mut BytesMut,
-    ) -> SqlResult<Answer> {
-        let mut was_resident = true;
-        let fresh = request.earliest_shared(epoch, &self.keeping.residents);
-        loop {
-            if epoch > self.keeping.residents.done() && self.keeping.residents.contains(key) {
-                self.is_done_soon(epoch).await;
-            }
-            if let Some(parked) = self.keeping.residents.parked(key)
-                && let Some((epoch, page)) = Box::pin(self.keeping.inbox.wake(parked, fresh)).await
-            {
-                return Ok(Answer { was_resident, ..write(request, epoch, &page, out)? });
-            }
-            if let Some(served) = self.keeping.residents.read(request, key, epoch, out) {
-                return Ok(Answer { served, was_resident });
-            }
-            let policy = &self.keeping.policy;
-            if request.cache.is_flat && !policy.may_admit(request.cache, key.hash)
-                || policy.wants_second_read(request.cache, key.hash)
-            {
-                return self
-                    .read_once(request, fresh.max(self.keeping.cluster.settled()), out)
-                    .await;
-            }
-            let filled = match self.fills.join(key) {
-                Role::Passenger(passenger) => {
-                    // A result that is only waiting to be let in is as good as resident.
-                    was_resident &= passenger.is_answered();
-                    passenger.wait(|(filled, _)| *filled >= fresh).await
-                }
-                Role::Leader(flight) => {
-                    was_resident = false;
-                    Some(self.fill(request.cache, request.args, key, fresh, None, flight).await)
-                }
-            };
-            if let Some((epoch, page)) = filled {
-                return Ok(Answer { was_resident, ..write(request, epoch, &*page?, out)? });
-            }
-        }
-    }
-
-    /// Answers at exactly `epoch`, and keeps nothing.
-    pub(super) async fn read_once(
-        &self,
-        request: &Request<'_>,
-        epoch: Epoch,
-        out: &mut BytesMut,
-    ) -> SqlResult<Answer> {
-        Ok(self.read_priced(request, epoch, out).await?.0)
-    }
-
-    /// The same, and says what it cost.
-    pub(super) async fn read_priced(
-        &self,
-        request: &Request<'_>,
-        epoch: Epoch,
-        out: &mut BytesMut,
-    ) -> SqlResult<(Answer, Saving)> {
-        if epoch < request.cache.published {
+    /// One for each piece.
+    pub async fn evaluate(&self, order: &Order<'_>) -> SqlResult<Vec<Evaluated>> {
+        let Order { cache, epoch, .. } = *order;
+        if epoch < cache.published {
             return Err(SqlError::refused("the cache is newer than this transaction's snapshot"));
         }
-        let evaluated =
-            self.evaluate(request.cache, request.args, epoch, Purpose::OneAnswer).await?;
-        Ok((write(request, epoch, &evaluated.page, out)?, evaluated.cost))
-    }
-
-    /// Starts to keep a key that another node owns, without making any reader wait for it.
-    pub(super) fn adopt(self: &Arc<Self>, request: &Request, key: &Key, saving: Saving) {
-        let Role::Leader(flight) = self.fills.join(key) else { return };
-        let (filler, cache, key) = (self.clone(), request.cache.clone(), key.clone());
-        let args: Row = request.args.to_vec();
-        self.keeping.host.spawn(async move {
-            if !filler.keeping.residents.contains(&key) {
-                _ = filler.fill(&cache, &args, &key, cache.published, Some(saving), flight).await;
-            }
-        });
-    }
-
-    /// `saving` is what keeping the key is worth, if that is not the cost of this fill.
-    async fn fill(
-        &self,
-        cache: &CacheHandle,
-        args: &[Value],
-        key: &Key,
-        at_least: Epoch,
-        saving: Option<Saving>,
-        flight: FillFlight,
-    ) -> Filled {
-        let epoch = at_least.max(self.keeping.cluster.settled());
-        // A second copy only saves a hop, so it can wait for better times.
-        let is_popular = saving.is_none() && self.keeping.policy.estimate(key.hash) >= POPULAR;
-        let worth = if is_popular { Worth::ManyReads } else { Worth::OneRead };
-        let evaluated = self.evaluate(cache, args, epoch, Purpose::Keeping(worth)).await;
-        let evaluated = evaluated.map(|it| (it.circuit, Arc::new(it.page), it.cost));
-        let filled = (epoch, evaluated.as_ref().map(|it| it.1.clone()).map_err(Clone::clone));
-        flight.answer(filled.clone());
-        let Ok((Some(circuit), page, cost)) = evaluated else { return filled };
-        let (reads, saving) = (self.keeping.policy.estimate(key.hash), saving.unwrap_or(cost));
-        if self.keeping.policy.admits(saving, reads, least_size(&page) + key.heap_size()) {
-            let keys = circuit.keys(&cache.definition.plan, args);
-            let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
-            self.keeping.inbox.offer(Candidate {
-                cache,
-                key,
-                epoch,
-                state,
-                keys,
-                page,
-                saving,
-                flight: Some(flight),
-            });
-        }
-        filled
-    }
-
-    async fn evaluate(
-        &self,
-        cache: &CacheHandle,
-        args: &[Value],
-        epoch: Epoch,
-        purpose: Purpose,
-    ) -> SqlResult<Evaluated> {
-        cache.oversized.check(|| Key::new(cache, args))?;
+        let mut keys = order.pieces.iter().map(|piece| piece.key).chain([order.whole]);
+        keys.try_for_each(|key| cache.oversized.check(key))?;
         if epoch > self.keeping.cluster.newest() {
             self.keeping.cluster.wait_epoch(epoch).await;
         }
-        let worth = match purpose {
-            _ if cache.fill_cost.is_below_a_hop() => Worth::Trifle,
-            Purpose::OneAnswer => Worth::OneRead,
-            Purpose::Keeping(worth) => worth,
-        };
-        let is_flat = cache.is_flat && purpose == Purpose::OneAnswer;
+        let worth = if cache.fill_cost.is_below_a_hop() { Worth::Trifle } else { order.worth };
         let calls = Calls { count: cache.fill_cost.calls(), health: self.keeping.shards.health() };
-        let (admission, work) = (self.keeping.shards.admission(), Work::Fill(worth, calls));
+        let work = if order.is_owed { Work::Owed(worth, calls) } else { Work::Fill(worth, calls) };
+        let admission = self.keeping.shards.admission();
         self.keeping.policy.set_overloaded(admission.is_overloaded());
-        let evaluating = pin!(self.evaluate_now(cache, args, epoch, is_flat));
-        admission.run(work, pin!(aside_if_costly(cache.fill_cost.usual_time(), evaluating))).await?
+        loop {
+            let evaluating = pin!(self.evaluate_now(order));
+            // Aside, it would get only what the misses leave.
+            let evaluating = pin!(match order.is_owed && admission.is_contended() {
+                true => evaluating.left_future(),
+                false => aside_if_costly(cache.fill_cost.usual_time(), evaluating).right_future(),
+            });
+            match admission.run(work, evaluating).await? {
+                Err(error) if order.is_owed && is_want_of_room(&error) => sleep(RETRY_AFTER).await,
+                evaluated => return evaluated,
+            }
+        }
     }
 
-    async fn evaluate_now(
-        &self,
-        cache: &CacheHandle,
-        args: &[Value],
-        epoch: Epoch,
-        is_flat: bool,
-    ) -> SqlResult<Evaluated> {
+    async fn evaluate_now(&self, order: &Order<'_>) -> SqlResult<Vec<Evaluated>> {
+        let Order { cache, pieces, epoch, .. } = *order;
+        let (shards, plan) = (&self.keeping.shards, &cache.definition.plan);
+        // Other nodes, too, must neither refuse it nor put it behind their misses.
+        let class = if order.is_owed { ReadClass::Maintenance } else { ReadClass::Fill };
         let (lookups, bytes, calls) = Default::default();
-        let upqueries =
-            Upqueries { shards: &self.keeping.shards, cache, epoch, lookups, bytes, calls };
-        let plan = &cache.definition.plan;
-        // Each future that wraps another holds it twice and copies it, so the large one is boxed.
-        let opening = match is_flat {
-            true => flat::fill(plan, args, &upqueries).map_ok(|page| (None, page)).boxed(),
-            false => Circuit::open(plan, args, &upqueries).map_ok(|it| (Some(it.0), it.1)).boxed(),
+        let upqueries = Upqueries { shards, cache, epoch, class, lookups, bytes, calls };
+        let together = Together::new(&upqueries);
+        let parts: Vec<_> = pieces.iter().map(|_| together.part()).collect();
+        let opening = match pieces {
+            [piece] => piece.open(plan, &upqueries).map_ok(|it| vec![it]).left_future(),
+            _ => {
+                let each = pieces.iter().zip(&parts).map(|(piece, part)| piece.open(plan, part));
+                together.run(try_join_all(each)).boxed().right_future()
+            }
         };
-        let (opened, took) = timed(pin!(self.budget.run(opening))).await;
+        cache.fills.add(pieces.len() as u64);
+        let (opened, took) = timed(pin!(self.budget.run(order.is_owed, opening))).await;
         cache.fill_cost.record_time(took);
-        let (circuit, page) = opened.inspect_err(|error| {
-            cache.oversized.record(Key::new(cache, args), error, took.price().time());
+        let shares = Saving::shares(parts.iter().map(Part::read));
+        let opened = opened.inspect_err(|error| {
+            let largest = pieces.iter().zip(&shares).find(|(_, share)| **share > MOSTLY);
+            let blamed = largest.map_or(order.whole, |(piece, _)| piece.key);
+            cache.oversized.record(blamed.clone(), error, took.price().time());
         })?;
-        cache.fills.increment();
-        let (lookups, bytes) = (upqueries.lookups.into_inner(), upqueries.bytes.into_inner());
-        if let Some(parts) = plan.list.and_then(|list| args[list].as_array()) {
-            cache.fill_cost.record_parts(parts.len(), lookups, bytes);
+        let (lookups, bytes) = (upqueries.lookups.load(Relaxed), upqueries.bytes.load(Relaxed));
+        if let Some(list) = plan.list {
+            let lengths = pieces.iter().filter_map(|it| it.args[list].as_array().map(<[_]>::len));
+            cache.fill_cost.record_parts(lengths.sum(), lookups, bytes);
         }
         let work = Saving::of_fill(lookups, bytes);
         let work = self.keeping.policy.saving_of_fill(&cache.fill_cost, work, took);
-        let cost = cache.fill_cost.record(work, upqueries.calls.into_inner());
-        Ok(Evaluated { circuit, page, cost })
+        let cost = cache.fill_cost.record(work, *upqueries.calls.lock());
+        let evaluated = |((circuit, page), share)| Evaluated {
+            circuit,
+            page: Arc::new(page),
+            cost: cost.times(share),
+        };
+        Ok(opened.into_iter().zip(shares).map(evaluated).collect())
     }
-}
-
-fn write(request: &Request, epoch: Epoch, page: &Page, out: &mut BytesMut) -> SqlResult<Answer> {
-    render(request, page, &Overrides::new(), out)?;
-    Ok(Answer { served: Served { epoch, rows: page.rows as u64 }, was_resident: false })
 }

@@ -8,6 +8,7 @@
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -17,10 +18,10 @@ use tributary_epoch::Epoch;
 use tributary_host::flights::{Flights, Role};
 use tributary_host::{Address, Counter, Lane, Message, Responder};
 use tributary_schema::CacheId;
-use tributary_value::{SqlResult, SqlState, row};
+use tributary_value::{SqlError, SqlResult, SqlState, row};
 
 use super::Answer;
-use super::fill::Filler;
+use super::filler::{Filler, Standing};
 use super::owners::{Handover, Home};
 use crate::caches::Caches;
 use crate::policy::POPULAR;
@@ -29,7 +30,7 @@ use crate::{At, Formats, Keeping, Request, Served};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// The owner carries on with the fill for this long.
+/// The owner carries on with a read for this long, or to the end if its fill may be kept.
 const LONGEST_FILL: Duration = Duration::from_secs(2);
 /// A larger result is not sent to another node, which fills the key itself.
 const MOST_BYTES: usize = 4 << 20;
@@ -58,8 +59,16 @@ impl Message for Ask {
 }
 
 impl tributary_host::Request for Ask {
-    /// `None` tells the caller to fill the key itself.
-    type Response = Option<SqlResult<Reply>>;
+    type Response = Response;
+}
+
+/// `None` tells the caller to fill the key itself. So does a refusal, which adds that it is resident.
+type Response = Option<SqlResult<Reply>>;
+
+fn is_declined(response: &Response) -> bool {
+    response
+        .as_ref()
+        .is_none_or(|it| it.as_ref().is_err_and(|error| error.state == SqlState::REFUSED))
 }
 
 /// Asks other nodes for the keys that they own.
@@ -67,7 +76,8 @@ pub(super) struct Forwarder {
     keeping: Arc<Keeping>,
     /// For a key that turns out to be worth a copy here.
     filler: Arc<Filler>,
-    flights: Flights<Key, (Formats, Reply)>,
+    /// By key, and for snapshots by epoch.
+    flights: Flights<(Key, Option<Epoch>), (Formats, Response)>,
     handover: Arc<Handover>,
     unanswered: Counter,
 }
@@ -82,7 +92,8 @@ impl Forwarder {
         Self { keeping, filler, flights: Flights::default(), handover, unanswered }
     }
 
-    /// `None` if this node must answer by itself. `reads` is how often the key was read here.
+    /// `None` or a refusal if this node must answer by itself, as in a [`Response`]. `reads` is how
+    /// often the key was read here.
     pub(super) async fn ask_owner(
         &self,
         request: &Request<'_>,
@@ -117,23 +128,26 @@ impl Forwarder {
         reads: u8,
     ) -> Option<SqlResult<Reply>> {
         let fresh = request.earliest_shared(epoch, &self.keeping.residents);
-        let suits = |(formats, reply): &(Formats, Reply)| {
-            *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
+        let suits = |(formats, response): &(Formats, Response)| match response {
+            Some(Ok(reply)) => {
+                *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
+            }
+            _ => is_declined(response),
         };
+        let flown = || (key.clone(), request.is_exact().then_some(epoch));
         // The first flight may have left before this read began, but the second cannot have.
         for _ in 0..if reads >= POPULAR { 2 } else { 0 } {
             let owner = self.other_owner(request, key)?;
-            match self.flights.join(key) {
+            match self.flights.join(&flown()) {
                 Role::Passenger(passenger) => {
-                    if let Some((_, reply)) = passenger.wait(suits).await {
-                        return Some(Ok(reply));
+                    if let Some((_, response)) = passenger.wait(suits).await {
+                        return response;
                     }
                 }
                 Role::Leader(flight) => {
-                    let reply = self.call(&owner, request, key, epoch).await?;
-                    return Some(
-                        reply.inspect(|reply| flight.answer((request.formats, reply.clone()))),
-                    );
+                    let response = self.call(&owner, request, key, epoch).await;
+                    flight.answer((request.formats, response.clone()));
+                    return response;
                 }
             }
         }
@@ -157,9 +171,12 @@ impl Forwarder {
         epoch: Epoch,
     ) -> Option<SqlResult<Reply>> {
         let (cache, formats) = (request.cache.definition.id, request.formats);
-        let epoch = epoch.max(self.keeping.cluster.settled());
-        let at =
-            if let At::Latest(_) = request.at { At::Latest(epoch) } else { At::Earliest(epoch) };
+        let floor = epoch.max(self.keeping.cluster.settled());
+        let at = match request.at {
+            At::Latest(_) => At::Latest(floor),
+            At::Earliest(_) => At::Earliest(floor),
+            At::Exactly(_) => request.at,
+        };
         let ask = Ask { cache, args: key.args.to_vec(), formats, at };
         let (health, sent) = (self.keeping.shards.health(), Instant::now());
         let stalled = async {
@@ -175,11 +192,13 @@ impl Forwarder {
             }
             () = stalled => None,
         };
-        match &reply {
-            Some(Ok(Reply { was_resident: true, .. })) => health.answered(sent.elapsed()),
-            Some(_) => {}
-            None => self.unanswered.increment(),
+        // An owner of an earlier release takes a snapshot's epoch for a lower bound.
+        let is_off = |reply: &Reply| request.is_exact() && reply.served.epoch != epoch;
+        let reply = reply.filter(|reply| !reply.as_ref().is_ok_and(is_off));
+        if let Some(Ok(Reply { was_resident: true, .. })) = reply {
+            health.answered(sent.elapsed());
         }
+        self.unanswered.add(u64::from(is_declined(&reply)));
         reply
     }
 }
@@ -208,25 +227,35 @@ impl Owner {
         let (mut out, as_of) =
             (BytesMut::new(), request.earliest_shared(epoch, &self.keeping.residents));
         if let Some(served) = self.keeping.residents.read(&request, &key, epoch, &mut out) {
-            return responder.reply(reply(Ok(Answer { served, was_resident: true }), as_of, out));
+            let answer = Ok(Answer { served, was_resident: true });
+            return responder.reply(reply(answer, as_of, out).or_else(|| decline(true)));
         }
         self.keeping.policy.record(key.hash);
         let filler = self.filler.clone();
         self.keeping.host.spawn(async move {
-            let request = Request { cache: &cache, args: &args, formats, at };
+            let (request, standing) =
+                (Request { cache: &cache, args: &args, formats, at }, Standing::default());
             let mut reading = pin!(async {
-                let answer = filler.read_here(&request, &key, epoch, &mut out).await;
+                let answer = filler.read_here(&request, &key, epoch, &standing, &mut out).await;
                 reply(answer, as_of, out)
             });
             // Declining in time tells the caller that only this key is slow, and not this node.
-            let Ok(reply) = timeout(PATIENCE * 3 / 4, &mut reading).await else {
-                responder.reply(None);
-                // Were the fill dropped, a slow key would never be resident at its owner.
-                return drop(timeout(LONGEST_FILL, reading).await);
-            };
-            responder.reply(reply);
+            let in_time = timeout(PATIENCE * 3 / 4, &mut reading).await;
+            let is_over = in_time.is_ok();
+            responder
+                .reply(in_time.ok().flatten().or_else(|| decline(standing.is_owed.load(Relaxed))));
+            // Were the fill dropped, a slow key would never be resident at its owner, and the
+            // readers who share it would begin again.
+            while !is_over
+                && timeout(LONGEST_FILL, &mut reading).await.is_err()
+                && standing.leads.load(Relaxed)
+            {}
         });
     }
+}
+
+fn decline(is_resident: bool) -> Response {
+    is_resident.then(|| Err(SqlError::refused("the key's owner cannot give its result in time")))
 }
 
 /// A refusal may be this node's alone, if it is cut off or overloaded, so the caller tries too.

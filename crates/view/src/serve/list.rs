@@ -1,10 +1,11 @@
 //! An `IN` list as a union of keys, so that lists that overlap share their results.
 //!
 //! A list's *parts* are the keys of its elements alone. Most are a lookup or two, which is less work
-//! than asking an owner or keeping a result. So those that are not resident here are evaluated
-//! together, and each is kept only once doing without it has cost as much as keeping it does. Costly
-//! parts go to their owners like any other key. A list that keeps coming back, as the children of a
-//! popular page do, is also kept whole, and is then one hit.
+//! than asking an owner or keeping a result. So those that are not resident here are filled
+//! [together](super::together), unless another reader is filling them, and each is kept only once doing
+//! without it has cost as much as keeping it does. Costly parts, and those that are resident but
+//! behind, are read like any other key. A list of cheap parts that keeps coming back, as the children
+//! of a popular page do, is also kept whole, and is then one hit.
 //!
 //! Invariant: the parts of an answer are all exact at one epoch.
 
@@ -13,16 +14,15 @@ use futures::future::try_join_all;
 use tributary_epoch::Epoch;
 use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
+use super::filler::Standing;
 use super::{Answer, Misses};
 use crate::dataflow::shown_range;
 use crate::policy::{POPULAR, Saving};
 use crate::resident::{Key, Residents};
-use crate::{At, CacheHandle, Request, Served};
+use crate::{At, CacheHandle, Keeping, Request, Served};
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;
-/// After this many tries at one epoch, the whole list is evaluated instead.
-const TRIES: usize = 3;
 
 /// Arguments that stand for several keys.
 pub struct List<'a> {
@@ -46,40 +46,26 @@ impl<'a> List<'a> {
 
     /// The arguments of each part.
     pub fn parts(&self) -> impl Iterator<Item = Row> {
-        self.elements.iter().map(|element| self.with([*element]))
-    }
-
-    fn with(&self, elements: impl IntoIterator<Item = &'a Value>) -> Row {
-        let mut args = self.args.to_vec();
-        args[self.position] = Value::array(elements.into_iter().cloned());
-        args
+        self.elements.iter().map(|element| {
+            let mut args = self.args.to_vec();
+            args[self.position] = Value::array([(*element).clone()]);
+            args
+        })
     }
 }
 
-/// The parts that this node's memory did not give.
+/// What a list's answer has come to so far.
 #[derive(Default)]
-struct Missing<'a> {
-    elements: Vec<&'a Value>,
-    keys: Vec<(Row, Key)>,
+struct Union {
+    rows: u64,
+    has_missed: bool,
+    /// What its fills cost.
+    cost: Saving,
+    /// Whether it has a part that many lists must not each fill and keep again.
+    has_costly_part: bool,
 }
 
-impl Missing<'_> {
-    /// Has the parts that are worth it ready for their next reader.
-    fn adopt(&self, Misses { keeping, filler, .. }: &Misses, request: &Request, saving: Saving) {
-        for (args, key) in &self.keys {
-            if let Some(parked) = keeping.residents.parked(key) {
-                keeping.inbox.want(&parked);
-                continue;
-            }
-            let reads = keeping.policy.record(key.hash);
-            if saving.repays_keeping(reads) && keeping.policy.admits_copy(saving, reads, 0) {
-                filler.adopt(&Request { args, ..*request }, key, saving);
-            }
-        }
-    }
-}
-
-impl<'a> List<'a> {
+impl List<'_> {
     pub(super) async fn answer(
         &self,
         misses: &Misses,
@@ -89,89 +75,132 @@ impl<'a> List<'a> {
         let Misses { keeping, filler, .. } = misses;
         let (whole, floor) =
             (Key::new(request.cache, request.args), request.earliest(&keeping.cluster));
-        if filler.is_done_soon(floor).await && keeping.residents.contains(&whole) {
-            return filler.read_here(request, &whole, floor, out).await;
+        filler.is_done_soon(floor).await;
+        if keeping.residents.contains(&whole) {
+            return filler.read_here(request, &whole, floor, &Standing::default(), out).await;
         }
-        let epoch = request.earliest_shared(floor, &keeping.residents);
-        if request.cache.fill_cost.has_costly_parts() {
-            return Box::pin(self.ask_for_parts(misses, request, epoch, out)).await;
+        let (start, mut epoch) = (out.len(), request.earliest_shared(floor, &keeping.residents));
+        let mut at = if request.is_exact() { request.at } else { At::Earliest(epoch) };
+        // Each part nearly always answers at the epoch that it is asked for. If one had to move
+        // later, all are asked for exactly there.
+        let union = loop {
+            match self.unite(misses, &Request { at, ..*request }, &whole, epoch, out).await? {
+                Ok(union) => break union,
+                Err(later) => (epoch, at) = (later, At::Exactly(later)),
+            }
+            out.truncate(start);
+        };
+        if !request.cache.fill_cost.has_costly_parts() && !union.has_costly_part {
+            self.adopt(misses, request, &whole, union.cost, out.len() - start);
         }
-        let start = out.len();
-        let (mut rows, missing) = self.read_parts_here(&keeping.residents, request, epoch, out);
-        let mut saving = Saving::of_parts(self.elements.len());
-        let mut for_each_part = None;
-        if !missing.elements.is_empty() {
-            let args = &self.with(missing.elements.iter().copied());
-            let (filled, cost) =
-                filler.read_priced(&Request { args, ..*request }, epoch, out).await?;
-            (rows, saving) = (rows + filled.served.rows, saving + cost);
-            for_each_part = Some(cost.shared_by(missing.keys.len()));
-        }
-        let reads = keeping.policy.record(whole.hash);
-        if reads >= POPULAR && keeping.policy.admits_copy(saving, reads, out.len() - start) {
-            filler.adopt(request, &whole, saving);
-        } else if let Some(saving) = for_each_part {
-            missing.adopt(misses, request, saving);
-        }
-        Ok(Answer { served: Served { epoch, rows }, was_resident: missing.keys.is_empty() })
+        Ok(Answer { served: Served { epoch, rows: union.rows }, was_resident: !union.has_missed })
     }
 
-    /// Appends the parts that are resident and exact at `epoch`. Returns how many rows they have.
+    /// Keeps the list whole, if it keeps coming back.
+    fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, cost: Saving, bytes: usize) {
+        let Keeping { policy, residents, .. } = &*misses.keeping;
+        let (saving, reads) =
+            (Saving::of_parts(self.elements.len()) + cost, policy.record(whole.hash));
+        let is_costly = |args: Row| {
+            residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
+        };
+        if reads >= POPULAR
+            && policy.admits_copy(saving, reads, bytes)
+            && !self.parts().any(is_costly)
+        {
+            misses.filler.adopt(request, whole, saving);
+        }
+    }
+
+    /// Appends every part as of `epoch`, unless some part can only be had at a later one.
+    async fn unite(
+        &self,
+        misses: &Misses,
+        request: &Request<'_>,
+        whole: &Key,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> SqlResult<Result<Union, Epoch>> {
+        let (mut union, filler) = (Union::default(), &misses.filler);
+        let mut missing =
+            self.read_parts_here(&misses.keeping.residents, request, epoch, &mut union, out);
+        let is_alone = |(_, key): &mut (Row, Key)| {
+            request.cache.fill_cost.has_costly_parts() || filler.has(key)
+        };
+        let alone: Vec<_> = missing.extract_if(.., is_alone).map(|(args, _)| args).collect();
+        let latest = ask_for_parts(misses, request, &alone, epoch, &mut union, out).await?;
+        if latest > epoch {
+            return Ok(Err(latest));
+        }
+        let mut left = Vec::new();
+        let filled = filler.read_parts(request, whole, &missing, epoch).await;
+        for ((args, _), filled) in missing.into_iter().zip(filled) {
+            let Some(filled) = filled else {
+                left.push(args);
+                continue;
+            };
+            let (served, cost) = filled.write(&Request { args: &args, ..*request }, out)?;
+            (union.rows, union.cost) = (union.rows + served.rows, union.cost + cost);
+            (union.has_missed, union.has_costly_part) =
+                (true, union.has_costly_part || cost.is_costly());
+        }
+        let exactly = Request { at: At::Exactly(epoch), ..*request };
+        ask_for_parts(misses, &exactly, &left, epoch, &mut union, out).await?;
+        Ok(Ok(union))
+    }
+
+    /// Appends the parts that are resident and exact at `epoch`, and returns the others.
     fn read_parts_here(
         &self,
         residents: &Residents,
         request: &Request<'_>,
         epoch: Epoch,
+        union: &mut Union,
         out: &mut BytesMut,
-    ) -> (u64, Missing<'a>) {
-        let (mut rows, mut missing) = (0, Missing::default());
-        for (element, args) in self.elements.iter().zip(self.parts()) {
-            let (key, start) = (Key::new(request.cache, &args), out.len());
-            let part = Request { args: &args, at: At::Earliest(epoch), ..*request };
+    ) -> Vec<(Row, Key)> {
+        let mut missing = Vec::new();
+        for args in self.parts() {
+            let key = Key::new(request.cache, &args);
+            let part = Request { args: &args, at: At::Exactly(epoch), ..*request };
             match residents.read(&part, &key, epoch, out) {
-                Some(served) if served.epoch == epoch => rows += served.rows,
-                _ => {
-                    out.truncate(start);
-                    missing.elements.push(element);
-                    missing.keys.push((args, key));
-                }
+                Some(served) => union.rows += served.rows,
+                None => missing.push((args, key)),
             }
         }
-        (rows, missing)
+        missing
     }
+}
 
-    /// Each part is asked for at the same epoch and nearly always answers there. If one had to move
-    /// later, the others follow it.
-    async fn ask_for_parts(
-        &self,
-        misses: &Misses,
-        request: &Request<'_>,
-        mut epoch: Epoch,
-        out: &mut BytesMut,
-    ) -> SqlResult<Answer> {
-        let parts: Vec<Row> = self.parts().collect();
-        for _ in 0..TRIES {
-            let read = async |args: &Row| -> SqlResult<_> {
-                let (part, mut rows) =
-                    (Request { args, at: At::Earliest(epoch), ..*request }, BytesMut::new());
-                Ok((misses.answer_key(&part, epoch, &mut rows).await?, rows))
-            };
-            let mut reads = Vec::with_capacity(parts.len());
-            for args in &parts {
-                reads.push(read(args));
-            }
-            let answers = try_join_all(reads).await?;
-            let epochs = || answers.iter().map(|(answer, _)| answer.served.epoch);
-            let latest = epochs().fold(epoch, Ord::max);
-            if epochs().all(|served| served == latest) {
-                answers.iter().for_each(|(_, rows)| out.extend_from_slice(rows));
-                let rows = answers.iter().map(|(answer, _)| answer.served.rows).sum();
-                let was_resident = answers.iter().all(|(answer, _)| answer.was_resident);
-                return Ok(Answer { served: Served { epoch: latest, rows }, was_resident });
-            }
-            epoch =
-                Request { at: At::Earliest(latest), ..*request }.earliest(&misses.keeping.cluster);
-        }
-        misses.filler.read_once(request, epoch, out).await
+/// Reads each part as a key of its own, whose owner is asked if parts are costly.
+/// Returns the latest epoch that any was answered at.
+async fn ask_for_parts(
+    misses: &Misses,
+    request: &Request<'_>,
+    parts: &[Row],
+    epoch: Epoch,
+    union: &mut Union,
+    out: &mut BytesMut,
+) -> SqlResult<Epoch> {
+    let read = async |args: &Row| -> SqlResult<_> {
+        let (part, mut rows) = (Request { args, ..*request }, BytesMut::new());
+        let answer = if request.cache.fill_cost.has_costly_parts() {
+            misses.answer_key(&part, epoch, &mut rows).await
+        } else {
+            let (key, standing) = (Key::new(request.cache, args), Standing::default());
+            misses.filler.read_here(&part, &key, epoch, &standing, &mut rows).await
+        };
+        Ok((answer?, rows))
+    };
+    let mut reads = Vec::with_capacity(parts.len());
+    for args in parts {
+        reads.push(read(args));
     }
+    let mut latest = epoch;
+    for (Answer { served, was_resident }, rows) in try_join_all(reads).await? {
+        out.extend_from_slice(&rows);
+        (union.rows, latest) = (union.rows + served.rows, latest.max(served.epoch));
+        (union.has_missed, union.has_costly_part) =
+            (union.has_missed || !was_resident, union.has_costly_part || !was_resident);
+    }
+    Ok(latest)
 }

@@ -5,26 +5,28 @@
 
 mod budget;
 mod fill;
+mod filler;
 mod forward;
 mod list;
 mod oversized;
 mod owners;
+mod together;
 
 use std::sync::Arc;
 
 use bytes::BytesMut;
 use tributary_epoch::Epoch;
-use tributary_value::SqlResult;
+use tributary_value::{SqlResult, SqlState};
 
-pub use self::fill::FillFlight;
-use self::fill::Filler;
+pub use self::filler::FillFlight;
+use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner};
 pub use self::list::List;
 pub use self::oversized::Oversized;
 pub use self::owners::start_of;
 use crate::caches::Caches;
 use crate::resident::Key;
-use crate::{At, Keeping, Request, Served};
+use crate::{Keeping, Request, Served};
 
 /// A read's answer, and whether a resident result gave it.
 struct Answer {
@@ -41,8 +43,8 @@ pub struct Misses {
 
 impl Misses {
     /// Also starts answering other nodes' misses.
-    pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>) -> Self {
-        let filler = Arc::new(Filler::new(keeping.clone()));
+    pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>, budget: usize) -> Self {
+        let filler = Arc::new(Filler::new(keeping.clone(), budget));
         Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
         Self { forwarder: Forwarder::start(keeping.clone(), filler.clone()), keeping, filler }
     }
@@ -56,12 +58,9 @@ impl Misses {
     }
 
     async fn answer(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {
-        match (request.at, List::of(request.cache, request.args)) {
-            (At::Exactly(epoch), _) => self.filler.read_once(request, epoch, out).await,
-            (_, Some(list)) => Box::pin(list.answer(self, request, out)).await,
-            (_, None) => {
-                self.answer_key(request, request.earliest(&self.keeping.cluster), out).await
-            }
+        match List::of(request.cache, request.args) {
+            Some(list) => Box::pin(list.answer(self, request, out)).await,
+            None => self.answer_key(request, request.earliest(&self.keeping.cluster), out).await,
         }
     }
 
@@ -71,14 +70,17 @@ impl Misses {
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        let key = Key::new(request.cache, request.args);
-        if self.keeping.residents.contains(&key) && self.filler.is_done_soon(epoch).await {
-            return self.filler.read_here(request, &key, epoch, out).await;
+        let (key, mut standing) = (Key::new(request.cache, request.args), Standing::default());
+        if !(self.keeping.residents.contains(&key) && self.filler.is_done_soon(epoch).await) {
+            let reads = self.keeping.policy.record(key.hash);
+            match self.forwarder.ask_owner(request, &key, epoch, reads, out).await {
+                Some(Err(error)) if error.state == SqlState::REFUSED => {
+                    standing.is_owed = true.into()
+                }
+                Some(answer) => return answer,
+                None => {}
+            }
         }
-        let reads = self.keeping.policy.record(key.hash);
-        match self.forwarder.ask_owner(request, &key, epoch, reads, out).await {
-            Some(answer) => answer,
-            None => self.filler.read_here(request, &key, epoch, out).await,
-        }
+        self.filler.read_here(request, &key, epoch, &standing, out).await
     }
 }

@@ -34,14 +34,14 @@ pub struct Oversized {
 
 impl Oversized {
     /// Fails as the key's last fill did, if that was too large.
-    pub fn check(&self, key: impl FnOnce() -> Key) -> SqlResult<()> {
+    pub fn check(&self, key: &Key) -> SqlResult<()> {
         if !self.has_any.load(Relaxed) {
             return Ok(());
         }
-        let (key, now, mut keys) = (key(), Instant::now(), self.keys.lock());
+        let (now, mut keys) = (Instant::now(), self.keys.lock());
         keys.retain(|(_, until, _)| *until > now);
         self.has_any.store(!keys.is_empty(), Relaxed);
-        keys.iter().find(|it| it.0 == key).map_or(Ok(()), |it| Err(it.2.clone()))
+        keys.iter().find(|it| it.0 == *key).map_or(Ok(()), |it| Err(it.2.clone()))
     }
 
     /// Takes note of a fill that failed after working for so long.
@@ -82,8 +82,8 @@ mod tests {
             took,
         );
         oversized.record(key(2), &SqlError::refused("no shard answers"), took);
-        assert_eq!([1, 2, 3].map(|arg| oversized.check(|| key(arg)).is_ok()), [false, true, true]);
+        assert_eq!([1, 2, 3].map(|arg| oversized.check(&key(arg)).is_ok()), [false, true, true]);
         tokio::time::advance(took * PAUSE).await;
-        assert!(oversized.check(|| key(1)).is_ok());
+        assert!(oversized.check(&key(1)).is_ok());
     }
 }

@@ -74,9 +74,7 @@ impl Options {
         scene.at_least("upqueries per source key, usual eviction", usual, 1.0);
         scene.at_most("upqueries per source key, worst eviction", most, scene.facts.nodes as f64);
         // One fill looks up a key more or fewer than another, by which parts a mirror lends it.
-        let rounded = (most * 10.0).round() / 10.0;
-        scene.at_most("the same, to a tenth", rounded, scene.facts.nodes as f64);
-        // This count is exact, but has no fill that was abandoned, and no lookup made twice.
+        // This count is exact, and includes the fills that were begun and abandoned.
         let fills = scene.series.column("fills");
         let (most, usual) = (highest(fills), median(fills));
         scene.at_least("fills, usual eviction", usual, 1.0);

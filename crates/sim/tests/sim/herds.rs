@@ -1,0 +1,216 @@
+//! A herd on one key makes one fill, however it asks, and a resident key is answered beside any misses.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use tributary_host::memory::{Conditions, Stalls};
+use tributary_sim::Layout;
+use tributary_value::{SqlState, Value};
+
+use crate::stage::{MISSES, Stage, UPQUERIES};
+
+const MS: Duration = Duration::from_millis(1);
+const FILLS: &str = "tributary_cache_fills_total";
+const HERD: usize = 150;
+const SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+const ONE: &str =
+    "SELECT max(u.name) FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
+const MANY: &str = "SELECT v.thread, max(u.name) FROM votes v JOIN users u ON u.id = v.voter \
+    WHERE v.thread = ANY($1) GROUP BY v.thread";
+
+fn alone() -> Layout {
+    Layout { nodes: 1, replicas: 1, ..Layout::default() }
+}
+
+/// Without mirrors, every fill of a key makes the same lookups.
+fn spread_out() -> Layout {
+    let mut layout = Layout { replicas: 1, shards: 6, ..Layout::default() };
+    layout.config.lookup_memory = 0;
+    layout
+}
+
+/// Thread 1 has 400 votes, and each of the next thousand has one.
+async fn with_cache(layout: Layout, query: &str) -> Stage {
+    let stage = Stage::with(layout).await;
+    stage.run("INSERT INTO users SELECT n, 'ann' FROM generate_series(1, 400) n").await;
+    stage.run("INSERT INTO votes SELECT 1, n FROM generate_series(1, 400) n").await;
+    stage.run("INSERT INTO votes SELECT n, 1 FROM generate_series(2, 1001) n").await;
+    stage.run(&format!("CREATE CACHE c AS {query}")).await;
+    let (delay, jitter) = (MS, 6 * MS);
+    stage.fleet.network.set_conditions(Conditions { delay, jitter, ..Conditions::default() });
+    stage
+}
+
+fn fills_by_node(stage: &Stage) -> Vec<u64> {
+    stage.fleet.nodes().iter().map(|node| node.host.metrics().total(FILLS) as u64).collect()
+}
+
+/// The readers come over 40 ms, so some find a fill under way, and some find it over.
+async fn herd(read: impl AsyncFn(usize)) {
+    let read = async |reader: usize| {
+        sleep(MS * (reader as u32 % 40)).await;
+        read(reader).await;
+    };
+    join_all((0..HERD).map(read)).await;
+    sleep(100 * MS).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_herd_makes_one_fill_on_each_node_and_no_lookup_twice() {
+    let (stage, one) = (&with_cache(spread_out(), ONE).await, ONE.replace("$1", "1"));
+    let lone = stage.cost_of_miss(&one, "ann").await;
+    for begin in ["BEGIN", "BEGIN READ ONLY", SNAPSHOT, "BEGIN ISOLATION LEVEL SERIALIZABLE"] {
+        stage.run("EVICT CACHE c").await;
+        let (before, upqueries) = (fills_by_node(stage), stage.total(UPQUERIES));
+        let script = format!("{begin}; {one}");
+        herd(async |reader| assert_eq!(stage.on(reader % 3, &script).await, "ann")).await;
+        let fills: Vec<_> = fills_by_node(stage).iter().zip(before).map(|(a, b)| a - b).collect();
+        assert_eq!(fills.iter().max(), Some(&1), "{begin}: {fills:?}");
+        assert_eq!(stage.total(UPQUERIES) - upqueries, lone * fills.iter().sum::<u64>(), "{begin}");
+        stage.expect_resident(&script, "ann").await;
+    }
+}
+
+/// A write has since changed the key, so no resident result can serve them.
+#[tokio::test(start_paused = true)]
+async fn snapshots_share_one_fill_for_each_epoch() {
+    let stage = &with_cache(alone(), ONE).await;
+    let mut readers = Vec::new();
+    for name in ["bo", "cy", "di"] {
+        stage.run(&format!("UPDATE users SET name = '{name}' WHERE id = 7")).await;
+        for _ in 0..50 {
+            let mut connection = stage.fleet.connect(0).unwrap();
+            for sql in [SNAPSHOT, "SELECT 1 FROM threads"] {
+                connection.execute(sql, &[]).await.unwrap();
+            }
+            readers.push((connection, name));
+        }
+    }
+    stage.run("UPDATE users SET name = 'ed' WHERE id = 7").await;
+    for (mut connection, name) in readers {
+        let answer = connection.execute(ONE, &[Value::Int(1)]).await.unwrap();
+        assert_eq!(answer.rows, [[Value::text(name)]]);
+        sleep(MS).await;
+    }
+    assert_eq!(stage.total(FILLS), 3);
+    stage.expect_resident(&ONE.replace("$1", "1"), "ed").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_that_differ_share_the_fill_of_the_key_that_they_have_in_common() {
+    for begin in ["BEGIN", SNAPSHOT] {
+        let stage = &with_cache(spread_out(), MANY).await;
+        let list =
+            |threads: &str| format!("{begin}; {}", MANY.replace("$1", &format!("'{{{threads}}}'")));
+        // Ordinary pages, which teach the node that a list's parts are cheap.
+        for thread in (500..600).step_by(2) {
+            stage.run(&list(&format!("{thread},{}", thread + 1))).await;
+        }
+        sleep(100 * MS).await;
+        let upqueries = stage.total(UPQUERIES);
+        herd(async |reader| {
+            let rows = stage.run(&list(&format!("1,{}", reader + 2))).await;
+            let mut rows: Vec<_> = rows.split(' ').collect();
+            rows.sort_by_key(|row| !row.starts_with("1,"));
+            assert_eq!(rows, ["1,ann", &format!("{},ann", reader + 2)]);
+        })
+        .await;
+        // Each page's own thread takes two lookups, and the one in common 401.
+        let fills = (stage.total(UPQUERIES) - upqueries - 2 * HERD as u64 + 1) / 401;
+        assert_eq!(fills, 1, "{begin}");
+        assert!(stage.cost_of_miss(&list("1,999"), "1,ann 999,ann").await <= 2, "it is resident");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_herd_shares_the_fill_of_a_result_that_is_too_large_to_keep() {
+    let mut layout = alone();
+    layout.config.cache_memory = 32 << 10;
+    let (stage, one) = (&with_cache(layout, ONE).await, ONE.replace("$1", "1"));
+    herd(async |_| assert_eq!(stage.run(&one).await, "ann")).await;
+    assert_eq!((stage.total(FILLS), stage.total(MISSES)), (1, HERD as u64));
+}
+
+/// Its fill uses up the budget, and the query has to be run without its cache.
+#[tokio::test(start_paused = true)]
+async fn a_herd_shares_the_reading_of_a_key_that_is_too_large_to_fill() {
+    const HUGE: &str = "SELECT max(length(repeat(u.name, 300000) || v.voter)) \
+        FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
+    let (stage, huge) = (&with_cache(spread_out(), HUGE).await, HUGE.replace("$1", "1"));
+    let uncached = || {
+        let text = stage.fleet.node(0).unwrap().host.metrics().render();
+        let line = r#"tributary_statement_seconds_count{kind="uncached_read"} "#;
+        text.lines().find_map(|it| it.strip_prefix(line)?.parse::<u64>().ok()).unwrap()
+    };
+    for script in [huge.clone(), format!("{SNAPSHOT}; {huge}")] {
+        let before = uncached();
+        let read = async |_| assert_eq!(stage.run(&script).await, "900003");
+        join_all((0..8).map(read)).await;
+        assert_eq!(uncached() - before, 1, "{script}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_reader_waits_for_a_maintainer_that_is_held_still() {
+    const HELD: Duration = Duration::from_secs(10);
+    let mut layout = alone();
+    layout.config.thresholds.before_steps = HELD;
+    let stage = &with_cache(layout, ONE).await;
+    let [resident, missing] = ["2", "3"].map(|thread| ONE.replace("$1", thread));
+    stage.expect(&resident, "ann").await;
+    sleep(3 * HELD).await;
+    let held_from = Instant::now();
+    for name in ["bo", "cy", "di"] {
+        stage.run(&format!("UPDATE users SET name = '{name}' WHERE id = 1")).await;
+        stage.expect(&resident, name).await;
+        stage.expect(&missing, name).await;
+    }
+    assert!(held_from.elapsed() < HELD / 2, "{:?}", held_from.elapsed());
+}
+
+/// Its result is parked at every write, and is always too new for the snapshots.
+#[tokio::test(start_paused = true)]
+async fn a_resident_key_is_not_refused_while_misses_are() {
+    let mut layout = alone();
+    layout.config.eager_results = 0;
+    let (stage, is_over) = (&with_cache(layout, ONE).await, &Cell::new(false));
+    stage.expect(&ONE.replace("$1", "1"), "ann").await;
+    let cold = format!("{} AND v.voter <> $1", ONE.replace("$1", "1"));
+    stage.run(&format!("CREATE CACHE cold AS {cold}")).await;
+    stage.fleet.network.set_stalls(Stalls { work: 2 * MS, ..Stalls::default() });
+    let refused = &Cell::new(0);
+    let flood = async |client: i64| {
+        let mut connection = stage.fleet.connect(0).unwrap();
+        for key in (1..).map(|n| n * 2000 + client).take_while(|_| !is_over.get()) {
+            if let Err(error) = connection.execute(&cold, &[Value::Int(key)]).await {
+                assert_eq!(error.state, SqlState::REFUSED);
+                refused.set(refused.get() + 1);
+            }
+            sleep(MS).await;
+        }
+    };
+    let read = async {
+        while refused.get() == 0 {
+            sleep(10 * MS).await;
+        }
+        let mut snapshot = stage.fleet.connect(0).unwrap();
+        for round in 10..20 {
+            stage.run(&format!("INSERT INTO users VALUES (4{round}, 'b{round}')")).await;
+            stage.run(&format!("INSERT INTO votes VALUES (1, 4{round})")).await;
+            for sql in [SNAPSHOT, "SELECT 1"] {
+                snapshot.execute(sql, &[]).await.unwrap();
+            }
+            stage.run(&format!("INSERT INTO users VALUES (5{round}, 'b{round}!')")).await;
+            stage.run(&format!("INSERT INTO votes VALUES (1, 5{round})")).await;
+            stage.expect(&ONE.replace("$1", "1"), &format!("b{round}!")).await;
+            let answer = snapshot.execute(ONE, &[Value::Int(1)]).await.unwrap();
+            assert_eq!(answer.rows, [[Value::text(format!("b{round}"))]]);
+            snapshot.execute("COMMIT", &[]).await.unwrap();
+        }
+        is_over.set(true);
+    };
+    tokio::join!(join_all((0..100).map(flood)), read);
+    assert!(refused.get() > 100);
+}
