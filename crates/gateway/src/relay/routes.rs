@@ -12,6 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_follow::{Admitted, tables_of};
 use tributary_schema::{Catalog, Field, Query};
 use tributary_sql::{Parsed, Statement};
+use tributary_value::planning::{self, Limits};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Function, JsonOp, Type, Value, Zone};
 
@@ -20,6 +21,8 @@ use crate::prepared::Prepared;
 
 /// Longer queries are relayed unread.
 pub const MAX_TEXT_BYTES: usize = 32 << 10;
+/// So are those that take more than this to bind, which has no timeout here. No cache is so large.
+const LIMITS: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
 /// More than an application has statements. One that writes literals into its text would fill any
 /// number.
 const GENERATION_ROUTES: usize = 2048;
@@ -70,7 +73,9 @@ impl Route {
             && !catalog.caches.is_empty()
             && let Ok(declared) = body.declared_types()
             && body.0.is_empty()
-            && let Ok(prepared) = Prepared::bind(parsed, &declared, catalog.clone(), zone)
+            && let Ok(prepared) = planning::within(LIMITS, || {
+                Prepared::bind(parsed, &declared, catalog.clone(), zone)
+            })
             && let Statement::Select { query, .. } = &prepared.statement
         {
             let tables = tables_of(&query.rel, &catalog);
