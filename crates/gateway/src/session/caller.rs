@@ -165,8 +165,11 @@ impl Caller {
         if result.as_ref().is_err_and(reveals_nothing) {
             return result;
         }
-        let Caller { cluster, shards, locals, .. } = self;
+        let Caller { host, cluster, shards, locals, .. } = self;
         let waits_until_visible = locals.settings.waits_until_visible();
+        if host.has_bug(Bug::SessionIgnored) && !waits_until_visible {
+            return result;
+        }
         let settled = async {
             let epoch = match commit {
                 Some(commit) => epoch.max(shards.visible(commit).await),
