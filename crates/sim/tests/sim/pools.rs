@@ -146,12 +146,12 @@ async fn the_nodes_below_a_relay_that_fails_miss_nothing() {
 /// They try one dead parent after another, and are marked down meanwhile.
 #[tokio::test(start_paused = true)]
 async fn the_nodes_below_many_relays_that_die_together_miss_nothing() {
-    let stage = stage(30).await;
+    let stage = stage(80).await;
     let (fleet, root) = (&stage.fleet, root(&stage.fleet));
-    let (relays, others): (Vec<_>, Vec<_>) =
-        (0..30).partition(|it| parent(fleet, *it) == Some(root));
+    let depth = |node| std::iter::successors(parent(fleet, node), |it| parent(fleet, *it)).count();
+    let (relays, others): (Vec<_>, Vec<_>) = (0..80).partition(|it| matches!(depth(*it), 1 | 2));
     relays.into_iter().for_each(|relay| fleet.kill(relay));
-    pool(fleet, root, &others, CACHED, 3000 * MS).await.assert_right(600 * MS);
+    pool(fleet, root, &others, CACHED, 4000 * MS).await.assert_right(600 * MS);
 }
 
 #[tokio::test(start_paused = true)]
@@ -291,38 +291,40 @@ async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
     for commit in ["on", "local"] {
         let stage = stage(3).await;
         let (fleet, root) = (&stage.fleet, root(&stage.fleet));
-        let (from, to) = (fleet.address(root), fleet.address((root + 1) % 3));
-        let (laggard, backlog) = (&fleet.node((root + 1) % 3).unwrap().cluster, &Cell::new(MS));
-        let (mut writer, mut lags) = (fleet.connect(root).unwrap(), Vec::new());
-        writer.execute(&format!("SET synchronous_commit = {commit}"), &[]).await.unwrap();
-        // Each write costs it 40 ms, and they are offered three times as fast.
+        let (late, backlog) = ((root + 1) % 3, &Cell::new(MS));
+        let (laggard, lags) = (&fleet.node(late).unwrap().cluster, &RefCell::new(Vec::new()));
         let work_off = async {
             loop {
                 sleep(MS).await;
                 backlog.update(|it| it.saturating_sub(MS).max(MS));
                 let conditions = Conditions { delay: backlog.get(), ..Conditions::default() };
-                fleet.network.set_link_conditions(&from, &to, conditions);
+                for from in [root, (root + 2) % 3].map(|node| fleet.address(node)) {
+                    fleet.network.set_link_conditions(&from, &fleet.address(late), conditions);
+                }
             }
         };
-        let write = async {
-            for _ in 0..300 {
+        // Each write costs it 10 ms, and one is offered every 6.
+        let write = async |id: u32| {
+            let mut writer = fleet.connect(root).unwrap();
+            writer.execute(&format!("SET synchronous_commit = {commit}"), &[]).await.unwrap();
+            sleep(6 * id * MS).await;
+            for _ in 0..12 {
                 writer.execute(WRITE, &[]).await.unwrap();
-                backlog.update(|it| it + 40 * MS);
-                let (laggard, epoch, acknowledged) =
-                    (laggard.clone(), writer.epoch(), Instant::now());
-                lags.push(tokio::spawn(async move {
+                backlog.update(|it| it + 10 * MS);
+                let (laggard, epoch, since) = (laggard.clone(), writer.epoch(), Instant::now());
+                lags.borrow_mut().push(tokio::spawn(async move {
                     laggard.wait_epoch(epoch).await;
-                    acknowledged.elapsed()
+                    since.elapsed()
                 }));
-                sleep(10 * MS).await;
+                sleep(600 * MS).await;
             }
         };
         tokio::select! {
             biased;
-            () = write => {}
+            _ = join_all((0..100).map(write)) => {}
             () = work_off => {}
         }
-        let longest = join_all(lags).await.into_iter().map(Result::unwrap).max().unwrap();
+        let longest = join_all(lags.take()).await.into_iter().map(Result::unwrap).max().unwrap();
         assert!(longest < 1000 * MS, "{longest:?} with {commit}");
     }
 }
