@@ -16,9 +16,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::HEARTBEAT;
-use super::messages::Account;
-use crate::{Epoch, NodeId};
+use super::messages::{Account, NodeSet};
+use super::{HEARTBEAT, SILENCE};
+use crate::{Epoch, Membership, NodeId};
 
 /// For how long a node that has not been heard from keeps an epoch from being *unanimous*.
 pub const LONGEST_DISSENT: Duration = Duration::from_secs(1);
@@ -91,6 +91,8 @@ impl Absence {
 #[derive(Default)]
 pub(super) struct Absences {
     by_id: BTreeMap<NodeId, Absence>,
+    /// By the last account.
+    covered: NodeSet,
     /// Until when some node that has since been marked down keeps epochs from being unanimous.
     dissent_until: Option<Instant>,
     /// Whether an epoch is waiting to settle.
@@ -103,29 +105,33 @@ impl Absences {
         self.by_id.insert(node, Absence::new(now, true, now));
     }
 
-    /// Holds the account of an epoch against the `live` nodes, which are sorted.
+    /// Holds the account of an epoch against the membership.
+    ///
+    /// A node that is slow to find a parent is marked down, although it runs. So one that is down counts
+    /// for as long as it answers its warnings or some relay answers for it, and for a moment after.
     pub fn call_roll(
         &mut self,
-        (root, live): (NodeId, &[NodeId]),
+        (root, membership): (NodeId, &Membership),
         account: &Account,
         patience: Duration,
         now: Instant,
     ) {
-        let is_missing = |node: &NodeId| *node != root && !account.covers.contains(*node);
-        self.by_id.retain(|node, _| is_missing(node));
-        // One that is slow to find a parent is marked down, and is still warned for as long as it answers.
+        let is_missing = |node: NodeId| node != root && !account.covers.contains(node);
+        self.by_id.retain(|node, _| is_missing(*node));
         let is_gone = |node: &NodeId, absence: &mut Absence| {
-            live.binary_search(node).is_err() && absence.pledged_until <= now
+            !membership.is_live(*node) && absence.pledged_until + SILENCE <= now
         };
         for (_, gone) in self.by_id.extract_if(.., is_gone) {
             self.dissent_until = self.dissent_until.max(Some(gone.pledged_until + LONGEST_DISSENT));
         }
         // Once a relay has given up on a child, those below that are not on their way to another.
         let due = if account.silent.is_empty() { now + patience } else { now };
-        for node in live.iter().copied().filter(is_missing) {
+        let counts = |node: &NodeId| membership.is_live(*node) || self.covered.contains(*node);
+        for node in membership.nodes().map(|it| it.id).filter(|it| is_missing(*it)).filter(counts) {
             let absence = self.by_id.entry(node).or_insert(Absence::new(due, false, now));
             absence.is_expected |= account.silent.contains(node);
         }
+        self.covered.clone_from(&account.covers);
     }
 
     /// Those to warn now that all others are `done`, each with whether its link to the root is suspect.

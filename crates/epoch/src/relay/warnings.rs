@@ -27,7 +27,7 @@ impl Relay {
         let (round_trip, old) = (self.children.round_trip(), self.pulse);
         let full = self.patience().max(round_trip);
         let waits = Waits { full, brief: (2 * round_trip).clamp(NOISE.min(full), full) };
-        self.absences.call_roll((self.me, self.membership.live_nodes()), account, full, now);
+        self.absences.call_roll((self.me, &self.membership), account, full, now);
         for (node, is_suspect) in self.absences.warn((old.settled, account.done), waits, now) {
             self.send_warning(node, is_suspect, account, now);
         }

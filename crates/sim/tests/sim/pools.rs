@@ -149,7 +149,13 @@ async fn the_nodes_below_many_relays_that_die_together_miss_nothing() {
     let stage = stage(80).await;
     let (fleet, root) = (&stage.fleet, root(&stage.fleet));
     let depth = |node| std::iter::successors(parent(fleet, node), |it| parent(fleet, *it)).count();
-    let (relays, others): (Vec<_>, Vec<_>) = (0..80).partition(|it| matches!(depth(*it), 1 | 2));
+    let membership = fleet.membership().unwrap();
+    let is_spare = |node: usize| {
+        let id = fleet.node(node).unwrap().cluster.node_id();
+        membership.groups().all(|(_, group)| !group.involves(id))
+    };
+    let (relays, others): (Vec<_>, Vec<_>) =
+        (0..80).partition(|it| depth(*it) < 3 && is_spare(*it));
     relays.into_iter().for_each(|relay| fleet.kill(relay));
     pool(fleet, root, &others, CACHED, 4000 * MS).await.assert_right(600 * MS);
 }
@@ -309,8 +315,8 @@ async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
             writer.execute(&format!("SET synchronous_commit = {commit}"), &[]).await.unwrap();
             sleep(6 * id * MS).await;
             for _ in 0..12 {
-                writer.execute(WRITE, &[]).await.unwrap();
                 backlog.update(|it| it + 10 * MS);
+                writer.execute(WRITE, &[]).await.unwrap();
                 let (laggard, epoch, since) = (laggard.clone(), writer.epoch(), Instant::now());
                 lags.borrow_mut().push(tokio::spawn(async move {
                     laggard.wait_epoch(epoch).await;
