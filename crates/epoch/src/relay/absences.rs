@@ -82,9 +82,12 @@ impl Absence {
         now >= self.pledged_until && self.deadline.is_none_or(|deadline| now < deadline)
     }
 
-    /// Trailing costs its reads time, so the first warning waits for an epoch that it holds up.
-    fn next_warning(&self, is_pressed: bool) -> Option<Instant> {
-        self.warned.map(|at| at + HEARTBEAT).or(is_pressed.then_some(self.due))
+    /// Trailing costs its reads time, so the first warning waits for an epoch that it holds up. But it
+    /// comes before the node can be marked down, and forgotten.
+    fn next_warning(&self, is_pressed: bool) -> Instant {
+        let latest = self.pledged_until + 2 * HEARTBEAT;
+        let first = if is_pressed { self.due.min(latest) } else { latest };
+        self.warned.map_or(first, |at| at + HEARTBEAT)
     }
 }
 
@@ -144,7 +147,7 @@ impl Absences {
         self.is_pressed = done > settled;
         let mut warned = Vec::new();
         for (node, absence) in &mut self.by_id {
-            if absence.next_warning(self.is_pressed).is_some_and(|at| at <= now) {
+            if absence.next_warning(self.is_pressed) <= now {
                 let wait = if absence.is_expected { waits.brief } else { waits.full };
                 let is_suspect = absence.is_expected || absence.deadline.is_some();
                 absence.deadline.get_or_insert(now + wait);
@@ -190,7 +193,7 @@ impl Absences {
     pub fn next_due(&self, since: Instant) -> Option<Instant> {
         let each = self.by_id.values().flat_map(|absence| {
             let deadline = absence.deadline.map(|it| it.max(absence.pledged_until));
-            [absence.next_warning(self.is_pressed), deadline.filter(|it| *it > since)]
+            [Some(absence.next_warning(self.is_pressed)), deadline.filter(|it| *it > since)]
         });
         each.flatten().min()
     }
