@@ -254,7 +254,8 @@ impl Relay {
             self.pulsed = now;
             self.steady.hear(down.pulse.term, down.pulse.now, now);
         }
-        let astray = self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
+        let astray = !self.leading
+            && self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
         if down.pulse.term > old.term {
             self.leading = false;
             self.start_over(now);

@@ -42,8 +42,9 @@ fn parent(fleet: &Fleet, node: usize) -> Option<usize> {
 
 /// The node above the one that is farthest from the root, and next to the root.
 fn top_relay(fleet: &Fleet) -> usize {
-    let path = |node| std::iter::successors(Some(node), |it| parent(fleet, *it)).collect();
-    let paths = fleet.members().into_iter().map(path);
+    let path = |node| std::iter::successors(Some(node), |it| parent(fleet, *it)).take(8).collect();
+    // While the tree is being mended it can hold a cycle.
+    let paths = fleet.members().into_iter().map(path).filter(|path: &Vec<usize>| path.len() < 8);
     let longest: Vec<usize> = paths.max_by_key(Vec::len).unwrap();
     assert!(longest.len() > 2, "no node relays");
     longest[longest.len() - 2]
@@ -183,6 +184,38 @@ async fn a_new_root_waits_for_the_nodes_that_have_yet_to_find_it() {
             fleet.kill(old);
         };
         pool_beside(fleet, old, fail).await.assert_right(300 * MS);
+    }
+}
+
+/// What wakes or returns has old messages and an old role, which must mislead nobody else.
+#[tokio::test(start_paused = true)]
+async fn a_root_or_a_relay_that_is_away_for_any_time_hides_nothing_from_the_others() {
+    let stage = stage(30).await;
+    let fleet = &stage.fleet;
+    for (millis, is_root) in
+        [30, 60, 130, 300, 450, 900].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for fault in ["pause", "cut", "kill"] {
+            let victim = if is_root { root(fleet) } else { top_relay(fleet) };
+            let fail = async {
+                match fault {
+                    "pause" => fleet.pause(victim),
+                    "cut" => fleet.network.isolate(&fleet.address(victim)),
+                    _ => fleet.kill(victim),
+                }
+                sleep(millis * MS).await;
+                match fault {
+                    "pause" => fleet.resume(victim),
+                    "cut" => fleet.network.heal(),
+                    _ => fleet.boot(victim),
+                }
+            };
+            println!("{fault} for {millis} ms; of the root: {is_root}");
+            pool_beside(fleet, victim, fail).await.assert_right(600 * MS);
+            let healthy = timeout(20_000 * MS, fleet.until_healthy()).await;
+            assert!(healthy.is_ok(), "{:?}", fleet.ailment());
+            sleep(3000 * MS).await;
+        }
     }
 }
 
