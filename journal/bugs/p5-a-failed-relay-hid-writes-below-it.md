@@ -8,10 +8,12 @@ Nobody knew which nodes a *done* spoke for, so the same gap was open for a node 
 **Fix.** Each *done* names the nodes that it covers, and the root holds that against the membership (`epoch/src/relay/absences.rs`). It warns a missing node
 directly, and by way of a third if the link is suspect. The epoch settles once that node has pledged to trail, or has ignored the warning for as long as any node is waited for.
 A node that trails asks the root before each read, and fetches the frames that it lacks, so its hits do not wait for the tree to mend.
+One that has no parent for 200 ms is warned even if nothing is written, or it would be marked down and forgotten.
 Leases were rejected: with 30 ms of patience they need a heartbeat every 10 ms, and every hit would stop while the sequencer elects.
 
 **Test.** `crates/sim/tests/sim/pools.rs`: `the_nodes_below_a_relay_that_fails_miss_nothing`, `a_relay_that_dies_between_two_writes_hides_neither`,
-`the_nodes_below_many_relays_that_die_together_miss_nothing`, `a_node_whose_link_to_its_parent_breaks_misses_nothing`, `a_node_that_trails_answers_from_the_past_once_it_is_cut_off`.
+`the_nodes_below_many_relays_that_die_together_miss_nothing`, `a_node_whose_link_to_its_parent_breaks_misses_nothing`, `a_node_that_trails_answers_from_the_past_once_it_is_cut_off`,
+`a_root_or_a_relay_that_is_away_for_any_time_hides_nothing_from_the_others`.
 
 **Cost.** Writes wait 10 ms longer for a node that has died, and up to twice as long as before for a relay. A read takes one more round trip on a node that
 was warned, has just started, or has just woken, until about 350 ms after it has caught up. If it is cut off meanwhile, its reads wait that long once.
