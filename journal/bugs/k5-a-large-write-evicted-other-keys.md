@@ -15,4 +15,4 @@ The write has touched those results. The same `INSERT` now leaves all 30,004.
 `a_write_with_too_many_keys_to_list_evicts_no_others`. Seeds with low thresholds list small writes, and wait for no pull.
 
 **Cost.** A frame has eight bytes for each listed key, up to 6 MiB for one write. Frames have a new kind of notice, also on the sequencer's disk, and
-shards a new question. Older frames are still read. While a node asks for the hashes, for up to 2 s, its results fall behind and reads fill their keys.
+shards a new question. Older frames are still read. While a node asks for the hashes, for up to 4 s, its results fall behind and reads fill their keys.

@@ -20,9 +20,6 @@ use crate::Thresholds;
 
 /// How long a step waits for the changes of a key with a crowd, whose log can have no gap.
 const CROWD_PATIENCE: Duration = Duration::from_millis(200);
-/// How long it waits to learn which keys changed, where a frame does not say. Meanwhile readers
-/// fill their keys, but to give up is to evict every result of the source.
-const ROSTER_PATIENCE: Duration = Duration::from_secs(2);
 /// Other tasks get to run after this many of a roster's keys.
 const TURN: usize = 4096;
 
@@ -59,8 +56,9 @@ pub async fn gather(
 ) -> (Changes, Option<Late>) {
     let advances = || frames.iter().flat_map(|it| (0..it.advances.len()).map(move |at| (it, at)));
     let advances: Vec<_> = advances().collect();
-    let asking =
-        advances.iter().map(|(frame, at)| ask_keys(shards, &frame.advances[*at], interest));
+    let asking = advances
+        .iter()
+        .map(|(frame, at)| ask_keys(shards, &frame.advances[*at], interest, longest_debt));
     let asking: Vec<_> = asking.collect();
     let (mut gathered, mut parts) = (Changes::default(), Vec::new());
     for (asked, (frame, at)) in join_all(asking).await.into_iter().zip(advances) {
@@ -94,15 +92,21 @@ pub async fn gather(
 }
 
 /// Asks the shard about the sources for which a notice stands for every key. Each is asked by
-/// itself, since there is no answer for one that has lapsed.
-async fn ask_keys(shards: &Shards, advance: &Advance, interest: &impl Interest) -> Asked {
+/// itself, since there is no answer for one that has lapsed. The step waits for this, and readers
+/// fill their keys meanwhile, since to give up is to evict every result of the source.
+async fn ask_keys(
+    shards: &Shards,
+    advance: &Advance,
+    interest: &impl Interest,
+    patience: Duration,
+) -> Asked {
     let whole = advance.notices.iter().filter(|it| matches!(it, Notice::All { .. }));
     let mut sources: Vec<_> = whole.map(Notice::source).collect();
     sources.retain(|source| interest.wants_source(*source));
     sources.sort_unstable();
     sources.dedup();
     let ask = async |source| {
-        let hashes = timeout(ROSTER_PATIENCE, shards.changed_keys(&advance.span, source)).await;
+        let hashes = timeout(patience, shards.changed_keys(&advance.span, source)).await;
         (source, hashes.ok().and_then(Result::ok))
     };
     let asking: Vec<_> = sources.into_iter().map(ask).collect();
