@@ -42,7 +42,7 @@ pub struct Naming {
 
 impl Default for Naming {
     fn default() -> Naming {
-        Naming { noticed: 1024, listed: 768 << 10 }
+        Naming { noticed: 1024, listed: 1536 << 10 }
     }
 }
 
