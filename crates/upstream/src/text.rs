@@ -8,7 +8,13 @@ pub fn identifier(name: &str) -> String {
 
 /// It means the same whatever `standard_conforming_strings` is.
 pub fn literal(text: &str) -> String {
-    format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+    let spell = |character: char| match character {
+        '\\' | '\'' => String::from_iter([character; 2]),
+        _ if character.is_ascii() => character.into(),
+        // As bytes of the database's UTF-8, which no `client_encoding` changes.
+        _ => character.to_string().bytes().map(|byte| format!("\\x{byte:02x}")).collect(),
+    };
+    format!("E'{}'", String::from_iter(text.chars().map(spell)))
 }
 
 /// The fields of a line that `COPY ... TO` wrote in its text format. `None` is null.

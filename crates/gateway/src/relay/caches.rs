@@ -84,7 +84,7 @@ impl<C: Client> RelayedSession<'_, C> {
              UNION ALL SELECT NULL FROM pg_catalog.pg_database WHERE pg_catalog.nameeq(datname, {database})
                 AND (pg_catalog.pg_has_role(datdba, 'USAGE') OR pg_catalog.pg_has_role({user}, 'MEMBER'))"
         );
-        Ok(Ownership(self.ask_upstream(&question).await?.into_iter().flatten().collect()))
+        Ok(Ownership(self.inquire_upstream(&question).await?.into_iter().flatten().collect()))
     }
 
     pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Attempt<()> {

@@ -22,8 +22,8 @@ use tokio::time::Instant;
 use tributary_upstream::put_message;
 
 use super::routes::Route;
-use super::scan::{Effects, Frees, Kind, Traits};
-use crate::codec::Body;
+use super::scan::{Effects, Frees, Kind, Traits, has_ascii_trails};
+use crate::codec::{Body, messages};
 use crate::session::Name;
 
 /// No more statements are remembered while those that are take this much.
@@ -209,9 +209,25 @@ pub struct Conversation {
     block_has_failed: bool,
     /// What that transaction has done.
     block: Effects,
+    /// As PostgreSQL last reported. Each changes where a string may end.
+    has_backslash_escapes: bool,
+    has_ascii_trails: bool,
 }
 
 impl Conversation {
+    /// `greeting` is what PostgreSQL said once the client had logged in.
+    pub fn new(greeting: &[u8]) -> Conversation {
+        let mut talk = Conversation::default();
+        messages(greeting).filter(|it| it[0] == b'S').for_each(|it| talk.note_setting(&it[5..]));
+        talk
+    }
+
+    /// Whether PostgreSQL, which must be idle, would find the statements in `text` that we do.
+    pub fn reads_alike(&self, text: &str) -> bool {
+        let is_usual = !self.has_backslash_escapes && !self.has_ascii_trails;
+        is_usual || !Traits::of(text.as_bytes()).is_ambiguous
+    }
+
     /// Whether PostgreSQL has answered all that it was sent.
     pub fn is_idle(&self) -> bool {
         self.batches.is_empty()
@@ -248,8 +264,14 @@ impl Conversation {
 
     /// For the body of a `ParameterStatus`.
     pub fn note_setting(&mut self, body: &[u8]) {
-        if body.starts_with(b"TimeZone\0") || body.starts_with(b"DateStyle\0") {
-            self.statements.values_mut().for_each(|statement| statement.predates_settings = true);
+        let mut body = Body(body);
+        match (body.name().unwrap_or_default(), body.name().unwrap_or_default()) {
+            (b"TimeZone" | b"DateStyle", _) => {
+                self.statements.values_mut().for_each(|it| it.predates_settings = true);
+            }
+            (b"standard_conforming_strings", value) => self.has_backslash_escapes = value != b"on",
+            (b"client_encoding", value) => self.has_ascii_trails = has_ascii_trails(value),
+            _ => {}
         }
     }
 
@@ -596,6 +618,11 @@ pub fn put_own_description(out: &mut BytesMut, sql: &[u8]) {
     put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
     put_message(out, b'D', &[b"S", OURS]);
     put_message(out, b'C', &[b"S", OURS]);
+}
+
+/// For after a statement of ours has failed in a transaction. Its portal lasts until the rollback.
+pub fn close_own_portal(out: &mut BytesMut) {
+    put_message(out, b'C', &[b"P", OURS]);
 }
 
 /// Runs `sql` without disturbing the client's unnamed statement or portal.

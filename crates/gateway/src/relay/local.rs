@@ -377,7 +377,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
         let Some(upstream) = upstream else { return Ok(false) };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
-        let answer = self.ask(&vet::question(upstream), &mut aside).await?;
+        let answer = self.inquire(&vet::question(upstream), &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
@@ -510,6 +510,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 (Action::Read(route), params)
             }
             Kind::Script => {
+                require(self.talk.reads_alike(text))?;
                 self.begin_script(text.as_bytes());
                 return Ok(());
             }
@@ -525,6 +526,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Kind::Begin(tag) => Ok(Action::Begin(tag, Bytes::copy_from_slice(text.as_bytes()))),
             Kind::End(tag) => Ok(Action::End(tag)),
             Kind::Own | Kind::Explain { .. } => {
+                require(self.talk.reads_alike(text))?;
                 let own = self.understand(kind, text)?;
                 draft.has_own = true;
                 Ok(Action::Own(Box::new(own)))

@@ -61,6 +61,10 @@ const STOPPING: Duration = Duration::from_millis(50);
 /// After a connection to PostgreSQL is lost, how long to look for signs that PostgreSQL itself is
 /// still there.
 const LOSS_CHECK: Duration = Duration::from_millis(250);
+/// Of a savepoint whose name no client would choose.
+const SAVE: &str = "SAVEPOINT \"tributary\x01relay\"";
+const UNDO: &str = "ROLLBACK TO \"tributary\x01relay\"";
+const RELEASE: &str = "RELEASE \"tributary\x01relay\"";
 
 trait Client: AsyncRead + AsyncWrite + Unpin {}
 
@@ -98,17 +102,17 @@ pub async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
 ) {
     let Some(secrets) = &gateway.0.secrets else { return admit(gateway, &upstream, stream).await };
-    let cancel = |key: &[u8]| cancel(&gateway.0, &upstream.server, key);
+    let cancel = |key| cancel(&gateway.0, &upstream.server, key);
     if let Some(stream) = wire::encrypt(stream, secrets, cancel).await {
         admit(gateway, &upstream, stream).await;
     }
 }
 
-/// The client has PostgreSQL's own key, so any node can pass a cancellation on.
-fn cancel(shared: &Shared, server: &Server, key: &[u8]) {
+/// The client has PostgreSQL's own key, so any node can pass a cancellation on. It takes the closing
+/// of its connection to mean that this has been acted on, and sends its next statement then.
+async fn cancel(shared: &Shared, server: &Server, key: Vec<u8>) {
     shared.connections.cancel(key.get(..8).unwrap_or_default());
-    let (server, packet) = (server.clone(), login::packet(CANCEL_REQUEST, key));
-    shared.host.spawn(async move { _ = send_cancellation(&server, &packet).await });
+    _ = send_cancellation(server, &login::packet(CANCEL_REQUEST, &key)).await;
 }
 
 async fn send_cancellation(server: &Server, packet: &[u8]) -> SqlResult<()> {
@@ -122,10 +126,7 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
     let (shared, server) = (&*gateway.0, &upstream.server);
     let Some((code, startup)) = wire::startup_packet(&mut client).await else { return };
     if code == CANCEL_REQUEST {
-        // The client takes the closing of this connection to mean that it has been acted on.
-        shared.connections.cancel(startup.get(..8).unwrap_or_default());
-        _ = send_cancellation(server, &login::packet(code, &startup)).await;
-        return;
+        return cancel(shared, server, startup).await;
     }
     let canceller = Arc::<Canceller>::default();
     let entry = async {
@@ -149,12 +150,12 @@ async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) 
         server,
         address_checked: 0,
         requests: Inbound::default(),
+        talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
         unsent: Unsent::new(shared.results.clone()),
         replies: Inbound { buffer: login.wire.input, passing: 0 },
         upstream: login.wire.stream,
         unread: 0,
-        talk: Conversation::default(),
         reader: local::Reader::default(),
         seen: LocalTime::default(),
         epoch: Epoch::default(),
@@ -630,6 +631,25 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
         let rows = self.collect(b'D', aside).await?;
         Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
+    }
+
+    /// The same for a question that the client did not ask, whose failure must leave its transaction
+    /// as it was. Only a failure costs another round trip.
+    async fn inquire(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
+        if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
+            return self.ask(sql, aside).await;
+        }
+        for statement in [SAVE, sql] {
+            conversation::put_own_statement(&mut self.talk.to_send, statement.as_bytes());
+        }
+        let answer = self.ask(RELEASE, aside).await?;
+        if self.talk.status() == b'E' {
+            conversation::close_own_portal(&mut self.talk.to_send);
+            conversation::put_own_statement(&mut self.talk.to_send, UNDO.as_bytes());
+            // If this fails too, the client hears so from its next statement.
+            _ = self.ask(RELEASE, aside).await?;
+        }
+        Ok(answer)
     }
 
     /// Ends a batch of ours, and returns its replies that have this tag.

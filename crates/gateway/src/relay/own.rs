@@ -181,6 +181,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         Ok(answer?)
     }
 
+    /// As [`Self::ask_upstream`], but an error does not fail the client's transaction.
+    pub(super) async fn inquire_upstream(&mut self, sql: &str) -> Attempt<Rows> {
+        let mut aside = BytesMut::new();
+        let answer = self.inquire(sql, &mut aside).await?;
+        self.out.0.extend_from_slice(&aside);
+        Ok(answer?)
+    }
+
     async fn evict_cache(&mut self, name: &str, own: &Own, upstream: &Upstream) -> Attempt<()> {
         let wanted = upstream.caches.get(name);
         if let Some(wanted) = wanted {
@@ -220,7 +228,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         // A shape may hold literals, so it is shown only to a role that could have sent it.
         let question =
             "SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')";
-        let roles = self.ask_upstream(question).await?.into_iter().flatten().flatten();
+        let roles = self.inquire_upstream(question).await?.into_iter().flatten().flatten();
         let mut shapes =
             self.shared().uncached.sent_by(&roles.chain([self.user.clone()]).collect());
         let scratch =

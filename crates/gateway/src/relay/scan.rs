@@ -3,8 +3,13 @@
 //! Every statement that is relayed is scanned, and PostgreSQL's parser would take longer than the
 //! relaying. So this only tells words from strings and comments.
 //!
+//! Where a string ends can depend on the session: on `standard_conforming_strings`, and on whether a
+//! character's second byte can look like a backslash. A batch in flight may be changing either, so a
+//! text is read in every way that could differ.
+//!
 //! Invariant: it errs towards more effects. A word or a function that it does not know may do anything.
 
+use std::borrow::Cow;
 use std::ops::BitOrAssign;
 
 use tributary_schema::SystemRelation;
@@ -85,6 +90,8 @@ pub struct Traits {
     pub frees: Frees,
     /// Whether it is one query that means the same in a `Parse` as in a simple query.
     pub is_preparable: bool,
+    /// Whether some sessions read it otherwise. The kind is then right only for the usual ones.
+    pub is_ambiguous: bool,
 }
 
 impl Traits {
@@ -94,12 +101,39 @@ impl Traits {
         effects: Effects::ANY,
         frees: Frees::None,
         is_preparable: false,
+        is_ambiguous: false,
     };
 
     pub fn of(text: &[u8]) -> Traits {
-        let mut statements = statements(text).map(|(_, traits)| traits);
-        let mut first = statements.next().unwrap_or_default();
-        first.is_preparable = first.is_preparable && !may_hide_statements(text);
+        let usual = Tokens::new(text, false);
+        let mut traits = Traits::as_read(usual);
+        if text.is_ascii() && !text.contains(&b'\\') {
+            return traits;
+        }
+        for decoded in decodings(text) {
+            let escapes = [Some(false), decoded.contains(&b'\\').then_some(true)];
+            let readings = escapes.into_iter().flatten().map(|it| Tokens::new(&decoded, it));
+            for other in
+                readings.filter(|it| *it != usual && !statements(*it).eq(statements(usual)))
+            {
+                traits.allow_for(Traits::as_read(other));
+            }
+        }
+        traits
+    }
+
+    /// For when it may mean `other` instead. It is taken to write, and is sent just as it came.
+    fn allow_for(&mut self, other: Traits) {
+        self.effects |= Effects { reads: true, writes: true, ..other.effects };
+        (self.is_preparable, self.is_ambiguous) = (false, true);
+        if other.frees != Frees::None && other.frees != self.frees {
+            self.frees = Frees::All;
+        }
+    }
+
+    fn as_read(tokens: Tokens) -> Traits {
+        let mut statements = statements(tokens).map(|(_, traits)| traits);
+        let first = statements.next().unwrap_or_default();
         statements.fold(first, |mut all, next| {
             let has_own =
                 [all.kind, next.kind].iter().any(|it| matches!(it, Kind::Own | Kind::Script));
@@ -114,17 +148,34 @@ impl Traits {
     }
 }
 
-/// Where a string ends can depend on the session's settings, if it has a backslash or an odd encoding.
-fn may_hide_statements(text: &[u8]) -> bool {
-    let text = text.trim_ascii_end();
-    text.strip_suffix(b";").unwrap_or(text).contains(&b';')
-        && (text.contains(&b'\\') || str::from_utf8(text).is_err())
+/// Whether, in this `client_encoding`, a later byte of a character can be an ASCII one.
+pub fn has_ascii_trails(encoding: &[u8]) -> bool {
+    let names = ["SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"];
+    names.iter().any(|name| name.as_bytes() == encoding)
+}
+
+/// The text, and what those encodings make of it, with each second byte that looks like a mark
+/// turned into a letter. SJIS differs from the rest in having some high bytes that stand alone.
+fn decodings(text: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
+    let is_mark = |byte: u8| byte >= b'@' && byte.is_ascii_punctuation();
+    let decode = move |is_sjis: bool| {
+        let (mut decoded, mut at) = (Cow::Borrowed(text), 0);
+        while let Some(&[first, second]) = text.get(at..at + 2) {
+            let is_pair = !(first.is_ascii() || is_sjis && (0xa1..=0xdf).contains(&first));
+            if is_pair && is_mark(second) {
+                decoded.to_mut()[at + 1] |= 0x80;
+            }
+            at += 1 + usize::from(is_pair);
+        }
+        matches!(decoded, Cow::Owned(_)).then_some(decoded)
+    };
+    [Cow::Borrowed(text)].into_iter().chain([true, false].into_iter().filter_map(decode))
 }
 
 /// Splits a script into Tributary's statements, and the runs of others between them.
 pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
     let mut pieces: Vec<(std::ops::Range<usize>, bool)> = Vec::new();
-    for (range, traits) in statements(text) {
+    for (range, traits) in statements(Tokens::new(text, false)) {
         match (pieces.last_mut(), traits.kind == Kind::Own) {
             (Some((run, false)), false) => run.end = range.end,
             (_, is_own) => pieces.push((range, is_own)),
@@ -135,15 +186,14 @@ pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
 
 /// What follows the first word.
 pub fn after_first_word(text: &str) -> &str {
-    let mut tokens = Tokens { text: text.as_bytes(), at: 0 };
+    let mut tokens = Tokens::new(text.as_bytes(), false);
     tokens.next();
     text.get(tokens.at..).unwrap_or_default()
 }
 
-fn statements(text: &[u8]) -> impl Iterator<Item = (std::ops::Range<usize>, Traits)> {
-    let mut tokens = Tokens { text, at: 0 };
+fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize>, Traits)> {
     std::iter::from_fn(move || {
-        while tokens.at < text.len() {
+        while tokens.at < tokens.text.len() {
             let start = tokens.at;
             let words =
                 Words::read(tokens.by_ref().take_while(|token| *token != Token::Mark(b';')));
@@ -180,9 +230,20 @@ impl Token<'_> {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
 struct Tokens<'a> {
     text: &'a [u8],
     at: usize,
+    /// Whether a backslash escapes in every string, and not only after an `E`.
+    has_escapes: bool,
+    /// Whether the last token was such a string, which another can continue.
+    follows_escapes: bool,
+}
+
+impl<'a> Tokens<'a> {
+    fn new(text: &'a [u8], has_escapes: bool) -> Tokens<'a> {
+        Tokens { text, at: 0, has_escapes, follows_escapes: false }
+    }
 }
 
 fn is_letter(byte: u8) -> bool {
@@ -234,7 +295,9 @@ impl<'a> Iterator for Tokens<'a> {
                 [b' ' | b'\t'..=b'\r', ..] => (1, None),
                 [b'-', b'-', ..] => (run(rest, |byte| !matches!(byte, b'\n' | b'\r')), None),
                 [b'/', b'*', ..] => (comment(rest), None),
-                [b'\'', ..] => (quoted(rest, false), Some(Token::Value)),
+                [b'\'', ..] => {
+                    (quoted(rest, self.has_escapes || self.follows_escapes), Some(Token::Value))
+                }
                 [b'e' | b'E', b'\'', ..] => (1 + quoted(&rest[1..], true), Some(Token::Value)),
                 [b'"', ..] => {
                     let length = quoted(rest, false);
@@ -251,6 +314,8 @@ impl<'a> Iterator for Tokens<'a> {
             };
             self.at += length;
             if token.is_some() {
+                self.follows_escapes = matches!(rest, [b'e' | b'E', b'\'', ..])
+                    || (self.follows_escapes && rest[0] == b'\'');
                 return token;
             }
         }
@@ -429,6 +494,29 @@ impl<'a> Words<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_write_that_any_session_would_find_counts() {
+        let hidden: [&[u8]; 8] = [
+            b"set application_name = 'it\\'s'; update t set v = 1",
+            b"select '\\', ', f() --'",
+            b"select E'\x95\\'; update t set v = 1",
+            // In SJIS, though it is valid UTF-8 too.
+            b"select E'\xe3\x81\x95\\'; update t set v = 1",
+            b"select E'\xb1\x95\\'; update t set v = 1",
+            // In BIG5.
+            b"select E'\xb3\\'; update t set v = 1",
+            b"select $\x95[$'$\x95[$; update t set v = 1",
+            b"select E''\n'\\'', 'a\\'; update t set v = 1",
+        ];
+        for text in hidden {
+            let Traits { effects, is_preparable, .. } = Traits::of(text);
+            assert!(effects.writes && !is_preparable, "{}", text.escape_ascii());
+        }
+        for text in ["select a from t where b like 'a\\_b'", "select 'é\\n', 'é[1]' from t"] {
+            assert_eq!(summary(text), "Select r", "{text}");
+        }
+    }
 
     fn summary(text: &str) -> String {
         let Traits { kind, effects, .. } = Traits::of(text.as_bytes());

@@ -23,11 +23,12 @@ const SASL_CONTINUE: u32 = 11;
 /// Its code for the server's proof.
 const SASL_FINAL: u32 = 12;
 
-/// `None` unless the client starts TLS. Without it, all that it may do is to `cancel` a statement.
-pub async fn encrypt<S: AsyncRead + AsyncWrite + Unpin>(
+/// `None` unless the client starts TLS. Without it, all that it may do is to `cancel` a statement,
+/// and its connection stays open until that is done.
+pub async fn encrypt<S: AsyncRead + AsyncWrite + Unpin, F: Future<Output = ()>>(
     mut stream: S,
     secrets: &NodeSecrets,
-    cancel: impl FnOnce(&[u8]),
+    cancel: impl FnOnce(Vec<u8>) -> F,
 ) -> Option<impl AsyncRead + AsyncWrite + Unpin> {
     let handshake = async move {
         match startup::first_packet(&mut stream, true).await.ok()? {
@@ -36,7 +37,7 @@ pub async fn encrypt<S: AsyncRead + AsyncWrite + Unpin>(
                 stream.flush().await.ok()?;
                 return secrets.for_clients.accept(stream).await.ok();
             }
-            (CANCEL_REQUEST, key) => cancel(&key),
+            (CANCEL_REQUEST, key) => cancel(key).await,
             _ => {
                 let error = SqlError::new(SqlState::INVALID_AUTHORIZATION, "TLS is required")
                     .with_hint("Connect with sslmode=verify-full and sslrootcert=ca.crt.");

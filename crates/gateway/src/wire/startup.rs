@@ -37,7 +37,7 @@ pub async fn refuse(
     error: &SqlError,
 ) {
     let Some(secrets) = secrets else { return turn_away(stream, error).await };
-    if let Some(stream) = login::encrypt(stream, secrets, |_| {}).await {
+    if let Some(stream) = login::encrypt(stream, secrets, |_| async {}).await {
         turn_away(stream, error).await;
     }
 }

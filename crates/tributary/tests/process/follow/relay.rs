@@ -252,3 +252,48 @@ async fn a_locking_read_of_a_cached_shape_holds_its_lock() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_string_is_never_cut_where_the_session_would_not_end_it() {
+    let pair = Pair::start(1).await;
+    let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(0));
+    let from_the_start = format!("{url}?options=-c%20standard_conforming_strings%3Doff");
+    let (later, from_the_start) = (connect(&url).await.unwrap(), connect(&from_the_start).await);
+    assert_eq!(answer(&later, "SELECT 'a\\'; SHOW CACHES; SELECT 'b'").await, "a\\;b");
+    run(&later, "SET standard_conforming_strings = off").await;
+    for client in [later, from_the_start.unwrap()] {
+        for text in ["; SHOW CACHES; x", " tributary.nodes"] {
+            let said = answer(&client, &format!("SELECT 'it\\'s{text}'")).await;
+            assert_eq!(said, format!("it's{text}"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_question_of_ours_never_fails_the_clients_transaction() {
+    const READ: &str = "SELECT n FROM t WHERE id = 1";
+    let pair = Pair::start(1).await;
+    let (app, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7);
+        CREATE TABLE 注文 (id int PRIMARY KEY); CREATE CACHE a AS SELECT n FROM t WHERE id = $1;
+        CREATE CACHE b AS SELECT count(*) FROM 注文";
+    run(&app, setup).await;
+    pair.expect_cached(&app, "SELECT count(*) FROM 注文", "0").await;
+    let transact = async || {
+        for (sql, expected) in
+            [("BEGIN", ""), ("SELECT 1", "1"), (READ, "7"), ("SELECT 2", "2"), ("COMMIT", "")]
+        {
+            assert_eq!(answer(&app, sql).await, expected, "{sql}");
+        }
+    };
+    run(&app, "SET client_encoding = SJIS").await;
+    transact().await;
+    assert!(!pair.postgres.log().contains("invalid byte sequence"));
+    run(&app, "RESET client_encoding").await;
+    run(&admin, "REVOKE EXECUTE ON FUNCTION pg_relation_size(regclass, text) FROM PUBLIC").await;
+    until("the question to fail", async || {
+        transact().await;
+        pair.postgres.log().contains("permission denied for function pg_relation_size")
+    })
+    .await;
+}

@@ -2,10 +2,14 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::thread::spawn;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{sleep, spawn};
+use std::time::Duration;
 
 use super::{Pair, answer, run, until};
 use crate::cluster::succeed;
+use crate::raw::{Raw, message};
 
 const READ: &str = "SELECT n FROM t WHERE id = 1";
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
@@ -15,6 +19,10 @@ const CACHE: &str = "CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
 type Tamper = fn(u8, &mut [u8]) -> bool;
 
 async fn start(tamper: Tamper) -> Pair {
+    start_with(tamper, &[]).await
+}
+
+async fn start_with(tamper: Tamper, options: &[&str]) -> Pair {
     let pair = Pair::prepare(1, "").await;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (ours, theirs) = (listener.local_addr().unwrap(), pair.postgres.port());
@@ -31,7 +39,7 @@ async fn start(tamper: Tamper) -> Pair {
         }
     });
     let url = format!("postgres://follower@{ours}/app?sslmode=disable");
-    succeed(pair.cluster.up_command().args(["--follow", &url]));
+    succeed(pair.cluster.up_command().args(options).args(["--follow", &url]));
     pair
 }
 
@@ -143,4 +151,23 @@ async fn a_commit_that_waits_for_a_standby_is_not_confirmed_whatever_the_setting
     let end = answer(&admin, "SELECT pg_current_wal_lsn()").await;
     let is_past = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
     until("the slot to advance", async || answer(&admin, &is_past).await == "t").await;
+}
+
+/// A driver sends its next statement as soon as that connection closes.
+#[tokio::test]
+async fn a_secure_node_closes_a_cancellation_only_once_it_has_been_passed_on() {
+    const CANCEL: &[u8] = b"\x04\xd2\x16\x2e\0\0\0\x01\0\0\0\x02";
+    static IS_PASSED_ON: AtomicBool = AtomicBool::new(false);
+    let delay = |_, body: &mut [u8]| {
+        if body == CANCEL {
+            sleep(Duration::from_millis(500));
+            IS_PASSED_ON.store(true, SeqCst);
+        }
+        true
+    };
+    let pair = start_with(delay, &["--secure"]).await;
+    let mut raw = Raw::open(pair.cluster.port(0));
+    raw.send(&message(0, CANCEL)[1..]);
+    assert!(raw.read_through("Z").is_empty());
+    assert!(IS_PASSED_ON.load(SeqCst));
 }
