@@ -69,6 +69,8 @@ pub enum Tls {
     Require,
     /// The authorities, in PEM.
     Verify(String),
+    /// The same, whatever host the certificate names.
+    VerifyCa(String),
 }
 
 /// What `CREATE CACHE` asked for.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use base64::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -14,10 +14,11 @@ use tokio_rustls::TlsConnector;
 
 use crate::certs::{self, ADMIN_PASSWORD, CA_CERTIFICATE};
 use crate::tls::{anonymous_client, node_name};
+use crate::upstream::{Trust, client_config};
 
 /// Connects to a `postgres://` URL. Given an authority, by `sslrootcert=FILE` there or by
-/// `PGSSLROOTCERT`, it insists on TLS and checks the host's name, as `sslmode=verify-full` does. A
-/// password that the URL lacks comes from `PGPASSWORD`.
+/// `PGSSLROOTCERT`, it insists on TLS and checks the host's name, as `sslmode=verify-full` does, unless
+/// it says `verify-ca`. A password that the URL lacks comes from `PGPASSWORD`.
 pub async fn connect(url: &str) -> Result<Client> {
     let (base, query) = url.split_once('?').unwrap_or((url, ""));
     let mut authority = std::env::var_os("PGSSLROOTCERT").map(PathBuf::from);
@@ -38,7 +39,11 @@ pub async fn connect(url: &str) -> Result<Client> {
         tokio::spawn(connection);
         return Ok(client);
     };
-    let tls = MakeRustlsConnect::new(anonymous_client(&authority)?);
+    let pem = std::fs::read_to_string(&authority);
+    let pem = pem.with_context(|| format!("cannot read {}", authority.display()))?;
+    let is_any_host = query.split('&').any(|parameter| parameter == "sslmode=verify-ca");
+    let trust = if is_any_host { Trust::Authority(&pem) } else { Trust::Host(&pem) };
+    let tls = MakeRustlsConnect::new(client_config(trust)?);
     let (client, connection) = config.ssl_mode(SslMode::Require).connect(tls).await?;
     tokio::spawn(connection);
     Ok(client)

@@ -12,4 +12,4 @@ mod upstream;
 
 pub use client::{connect, https_get};
 pub use tls::{NodeSecrets, PeerClient, TlsServer};
-pub use upstream::encrypt_to;
+pub use upstream::{Trust, encrypt_to};

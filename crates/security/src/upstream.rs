@@ -1,57 +1,137 @@
-//! TLS towards a PostgreSQL that the cluster follows.
+//! TLS towards a PostgreSQL, whose certificate is judged as libpq would judge it.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::server::ParsedCertificate;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::ObjectIdentifier;
 
 use crate::tls::provider;
 
-/// With `authorities`, in PEM, this is libpq's `sslmode=verify-full`. Without, it is `require`: the
-/// traffic is encrypted, but the server is not identified.
+const COMMON_NAME: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.4.3");
+const ALTERNATIVE_NAMES: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.29.17");
+
+/// Which servers are accepted. Authorities are in PEM.
+#[derive(Clone, Copy)]
+pub enum Trust<'a> {
+    /// libpq's `sslmode=require`: the traffic is encrypted, but the server is not identified.
+    Anyone,
+    /// `verify-ca`: any that these vouch for.
+    Authority(&'a str),
+    /// `verify-full`: one that these vouch for under the host's name.
+    Host(&'a str),
+}
+
+/// Starts TLS on a connection to `host`.
 pub async fn encrypt_to<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     host: &str,
-    authorities: Option<&str>,
+    trust: Trust<'_>,
 ) -> Result<TlsStream<S>> {
-    let config =
-        ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    let config = match authorities {
-        Some(authorities) => {
-            let mut roots = RootCertStore::empty();
-            for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
-                roots.add(certificate?)?;
-            }
-            config.with_root_certificates(roots)
-        }
-        None => {
-            let anyone = Anyone(provider().signature_verification_algorithms);
-            config.dangerous().with_custom_certificate_verifier(Arc::new(anyone))
-        }
-    };
-    let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
+    let connector = TlsConnector::from(Arc::new(client_config(trust)?));
     Ok(connector.connect(ServerName::try_from(host.to_owned())?, stream).await?)
 }
 
-#[derive(Debug)]
-struct Anyone(WebPkiSupportedAlgorithms);
+pub(crate) fn client_config(trust: Trust) -> Result<ClientConfig> {
+    let config =
+        ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    let judge = Arc::new(Judge::new(trust)?);
+    Ok(config.dangerous().with_custom_certificate_verifier(judge).with_no_client_auth())
+}
 
-impl ServerCertVerifier for Anyone {
+#[derive(Debug)]
+struct Judge {
+    algorithms: WebPkiSupportedAlgorithms,
+    /// `None` accepts anyone.
+    authorities: Option<Vec<CertificateDer<'static>>>,
+    checks_name: bool,
+}
+
+impl Judge {
+    fn new(trust: Trust) -> Result<Judge> {
+        let authorities = match trust {
+            Trust::Anyone => None,
+            Trust::Authority(pem) | Trust::Host(pem) => {
+                Some(CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?)
+            }
+        };
+        let algorithms = provider().signature_verification_algorithms;
+        Ok(Judge { algorithms, authorities, checks_name: matches!(trust, Trust::Host(_)) })
+    }
+}
+
+fn decode(certificate: &CertificateDer) -> Result<Certificate, Error> {
+    Certificate::from_der(certificate).map_err(|_| CertificateError::BadEncoding.into())
+}
+
+fn check_dates(certificate: &Certificate, now: UnixTime) -> Result<(), Error> {
+    let validity = &certificate.tbs_certificate.validity;
+    match now.as_secs() {
+        now if now < validity.not_before.to_unix_duration().as_secs() => {
+            Err(CertificateError::NotValidYet.into())
+        }
+        now if now > validity.not_after.to_unix_duration().as_secs() => {
+            Err(CertificateError::Expired.into())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The common name counts only in a certificate that has no other, like that of PostgreSQL's manual.
+fn has_common_name(certificate: &Certificate, host: &str) -> bool {
+    let certificate = &certificate.tbs_certificate;
+    let mut parts = certificate.subject.0.iter().flat_map(|part| part.0.iter());
+    let name = parts.find(|part| part.oid == COMMON_NAME);
+    certificate.extensions.iter().flatten().all(|it| it.extn_id != ALTERNATIVE_NAMES)
+        && name.is_some_and(|name| name.value.value().eq_ignore_ascii_case(host.as_bytes()))
+}
+
+impl ServerCertVerifier for Judge {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        host: &ServerName,
         _: &[u8],
-        _: UnixTime,
+        now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        let Some(authorities) = &self.authorities else {
+            return Ok(ServerCertVerified::assertion());
+        };
+        let parsed = ParsedCertificate::try_from(certificate)?;
+        // One that is its own authority needs no chain. The handshake proves that the server has its key.
+        if authorities.iter().any(|authority| authority == certificate) {
+            check_dates(&decode(certificate)?, now)?;
+        } else {
+            let (mut roots, algorithms) = (RootCertStore::empty(), self.algorithms.all);
+            authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+            verify_server_cert_signed_by_trust_anchor(
+                &parsed,
+                &roots,
+                intermediates,
+                now,
+                algorithms,
+            )?;
+        }
+        if self.checks_name
+            && let Err(error) = verify_server_name(&parsed, host)
+            && !has_common_name(&decode(certificate)?, &host.to_str())
+        {
+            return Err(error);
+        }
         Ok(ServerCertVerified::assertion())
     }
 
@@ -61,7 +141,7 @@ impl ServerCertVerifier for Anyone {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, certificate, signed, &self.0)
+        verify_tls12_signature(message, certificate, signed, &self.algorithms)
     }
 
     fn verify_tls13_signature(
@@ -70,10 +150,61 @@ impl ServerCertVerifier for Anyone {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, certificate, signed, &self.0)
+        verify_tls13_signature(message, certificate, signed, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
+        self.algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+
+    use super::*;
+
+    /// As `openssl req -x509` makes them.
+    fn self_signed(names: &[&str]) -> (rcgen::Certificate, Issuer<'static, KeyPair>) {
+        let names: Vec<_> = names.iter().map(|name| name.to_string()).collect();
+        let (mut params, key) =
+            (CertificateParams::new(names).unwrap(), KeyPair::generate().unwrap());
+        params.distinguished_name.push(DnType::CommonName, "db");
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        (params.self_signed(&key).unwrap(), Issuer::new(params, key))
+    }
+
+    fn accepts(trust: Trust, certificate: &rcgen::Certificate, host: &str, now: UnixTime) -> bool {
+        let (judge, host) = (Judge::new(trust).unwrap(), host.try_into().unwrap());
+        judge.verify_server_cert(certificate.der(), &[], &host, &[], now).is_ok()
+    }
+
+    #[test]
+    fn only_verify_full_checks_the_name_and_both_check_the_authority() {
+        let ((authority, issuer), now) = (self_signed(&[]), UnixTime::now());
+        let (ours, other) = (authority.pem(), self_signed(&[]).0.pem());
+        let params = CertificateParams::new(["db".to_owned()]).unwrap();
+        let server = params.signed_by(&KeyPair::generate().unwrap(), &issuer).unwrap();
+        assert!(accepts(Trust::Host(&ours), &server, "db", now));
+        assert!(accepts(Trust::Authority(&ours), &server, "10.0.0.1", now));
+        assert!(!accepts(Trust::Host(&ours), &server, "10.0.0.1", now));
+        for trust in [Trust::Host(&other), Trust::Authority(&other), Trust::Authority("")] {
+            assert!(!accepts(trust, &server, "db", now));
+        }
+    }
+
+    #[test]
+    fn a_certificate_may_be_its_own_authority() {
+        let ((plain, _), (named, _), now) =
+            (self_signed(&[]), self_signed(&["x"]), UnixTime::now());
+        assert!(accepts(Trust::Host(&plain.pem()), &plain, "db", now));
+        assert!(accepts(Trust::Host(&named.pem()), &named, "x", now));
+        assert!(!accepts(Trust::Host(&plain.pem()), &plain, "x", now));
+        assert!(!accepts(Trust::Host(&named.pem()), &named, "db", now));
+        assert!(!accepts(Trust::Authority(&plain.pem()), &named, "x", now));
+        for seconds in [0, 1 << 40] {
+            let then = UnixTime::since_unix_epoch(std::time::Duration::from_secs(seconds));
+            assert!(!accepts(Trust::Host(&plain.pem()), &plain, "db", then));
+        }
     }
 }

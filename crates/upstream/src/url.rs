@@ -50,7 +50,8 @@ fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
         ("require", None) => Ok(Tls::Require),
         ("allow" | "prefer" | "require" | "verify-ca" | "verify-full", Some(path)) => {
             let pem = std::fs::read_to_string(&path);
-            pem.map(Tls::Verify).map_err(|error| format!("cannot read {path}: {error}"))
+            let verify = if mode == Some("verify-ca") { Tls::VerifyCa } else { Tls::Verify };
+            pem.map(verify).map_err(|error| format!("cannot read {path}: {error}"))
         }
         ("verify-ca" | "verify-full", None) => Err("this sslmode needs sslrootcert=FILE".into()),
         (other, _) => Err(format!("there is no sslmode {other}")),

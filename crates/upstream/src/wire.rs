@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
 use tributary_host::workers::Socket;
 use tributary_schema::{Server, Tls};
+use tributary_security::Trust;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
@@ -96,8 +97,12 @@ impl Wire {
         stream.write_all(&SSL_REQUEST).await.map_err(lost)?;
         match (stream.read_u8().await.map_err(lost)?, tls) {
             (b'S', _) => {
-                let authorities = if let Tls::Verify(pem) = tls { Some(&**pem) } else { None };
-                let stream = tributary_security::encrypt_to(stream, host, authorities).await;
+                let trust = match tls {
+                    Tls::Verify(pem) => Trust::Host(pem),
+                    Tls::VerifyCa(pem) => Trust::Authority(pem),
+                    Tls::Disable | Tls::Prefer | Tls::Require => Trust::Anyone,
+                };
+                let stream = tributary_security::encrypt_to(stream, host, trust).await;
                 Ok(wire(Box::new(stream.map_err(lost)?), true))
             }
             (b'N', Tls::Prefer) => Ok(wire(stream, false)),
