@@ -52,7 +52,7 @@ impl Report {
     }
 }
 
-/// Copies the tables of `schema`, on all the `lanes` at once. No table may be there already.
+/// Copies the tables of `schema`, on all the `lanes` at once. No table or sequence may be there already.
 pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -> Result<Report> {
     let Lane { source, target } = lanes.first().expect("there is a lane");
     for lane in lanes {
@@ -65,6 +65,18 @@ pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -
         let probe = target.prepare(&format!("SELECT 1 FROM {}", table.name)).await;
         ensure!(probe.is_err(), "the cluster already has a table {}", table.name);
     }
+    let mut taken = Vec::new();
+    for sequence in sequences.iter().filter(|sequence| !sequence.is_identity) {
+        let probe = target.prepare(&format!("SELECT 1 FROM {}", sequence.name)).await;
+        taken.extend(probe.is_ok().then_some(&*sequence.name));
+    }
+    // Going on would leave their columns without defaults.
+    ensure!(
+        taken.is_empty(),
+        "the cluster already uses the names of these sequences: {}. If an import was interrupted, \
+         drop them too",
+        taken.join(", ")
+    );
 
     let mut definer = Definer { target, report: Report::default() };
     for (name, create) in source::enums(source, schema).await? {
