@@ -210,10 +210,11 @@ impl Engine {
             let stored = self.stored(catalog, epoch);
             let mut cut = Cut::before(write, self.cluster(), epoch);
             let draft = ambience.draft(write, params, ([&stored; 2], &nothing), assurance).await;
-            let Draft { mut ops, counted, affected, searched_parents, .. } = match draft {
-                Ok(draft) => draft,
-                Err(error) => return Outcome::at(epoch, Err(error)),
-            };
+            let Draft { mut ops, counted, affected, searched_parents, is_unchecked, .. } =
+                match draft {
+                    Ok(draft) => draft,
+                    Err(error) => return Outcome::at(epoch, Err(error)),
+                };
             if let Some(table) = write.searched_table() {
                 forbid_moves(&mut ops, table, &mut cut);
             }
@@ -224,6 +225,7 @@ impl Engine {
             let result = match result {
                 Ok(_) if assurance == Assurance::Guarded => Ok(affected),
                 Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
+                Err(error @ WriteError::Failed { .. }) if is_unchecked => Err(error.into()),
                 Err(error) if is_outdated(&error) => match attempts.again(commit).await {
                     Ok(()) => continue,
                     Err(error) => return Outcome::at(epoch, Err(error)),

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tributary_schema::{Action, Arbiter, OnConflict, Rel, Table, TableId, Upsert};
-use tributary_shard::{Expect, OnDuplicate, Op, Verb, check_constraints, duplicate};
+use tributary_shard::{Expect, OnDuplicate, Op, ReadError, Verb, check_constraints, duplicate};
 use tributary_value::{
     AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value, key, meter, row,
 };
@@ -56,6 +56,8 @@ pub(crate) struct Draft {
     pub changes: Changes,
     /// The anchors of the parents whose children it searched for. Each needs an op that says when.
     pub searched_parents: Vec<(Arc<Table>, Row)>,
+    /// Whether only the shards will tell if its keys are taken, so that a duplicate there is its answer.
+    pub is_unchecked: bool,
     /// Of the rows that it writes, and of those that it returns.
     bytes: usize,
     returned: usize,
@@ -276,6 +278,23 @@ impl<'a> Writer<'a> {
         // What becomes of those rows is guarded where it is decided.
         self.tables.take_guards();
         Ok(())
+    }
+
+    /// The rows may have taken so long to compute that their epoch is forgotten. An insert that goes
+    /// out at once can do without it, since each op fails if its key is taken.
+    async fn prefetch_or_presume_free(&mut self, arrivals: &[Arrival<'a>]) -> SqlResult<()> {
+        match self.prefetch(arrivals).await {
+            Err(error)
+                if error == ReadError::TooOld.into() && !self.is_guarded() && !self.is_linked() =>
+            {
+                for Arrival { table, row } in arrivals {
+                    self.known.entry((table.id, encoded_key(table, row))).or_default();
+                }
+                self.draft.is_unchecked = true;
+                Ok(())
+            }
+            fetched => fetched,
+        }
     }
 
     /// The row that has the arrival's key, once that has been prefetched.
@@ -518,7 +537,10 @@ impl<'a> Writer<'a> {
             arrivals.extend(self.with_claims(row));
             Size::check(arrivals.len())?;
         }
-        let Some(on_conflict) = on_conflict else { return self.admit(arrivals).await };
+        let Some(on_conflict) = on_conflict else {
+            self.prefetch_or_presume_free(&arrivals).await?;
+            return self.admit(arrivals).await;
+        };
         self.prefetch(&arrivals).await?;
         let table = self.table();
         let in_place =

@@ -73,8 +73,9 @@ impl Database {
     pub fn connect(&self, nth: usize) -> Client {
         let (engine, node) = self.engines[nth % self.engines.len()].clone();
         let epochs = self.engines.iter().map(|(_, node)| node.cluster.newest());
-        let (session, transaction, savepoints) = Default::default();
-        Client { engine, node, epoch: epochs.max().unwrap(), session, transaction, savepoints }
+        let (session, transaction, savepoints, leeway) = Default::default();
+        let epoch = epochs.max().unwrap();
+        Client { engine, node, epoch, session, transaction, savepoints, leeway }
     }
 }
 
@@ -102,6 +103,8 @@ pub struct Client {
     session: SessionState,
     transaction: Option<Transaction>,
     savepoints: Vec<(String, Savepoint)>,
+    /// How much longer than usual a write may take.
+    pub leeway: Duration,
 }
 
 impl Client {
@@ -172,6 +175,7 @@ impl Client {
         catalog: &Catalog,
     ) -> SqlResult<tributary_query::Affected> {
         let mut context = context(catalog, self.epoch, &mut self.session);
+        context.deadline += self.leeway;
         if let Some(transaction) = &mut self.transaction {
             return transaction.write(write, &[], &mut context).await;
         }

@@ -6,5 +6,6 @@ mod copy;
 mod differential;
 mod generate;
 mod paths;
+mod slow;
 mod transactions;
 mod volatile;

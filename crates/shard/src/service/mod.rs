@@ -13,14 +13,14 @@ mod reads;
 mod renew;
 mod rewrites;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
-use tributary_epoch::{Audit, Cluster, ShardId, ShardInfo};
+use tributary_epoch::{Audit, Cluster, Position, ShardId, ShardInfo};
 use tributary_fleet::{Opening, ShardHost};
 use tributary_host::watch;
 use tributary_host::{AbortHandle, Address, CallError, Host, Responder};
@@ -40,6 +40,8 @@ use crate::{Reader, ShardMachine};
 const INBOX: usize = 4096;
 /// For about this many seconds after it is settled, an epoch can be read whatever is written since.
 const UNDO_SECONDS: usize = 5;
+/// And for this many, if the shard is hardly written.
+const QUIET_UNDO_SECONDS: u64 = 120;
 
 pub(crate) struct Service {
     host: Host,
@@ -122,16 +124,24 @@ impl Service {
         }
     }
 
+    /// Only the seconds in which a shard has moved count. A write to several shards is applied just
+    /// after the epoch that shows it, so even with no later write, a read at that epoch needs undo.
     async fn release_undo(self: Arc<Self>) {
-        let mut cuts = VecDeque::new();
-        loop {
+        let mut cuts = BTreeMap::<ShardId, VecDeque<(u64, Position)>>::new();
+        for second in 0.. {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let (replicas, settled) = (self.replicas.load_full(), self.cluster.settled());
-            let place = |&shard| Some((shard, self.cluster.moment(shard, settled).ok()?.position));
-            cuts.push_back(replicas.keys().filter_map(place).collect::<Vec<_>>());
-            if cuts.len() > UNDO_SECONDS {
-                for (shard, position) in cuts.pop_front().into_iter().flatten() {
-                    replicas.get(&shard).inspect(|replica| replica.reader.release_undo(position));
+            cuts.retain(|shard, _| replicas.contains_key(shard));
+            for (shard, replica) in replicas.iter() {
+                let Ok(moment) = self.cluster.moment(*shard, settled) else { continue };
+                let cuts = cuts.entry(*shard).or_default();
+                if cuts.back().is_none_or(|(_, last)| *last != moment.position) {
+                    cuts.push_back((second, moment.position));
+                }
+                let is_full = cuts.len() > UNDO_SECONDS;
+                let is_due = |(at, _): &mut (u64, _)| is_full || *at + QUIET_UNDO_SECONDS <= second;
+                if let Some((_, position)) = cuts.pop_front_if(is_due) {
+                    replica.reader.release_undo(position);
                     // Freeing a second of every shard's writes at once would hold up reads.
                     tokio::task::yield_now().await;
                 }
