@@ -9,8 +9,9 @@
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ const MAGIC: &[u8; 17] = b"tributary backup\n";
 const FORMAT: &str = "3";
 const SECOND_FORMAT: &str = "2";
 const FIRST_FORMAT: &str = "0.1.0";
+const NONSENSE: &str = "the backup is damaged, although its checksums are right";
 
 /// All of a backup but its rows.
 #[derive(Clone, Serialize, Deserialize)]
@@ -160,7 +162,7 @@ impl<R: Read> Reader<R> {
         let mut records = Records { input, offset: 0, checksum: 0 };
         ensure!(records.array()? == *MAGIC, "this is not a Tributary backup");
         records.offset = MAGIC.len() as u64;
-        let manifest = match &*records.next::<String>()? {
+        let manifest: Manifest = match &*records.next::<String>()? {
             FORMAT => records.next()?,
             SECOND_FORMAT => {
                 let (id, cluster, epoch, contents): (_, _, _, second::Contents) = records.next()?;
@@ -172,6 +174,7 @@ impl<R: Read> Reader<R> {
             }
             other => bail!("the backup is in format {other}, which needs a later Tributary"),
         };
+        manifest.definitions.validate().context(NONSENSE)?;
         let counted = manifest.definitions.visible_tables();
         Ok(Reader { manifest, records, counted, totals: Totals::default() })
     }
@@ -180,6 +183,10 @@ impl<R: Read> Reader<R> {
     pub fn next(&mut self) -> Result<Option<Rows>> {
         match self.records.next()? {
             Record::Rows(rows) => {
+                self.manifest
+                    .definitions
+                    .validate_rows(rows.table, &rows.rows)
+                    .context(NONSENSE)?;
                 self.totals.add(&rows, &self.counted);
                 Ok(Some(rows))
             }
@@ -192,26 +199,68 @@ impl<R: Read> Reader<R> {
     }
 }
 
-/// Reads a whole backup, and fails unless every byte of it is as it was written.
+/// Reads a whole backup, and fails unless every byte of it is as it was written, and makes sense.
 pub fn check(input: impl Read) -> Result<(Manifest, Totals)> {
     let mut reader = Reader::open(input)?;
+    // The planner takes for granted that a query fits its tables.
+    catch_unwind(AssertUnwindSafe(|| reader.manifest.definitions.catalog()))
+        .map_err(|_| anyhow!(NONSENSE))??;
     while reader.next()?.is_some() {}
     Ok((reader.manifest, reader.totals))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tributary_schema::{Catalog, Column, Table};
+    use tributary_value::{Type, Value};
+
     use super::*;
+    use crate::format::rows::encode;
+
+    /// Of a catalog with one table, of a key and another column.
+    fn manifest(tamper: fn(&mut Catalog, &mut Table)) -> Manifest {
+        let mut catalog = Catalog { last_id: 1, ..Catalog::default() };
+        let columns = vec![Column::required("id", Type::Text), Column::required("n", Type::Int4)];
+        let locks = Table::clone(&catalog.tables[&TableId::LOCKS]);
+        let mut table = Table { id: TableId(1), columns, hidden: false, ..locks };
+        tamper(&mut catalog, &mut table);
+        catalog.tables.insert(table.id, Arc::new(table));
+        let definitions = Definitions::of(&catalog, &Default::default());
+        Manifest { id: 1, cluster: 2, epoch: 3, definitions }
+    }
+
+    #[test]
+    fn nonsense_is_found_although_its_checksums_are_right() {
+        let is_whole = |tamper, table, row: &[u8]| {
+            let mut bytes = Vec::new();
+            let mut writer = Writer::start(&mut bytes, &manifest(tamper)).unwrap();
+            writer.add(Rows { table: TableId(table), rows: vec![row.to_vec().into()] }).unwrap();
+            writer.finish().unwrap();
+            check(&bytes[..]).is_ok()
+        };
+        let (key, good) = (Value::text("a"), encode(&[Value::text("a"), Value::Int(1)]));
+        assert!(is_whole(|_, _| {}, 1, &good));
+        assert!(!is_whole(|_, _| {}, 2, &good));
+        for row in [encode(&[key.clone(), key]), encode(&[Value::Null]), Vec::new(), vec![15]] {
+            assert!(!is_whole(|_, _| {}, 1, &row), "{row:?}");
+        }
+        assert!(!is_whole(|catalog, _| catalog.last_id = 0, 1, &good));
+        assert!(!is_whole(|_, table| table.key = vec![2], 1, &good));
+        assert!(!is_whole(|_, table| table.key.clear(), 1, &good));
+        assert!(!is_whole(|_, table| table.columns[1].missing = Value::Bool(true), 1, &good));
+    }
 
     /// A backup of two equally long records of rows, and where each of those starts.
     fn sample() -> (Vec<u8>, [usize; 3]) {
-        let manifest =
-            Manifest { id: 1, cluster: 2, epoch: 3, definitions: Definitions::default() };
+        let manifest = manifest(|_, _| {});
         let mut bytes = Vec::new();
         let mut writer = Writer::start(&mut bytes, &manifest).unwrap();
         let mut starts = [writer.out.len(); 3];
         for (at, row) in ["one", "two"].into_iter().enumerate() {
-            writer.add(Rows { table: TableId(1), rows: vec![row.into()] }).unwrap();
+            let rows = vec![encode(&[Value::text(row)]).into()];
+            writer.add(Rows { table: TableId(1), rows }).unwrap();
             starts[at + 1] = writer.out.len();
         }
         writer.finish().unwrap();
@@ -221,7 +270,7 @@ mod tests {
     #[test]
     fn any_flipped_bit_and_any_truncation_is_found() {
         let (bytes, _) = sample();
-        assert_eq!(check(&bytes[..]).unwrap().1.bytes, 6);
+        assert_eq!(check(&bytes[..]).unwrap().1.bytes, 8);
         for at in 0..bytes.len() {
             assert!(check(&bytes[..at]).is_err(), "cut at {at}");
             for bit in 0..8 {

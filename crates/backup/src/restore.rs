@@ -4,6 +4,9 @@
 //! 2. Load the rows, skipping those that are there. So any load, or the whole restore, can be repeated.
 //! 3. Swap in the real catalog, whose indexes and caches are then built from the rows.
 //!
+//! The catalog [says which step it is at](Restoring) until the command returns, so that it can carry on
+//! from any of them, and so that nothing else is defined, or backed up, before the third.
+//!
 //! Invariant: a client sees none of the backup, or all of it.
 
 use std::collections::BTreeMap;
@@ -16,7 +19,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Host, Request};
-use tributary_schema::{Catalog, SequenceId};
+use tributary_schema::{Catalog, Restoring, SequenceId};
 
 use crate::file::{Manifest, Reader, Rows, Totals, check};
 use crate::messages::{Install, Load, Reply, Survey, Surveyed, ask, first_survey};
@@ -26,6 +29,8 @@ const LOADS_IN_FLIGHT: usize = 8;
 /// How long one step is tried, at one node after another.
 const GIVE_UP: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(250);
+const UNFINISHED: &str = "the restore is unfinished, and running it again will carry on";
+const UNBUILT: &str = "the rows are restored, but caches or indexes are still being built";
 
 struct Target<'a> {
     host: &'a Host,
@@ -45,27 +50,21 @@ pub async fn restore<R: Read>(
     mut progress: impl FnMut(Totals, Totals),
 ) -> Result<(Manifest, Totals)> {
     let (manifest, totals) = check(open()?)?;
-    let (staged, finished) = (staged(&manifest), manifest.definitions.catalog()?);
     let found = first_survey(host, peer, PATIENCE).await?;
-    // An id is never used twice in a cluster, and the backup's tables come with theirs.
-    ensure!(
-        found.catalog.last_id == 0 || is_same(&found.catalog, &staged),
-        "a backup can only be restored into a new cluster, in which nothing has been created"
-    );
-    let target = Target::new(host, &found);
-    let version = target.install(&found.catalog, staged.clone(), BTreeMap::new()).await?;
-
-    let mut reader = Reader::open(open()?)?;
-    ensure!(reader.manifest.id == manifest.id, "the backup was replaced while it was being read");
-    let unfinished = "the restore is unfinished, and running it again will carry on";
-    let loaded = target.load(&mut reader, version, |done| progress(done, totals));
-    loaded.await.context(unfinished)?;
-    let staged = Catalog { version, ..staged };
-    target.install(&staged, finished, manifest.definitions.drawn()).await?;
-    let building = "the rows are restored, but caches or indexes are still being built";
-    while !target.survey().await.context(building)?.is_built {
-        sleep(RETRY).await;
+    let (target, building) = (Target::new(host, &found), Some(Restoring::Building(manifest.id)));
+    if found.catalog.restoring() != building {
+        let staged = target.stage(&found.catalog, &manifest).await?;
+        let mut reader = Reader::open(open()?)?;
+        ensure!(
+            reader.manifest.id == manifest.id,
+            "the backup was replaced while it was being read"
+        );
+        let loaded = target.load(&mut reader, staged.version, |done| progress(done, totals));
+        loaded.await.context(UNFINISHED)?;
+        let finished = manifest.definitions.catalog()?.with_restoring(building);
+        target.install(&staged, finished, manifest.definitions.drawn()).await?;
     }
+    target.finish().await.context(UNBUILT)?;
     Ok((manifest, totals))
 }
 
@@ -121,6 +120,40 @@ impl<'a> Target<'a> {
         let surveyed = self.insist(|| Survey).await?;
         ensure!(surveyed.cluster == self.cluster, "a node has joined another cluster");
         Ok(surveyed)
+    }
+
+    /// Returns the staged catalog, as the cluster has it.
+    async fn stage(&self, found: &Catalog, manifest: &Manifest) -> Result<Catalog> {
+        let staged = staged(manifest);
+        // An id is never used twice in a cluster, and the backup's tables come with theirs. An earlier
+        // version staged the same tables, and did not note the step.
+        ensure!(
+            found.last_id == 0 || is_same(&found.clone().with_restoring(None), &staged),
+            "a backup can only be restored into a new cluster, in which nothing has been created"
+        );
+        let staged = staged.with_restoring(Some(Restoring::Loading(manifest.id)));
+        let version = self.install(found, staged.clone(), BTreeMap::new()).await?;
+        Ok(Catalog { version, ..staged })
+    }
+
+    /// Waits until all is built, and notes that the restore is over. Clients may be changing the catalog.
+    async fn finish(&self) -> Result<()> {
+        let mut deadline = None;
+        loop {
+            let Surveyed { catalog, is_built, .. } = self.survey().await?;
+            if catalog.restoring().is_none() {
+                return Ok(());
+            } else if is_built {
+                let deadline = *deadline.get_or_insert(Instant::now() + GIVE_UP);
+                let (expected, catalog) = (catalog.version, Catalog::clone(&catalog));
+                let (catalog, drawn) = (catalog.with_restoring(None), BTreeMap::new());
+                match self.ask_one(Install { expected, catalog, drawn }).await {
+                    Err(_) if Instant::now() < deadline => {}
+                    answer => return answer,
+                }
+            }
+            sleep(RETRY).await;
+        }
     }
 
     /// Makes `new` the catalog that follows `old`, unless it already is, and returns its version.

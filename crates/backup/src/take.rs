@@ -4,16 +4,17 @@ use std::io::Write;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, sleep_until};
+use tributary_epoch::Membership;
 use tributary_host::{Address, Host};
 use tributary_shard::{Purpose, Snapshot};
 use tributary_value::row;
 
 use crate::file::{Manifest, Rows, Totals, Writer};
 use crate::format::{Definitions, rows};
-use crate::messages::{Surveyed, first_survey};
+use crate::messages::{Survey, Surveyed, ask, first_survey};
 use crate::service::PATIENCE;
 
 const FREEZE_ATTEMPTS: usize = 5;
@@ -39,10 +40,10 @@ pub async fn take(
 }
 
 async fn freeze(host: &Host, peer: &Address) -> Result<(Manifest, Snapshot)> {
-    let mut attempts = 0;
+    let (mut attempts, mut surveyed) = (0, first_survey(host, peer, PATIENCE + RETRY).await?);
     loop {
-        let Surveyed { cluster, epoch, membership, catalog, drawn, .. } =
-            first_survey(host, peer, PATIENCE + RETRY).await?;
+        let Surveyed { cluster, epoch, membership, catalog, drawn, .. } = surveyed;
+        ensure!(!catalog.is_half_restored(), "a restore into this cluster is unfinished");
         let definitions = Definitions::of(&catalog, &drawn);
         let tables = definitions.table_ids().collect();
         let manifest = Manifest { id: host.random(), cluster, epoch: epoch.0, definitions };
@@ -56,7 +57,26 @@ async fn freeze(host: &Host, peer: &Address) -> Result<(Manifest, Snapshot)> {
             Err(why) if attempts == FREEZE_ATTEMPTS => bail!(why),
             Err(_) => sleep(RETRY).await,
         }
+        surveyed = survey_again(host, peer, cluster, &membership).await?;
     }
+}
+
+/// The node that was asked first may be why there has to be another attempt.
+async fn survey_again(
+    host: &Host,
+    peer: &Address,
+    cluster: u64,
+    membership: &Membership,
+) -> Result<Surveyed> {
+    let others = membership.nodes().map(|node| &node.address).filter(|other| *other != peer);
+    let mut failure = None;
+    for node in [peer].into_iter().chain(others) {
+        match ask(host, node, Survey, PATIENCE + RETRY).await {
+            Ok(surveyed) if surveyed.cluster == cluster => return Ok(surveyed),
+            answer => failure = failure.or(answer.err()),
+        }
+    }
+    Err(failure.unwrap_or_else(|| anyhow!("the nodes have joined another cluster")))
 }
 
 async fn copy(

@@ -128,7 +128,8 @@ async fn start(node: Arc<Node>, server: Server) -> SqlResult<Vec<String>> {
 }
 
 fn is_empty(catalog: &Catalog) -> bool {
-    let has_tables = catalog.tables.values().any(|table| !table.hidden);
+    let has_tables =
+        catalog.tables.values().any(|table| !table.hidden) || catalog.is_half_restored();
     !has_tables && catalog.views.is_empty() && catalog.caches.is_empty()
 }
 

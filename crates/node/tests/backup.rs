@@ -256,6 +256,50 @@ async fn an_interrupted_restore_shows_nothing_and_only_the_same_backup_completes
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_half_restored_cluster_takes_no_definition_and_gives_no_backup() {
+    let file = World::bank(3).await.backup(None).await.unwrap();
+    let (other, loading) = (World::start(3, 3, 2).await, tokio::sync::Notify::new());
+    tokio::select! {
+        biased;
+        () = loading.notified() => {}
+        _ = other.restore(&file, || loading.notify_one()) => panic!("it was to be interrupted"),
+    }
+    for script in [
+        "CREATE TABLE t ()",
+        "BEGIN; CREATE TABLE t ()",
+        "BEGIN; CREATE VIEW v AS SELECT 1; COMMIT",
+    ] {
+        let (mut session, mut states) = (other.nodes[1].gateway.session(), Vec::new());
+        for sql in script.split(';') {
+            states.extend(session.execute(sql, &[]).await.err().map(|error| error.state));
+        }
+        assert_eq!(states, [SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE], "{script}");
+    }
+    assert!(other.backup(None).await.unwrap_err().contains("unfinished"));
+    other.restore(&file, || {}).await.unwrap();
+    other.audit().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_interrupted_once_its_tables_show_can_be_run_again() {
+    let world = World::bank(3).await;
+    let (first, second) = (world.backup(None).await.unwrap(), world.backup(None).await.unwrap());
+    let other = World::start(3, 3, 2).await;
+    let mut schema = other.nodes[0].cluster.watch_schema();
+    tokio::select! {
+        biased;
+        _ = schema.wait_for(|it| it.catalog.table_named("accounts").is_some()) => {}
+        _ = other.restore(&first, || {}) => panic!("it was to be interrupted"),
+    }
+    other.query("CREATE TABLE later ()").await;
+    other.query("INSERT INTO journal VALUES (DEFAULT)").await;
+    assert!(other.restore(&second, || {}).await.unwrap_err().contains("new cluster"));
+    other.restore(&first, || {}).await.unwrap();
+    other.audit().await;
+    assert_eq!(other.query("SELECT FROM journal LEFT JOIN later ON true").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_enum_is_restored_with_its_order() {
     let (world, other) = (World::start(0, 3, 2).await, World::start(1, 3, 2).await);
     world.query("CREATE TYPE mood AS ENUM ('sad', 'glad')").await;
@@ -471,6 +515,25 @@ async fn a_backup_does_not_rest_on_one_replica_while_others_are_up() {
     };
     let (file, ()) = tokio::join!(world.backup(NonZeroU64::new(2000)), faults);
     file.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_has_to_begin_again_does_not_need_the_node_that_it_asked_first() {
+    let world = World::bank(3).await;
+    for other in [0, 2] {
+        world.network.cut_one_way(world.operator.address(), world.nodes[other].host.address());
+    }
+    let faults = async {
+        while world.holds(1) == 0.0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        while world.holds(1) > 0.0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        world.network.heal();
+        world.network.kill(world.nodes[1].host.address());
+    };
+    tokio::join!(world.backup(None), faults).0.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ pub mod first;
 mod keys;
 pub mod rows;
 pub mod second;
+mod validate;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -45,6 +45,11 @@ pub fn apply<T>(
 
 /// Fails if the sequencer must not be asked to replace `current` with `next`.
 pub fn check_swap(current: &Catalog, next: &Catalog) -> SqlResult<()> {
+    if current.is_half_restored() {
+        let message = "nothing can be defined while the restore of a backup is unfinished";
+        let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+        return Err(error.with_hint("If it was interrupted, run it again with the same file."));
+    }
     match size(&Delta::between(current, next)) {
         bytes if bytes > MOST_DELTA_BYTES => {
             Err(too_large("one transaction's definitions are", MOST_DELTA_BYTES))
