@@ -115,7 +115,13 @@ impl<H: ShardHost> Hosting<H> {
 
     async fn try_open(&mut self, membership: &Membership, shard: &ShardInfo) -> Result<()> {
         let opening = self.holdings()?.opening(self.steward.cluster.node_id(), membership, shard);
-        let Some(opening) = opening else { return Ok(()) };
+        let Some(mut opening) = opening else { return Ok(()) };
+        // An old log may give this node back a seat that it had left. A snapshot of that log lacks the
+        // split however late it is, and would overwrite the descendant here.
+        let is_wanted = shard.replication.wanted.contains(&self.steward.cluster.node_id());
+        if opening.floor > Position(0) && !is_wanted && self.steward.replicas.accepts_loss() {
+            opening.floor = Position(u64::MAX);
+        }
         // Its log must never be durable without the state that it starts from.
         if shard.birth > Position(0) && !self.steward.replicas.stored().contains(&shard.id.group())
         {

@@ -332,6 +332,8 @@ pub enum Command {
     Split(Split),
     /// Says that entries before this one were lost. It logs these outcomes, and aborts all else.
     WriteOff(Vec<Unresolved>),
+    /// Makes a lost split again without its child, which lives on elsewhere. Its rows here are deleted.
+    Cede(Split),
 }
 
 /// The result of a [`Command`].

@@ -78,9 +78,10 @@ impl<'a> Applier<'a> {
                     assert!(alone, "a prepare is named by its entry");
                     replies.push(self.prepare(prepare)?);
                 }
-                Command::Split(split) => {
+                Command::Split(split) | Command::Cede(split) => {
                     assert!(alone, "a split ends a report, and starts a log");
-                    replies.push(self.split(split).map(|()| Applied::Done)?);
+                    let has_child = matches!(command, Command::Split(_));
+                    replies.push(self.split(split, has_child).map(|()| Applied::Done)?);
                 }
                 Command::Refuse(transaction) => replies.push(self.refuse(transaction)?),
                 other => replies.push(self.housekeep(other).map(|()| Applied::Done)?),
@@ -102,7 +103,11 @@ impl<'a> Applier<'a> {
                 self.trim_votes(votes);
                 self.trim_log(log)
             }
-            Command::Write(_) | Command::Prepare(_) | Command::Refuse(_) | Command::Split(_) => {
+            Command::Write(_)
+            | Command::Prepare(_)
+            | Command::Refuse(_)
+            | Command::Split(_)
+            | Command::Cede(_) => {
                 unreachable!("these are dispatched by themselves")
             }
         }

@@ -151,7 +151,7 @@ impl Machine for ShardMachine {
     }
 
     fn stands_alone(command: &Command) -> bool {
-        matches!(command, Command::Prepare(_) | Command::Split(_))
+        matches!(command, Command::Prepare(_) | Command::Split(_) | Command::Cede(_))
     }
 
     fn haste(command: &Command) -> Haste {

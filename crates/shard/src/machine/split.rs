@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_epoch::{Birth, Position, Split};
+use tributary_epoch::{Birth, Position, ShardId, Split};
 use tributary_schema::{SourceId, SourceKind};
 use tributary_store::{KeyRange, Result};
 
@@ -72,7 +72,7 @@ impl Halves {
 }
 
 impl Applier<'_> {
-    pub(super) fn split(&mut self, split: Split) -> Result<()> {
+    pub(super) fn split(&mut self, split: Split, has_child: bool) -> Result<()> {
         let (first, last) = self.shared.layout.hashes().into_inner();
         if split.at > last || split.at.saturating_sub(first) < 2 {
             return Ok(());
@@ -85,7 +85,13 @@ impl Applier<'_> {
         let State { status, voters, .. } = &*self.state;
         let ordered = status.division.as_ref().is_some_and(|it| it.split == split);
         if ordered && status.pending.is_empty() && !status.is_backfilling() && !voters.is_empty() {
-            self.give_birth(split);
+            let [lower, upper] = layouts(&self.shared.layout, split);
+            if has_child {
+                self.give_birth(split, &upper)
+            } else {
+                self.cede(&upper)
+            }
+            self.shrink(&lower, split.child);
         }
         Ok(())
     }
@@ -128,41 +134,52 @@ impl Applier<'_> {
         Ok(())
     }
 
-    fn give_birth(&mut self, split: Split) {
-        let (whole, state, since) = (&self.shared.layout, &mut *self.state, self.position);
-        let [lower, upper] = layouts(whole, split);
-        let extent = |half: &Layout, children| Extent {
-            last: *half.hashes().end(),
-            home: half.home(),
-            since,
-            children,
-        };
-        let status = &mut state.status;
+    fn give_birth(&mut self, split: Split, upper: &Layout) {
+        let (status, since) = (&self.state.status, self.position);
         let mut header = Header { visible: since, log_floor: since, ..Header::default() };
         if status.lost_through > Position(0) {
             // The child may have been born before, and its place in the cut be earlier than this.
             header.log_floor = Position(0);
-            loss::note_loss(&upper, since, self.batch);
+            loss::note_loss(upper, since, self.batch);
         }
         self.batch.put(upper.private(Private::Header), encode(&header));
-        install::save_whole(&status.catalog, &upper, self.batch);
+        install::save_whole(&status.catalog, upper, self.batch);
         self.batch.put(upper.private(Private::Sources), encode(&status.sources));
-        self.batch.put(upper.private(Private::Extent), encode(&extent(&upper, Vec::new())));
+        self.batch.put(upper.private(Private::Extent), encode(&extent(upper, since, Vec::new())));
+        self.state.offspring = Some(split.child.group());
+        self.record.birth = Some(Birth { split, voters: self.state.voters.clone() });
+    }
 
+    /// A replica of the child that comes to this node must find none of the older rows.
+    fn cede(&mut self, upper: &Layout) {
+        let status = &mut self.state.status;
+        let tables = status.catalog.tables.keys().map(|table| table.0);
+        for space in tables.chain(status.sources.keys().map(|source| source.0)) {
+            self.batch.delete_range(upper.space(space));
+        }
+        status.visible = self.position;
+    }
+
+    /// Leaves the shard with its lower half.
+    fn shrink(&mut self, lower: &Layout, child: ShardId) {
+        let (whole, state) = (&self.shared.layout, &mut *self.state);
+        let status = &mut state.status;
         self.shared.close();
         let division = status.division.take().expect("a birth ends a division");
         for SourceId(space) in division.halves.keys() {
             let home = BucketId::new(*space, whole.home());
             self.batch.delete_range(KeyRange::prefix(&home.key(&[], &[])));
         }
-        status.extent =
-            Arc::new(extent(&lower, [&status.extent.children[..], &[split.child]].concat()));
+        let children = [&status.extent.children[..], &[child]].concat();
+        status.extent = Arc::new(extent(lower, self.position, children));
         self.batch.put(whole.private(Private::Extent), encode(&status.extent));
         self.batch.delete(whole.private(Private::Division));
         whole.set(status.extent.last, status.extent.home);
         state.derivers = Derivers::new(&status.catalog, whole);
         (state.halves, state.hot) = (Halves::default(), HotRows::default());
-        state.offspring = Some(split.child.group());
-        self.record.birth = Some(Birth { split, voters: state.voters.clone() });
     }
+}
+
+fn extent(half: &Layout, since: Position, children: Vec<ShardId>) -> Extent {
+    Extent { last: *half.hashes().end(), home: half.home(), since, children }
 }

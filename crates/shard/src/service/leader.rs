@@ -17,7 +17,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{
-    ClusterTime, Ingestion, Load, Membership, Position, Reporter, ShardInfo, Split,
+    ClusterTime, Ingestion, Load, Membership, Position, Reporter, ShardId, ShardInfo, Split,
 };
 use tributary_host::watch;
 use tributary_replica::{Proposal, ProposeError};
@@ -389,7 +389,10 @@ impl<'a> Leader<'a> {
         let ready = status.pending.is_empty() && !status.is_backfilling();
         if order.at <= status.extent.last && (status.division.is_none() || ready) {
             self.splitting = true;
-            self.propose(&Command::Split(order), Purpose::Split);
+            let membership = self.context.cluster.membership();
+            let is_elsewhere = lives_elsewhere(&membership, self.context.shard.id, order.child);
+            let command = if is_elsewhere { Command::Cede(order) } else { Command::Split(order) };
+            self.propose(&command, Purpose::Split);
         }
     }
 
@@ -468,6 +471,14 @@ fn lost_split(membership: &Membership, shard: &ShardInfo, status: &Status) -> Op
     let heirs = membership.shards().filter(|it| it.first_end == status.extent.last);
     let child = heirs.filter(|it| shard.is_ancestor_of(it)).min_by_key(|it| it.hashes.start())?;
     Some(Split { child: child.id, at: *child.hashes.start() })
+}
+
+/// Whether a child that its parent has yet to bear exists already, on a node that the parent is not on.
+/// That replica has later rows than the parent, and a second birth would replace them.
+fn lives_elsewhere(membership: &Membership, parent: ShardId, child: ShardId) -> bool {
+    membership.shard(parent).zip(membership.shard(child)).is_some_and(|(parent, child)| {
+        child.replication.replicas.iter().any(|node| !parent.replication.involves(*node))
+    })
 }
 
 /// Waits for the oldest proposal, and takes with it those behind it that are also done.

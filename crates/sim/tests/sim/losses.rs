@@ -169,3 +169,37 @@ async fn tables_can_be_copied_out_after_losing_splits() {
         lose_and_copy_out(stage, [a, b]).await;
     }
 }
+
+/// The only disk that is left of the parent is from before the split, and the child has moved away.
+#[tokio::test(start_paused = true)]
+async fn a_lost_split_does_not_replace_a_shard_that_has_survived() {
+    let mut stage = Stage::with(Layout { nodes: 5, shards: 1, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+    stage.run("INSERT INTO threads SELECT i, i % 3, 0 FROM generate_series(0, 299) i").await;
+    sleep(Duration::from_secs(1)).await;
+    let holders = |shard| {
+        let replicas =
+            fleet.membership().unwrap().shard(shard).unwrap().replication.clone().replicas;
+        Vec::from_iter(replicas.into_iter().map(|id| fleet.machine_of(id).unwrap()))
+    };
+    let old = Vec::from_iter(holders(ShardId(1)).into_iter().map(|it| (it, fleet.copy_disk(it))));
+    let child = tributary_fleet::split(&operator, &fleet.address(0), ShardId(1)).await.unwrap();
+    sleep(LONG).await;
+    assert_ne!(holders(child), holders(ShardId(1)), "placement spreads the two");
+    stage.run("UPDATE threads SET score = 1").await;
+    let parents = holders(ShardId(1));
+    let (survivor, disk) = old.into_iter().find(|(node, _)| parents.contains(node)).unwrap();
+    parents.iter().for_each(|node| fleet.empty_disk(*node));
+    fleet.swap_disk(survivor, disk);
+
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    let fleet = &stage.fleet;
+    (0..5).for_each(|node| fleet.kill(node));
+    (0..5).for_each(|node| fleet.boot(node));
+    let healthy = timeout(LONG, fleet.until_healthy()).await;
+    assert!(healthy.is_ok(), "{:?} {:?}", fleet.ailment(), fleet.network.failures());
+    stage.forget_epoch();
+    stage.expect("SELECT count(*), max(score) FROM threads", "300,1").await;
+    stage.run("UPDATE threads SET score = 2").await;
+    stage.expect("SELECT sum(score) FROM threads", "600").await;
+}
