@@ -330,14 +330,19 @@ async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
     for commit in ["on", "local"] {
         let stage = stage(3).await;
         let (fleet, root) = (&stage.fleet, root(&stage.fleet));
-        let (late, backlog) = ((root + 1) % 3, &Cell::new(MS));
+        // One that leads would hold up the writes by that alone.
+        let membership = fleet.membership().unwrap();
+        let leaders =
+            Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+        let late = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+        let backlog = &Cell::new(MS);
         let (laggard, lags) = (&fleet.node(late).unwrap().cluster, &RefCell::new(Vec::new()));
         let work_off = async {
             loop {
                 sleep(MS).await;
                 backlog.update(|it| it.saturating_sub(MS).max(MS));
                 let conditions = Conditions { delay: backlog.get(), ..Conditions::default() };
-                for from in [root, (root + 2) % 3].map(|node| fleet.address(node)) {
+                for from in [1, 2].map(|offset| fleet.address((late + offset) % 3)) {
                     fleet.network.set_link_conditions(&from, &fleet.address(late), conditions);
                 }
             }
