@@ -13,4 +13,8 @@ A pipeline gives way after every 16 statements (`gateway/src/wire/mod.rs`).
 
 **Test.** `crates/sim/tests/sim/pools.rs`: `writes_wait_for_a_node_that_falls_ever_further_behind`, `a_long_pipeline_of_hits_lets_other_connections_have_turns`.
 
+**Still open.** The pace only narrows the third case. With 200 `local` writers the node's longest lag fell from 2.2 s to 0.7, but with 200 and 400 ordinary ones only from 2.1 to 1.2
+and from 4.5 to 3.4. A threshold of 300 ms hardly helped. Probably the node seems to have stalled, since its warnings wait behind its frames. Its reads then wait, or miss
+writes as on a stalled node. `writes_wait_for_a_node_that_falls_behind_under_many_writers` is the expected failure.
+
 **Cost.** One overloaded node that is not marked slow now slows all writes. A long pipeline of hits pays for a look at the sockets every 16 statements.
