@@ -11,3 +11,6 @@ decided (`sql/src/bind/subquery.rs`). What was refused is now answered.
 **Test.** `crates/sim/tests/sim/answers.rs`, `a_subquery_that_is_skipped_has_no_effect`.
 
 **Cost.** The earlier operands are evaluated twice, so the statement is refused with `0A000` if one of them is volatile.
+
+**Siblings.** The upper bound of `BETWEEN` and the argument of an aggregate with `FILTER` were missed, and are now treated alike. A later item of an `IN` list,
+a later field of a row comparison and the select list of `EXISTS` still run a subquery that PostgreSQL would skip.

@@ -5,6 +5,6 @@
 **Cause.** It tried each place to cut the text, and each try cost the text's length.
 
 **Fix.** If only single characters repeat before the second separator, one search finds the answer: lazily in the first part, and greedily in
-the second. A pattern with `|` or a repeated group there still tries each place, and can be refused for a long text.
+the second. Any other pattern is followed through the text once, keeping the best cuts that lead to each place in it (`value/src/function/middle.rs`).
 
 **Test.** `crates/sim/tests/sim/answers.rs`, `a_similar_substring_of_a_long_text_takes_one_pass`.

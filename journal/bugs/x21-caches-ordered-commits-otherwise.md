@@ -13,4 +13,8 @@ finds them again. A way that is too long for one write is gone in pieces only af
 
 **Cost.** A write waits until the stream has come as far as its snapshot, and the follower may ask PostgreSQL to flush for that. One write can
 hold 110,000 changes where it would have been several. Beyond that, reads go to PostgreSQL for over a second. The position's table has more rows,
-which an older follower would ignore. If PostgreSQL is lost in the middle of such pieces, sessions that read on without it see a prefix of its log.
+which an older follower would ignore.
+
+**A hole in that fix.** Sessions that read on after PostgreSQL is lost need no lease, and saw the pieces that had been applied by then. The follower now gives
+the catalog a new version before the first piece, so each session's next cached read waits for a barrier, or fails if there can be none. The test is
+`no_session_reads_on_alone_from_a_backlog_that_is_half_applied`. It costs a session that has not read since such a catch-up its reads during a later outage.

@@ -12,7 +12,7 @@
 //! log. docs/follow.md is the guide.
 //!
 //! Invariant: at any epoch, the tables of the caches in the catalog hold the same whole commits, which
-//! PostgreSQL showed before that epoch. While a node has a lease, they are those of one of its snapshots.
+//! PostgreSQL showed before that epoch. Whenever they are read, they are those of one of its snapshots.
 
 mod admin;
 mod caches;

@@ -7,7 +7,7 @@
 //! keeps its locks until it is shown.
 //!
 //! When the way to the next cut is too long for one write, it is gone in pieces. That waits until no
-//! node may read the caches, which is one lease after the last cut that was reached.
+//! node has a lease, which is one lease after the last cut that was reached.
 //!
 //! Invariant: while any node has a lease, what is applied is exactly what some cut shows.
 
@@ -91,7 +91,7 @@ pub struct Batch {
     cut: usize,
     length: usize,
     /// Whether the cut shows no others.
-    is_whole: bool,
+    pub is_whole: bool,
     /// Whether it is only for the sake of the cut that so much is in one write.
     pub is_stretched: bool,
 }

@@ -71,6 +71,8 @@ pub struct Follower {
     probed: (Instant, Arc<Catalog>),
     /// Whether the last step applied something, so that there may be more.
     is_busy: bool,
+    /// Whether the copies may now be taken in pieces to the next cut. See [`Self::recall_readers`].
+    are_readers_recalled: bool,
     next_chores: Instant,
     transactions: Counter,
 }
@@ -98,6 +100,7 @@ impl Follower {
             last_probe: None,
             probed: (now, catalog),
             is_busy: false,
+            are_readers_recalled: false,
             next_chores: now,
             node,
             surveyor,
@@ -379,6 +382,9 @@ impl Follower {
         let Some(batch) = self.backlog.next(probed, self.stream.is_full(), Instant::now()) else {
             return Ok(false);
         };
+        if !batch.is_whole && !self.are_readers_recalled {
+            return self.recall_readers().await.map(|()| false);
+        }
         let ops = match self.translate(batch, &catalog).await? {
             Ok(ops) => ops,
             Err((followed, misfit)) => {
@@ -403,6 +409,19 @@ impl Follower {
         }
         cuts.into_iter().for_each(|cut| self.backlog.add_cut(cut));
         Ok(written.is_ok())
+    }
+
+    /// Stops the reads that need no lease: those that go on when PostgreSQL is lost, and any that is
+    /// slow to choose its epoch. A session's first read under a new version of the catalog waits for a
+    /// barrier, and none is answered until the pieces have come to a cut.
+    async fn recall_readers(&mut self) -> SqlResult<()> {
+        let catalog = self.node.cluster.catalog();
+        match self.node.cluster.swap_catalog(catalog.version, Catalog::clone(&catalog)).await {
+            Ok(_) => self.are_readers_recalled = true,
+            Err(CatalogError::Conflict) => {}
+            Err(unknown) => return Err(SqlError::refused(unknown.to_string())),
+        }
+        Ok(())
     }
 
     /// The ops of a batch, for the tables that are copied.
@@ -475,6 +494,7 @@ impl Follower {
 
     /// Lets go of a batch, but for its changes to tables that are being copied.
     fn set_aside(&mut self, batch: Batch, upstream: &Upstream) {
+        self.are_readers_recalled &= !batch.is_whole;
         let copying = upstream.tables.values().filter(|followed| !followed.is_copied);
         let copying: BTreeMap<_, _> = copying.map(|it| (it.relation.oid, it.id)).collect();
         for Transaction { xid, changes, .. } in self.backlog.remove(batch) {

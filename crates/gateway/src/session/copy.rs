@@ -143,7 +143,7 @@ impl Copier<'_> {
         // The query's rows are freed as they are sent, so the two have one account.
         let both = async { tokio::try_join!(biased; export, send) };
         let (exported, (copy, count)) = Account::default().over(pin!(both)).await?;
-        Ok(self.definer().conclude_query(exported).await.map(|()| {
+        Ok(self.definer().conclude_query(query, &[], exported).await.map(|()| {
             copy.finish(|data| copy_data(self.out, data));
             self.out.signal(Signal::CopyDone);
             Tag::counted("COPY", count)

@@ -14,9 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_schema::{CacheId, Catalog, Delta, LeaseId, SourceId, Unfinished};
+use tributary_schema::{CacheId, Catalog, Delta, LeaseId, Query, SourceId, Unfinished};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
-use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, planning};
+use tributary_value::meter::Meter;
+use tributary_value::{
+    AmbientCall, Expr, Function, Scope, SqlError, SqlResult, SqlState, Value, planning,
+};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -253,13 +256,20 @@ impl Definer<'_> {
     }
 
     /// Carries out the calls of `set_config` and `setval` that a query has made.
-    pub async fn conclude_query<T>(&mut self, rows: SqlResult<T>) -> SqlResult<T> {
+    pub async fn conclude_query<T>(
+        &mut self,
+        query: &Query,
+        params: &[Value],
+        rows: SqlResult<T>,
+    ) -> SqlResult<T> {
         let restarts = self.caller.locals.state.take_restarts();
-        let rows = apply_set_config(self.caller, self.blocks, rows)?;
-        if !restarts.is_empty() {
-            Box::pin(self.restart_sequences(restarts)).await?;
+        let rows = apply_set_config(self.caller, self.blocks, rows);
+        if restarts.is_empty() || rows.as_ref().is_err_and(|it| precedes_effects(it, query, params))
+        {
+            return rows;
         }
-        Ok(rows)
+        let restarted = Box::pin(self.restart_sequences(restarts)).await;
+        rows.and_then(|rows| restarted.map(|()| rows))
     }
 
     /// Nothing that a block defines is built before it commits.
@@ -367,4 +377,19 @@ impl Definer<'_> {
         self.caller.start_clock();
         Ok(Tag::plain("EVICT CACHE"))
     }
+}
+
+/// An error undoes no `setval`, but these come before any. A refusal says that nothing has happened,
+/// and PostgreSQL evaluates constants while it plans.
+fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
+    /// A constant that takes longer is taken not to be the cause.
+    const STEPS: u64 = 1 << 22;
+    let is_cause = |expr: &Expr| {
+        expr.is_row_independent()
+            && expr.is_deterministic()
+            && expr.eval(&[], &Scope::new(params)).is_err_and(|own| own.message == error.message)
+    };
+    let has_cause =
+        || query.rel.any(&|rel| rel.expressions().iter().any(|it| it.contains(&is_cause)));
+    error.state == SqlState::REFUSED || Meter::new(STEPS).run(has_cause)
 }

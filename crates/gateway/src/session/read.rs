@@ -279,6 +279,6 @@ impl Reader<'_> {
             }
         };
         let rows = self.caller.interrupts.guard(deadline, rows).await.flatten();
-        Ok((epoch, self.definer().conclude_query(rows).await?))
+        Ok((epoch, self.definer().conclude_query(query, params, rows).await?))
     }
 }

@@ -74,6 +74,9 @@ async fn a_subquery_that_is_skipped_has_no_effect() {
         (format!("SELECT true OR EXISTS (SELECT WHERE {set} > 0)"), "t 1"),
         (format!("SELECT CASE WHEN random() < 0 THEN {set} END"), "0A000 1"),
         ("SELECT max(CASE n WHEN 2 THEN (SELECT nextval('s') + n) END) FROM t".into(), "3 2"),
+        (format!("SELECT n BETWEEN 9 AND {set} FROM t"), "f f f 1"),
+        (format!("SELECT n BETWEEN SYMMETRIC 2 AND {next} FROM t ORDER BY n"), "t t f 2"),
+        (format!("SELECT count({set}) FILTER (WHERE n > 9), sum({next}) FILTER (WHERE n > 1) FROM t"), "0,2 2"),
         (format!("UPDATE t SET n = coalesce(n, {next})"), "1"),
         ("SELECT setval('s', coalesce((SELECT max(n) FROM t), 1), (SELECT max(n) IS NOT NULL FROM t))".into(), "3 4"),
     ];
@@ -102,6 +105,21 @@ async fn setval_is_rolled_back_only_with_the_sequence_itself() {
         ("BEGIN; CREATE TABLE u (n int DEFAULT nextval('q')); SELECT setval('q', 80); INSERT INTO u DEFAULT VALUES; COMMIT; TABLE u", "81"),
         ("SELECT setval('q', 85); BEGIN; ALTER SEQUENCE q RESTART; SELECT setval('q', 90); ROLLBACK; SELECT nextval('q')", "86"),
         ("BEGIN; CREATE SEQUENCE r; SELECT setval('r', 5), setval('q', 6); COMMIT; SELECT nextval('r'), nextval('q')", "6,7"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn setval_outlasts_the_failure_of_its_statement() {
+    expect_all(&[
+        ("CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (0)", ""),
+        ("SELECT setval('s', 50), 1 / n FROM t", "22012"),
+        ("SELECT nextval('s')", "51"),
+        ("SELECT 1 / n, setval('s', 5) FROM t", "22012"),
+        ("SELECT setval('s', 5), 1 / 0 FROM t", "22012"),
+        ("SELECT nextval('s')", "52"),
+        ("BEGIN; LOCK t; SELECT setval('s', 60), nextval('s'), setval('s', 0)", "22003"),
+        ("ROLLBACK; SELECT nextval('s')", "62"),
     ])
     .await;
 }
@@ -136,6 +154,9 @@ async fn a_similar_substring_of_a_long_text_takes_one_pass() {
         (&of(r#"%#"b#"%"#), "b"),
         (&of(r#"%#"[0-9]+#"%"#), "12"),
         (&of(r#"a{2,}b?#"[b-c0-9]{1,3}#"(c|2c)"#), "b12"),
+        (&of(r#"%#"(b|b1|x)#"%"#), "b1"),
+        (&of(r#"(aa|a)+b?#"([0-9]|b[0-9]){1,2}#"%"#), "b12"),
+        (&of(r#"(a|b)*#"(#d+?c?)*#"_"#), "12"),
     ])
     .await;
 }

@@ -257,6 +257,7 @@ impl Binder<'_> {
         }
         let filter =
             call.agg_filter.as_deref().map(|node| self.boolean(node, "FILTER")).transpose()?;
+        self.skip_effects(&argument, filter.iter().cloned().map(super::subquery::is_not_true))?;
         let mut order = Vec::new();
         for by in each!(SortBy, call.agg_order) {
             let mut key = self.expr(required(&by.node)?)?;

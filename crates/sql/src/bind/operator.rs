@@ -168,6 +168,9 @@ impl Binder<'_> {
                 let (left, right) = (self.row_again(&subject)?, self.row_again(bound)?);
                 sides.push(self.compare_rows(name, left, right)?);
             }
+            if !symmetric {
+                self.skip_later_effects(sides.iter(), build::not)?;
+            }
             ranges.push(Expr::all(sides));
         }
         Ok(build::any(ranges))

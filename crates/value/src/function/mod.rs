@@ -7,6 +7,7 @@ mod elementary;
 mod json;
 mod like;
 mod math;
+mod middle;
 mod pattern;
 mod regex;
 mod similar;

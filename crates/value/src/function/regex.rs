@@ -108,7 +108,7 @@ fn most_repeats(bounds: &str) -> u64 {
 }
 
 /// The first element of a regular expression: an escape, a bracketed class, or a character.
-fn first_token(pattern: &str) -> Option<&str> {
+pub(super) fn first_token(pattern: &str) -> Option<&str> {
     let mut chars = pattern.chars();
     match chars.next()? {
         '\\' => drop(chars.next()),

@@ -2,8 +2,9 @@
 //!
 //! Two separators, each the escape and `"`, cut the pattern into three parts. The first takes as
 //! little of the text as it can, and the second, which is the answer, as much. The library would take
-//! the first match that it finds, so in general it is only asked whether a whole piece matches.
+//! the first match that it finds, so it chooses only where that is the right one.
 
+use super::middle::middle;
 use super::regex::{Regex, lazily};
 use crate::{SqlError, SqlResult, SqlState, meter};
 
@@ -17,9 +18,8 @@ pub(super) fn extract<'t>(
         parts.insert(0, String::new());
     }
     parts.resize(3, String::new());
-    let whole = |parts: &[String]| Regex::get(&format!("^(?:{})$", parts.join(")(?:")), false);
-    let fits = |regex: &Regex, piece: &str| SqlResult::Ok(regex.over(piece)?.is_match(piece));
-    if !fits(&*whole(&parts)?, text)? {
+    let whole = Regex::get(&format!("^(?:{})$", parts.join(")(?:")), false)?;
+    if !whole.over(text)?.is_match(text) {
         return Ok(None);
     }
     // Where only single characters repeat, the earliest ends of two matches' repeats are a match too,
@@ -29,20 +29,9 @@ pub(super) fn extract<'t>(
         let found = regex.over(text)?.captures(text).and_then(|groups| groups.get(1));
         return Ok(found.map(|found| found.as_str()));
     }
-    let cuts = || (0..=text.len()).filter(|at| text.is_char_boundary(*at));
-    let (first, later) = (whole(&parts[..1])?, whole(&parts[1..])?);
-    let (second, third) = (whole(&parts[1..2])?, whole(&parts[2..])?);
-    for start in cuts() {
-        if !fits(&first, &text[..start])? || !fits(&later, &text[start..])? {
-            continue;
-        }
-        for end in cuts().rev().take_while(|end| *end >= start) {
-            if fits(&third, &text[end..])? && fits(&second, &text[start..end])? {
-                return Ok(Some(&text[start..end]));
-            }
-        }
-    }
-    Ok(None)
+    // This pays for the pass, and shows that each part is a pattern by itself.
+    parts.iter().try_for_each(|part| Regex::get(part, false)?.over(text).map(drop))?;
+    Ok(middle(text, [&parts[0], &parts[1], &parts[2]])?.map(|range| &text[range]))
 }
 
 /// A regular expression for each of the pattern's parts.

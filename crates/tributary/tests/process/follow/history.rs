@@ -1,5 +1,6 @@
 //! The copies hold one prefix of one history, whatever becomes of the follower or of PostgreSQL.
 
+use tokio_postgres::SimpleQueryMessage;
 use tributary_testkit::Postgres;
 
 use super::{Pair, answer, run, until};
@@ -196,6 +197,44 @@ async fn a_backlog_that_is_too_long_for_one_write_needs_no_new_copy() {
     }
     pair.cluster.up();
     pair.expect_cached(&pair.through(0, "app").await, count, "120002").await;
+    assert_eq!(pair.copies(), 1);
+}
+
+#[tokio::test]
+async fn no_session_reads_on_alone_from_a_backlog_that_is_half_applied() {
+    let pair = with_table().await;
+    let (admin, count) = (pair.direct("postgres").await, "SELECT count(*) FROM t");
+    let reader = pair.through(0, "app").await;
+    run(&reader, &format!("CREATE CACHE d AS {count}")).await;
+    pair.expect_cached(&reader, count, "2").await;
+    // The follower cannot look meanwhile, so it finds all the rows at once.
+    let blocker = pair.direct("postgres").await;
+    run(&blocker, "BEGIN; LOCK pg_enum").await;
+    run(&admin, "SELECT pg_current_xact_id()").await;
+    let waiting = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
+    until("the follower to wait", async || answer(&admin, waiting).await == "t").await;
+    for part in 1..=15 {
+        let rows = format!("SELECT {part}00000 + n, n FROM generate_series(1, 10000) n");
+        run(&admin, &format!("INSERT INTO t {rows}")).await;
+    }
+    let applied = || {
+        let page = pair.metrics(0);
+        let name = "tributary_follow_transactions_total ";
+        page.lines().find_map(|line| line.strip_prefix(name)).map(str::to_owned)
+    };
+    let before = applied();
+    run(&blocker, "COMMIT").await;
+    until("the first piece", async || applied() != before).await;
+    pair.postgres.stop();
+    // By then the node has found that it is alone. If not, the read fails, which is right too.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for message in reader.simple_query(count).await.unwrap_or_default() {
+        if let SimpleQueryMessage::Row(row) = message {
+            assert_eq!(row.get(0), Some("150002"));
+        }
+    }
+    pair.postgres.resume();
+    pair.expect_cached(&pair.through(0, "app").await, count, "150002").await;
     assert_eq!(pair.copies(), 1);
 }
 
