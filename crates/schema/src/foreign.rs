@@ -42,6 +42,14 @@ pub struct Rules {
     pub binds_parents: bool,
 }
 
+impl Rules {
+    /// Whether a write of a parent may delete or change its children.
+    pub fn acts(&self) -> bool {
+        let checks = |it| matches!(it, Reaction::NoAction | Reaction::Restrict);
+        !checks(self.on_delete) || !checks(self.on_update)
+    }
+}
+
 /// A [`Declaration`] that is a foreign key with rules.
 #[derive(Clone, Copy)]
 pub struct ForeignKey<'a> {

@@ -22,8 +22,8 @@ pub(crate) use enforce::{Enforcer, Views};
 pub(crate) use link::Link;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
-    Action, Catalog, Declaration, Mutation, OnConflict, Reaction, Rel, Rules, SourceId, Table,
-    TableId, Unique, Upsert,
+    Action, Catalog, Declaration, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique,
+    Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
 use tributary_value::{
@@ -214,18 +214,14 @@ impl Target {
         let is_new = inserts || sets(&self.table.key);
         let parents = self.parents.iter().filter(|link| is_new || sets(&link.columns));
         let children = self.children.iter().filter(|link| deletes || sets(&link.referenced));
-        let acts = |rules: &Rules| {
-            let checks = |it| matches!(it, Reaction::NoAction | Reaction::Restrict);
-            !checks(rules.on_delete) || !checks(rules.on_update)
-        };
         let mut linked: BTreeSet<_> = parents.map(|link| link.parent.id).collect();
-        let mut pending: Vec<_> = children.map(|it| (it.child.id, acts(&it.rules))).collect();
+        let mut pending: Vec<_> = children.map(|it| (it.child.id, it.rules.acts())).collect();
         let mut written = BTreeSet::new();
         while let Some((table, is_written)) = pending.pop() {
             linked.insert(table);
             if is_written && written.insert(table) {
                 let keys = catalog.foreign_keys().filter(|key| key.parent == table);
-                pending.extend(keys.map(|key| (key.child, acts(key.rules))));
+                pending.extend(keys.map(|key| (key.child, key.rules.acts())));
             }
         }
         linked

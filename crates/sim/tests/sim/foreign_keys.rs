@@ -174,3 +174,16 @@ async fn an_error_names_the_key_and_the_table_of_the_child() {
         assert!(said.contains(words), "{said:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_type_does_not_change_which_parent_a_child_has() {
+    expect_all(&[
+        ("CREATE TABLE p (x real PRIMARY KEY); INSERT INTO p VALUES (16777216)", ""),
+        ("CREATE TABLE c (i int REFERENCES p, r real REFERENCES p, other real)", ""),
+        ("INSERT INTO c VALUES (16777217, 16777216)", ""),
+        ("ALTER TABLE p ALTER x TYPE float8", "0A000"),
+        ("ALTER TABLE c ALTER r TYPE float8", "0A000"),
+        ("ALTER TABLE c ALTER i TYPE bigint, ALTER other TYPE float8", ""),
+    ])
+    .await;
+}

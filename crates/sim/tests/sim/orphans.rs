@@ -69,6 +69,22 @@ async fn a_write_from_before_a_key_does_not_commit_after_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_snapshot_from_before_a_key_was_dropped_does_not_act_on_it() {
+    let stage = stage("CREATE TABLE c (p int); INSERT INTO p VALUES (1, 1)").await;
+    stage.run("INSERT INTO c VALUES (1)").await;
+    for (level, action) in [(LEVELS[1], "CASCADE"), (LEVELS[2], "SET NULL")] {
+        let key = format!("FOREIGN KEY (p) REFERENCES p ON DELETE {action}");
+        stage.run(&format!("ALTER TABLE c ADD CONSTRAINT k {key}")).await;
+        let mut open = stage.session(1).await.unwrap();
+        run(&mut open, &format!("BEGIN ISOLATION LEVEL {level}; SELECT * FROM p")).await.unwrap();
+        stage.run("ALTER TABLE c DROP CONSTRAINT k").await;
+        let error = run(&mut open, "DELETE FROM p WHERE id = 1; COMMIT").await.unwrap_err();
+        assert_eq!(error.state, SqlState::REFUSED);
+        stage.expect("SELECT p FROM c", "1").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_from_before_a_lock_does_not_hide_a_child() {
     let stage = stage("CREATE TABLE c (p int REFERENCES p); INSERT INTO p VALUES (1, 1)").await;
     let mut open = stage.session(1).await.unwrap();

@@ -263,6 +263,7 @@ impl Editor {
                 old.name
             );
         }
+        self.check_retyped_key(id, index, ty)?;
         let default = self.refitted_default(id, index, &new)?;
         // A quoted literal was read as the old type, which rounded or reworded it.
         if let Some(text) = self.catalog.texts.defaults.get_mut(&(id, index))

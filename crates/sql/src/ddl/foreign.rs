@@ -2,11 +2,12 @@
 //!
 //! Invariant: whenever a key comes to bind more writes, each table that it involves is marked as
 //! rewritten. So no write that was drafted without the key commits after one that relies on it.
+//! The same mark keeps a key from acting on children once it has been dropped.
 
 use std::collections::BTreeSet;
 
 use pg_query::protobuf::{AlterTableType as Kind, ConstrType};
-use tributary_schema::{Constraint, Declaration, Reaction, Rules, TableId, Timing};
+use tributary_schema::{Constraint, Declaration, ForeignKey, Reaction, Rules, TableId, Timing};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{Expr, SqlError, SqlResult, Type};
 
@@ -192,11 +193,31 @@ impl Editor {
     /// The tables whose writes a foreign key binds differently than before the statement, if at all.
     pub(super) fn newly_bound(&self) -> BTreeSet<TableId> {
         let (old, new) = (&self.original.declarations, &self.catalog.declarations);
-        let kept = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-        let changed = new.iter().skip(kept).filter(|it| !old.iter().skip(kept).any(|o| o == *it));
-        let keys = changed.filter_map(Declaration::enforced);
+        let keys = lacking(new, old);
         let claims = |key| self.catalog.anchor(key).map(|unique| unique.claims);
         keys.flat_map(|key| [key.child, key.parent].into_iter().chain(claims(key))).collect()
+    }
+
+    /// The tables on which a key that the statement has dropped used to act. A write that was drafted
+    /// with it would still delete or change their rows.
+    pub(super) fn newly_spared(&self) -> BTreeSet<TableId> {
+        let (old, new) = (&self.original.declarations, &self.catalog.declarations);
+        let acting = lacking(old, new).filter(|key| key.rules.acts());
+        acting.map(|key| key.child).collect()
+    }
+
+    /// A `real` matches by rounding, so as another type it might have other parents or children.
+    pub(super) fn check_retyped_key(&self, id: TableId, column: usize, to: Type) -> SqlResult<()> {
+        let has_it = |key: ForeignKey| {
+            key.child == id && key.columns.contains(&column)
+                || key.parent == id && key.referenced.contains(&column)
+        };
+        let from = self.table(id).columns[column].ty;
+        if from == Type::Float4 && to != from && self.catalog.foreign_keys().any(has_it) {
+            let error = SqlError::unsupported("changing the type of a foreign key's real column");
+            return Err(error.with_hint("Drop the constraint, and add it again afterwards."));
+        }
+        Ok(())
     }
 
     /// The columns of each key that a foreign key may refer to.
@@ -225,6 +246,16 @@ impl Editor {
         }
         Ok(columns)
     }
+}
+
+/// The enforced keys among `these` that `those` lack.
+fn lacking<'a>(
+    these: impl IntoIterator<Item = &'a Declaration> + Copy,
+    those: impl IntoIterator<Item = &'a Declaration> + Copy,
+) -> impl Iterator<Item = ForeignKey<'a>> {
+    let kept = these.into_iter().zip(those).take_while(|(this, that)| this == that).count();
+    let is_lacking = move |it: &&Declaration| !those.into_iter().skip(kept).any(|that| that == *it);
+    these.into_iter().skip(kept).filter(is_lacking).filter_map(Declaration::enforced)
 }
 
 fn no_matching_key(table: &str) -> SqlError {

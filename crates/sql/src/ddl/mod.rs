@@ -170,10 +170,11 @@ impl Editor {
     }
 
     /// Shuts out the writes that were drafted before a table got another name or other columns,
-    /// since its rows may be moved next, or a `UNIQUE`, whose claims they lack, or a foreign key.
+    /// since its rows may be moved next, or a `UNIQUE`, whose claims they lack, or gained or lost a
+    /// foreign key.
     fn mark_reshaped(&mut self) {
-        for id in self.newly_bound().into_iter().filter(|id| self.original.tables.contains_key(id))
-        {
+        let linked = &self.newly_bound() | &self.newly_spared();
+        for id in linked.into_iter().filter(|id| self.original.tables.contains_key(id)) {
             self.catalog.mark_rewritten(id);
         }
         for (id, new) in self.original.tables.edits(&self.catalog.tables) {
