@@ -146,6 +146,45 @@ async fn a_node_that_lags_finds_no_duplicate_in_a_row_that_is_gone() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lags_behind_a_change_of_the_catalog_finds_no_constraint_broken() {
+    let (parent, ddl) = ("INSERT INTO sessions VALUES (1, 0)", "CREATE TABLE other (id int)");
+    let mut wrong = Vec::new();
+    for (theirs, ours) in [
+        (parent, "INSERT INTO visits VALUES (1, NULL)"),
+        (parent, "INSERT INTO visits VALUES (NULL, 1)"),
+        ("DELETE FROM sessions WHERE id = 0", "INSERT INTO sessions VALUES (0, 1)"),
+    ] {
+        let (network, nodes) = sessions().await;
+        let (mut near, mut far) =
+            (Connection::to(&nodes[0]).await, Connection::to(&nodes[2]).await);
+        let later = "later int REFERENCES sessions INITIALLY DEFERRED";
+        near.ok(&format!("CREATE TABLE visits (now int REFERENCES sessions, {later})")).await;
+        near.ok("INSERT INTO sessions VALUES (0, 0)").await;
+        far.ok("SET statement_timeout = '30s'").await;
+        begin_to_lag(&network, &nodes);
+        near.ok(theirs).await;
+        let ours = async {
+            sleep(Duration::from_millis(50)).await;
+            far.query(&format!("BEGIN; {ours}; COMMIT")).await
+        };
+        let (_, answer) = tokio::join!(biased; near.ok(ddl), ours);
+        wrong.extend(answer.err().filter(|it| !it.starts_with("40001")));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_foreign_key_that_has_been_dropped_refuses_nothing_for_good() {
+    let (_network, nodes) = sessions().await;
+    let (mut a, mut b) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    a.ok("CREATE TABLE visits (session int CONSTRAINT k REFERENCES sessions)").await;
+    b.ok("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM sessions").await;
+    a.ok("ALTER TABLE visits DROP CONSTRAINT k").await;
+    let answer = b.query("INSERT INTO visits VALUES (9)").await;
+    assert!(answer.as_ref().is_err_and(|it| it.starts_with("40001")), "{answer:?}");
+}
+
 /// Runs `ours` 20 times on a table of 2,000 rows, while `theirs` gives another client statements.
 async fn beside(ours: &str, theirs: impl Fn(usize) -> String) -> Vec<String> {
     let (_network, nodes) = sessions().await;

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use tokio::time::timeout_at;
 use tributary_epoch::Epoch;
-use tributary_schema::{Rel, TableId};
+use tributary_schema::{Catalog, Declaration, Rel, TableId};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::{Isolation, Transaction};
@@ -93,7 +93,7 @@ impl Transaction {
         error: &SqlError,
         context: &mut Context<'_>,
     ) -> SqlResult<bool> {
-        if self.has_snapshot() || !error.state.0.starts_with(b"23") {
+        if self.has_snapshot() || !breaks_constraint(error) {
             return Ok(false);
         }
         let (cluster, epoch) = (self.engine.cluster(), self.confirmed(context).await?);
@@ -104,21 +104,28 @@ impl Transaction {
         Ok(is_news)
     }
 
-    /// A snapshot cannot move, but may lack a parent that was acknowledged before it was taken. Returns a
-    /// confirmed epoch, if a statement that failed with `error` should be held against that.
+    /// A snapshot cannot move, and nor can a statement whose catalog has been replaced. Either may lack a
+    /// parent that was acknowledged before it. Returns a confirmed epoch, if a statement that failed with
+    /// `error` should be held against that. Fails if it may have broken a key that is no more.
     pub(super) async fn doubts_snapshot(
         &self,
         error: &SqlError,
         context: &Context<'_>,
     ) -> SqlResult<Option<Epoch>> {
-        let is_sure = !self.has_snapshot() || self.confirmation == Confirmation::InTime;
-        if is_sure || error.state != SqlState::FOREIGN_KEY_VIOLATION {
-            return Ok(None);
+        let (cluster, old) = (self.engine.cluster(), context.catalog);
+        let breaks_key = error.state == SqlState::FOREIGN_KEY_VIOLATION;
+        let is_in_doubt = match self.has_snapshot() {
+            true => breaks_key && self.confirmation != Confirmation::InTime,
+            false => breaks_constraint(error) && old.version != cluster.catalog_version(),
+        };
+        let confirmed = if is_in_doubt { Some(self.confirmed(context).await?) } else { None };
+        if breaks_key && names_former_key(error, old, &cluster.catalog()) {
+            return Err(serialization_failure().with_detail("A foreign key has been changed."));
         }
-        Ok(Some(self.confirmed(context).await?).filter(|epoch| self.is_before(*epoch)))
+        Ok(confirmed.filter(|epoch| *epoch > self.snapshot.unwrap_or(context.epoch)))
     }
 
-    /// Fails if `write` breaks a foreign key only because the snapshot is behind `epoch`.
+    /// Fails if `write` breaks a constraint only because it read before `epoch`.
     pub(super) async fn check_violation(
         &self,
         (write, params): (&PreparedWrite, &[Value]),
@@ -138,6 +145,18 @@ impl Transaction {
         let epoch = timeout_at(context.deadline, confirmed).await.ok().and_then(Result::ok);
         epoch.ok_or_else(|| SqlError::refused("the sequencer cannot be reached"))
     }
+}
+
+fn breaks_constraint(error: &SqlError) -> bool {
+    error.state.0.starts_with(b"23")
+}
+
+/// Whether `error` is about a key that `old` has, and that has been dropped or changed in `new`.
+fn names_former_key(error: &SqlError, old: &Catalog, new: &Catalog) -> bool {
+    let is_named = |key: &&Declaration| error.message.contains(&format!("\"{}\"", key.name));
+    // A migration's own catalog has a higher version than any of the cluster's.
+    new.version > old.version
+        && old.declarations.iter().filter(is_named).any(|key| !new.declarations.contains(key))
 }
 
 fn written(draft: &Draft) -> BTreeMap<(TableId, &[u8]), &Option<Row>> {
