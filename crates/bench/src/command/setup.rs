@@ -229,6 +229,9 @@ impl Setup {
     pub async fn load(&self, stage: &mut Stage) -> Result<()> {
         if !self.skip_load {
             self.import(stage).await?;
+            if self.on_disk {
+                stage.servers.write_back().await?;
+            }
         }
         stage.facts.stored_bytes = stage.servers.stored_bytes();
         if self.on_disk { stage.servers.deny_page_cache() } else { Ok(()) }

@@ -117,6 +117,12 @@ impl Servers {
         Ok(())
     }
 
+    /// A node keeps its latest writes in memory, and that may be all of a small load. One that is
+    /// stopped writes them to its tables.
+    pub async fn write_back(&mut self) -> Result<()> {
+        if self.cluster.is_some() { self.restart().await } else { Ok(()) }
+    }
+
     pub async fn placement(&self) -> Result<Placement> {
         let nodes = self.nodes()?;
         let mut status = tokio::process::Command::new(&self.cluster()?.program);

@@ -65,6 +65,8 @@ fn answers_are_right_when_they_come_from_the_disk() {
     let flags = format!("--base-port {} --dir {} {SMALL}", ports.base, dir.path().display());
     let report = report(&mut tributary(&format!("bench --on-disk {flags} {SHORT}")));
     assert_eq!(report["void"], false);
+    // The load is about 50 MB, so this says that it is not in the write buffers.
+    assert!(report["setup"]["stored_bytes"].as_u64() > Some(20 << 20));
     assert!(report["disk_read_bytes_per_second"].as_f64() > Some(0.0));
 }
 
