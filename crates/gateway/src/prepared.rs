@@ -300,7 +300,10 @@ impl Statements {
 
     pub fn insert(&self, text: &str, declared: &[Option<Type>], prepared: &Arc<Prepared>) {
         let bytes = text.len() + prepared.constant_bytes / 16;
-        if bytes > MAX_SHARED_TEXT_BYTES || prepared.bytes() > MAX_SHARED_BYTES {
+        if bytes > MAX_SHARED_TEXT_BYTES
+            || prepared.bytes() > MAX_SHARED_BYTES
+            || heap::is_crowded()
+        {
             return;
         }
         let bytes = bytes.max(prepared.bytes() / BYTES_FOR_TEXT);

@@ -28,6 +28,8 @@ pub(crate) const STATEMENT_BYTES: usize = 1 << 30;
 const NODE_BYTES: usize = 2 << 30;
 /// Further room for claims that are not large, so that a few large ones cannot get them refused.
 const RESERVE_BYTES: usize = 256 << 20;
+/// What is kept stops here. It may stay for days, and queries need the rest to be parsed and bound.
+const KEPT_BYTES: usize = NODE_BYTES + RESERVE_BYTES / 2;
 const LARGE_BYTES: usize = 4 << 20;
 /// So little is never refused, and touches nothing that threads share.
 const SMALL_BYTES: usize = 128 << 10;
@@ -125,9 +127,21 @@ pub(crate) fn too_large(most: usize) -> SqlError {
         .with_detail(format!("The statement would take more than {} MiB.", most >> 20))
 }
 
-/// Fails if the node has no room for one who has claimed about so much to claim more.
+/// Whether the node has room for nothing more that outlasts its statement.
+#[inline]
+pub fn is_crowded() -> bool {
+    CLAIMED.load(Relaxed) > KEPT_BYTES
+}
+
+/// Fails if the node has no room for one who keeps about so much to keep more.
 #[inline]
 pub fn check_room(own: usize) -> SqlResult<()> {
+    if own >= SMALL_BYTES && is_crowded() { Err(no_room()) } else { check_reserve(own) }
+}
+
+/// [`check_room`] for what ends with its statement, or is needed to read a cache.
+#[inline]
+pub fn check_reserve(own: usize) -> SqlResult<()> {
     if own < SMALL_BYTES || CLAIMED.load(Relaxed) <= most_for(own) {
         Ok(())
     } else {

@@ -70,7 +70,9 @@ impl Named {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         if !name.is_empty() {
-            heap::check_room(self.bytes + prepared.bytes())?;
+            let check =
+                if prepared.matches_a_cache() { heap::check_reserve } else { heap::check_room };
+            check(self.bytes + prepared.bytes())?;
             self.claim.resize(self.own_bytes + name.len())?;
         }
         self.insert(name, prepared);

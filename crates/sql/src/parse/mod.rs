@@ -164,7 +164,7 @@ pub fn parse(text: &str) -> SqlResult<Vec<Parsed>> {
         let mut held = text.len();
         let parse = |tokens| {
             planning::checkpoint();
-            planning::insist(heap::check_room(held))?;
+            planning::insist(heap::check_reserve(held))?;
             let parsed = Tokens { source: &source, tokens }.statement()?;
             held += parsed.claim.bytes();
             Ok(parsed)

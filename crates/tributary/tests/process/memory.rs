@@ -128,3 +128,35 @@ fn what_connections_keep_is_bounded_for_all_together() {
     await_connections(&cluster, 1);
     run(&mut client, &prepare);
 }
+
+#[test]
+fn a_cache_is_read_however_many_statements_others_have_prepared() {
+    let (cluster, mut client) = node();
+    let columns = Vec::from_iter((0..40).map(|i| format!("t.v AS c{i}"))).join(",");
+    let read = format!("SELECT {columns} FROM t WHERE id =");
+    run(&mut client, &format!("CREATE CACHE c AS {read} $1"));
+    let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(1 << 20));
+    let large = format!("{} SELECT 1 FROM c7", doubled(&separator, 7));
+    let small = format!("SELECT coalesce({}) FROM t", times(300, "id"));
+    let (mut keepers, mut names) = (Vec::new(), 0..);
+    for sql in [large, small] {
+        // Until a new connection can prepare none.
+        loop {
+            let keeper = keepers.push_mut(start(&cluster));
+            let is_kept = |name: &u32| {
+                keeper.send(
+                    &[encode(&format!("Parse s{name} | {sql} -- {name}")), encode("Sync")].concat(),
+                );
+                keeper.read_through("Z")[0].starts_with('1')
+            };
+            if names.by_ref().take_while(is_kept).count() == 0 {
+                break;
+            }
+        }
+    }
+    run(&mut client, &format!("{read} 1"));
+    for name in 0..50 {
+        client.send(&[encode(&format!("Parse s{name} | {read} $1")), encode("Sync")].concat());
+        assert_eq!(client.read_through("Z"), ["1 ", "Z I"]);
+    }
+}
