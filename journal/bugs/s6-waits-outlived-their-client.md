@@ -14,4 +14,4 @@ this draws from a closed socket ends the session. A client that has only finishe
 `a_client_that_has_only_finished_sending_gets_its_answers` and `a_client_that_is_killed_is_noticed_through_tls_too`.
 
 **Cost.** A client that sends a statement and leaves without waiting has it carried out only if that takes under 250 ms, or it has reached
-its shard by then. In front of a PostgreSQL nothing has changed.
+its shard by then. In front of a PostgreSQL [the rule is simpler](a-relayed-session-outlived-its-client.md).

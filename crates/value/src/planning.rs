@@ -15,7 +15,7 @@ use crate::heap::{self, Account};
 use crate::meter::{self, Finally, Watch};
 use crate::{Meter, SqlError, SqlResult, SqlState};
 
-/// Checkpoints between looks. There may be a search through all of a statement's names between two.
+/// Checkpoints between looks.
 const LOOK_NODES: u64 = 1 << 10;
 
 /// What some planning may take.
@@ -89,8 +89,14 @@ pub fn within<T>(limits: Limits, work: impl FnOnce() -> SqlResult<T>) -> SqlResu
 /// A place at which planning may end. It is to be passed for each node that is visited or made.
 #[inline]
 pub fn checkpoint() {
+    checkpoints(1);
+}
+
+/// A [`checkpoint`] for work that takes as long as visiting so many nodes.
+#[inline]
+pub fn checkpoints(nodes: u64) {
     PROGRESS.with(|progress| {
-        progress.nodes.set(progress.nodes.get() + 1);
+        progress.nodes.set(progress.nodes.get() + nodes);
         if progress.nodes.get() >= progress.next_look.get() {
             look(progress);
         }

@@ -6,6 +6,7 @@
 //! Invariant: caches are made and dropped only by those who could drop all their tables.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -234,7 +235,7 @@ impl<C: Client> RelayedSession<'_, C> {
     async fn await_cache(&mut self, name: &str) -> Attempt<()> {
         let cluster = &self.shared().cluster;
         let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
-        let mut cancelled = std::pin::pin!(canceller.next());
+        let (mut cancelled, mut departure) = (pin!(canceller.next()), pin!(canceller.departure()));
         loop {
             let catalog = cluster.catalog();
             // The statement has taken effect either way, so it must not say that it can be retried.
@@ -262,6 +263,7 @@ impl<C: Client> RelayedSession<'_, C> {
                     return Err(error.with_detail("It goes on being built, until it is dropped.").into());
                 }
                 step = step => step,
+                () = &mut departure => break,
             };
             if let Ok(Some(epoch)) = step {
                 self.epoch = self.epoch.max(epoch);
@@ -274,9 +276,14 @@ impl<C: Client> RelayedSession<'_, C> {
                 {
                     self.out.notice(&format!("copying table {}: {}", table.name, table.detail));
                 }
-                self.send_now().await?;
+                if self.send_now().await.is_err() {
+                    break;
+                }
             }
         }
+        // The client has gone. That is no error, since its commit may have more caches to make.
+        self.out.warning(SqlState::WARNING, "it is not ready: it goes on being built");
+        Ok(())
     }
 
     /// After this, the batch can no longer be relayed.

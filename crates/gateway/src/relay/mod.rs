@@ -32,6 +32,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_follow::{Follow, Freshness, LocalTime};
+use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Message, Rows, Wire, put_message};
@@ -100,11 +101,14 @@ pub async fn serve(
     gateway: &Gateway,
     upstream: Arc<Upstream>,
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    hang_up: Option<HangUp>,
 ) {
-    let Some(secrets) = &gateway.0.secrets else { return admit(gateway, &upstream, stream).await };
+    let Some(secrets) = &gateway.0.secrets else {
+        return admit(gateway, &upstream, stream, hang_up).await;
+    };
     let cancel = |key| cancel(&gateway.0, &upstream.server, key);
     if let Some(stream) = wire::encrypt(stream, secrets, cancel).await {
-        admit(gateway, &upstream, stream).await;
+        admit(gateway, &upstream, stream, hang_up).await;
     }
 }
 
@@ -122,13 +126,19 @@ async fn send_cancellation(server: &Server, packet: &[u8]) -> SqlResult<()> {
     Ok(())
 }
 
-async fn admit(gateway: &Gateway, upstream: &Upstream, mut client: impl Client) {
+async fn admit(
+    gateway: &Gateway,
+    upstream: &Upstream,
+    mut client: impl Client,
+    hang_up: Option<HangUp>,
+) {
     let (shared, server) = (&*gateway.0, &upstream.server);
     let Some((code, startup)) = wire::startup_packet(&mut client).await else { return };
     if code == CANCEL_REQUEST {
         return cancel(shared, server, startup).await;
     }
     let canceller = Arc::<Canceller>::default();
+    _ = hang_up.map(|hang_up| canceller.hang_up.set(hang_up));
     let entry = async {
         let login = login::log_in(&mut client, server, (code, &startup), shared.secrets.is_some());
         let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
@@ -668,7 +678,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
-                poll_fn(|context| self.replies.poll_fill(&mut self.upstream, context)).await?;
+                // It may wait for a lock for as long as another holds that.
+                let filled = poll_fn(|context| self.replies.poll_fill(&mut self.upstream, context));
+                tokio::select! {
+                    biased;
+                    filled = filled => filled?,
+                    () = self.canceller.departure() => return Err(Ended),
+                }
                 continue;
             };
             let whole = self.replies.buffer.split_to(size).freeze();

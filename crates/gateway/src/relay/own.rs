@@ -11,10 +11,11 @@ use tributary_follow::{Candidate, Follow, Standing};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::Statement;
 use tributary_upstream::Rows;
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value, planning};
 
 use super::caches::Edit;
 use super::local::{Attempt, Stop};
+use super::routes::LIMITS;
 use super::scan::{Kind, after_first_word};
 use super::{Client, RelayedSession};
 use crate::codec::RowDescription;
@@ -103,7 +104,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             return Ok(own(Command::EvictCache { name: name.into() }, None));
         }
         let Prepared { statement, params, description, .. } =
-            Prepared::bind(parsed, &[], catalog.clone(), None)?;
+            planning::within(LIMITS, || Prepared::bind(parsed, &[], catalog.clone(), None))?;
         let command = match statement {
             Statement::DropCache { name, if_exists } => {
                 Command::Edit(Edit { name, sql: None, may_skip: if_exists })

@@ -22,7 +22,7 @@ use crate::prepared::Prepared;
 /// Longer queries are relayed unread.
 pub const MAX_TEXT_BYTES: usize = 32 << 10;
 /// So are those that take more than this to bind, which has no timeout here. No cache is so large.
-const LIMITS: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
+pub const LIMITS: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
 /// More than an application has statements. One that writes literals into its text would fill any
 /// number.
 const GENERATION_ROUTES: usize = 2048;

@@ -60,6 +60,13 @@ impl Canceller {
         *self.unasked_since.lock() = None;
     }
 
+    /// For a wait during which the client cannot be asked: ends once it is taken to have gone.
+    pub async fn departure(&self) {
+        let Some(hang_up) = self.hang_up.get() else { return std::future::pending().await };
+        hang_up.passes(Presence::Sending).await;
+        _ = tokio::time::timeout(UNASKED_PATIENCE, hang_up.passes(Presence::Finished)).await;
+    }
+
     fn has_client_gone(&self) -> bool {
         match self.hang_up.get().map(HangUp::presence) {
             Some(Presence::Gone) => true,

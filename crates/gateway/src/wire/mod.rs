@@ -94,7 +94,7 @@ impl Gateway {
         hang_up: Option<HangUp>,
     ) {
         if let Some(upstream) = self.0.cluster.catalog().upstream.clone() {
-            return Box::pin(crate::relay::serve(self, upstream, stream)).await;
+            return Box::pin(crate::relay::serve(self, upstream, stream, hang_up)).await;
         }
         let Some(secrets) = &self.0.secrets else {
             return self.serve_session(stream, hang_up).await;

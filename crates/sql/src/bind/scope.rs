@@ -1,7 +1,7 @@
 //! What names mean: the columns of `FROM`, at each level of subquery.
 
 use tributary_schema::{Aggregate, Field, SystemRelation, Table};
-use tributary_value::{Expr, SqlError, SqlResult, Type, Value};
+use tributary_value::{Expr, SqlError, SqlResult, Type, Value, planning};
 
 use super::Binder;
 use super::subquery::Appended;
@@ -216,6 +216,8 @@ pub(super) struct Level {
 }
 
 pub(super) fn find<'a>(columns: &'a [Output], name: &str) -> SqlResult<Option<&'a Output>> {
+    // Comparing a name is far quicker than visiting a node.
+    planning::checkpoints(columns.len() as u64 / 8);
     let mut found = columns.iter().filter(|column| column.name == name);
     match (found.next(), found.next()) {
         (_, Some(_)) => bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous"),

@@ -8,9 +8,10 @@ use tributary_epoch::steering::mix;
 use tributary_testkit::Postgres;
 
 use super::{Pair, answer, run, until};
+use crate::budgets::await_connections;
 use crate::cluster::{Cluster, connect, succeed};
 use crate::protocol::compare;
-use crate::raw::{Raw, encode};
+use crate::raw::{Raw, encode, message};
 
 /// Returns how many reads a cache answered.
 fn converse(conversation: &str) -> u64 {
@@ -296,4 +297,36 @@ async fn a_question_of_ours_never_fails_the_clients_transaction() {
         pair.postgres.log().contains("permission denied for function pg_relation_size")
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_session_that_waits_for_postgresql_on_its_own_behalf_ends_with_its_client() {
+    let pair = Pair::start(1).await;
+    let holder = pair.direct("app").await;
+    run(&holder, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    run(&holder, "BEGIN; LOCK t").await;
+    let mut leaver = Raw::open(pair.cluster.port(0));
+    leaver.send(&message(0, b"\0\x03\0\0user\0app\0\0")[1..]);
+    assert_eq!(leaver.read_through("Z").last().unwrap(), "Z I");
+    leaver.send(&encode("Query EXPLAIN SELECT * FROM t"));
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    until("the wait to begin", async || answer(&holder, waiting).await != "0").await;
+    drop(leaver);
+    await_connections(&pair.cluster, 0);
+}
+
+#[tokio::test]
+async fn what_is_bound_here_is_given_up_if_that_takes_too_much() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    // Each `z` is looked for among 32,000 columns.
+    let columns = Vec::from_iter((0..1600).map(|i| format!("1 a{i}"))).join(",");
+    let tables = Vec::from_iter((0..20).map(|i| format!("w w{i}"))).join(",");
+    let names = vec!["z"; 115_000].join(",");
+    let slow = format!(
+        "WITH w AS (SELECT {columns}) SELECT coalesce({names}) FROM {tables}, (SELECT 1 z) z"
+    );
+    let plan = answer(&client, &format!("EXPLAIN {slow} WHERE $1")).await;
+    assert!(plan.contains("takes too long to plan"), "{plan}");
+    assert_eq!(answer(&client, &format!("{slow}, tributary.nodes")).await, "54001");
 }
