@@ -9,4 +9,8 @@
 
 **Test.** `crates/sim/tests/sim/herds.rs`, `a_herd_shares_the_reading_of_a_key_that_is_too_large_to_fill`.
 
+**A hole in that fix.** "Recent enough" went by the settled epoch, which a node hears of only after a write has been acknowledged. So a reader could
+share rows from before another connection's acknowledged write. It now goes by the epoch that any other read starts at.
+The test is `a_shared_reading_without_the_cache_shows_what_others_have_written`.
+
 **Cost.** A reader who needs a later epoch than the running query's waits for it to end, and shares the next.

@@ -175,7 +175,6 @@ impl Reader<'_> {
         }
         let (request, views) = (cached.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
-        let floor = self.caller.progress.epoch().max(self.shared.cluster.settled());
         let served = {
             let read = pin!(async {
                 let served = views.read(&request, &mut self.out.0).await?;
@@ -189,7 +188,7 @@ impl Reader<'_> {
         let served = match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
             Err(error) if may_be_the_plans_own(error.state) => {
-                Box::pin(self.select_unfillable(call, query, locks, &cached, floor)).await?
+                Box::pin(self.select_unfillable(call, query, locks, &cached)).await?
             }
             served => served?,
         };

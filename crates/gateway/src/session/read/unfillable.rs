@@ -22,18 +22,17 @@ use super::{CachedRead, Call, Reader, may_be_the_plans_own};
 pub type Unfillable = Flights<(CacheId, Vec<u8>, Option<Epoch>), (Epoch, SqlResult<Arc<Vec<Row>>>)>;
 
 impl Reader<'_> {
-    /// Appends the rows as of the transaction's snapshot, or else of `floor` or later.
+    /// Appends the rows as of the transaction's snapshot, or else of an epoch that the cache could have answered at.
     pub(super) async fn select_unfillable(
         &mut self,
         call: Call<'_>,
         query: &Query,
         locks: bool,
         cached: &CachedRead<'_>,
-        floor: Epoch,
     ) -> SqlResult<Served> {
         let snapshot = if let At::Exactly(epoch) = cached.at { Some(epoch) } else { None };
         let key = (cached.definition.id, row::encode(&*cached.args), snapshot);
-        let floor = snapshot.unwrap_or(floor);
+        let (At::Exactly(floor) | At::Latest(floor) | At::Earliest(floor)) = cached.at;
         let (epoch, rows) = loop {
             let flight = match self.shared.unfillable.join(&key) {
                 Role::Leader(flight) => flight,
