@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use tributary_host::memory::Conditions;
-use tributary_sim::Layout;
+use tributary_sim::{Connection, Layout};
 
 use crate::stage::{EVICTIONS, Stage};
 
@@ -206,4 +206,30 @@ async fn a_long_window_of_a_join_needs_no_shard() {
     let feed = "SELECT t.id FROM follows f JOIN threads t ON t.author = f.followee \
         WHERE f.follower = $1 ORDER BY t.id DESC LIMIT 2";
     outlasts_a_lost_shard(feed).await;
+}
+
+/// To keep what it reads, the lost shard would have to be asked again which keys that write changed.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_from_before_a_large_write_evicts_nothing_beside_a_lost_shard() {
+    let mut layout = spread_out();
+    layout.config.cluster.epochs.naming.listed = 100;
+    let stage = with_slow_links(layout).await;
+    stage.fleet.network.set_conditions(Conditions::default());
+    let mut snapshots = Vec::new();
+    for _ in 0..12 {
+        snapshots.push(stage.session(0).await.unwrap());
+        for sql in ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1 FROM users"] {
+            snapshots.last_mut().unwrap().execute(sql, &[]).await.unwrap();
+        }
+    }
+    stage.run("INSERT INTO votes SELECT n, 0 FROM generate_series(1000, 7000) n").await;
+    sleep(Duration::from_secs(1)).await;
+    stage.fleet.kill(2);
+    let evictions = stage.total(EVICTIONS);
+    let read = async |(mut snapshot, thread): (Connection, i32)| {
+        snapshot.execute(&of(VOTERS, thread), &[]).await.is_ok_and(|it| it.rows.is_empty())
+    };
+    assert!(join_all(snapshots.into_iter().zip(1000..).map(read)).await.contains(&true));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(stage.total(EVICTIONS), evictions);
 }

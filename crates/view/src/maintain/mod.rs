@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
-use tributary_epoch::{Epoch, Frame, Gone, Schema};
+use tributary_epoch::{Epoch, Frame, Gone, Notice, Schema};
 use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
@@ -295,6 +295,7 @@ impl Maintainer {
         let has_left_offers = candidates.len() == MOST_NEWCOMERS || self.chores.is_over_budget();
         let oldest = cluster.oldest().max(Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND)));
         candidates.retain(|candidate| candidate.epoch >= oldest && self.is_welcome(candidate));
+        self.decline_outrun(&mut candidates, step.start);
         let late = self.late_outcomes(oldest);
         let exact = candidates.iter().map(|it| it.epoch).chain(late.iter().map(|it| it.step.end));
         let after = exact.fold(step.start, Epoch::min);
@@ -340,6 +341,23 @@ impl Maintainer {
         keeping.inbox.done.send_replace(step.end);
         if step.end > step.start {
             cluster.report_done(step.end);
+        }
+    }
+
+    /// Drops the fills from before a write whose keys no frame names. Its shard would have to be asked
+    /// for those again, while all hits wait, and at the risk of every result of the source.
+    fn decline_outrun(&self, candidates: &mut Vec<Candidate>, done: Epoch) {
+        let earliest = candidates.iter().map(|it| it.epoch).fold(done, Epoch::min);
+        for frame in self.frames(earliest, done).unwrap_or_default() {
+            let notices = frame.advances.iter().flat_map(|advance| advance.notices.iter());
+            let mut unnamed = notices.filter(|it| matches!(it, Notice::All { .. }));
+            let is_used = |source| {
+                self.inventory.uses(source)
+                    || candidates.iter().any(|it| it.cache.definition.sources.contains(&source))
+            };
+            if unnamed.any(|it| is_used(it.source())) {
+                candidates.retain(|candidate| candidate.epoch >= frame.epoch);
+            }
         }
     }
 
