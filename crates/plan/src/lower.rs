@@ -22,10 +22,9 @@ const BRANCHES: usize = 24;
 
 pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Plan {
     let env: Vec<Var> = (0..arguments).collect();
-    let Ranking { order, limit, offset } = &ranked.ranking;
-    let is_bag = order.is_empty() && limit.is_none() && ranked.ties.is_empty();
-    let list = is_bag.then(|| find_list(&ranked.select, &env)).flatten();
-    let list = list.filter(|list| !mentions(offset).contains(list));
+    let (Ranking { limit, offset, .. }, order) = (&ranked.ranking, ranked.whole_order());
+    let list = limit.is_none().then(|| find_list(&ranked.select, &env)).flatten();
+    let list = list.filter(|list| !mentions(sorted_by(&order).chain(offset)).contains(list));
     // Translation numbered its variables from the other end.
     let mut lowering = Lowering { sources, names: Names(Var::MAX / 2), branches: BRANCHES };
     let known = env.iter().copied().collect();

@@ -39,8 +39,8 @@ pub struct Plan {
     /// which rows a result has or their order, so they are put together when it is read.
     pub decorations: Vec<Scan>,
     pub outputs: Vec<Expr>,
-    /// An array argument for which the result is the union, in any order, of the results for each
-    /// distinct element alone. Then each element is a key of its own. That holds only for
+    /// An array argument for which the result is the union, in the ranking's order, of the results for
+    /// each distinct element alone. Then each element is a key of its own. That holds only for
     /// arguments that make the offset zero, as an ORM's usually do.
     pub list: Option<usize>,
 }

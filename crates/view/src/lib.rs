@@ -228,7 +228,12 @@ pub struct Served {
 
 /// Which columns are sent in binary, a bit for each. The last bit stands for all from there on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Formats(u64);
+pub struct Formats {
+    binary: u64,
+    /// Whether each row has its [rank](render::merge) before it. No other node is asked for that.
+    #[serde(skip)]
+    has_ranks: bool,
+}
 
 impl Formats {
     /// `None` if the columns past the 63rd differ, in which case no cache can serve the statement.
@@ -241,11 +246,11 @@ impl Formats {
                 _ => {}
             }
         }
-        Some(Self(bits))
+        Some(Self { binary: bits, has_ranks: false })
     }
 
     fn of_column(self, column: usize) -> Format {
-        if self.0 >> column.min(63) & 1 == 1 { Format::Binary } else { Format::Text }
+        if self.binary >> column.min(63) & 1 == 1 { Format::Binary } else { Format::Text }
     }
 }
 

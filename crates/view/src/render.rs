@@ -2,10 +2,10 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
-use tributary_schema::{Plan, Scan};
+use tributary_schema::{Plan, Scan, SortKey};
 use tributary_value::row::{self, Field};
 use tributary_value::{
-    Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, panics, wire,
+    Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key, panics, wire,
 };
 
 use crate::Request;
@@ -64,9 +64,44 @@ pub fn render(
             replace(plan, request.args, slot % slots, key, cell.as_deref(), &mut fields)?;
             computed.clear();
         }
+        if request.formats.has_ranks {
+            panics::contain(|| write_rank(request, &fields, &mut allowance.meter, out))?;
+        }
         panics::contain(|| write_row(request, (&fields, &computed), &mut allowance, out))?;
     }
     Ok(())
+}
+
+/// Bytes that sort as a result's rows do: by their keys, and then by the fields of their bodies.
+/// They are framed as a message is.
+fn write_rank(
+    request: &Request,
+    fields: &[Option<Field>],
+    meter: &mut Meter,
+    out: &mut BytesMut,
+) -> SqlResult<()> {
+    let plan = &request.cache.definition.plan;
+    let (body, mut rank) = (decode(&fields[..plan.body.width()])?, Vec::new());
+    for SortKey { expr, direction } in &plan.ranking.order {
+        let value = meter.run(|| expr.eval(&body, &Scope::new(request.args)))?;
+        key::write(&mut rank, &value, *direction);
+    }
+    rank.extend(row::encode(&body));
+    out.put_u8(0);
+    out.put_u32(rank.len() as u32 + 4);
+    out.put_slice(&rank);
+    Ok(())
+}
+
+/// Appends the rows of several results, which were written with their ranks, in the order of those.
+pub fn merge(mut ranked: &[u8], out: &mut BytesMut) {
+    let mut message = || {
+        let length = u32::from_be_bytes(*ranked.get(1..)?.first_chunk()?);
+        ranked.split_off(..=length as usize)
+    };
+    let mut rows: Vec<_> = std::iter::from_fn(|| Some((&message()?[5..], message()?))).collect();
+    rows.sort_by_key(|(rank, _)| *rank);
+    rows.into_iter().for_each(|(_, row)| out.put_slice(row));
 }
 
 fn replace<'a>(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tributary_host::memory::{Conditions, Stalls};
-use tributary_sim::Layout;
+use tributary_sim::{Connection, Layout};
 use tributary_value::{SqlState, Value};
 
 use crate::stage::{MISSES, Stage, UPQUERIES};
@@ -125,6 +125,21 @@ async fn lists_that_differ_share_the_fill_of_the_key_that_they_have_in_common() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn sorted_lists_that_differ_share_it_too() {
+    let sorted = format!("{MANY} ORDER BY v.thread DESC");
+    for begin in ["BEGIN", SNAPSHOT] {
+        let stage = &with_cache(alone(), &sorted).await;
+        herd(async |reader| {
+            let list = sorted.replace("$1", &format!("'{{1,{}}}'", reader + 2));
+            let rows = stage.run(&format!("{begin}; {list}")).await;
+            assert_eq!(rows, format!("{},ann 1,ann", reader + 2));
+        })
+        .await;
+        assert_eq!((stage.total(UPQUERIES) - 2 * HERD as u64 + 1) / 401, 1, "{begin}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_herd_shares_the_fill_of_a_result_that_is_too_large_to_keep() {
     let mut layout = alone();
     layout.config.cache_memory = 32 << 10;
@@ -213,4 +228,37 @@ async fn a_resident_key_is_not_refused_while_misses_are() {
     };
     tokio::join!(join_all((0..100).map(flood)), read);
     assert!(refused.get() > 100);
+}
+
+/// A write is acknowledged before the readers' node hears that it has settled.
+#[tokio::test(start_paused = true)]
+async fn a_shared_reading_without_the_cache_shows_what_others_have_written() {
+    // Only a fill looks up a key that its guard rules out.
+    const GUARDED: &str = "SELECT max(t.score) FROM users u JOIN threads t ON t.id = u.id \
+        WHERE u.name = $1 OR ($1 ~ '^[0-9]+$' AND u.id = $1::int)";
+    let stage = &with_cache(spread_out(), GUARDED).await;
+    stage.run("INSERT INTO threads VALUES (1, 1, 0)").await;
+    let (acknowledged, is_over) = (&Cell::new(0), &Cell::new(false));
+    let read = async |connection: &mut Connection| {
+        let least = acknowledged.get();
+        let rows = connection.execute(GUARDED, &[Value::text("ann")]).await.unwrap().rows;
+        assert!(rows[0][0] >= Value::Int(least), "{rows:?} after {least} was acknowledged");
+    };
+    let lead = async |node| {
+        let mut connection = stage.session(node).await.unwrap();
+        while !is_over.get() {
+            read(&mut connection).await;
+            sleep(MS).await;
+        }
+    };
+    let write = async {
+        for score in 1..40 {
+            stage.run(&format!("UPDATE threads SET score = {score} WHERE id = 1")).await;
+            acknowledged.set(score);
+            let read = async |node| read(&mut stage.fleet.connect(node).unwrap()).await;
+            join_all((0..3).map(read)).await;
+        }
+        is_over.set(true);
+    };
+    tokio::join!(join_all([0, 1, 2].repeat(3).into_iter().map(lead)), write);
 }

@@ -63,3 +63,25 @@ async fn an_offset_applies_to_the_whole_list() {
         assert_eq!(read(&stage, "1,2,3", 1).await.0.split(' ').count(), 2);
     }
 }
+
+/// Its parts are filled, resident and behind by turns, and their rows interleave.
+#[tokio::test(start_paused = true)]
+async fn a_sorted_list_has_the_order_that_it_has_without_a_cache() {
+    const PAGE: &str = "SELECT t.id, u.name FROM threads t LEFT JOIN users u ON u.id = t.author \
+        WHERE t.author = ANY($1) ORDER BY";
+    for order in ["t.score DESC, t.id", "u.name, -t.id", "array_position($1, t.author), t.id"] {
+        let (stage, page) = (Stage::new().await, format!("{PAGE} {order}"));
+        stage.run("INSERT INTO users SELECT n, md5(n::text) FROM generate_series(1, 8) n").await;
+        let threads = "SELECT n, n % 10, nullif(n * 7 % 13, 5) FROM generate_series(1, 60) n";
+        stage.run(&format!("INSERT INTO threads {threads}")).await;
+        stage.run(&format!("CREATE CACHE c AS {page}")).await;
+        for round in 0..40 {
+            let sql = page.replace("$1", &format!("'{{7,{},NULL,9,7}}'::int[]", round % 12));
+            let uncached = stage.run(&sql.replace("WHERE", "WHERE t.id > 0 AND")).await;
+            stage.expect(&sql, &uncached).await;
+            stage.run(&format!("UPDATE threads SET score = {round} % 13 WHERE id = {round}")).await;
+            stage.run(&format!("UPDATE users SET name = md5(name) WHERE id = {round} % 8")).await;
+        }
+        assert!(stage.statistic(Statistic::Keys).await > 0);
+    }
+}

@@ -102,7 +102,7 @@ impl Forwarder {
         reads: u8,
         out: &mut BytesMut,
     ) -> Option<SqlResult<Answer>> {
-        if request.cache.fill_cost.is_below_a_hop() {
+        if request.cache.fill_cost.is_below_a_hop() || request.formats.has_ranks {
             return None;
         }
         let reply = match self.share_call(request, key, epoch, reads).await? {

@@ -7,6 +7,8 @@
 //! behind, are read like any other key. A list of cheap parts that keeps coming back, as the children
 //! of a popular page do, is also kept whole, and is then one hit.
 //!
+//! If the query has an order, each part's rows come with their ranks, and are merged by those.
+//!
 //! Invariant: the parts of an answer are all exact at one epoch.
 
 use bytes::BytesMut;
@@ -18,8 +20,9 @@ use super::filler::Standing;
 use super::{Answer, Misses};
 use crate::dataflow::shown_range;
 use crate::policy::{POPULAR, Saving};
+use crate::render::merge;
 use crate::resident::{Key, Residents};
-use crate::{At, CacheHandle, Keeping, Request, Served};
+use crate::{At, CacheHandle, Formats, Keeping, Request, Served};
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;
@@ -81,22 +84,31 @@ impl List<'_> {
         }
         let (start, mut epoch) = (out.len(), request.earliest_shared(floor, &keeping.residents));
         let mut at = if request.is_exact() { request.at } else { At::Earliest(epoch) };
+        let formats = Formats { has_ranks: is_sorted(request.cache), ..request.formats };
         // Each part nearly always answers at the epoch that it is asked for. If one had to move
         // later, all are asked for exactly there.
         let union = loop {
-            match self.unite(misses, &Request { at, ..*request }, &whole, epoch, out).await? {
+            match self
+                .unite(misses, &Request { at, formats, ..*request }, &whole, epoch, out)
+                .await?
+            {
                 Ok(union) => break union,
                 Err(later) => (epoch, at) = (later, At::Exactly(later)),
             }
             out.truncate(start);
         };
+        if formats.has_ranks {
+            let ranked = out[start..].to_vec();
+            out.truncate(start);
+            merge(&ranked, out);
+        }
         if !request.cache.fill_cost.has_costly_parts() && !union.has_costly_part {
             self.adopt(misses, request, &whole, union.cost, out.len() - start);
         }
         Ok(Answer { served: Served { epoch, rows: union.rows }, was_resident: !union.has_missed })
     }
 
-    /// Keeps the list whole, if it keeps coming back.
+    /// Keeps the list whole, if it keeps coming back. One that has to be sorted is kept sooner.
     fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, cost: Saving, bytes: usize) {
         let Keeping { policy, residents, .. } = &*misses.keeping;
         let (saving, reads) =
@@ -104,7 +116,7 @@ impl List<'_> {
         let is_costly = |args: Row| {
             residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
         };
-        if reads >= POPULAR
+        if reads >= if is_sorted(request.cache) { 2 } else { POPULAR }
             && policy.admits_copy(saving, reads, bytes)
             && !self.parts().any(is_costly)
         {
@@ -169,6 +181,10 @@ impl List<'_> {
         }
         missing
     }
+}
+
+fn is_sorted(cache: &CacheHandle) -> bool {
+    !cache.definition.plan.ranking.order.is_empty()
 }
 
 /// Reads each part as a key of its own, whose owner is asked if parts are costly.

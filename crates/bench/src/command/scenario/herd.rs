@@ -73,7 +73,6 @@ impl Options {
         scene.at_least("reads/s", rate, 0.98 * f64::from(self.rate));
         scene.at_least("upqueries per source key, usual eviction", usual, 1.0);
         scene.at_most("upqueries per source key, worst eviction", most, scene.facts.nodes as f64);
-        // One fill looks up a key more or fewer than another, by which parts a mirror lends it.
         // This count is exact, and includes the fills that were begun and abandoned.
         let fills = scene.series.column("fills");
         let (most, usual) = (highest(fills), median(fills));
