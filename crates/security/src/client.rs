@@ -41,12 +41,18 @@ pub async fn connect(url: &str) -> Result<Client> {
     };
     let pem = std::fs::read_to_string(&authority);
     let pem = pem.with_context(|| format!("cannot read {}", authority.display()))?;
-    let is_any_host = query.split('&').any(|parameter| parameter == "sslmode=verify-ca");
-    let trust = if is_any_host { Trust::Authority(&pem) } else { Trust::Host(&pem) };
-    let tls = MakeRustlsConnect::new(client_config(trust)?);
+    let tls = MakeRustlsConnect::new(client_config(trust(query, &pem))?);
     let (client, connection) = config.ssl_mode(SslMode::Require).connect(tls).await?;
     tokio::spawn(connection);
     Ok(client)
+}
+
+/// Of several modes, the last counts.
+fn trust<'a>(query: &str, pem: &'a str) -> Trust<'a> {
+    match query.rsplit('&').find_map(|parameter| parameter.strip_prefix("sslmode=")) {
+        Some("verify-ca") => Trust::Authority(pem),
+        _ => Trust::Host(pem),
+    }
 }
 
 /// The whole response to a request made as the built-in administrator of the certificates in `dir`.
@@ -60,4 +66,15 @@ pub async fn https_get(dir: &Path, address: &str, path: &str) -> Result<String> 
     let mut response = String::new();
     stream.read_to_string(&mut response).await?;
     Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_mode_says_whether_the_name_is_checked() {
+        assert!(matches!(trust("sslmode=verify-ca&sslmode=verify-full", ""), Trust::Host(_)));
+        assert!(matches!(trust("sslmode=require&sslmode=verify-ca&a=b", ""), Trust::Authority(_)));
+    }
 }

@@ -18,11 +18,14 @@ use tokio_rustls::client::TlsStream;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::der::oid::ObjectIdentifier;
+use x509_cert::ext::pkix::ExtendedKeyUsage;
 
 use crate::tls::provider;
 
 const COMMON_NAME: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.4.3");
 const ALTERNATIVE_NAMES: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.29.17");
+const NAME_CONSTRAINTS: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.29.30");
+const FOR_SERVERS: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.6.1.5.5.7.3.1");
 
 /// Which servers are accepted. Authorities are in PEM.
 #[derive(Clone, Copy)]
@@ -90,12 +93,29 @@ fn check_dates(certificate: &Certificate, now: UnixTime) -> Result<(), Error> {
     }
 }
 
+fn has_extension(certificate: &Certificate, id: ObjectIdentifier) -> bool {
+    certificate.tbs_certificate.extensions.iter().flatten().any(|it| it.extn_id == id)
+}
+
+/// Whether nobody else has issued it, and a server may use it.
+fn stands_alone(certificate: &Certificate) -> bool {
+    let certificate = &certificate.tbs_certificate;
+    let purposes = certificate.get::<ExtendedKeyUsage>();
+    certificate.issuer == certificate.subject
+        && purposes.is_ok_and(|it| it.is_none_or(|(_, it)| it.0.contains(&FOR_SERVERS)))
+}
+
+/// A chain's check holds only alternative names to an authority's limits, so under one that has
+/// any, a common name proves nothing.
+fn may_limit_names(authority: &CertificateDer) -> bool {
+    decode(authority).ok().is_none_or(|it| has_extension(&it, NAME_CONSTRAINTS))
+}
+
 /// The common name counts only in a certificate that has no other, like that of PostgreSQL's manual.
 fn has_common_name(certificate: &Certificate, host: &str) -> bool {
-    let certificate = &certificate.tbs_certificate;
-    let mut parts = certificate.subject.0.iter().flat_map(|part| part.0.iter());
+    let mut parts = certificate.tbs_certificate.subject.0.iter().flat_map(|part| part.0.iter());
     let name = parts.find(|part| part.oid == COMMON_NAME);
-    certificate.extensions.iter().flatten().all(|it| it.extn_id != ALTERNATIVE_NAMES)
+    !has_extension(certificate, ALTERNATIVE_NAMES)
         && name.is_some_and(|name| name.value.value().eq_ignore_ascii_case(host.as_bytes()))
 }
 
@@ -113,7 +133,7 @@ impl ServerCertVerifier for Judge {
         };
         let parsed = ParsedCertificate::try_from(certificate)?;
         // One that is its own authority needs no chain. The handshake proves that the server has its key.
-        if authorities.iter().any(|authority| authority == certificate) {
+        if authorities.contains(certificate) && stands_alone(&decode(certificate)?) {
             check_dates(&decode(certificate)?, now)?;
         } else {
             let (mut roots, algorithms) = (RootCertStore::empty(), self.algorithms.all);
@@ -128,7 +148,8 @@ impl ServerCertVerifier for Judge {
         }
         if self.checks_name
             && let Err(error) = verify_server_name(&parsed, host)
-            && !has_common_name(&decode(certificate)?, &host.to_str())
+            && (!has_common_name(&decode(certificate)?, &host.to_str())
+                || authorities.iter().chain(intermediates).any(may_limit_names))
         {
             return Err(error);
         }
@@ -160,7 +181,10 @@ impl ServerCertVerifier for Judge {
 
 #[cfg(test)]
 mod tests {
-    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+    use rcgen::{
+        BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+        Issuer, KeyPair, NameConstraints,
+    };
 
     use super::*;
 
@@ -205,6 +229,46 @@ mod tests {
         for seconds in [0, 1 << 40] {
             let then = UnixTime::since_unix_epoch(std::time::Duration::from_secs(seconds));
             assert!(!accepts(Trust::Host(&plain.pem()), &plain, "db", then));
+        }
+    }
+
+    fn of_common_name(name: &str) -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params
+    }
+
+    #[test]
+    fn a_common_name_does_not_escape_the_names_that_its_authority_is_held_to() {
+        let (mut params, key) = (of_common_name("authority"), KeyPair::generate().unwrap());
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let permitted_subtrees = vec![GeneralSubtree::DnsName("theirs.example".into())];
+        params.name_constraints =
+            Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        let (root, by_root) = self_signed(&[]);
+        let bound = params.signed_by(&key, &by_root).unwrap();
+        let (issuer, key) = (Issuer::new(params, key), KeyPair::generate().unwrap());
+        let server = of_common_name("db.ours.example").signed_by(&key, &issuer).unwrap();
+        let (host, now) = ("db.ours.example".try_into().unwrap(), UnixTime::now());
+        for (pem, chain) in [(bound.pem(), vec![]), (root.pem(), vec![bound.der().clone()])] {
+            let judge = Judge::new(Trust::Host(&pem)).unwrap();
+            assert!(judge.verify_server_cert(server.der(), &chain, &host, &[], now).is_err());
+        }
+        let free = of_common_name("db.ours.example").signed_by(&key, &by_root).unwrap();
+        assert!(accepts(Trust::Host(&root.pem()), &free, "db.ours.example", now));
+    }
+
+    #[test]
+    fn only_a_servers_own_signature_stands_for_a_chain() {
+        let (key, now) = (KeyPair::generate().unwrap(), UnixTime::now());
+        let issued = of_common_name("x").signed_by(&key, &self_signed(&[]).1).unwrap();
+        assert!(!accepts(Trust::Host(&issued.pem()), &issued, "x", now));
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        for purposes in [vec![ClientAuth], vec![ClientAuth, ServerAuth]] {
+            let (mut params, is_server) = (of_common_name("x"), purposes.contains(&ServerAuth));
+            params.extended_key_usages = purposes;
+            let own = params.self_signed(&key).unwrap();
+            assert_eq!(accepts(Trust::Host(&own.pem()), &own, "x", now), is_server);
         }
     }
 }
