@@ -52,7 +52,11 @@ pub async fn restore<R: Read>(
     let (manifest, totals) = check(open()?)?;
     let found = first_survey(host, peer, PATIENCE).await?;
     let (target, building) = (Target::new(host, &found), Some(Restoring::Building(manifest.id)));
-    if found.catalog.restoring() != building {
+    // The step stays noted if the command is never run again, and the tables may be dropped since.
+    let mut tables = manifest.definitions.visible_tables().into_iter();
+    let is_loaded = found.catalog.restoring() == building
+        && tables.all(|table| found.catalog.tables.contains_key(&table));
+    if !is_loaded {
         let staged = target.stage(&found.catalog, &manifest).await?;
         let mut reader = Reader::open(open()?)?;
         ensure!(

@@ -300,6 +300,20 @@ async fn a_restore_that_is_interrupted_once_its_tables_show_can_be_run_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_that_is_run_again_does_not_claim_a_table_that_has_been_dropped() {
+    let file = World::bank(3).await.backup(None).await.unwrap();
+    let other = World::start(3, 3, 2).await;
+    let mut schema = other.nodes[0].cluster.watch_schema();
+    tokio::select! {
+        biased;
+        _ = schema.wait_for(|it| it.catalog.table_named("accounts").is_some()) => {}
+        _ = other.restore(&file, || {}) => panic!("it was to be interrupted"),
+    }
+    other.query("DROP TABLE journal CASCADE").await;
+    assert!(other.restore(&file, || {}).await.unwrap_err().contains("new cluster"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_enum_is_restored_with_its_order() {
     let (world, other) = (World::start(0, 3, 2).await, World::start(1, 3, 2).await);
     world.query("CREATE TYPE mood AS ENUM ('sad', 'glad')").await;

@@ -80,14 +80,21 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self) -> Result<()> {
         let (host, ticker) = (self.at.host().await?, Ticker::new());
-        let progress = |done: Totals, all: Totals| match done == all {
-            true => ticker.say("the rows are loaded; building indexes and caches"),
-            false => ticker.show(|| format!("{} of {} rows", done.rows, all.rows)),
+        let mut has_loaded = false;
+        let progress = |done: Totals, all: Totals| {
+            has_loaded = true;
+            match done == all {
+                true => ticker.say("the rows are loaded; building indexes and caches"),
+                false => ticker.show(|| format!("{} of {} rows", done.rows, all.rows)),
+            }
         };
         let restored =
             tributary_backup::restore(&host, &self.at.peer, || open(&self.file), progress);
         let (manifest, totals) = restored.await?;
         drop(ticker);
+        if !has_loaded && totals.rows > 0 {
+            eprintln!("an earlier run loaded the rows; what has been written since is not undone");
+        }
         println!("restored {}", describe(&manifest, totals));
         Ok(())
     }
