@@ -212,6 +212,8 @@ pub struct Conversation {
     /// As PostgreSQL last reported. Each changes where a string may end.
     has_backslash_escapes: bool,
     has_ascii_trails: bool,
+    /// Whether its `client_encoding` is other than UTF-8.
+    pub has_other_encoding: bool,
 }
 
 impl Conversation {
@@ -270,7 +272,10 @@ impl Conversation {
                 self.statements.values_mut().for_each(|it| it.predates_settings = true);
             }
             (b"standard_conforming_strings", value) => self.has_backslash_escapes = value != b"on",
-            (b"client_encoding", value) => self.has_ascii_trails = has_ascii_trails(value),
+            (b"client_encoding", value) => {
+                self.has_ascii_trails = has_ascii_trails(value);
+                self.has_other_encoding = !matches!(value, b"UTF8" | b"UNICODE");
+            }
             _ => {}
         }
     }

@@ -115,7 +115,7 @@ pub enum Stop {
     Unvetted,
     /// The caches are late, or have refused a fill.
     Unready,
-    /// While it waited for them, outside any transaction.
+    /// While it waited for them.
     Cancelled(SqlError),
     /// In one of Tributary's own statements.
     Failed(SqlError),
@@ -350,8 +350,7 @@ impl<C: Client> RelayedSession<'_, C> {
     async fn await_caches(&mut self, patience: Duration, since: Instant) -> Attempt<()> {
         let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
         let mut limit = SPILL_PATIENCE.saturating_sub(freshness.lag());
-        let in_block = self.talk.status() != b'I';
-        if in_block || self.reader.may_have_timeout() {
+        if self.talk.status() != b'I' || self.reader.may_have_timeout() {
             limit = limit.min(TIMED_PATIENCE);
         }
         require(freshness.standing() != Standing::Alone && since.elapsed() < limit)?;
@@ -365,7 +364,7 @@ impl<C: Client> RelayedSession<'_, C> {
             biased;
             spill = turn => self.spill = Some(spill),
             () = freshness.barrier() => return Ok(()),
-            cancelled = self.canceller.next(), if !in_block => return Err(Stop::Cancelled(cancelled)),
+            cancelled = self.canceller.next() => return Err(Stop::Cancelled(cancelled)),
             () = sleep_until(since + limit) => {}
         }
         Err(Stop::RelayedSession)
@@ -405,6 +404,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(false);
         }
         let mut efforts = Efforts::default();
+        self.canceller.clear();
         loop {
             let (freshness, vetted) = (self.freshness(), self.reader.vetted.as_ref());
             self.reader.has_lapsed = vetted.is_some_and(|it| freshness.has_lapsed(it.asked));
@@ -420,20 +420,22 @@ impl<C: Client> RelayedSession<'_, C> {
                 Err(_) if draft.is_final => Some(SqlError::unsupported(
                     "one of Tributary's statements in a batch with others",
                 )),
-                Err(Stop::RelayedSession) => {
-                    self.out.take_back(start);
-                    return Ok(false);
-                }
                 Err(stop) => {
                     self.out.take_back(start);
-                    match Box::pin(self.remedy(stop, &mut efforts)).await {
-                        Ok(()) => continue,
-                        Err(Stop::Cancelled(error)) => {
+                    let remedied = match stop {
+                        Stop::RelayedSession => Err(stop),
+                        stop => Box::pin(self.remedy(stop, &mut efforts)).await,
+                    };
+                    // PostgreSQL has ignored a cancellation that came while the batch was held here.
+                    match (remedied, self.canceller.check_is_not_cancelled()) {
+                        (Err(Stop::Ended), _) => return Err(Ended),
+                        (Err(Stop::Cancelled(error)), _) | (_, Err(error)) => {
+                            Box::pin(self.fail_block()).await?;
                             draft = Draft::new(None);
                             Some(error)
                         }
-                        Err(Stop::Ended) => return Err(Ended),
-                        Err(_) => return Ok(false),
+                        (Ok(()), _) => continue,
+                        (Err(_), _) => return Ok(false),
                     }
                 }
             };
@@ -659,7 +661,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 let (rows, tag) = Box::pin(self.run_own(&own, &params)).await?;
                 draft.is_final = true;
-                self.out.rows(&rows, own.fields(), &formats)?;
+                Box::pin(self.put_own_rows(rows, own.fields(), &formats)).await?;
                 self.out.message(b'C', |body| body.put_slice(&[tag.as_bytes(), b"\0"].concat()));
                 return Ok(());
             }

@@ -10,6 +10,7 @@
 
 mod caches;
 mod conversation;
+mod encoding;
 mod local;
 mod login;
 mod own;
@@ -66,6 +67,8 @@ const LOSS_CHECK: Duration = Duration::from_millis(250);
 const SAVE: &str = "SAVEPOINT \"tributary\x01relay\"";
 const UNDO: &str = "ROLLBACK TO \"tributary\x01relay\"";
 const RELEASE: &str = "RELEASE \"tributary\x01relay\"";
+/// A syntax error, which says in PostgreSQL's log why it was sent.
+const FAIL: &str = "cancelled while Tributary held the statement";
 
 trait Client: AsyncRead + AsyncWrite + Unpin {}
 
@@ -660,6 +663,21 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             _ = self.ask(RELEASE, aside).await?;
         }
         Ok(answer)
+    }
+
+    /// Leaves the client's transaction, if it has one, as an error of PostgreSQL's own would.
+    async fn fail_block(&mut self) -> Result<(), Ended> {
+        if self.talk.status() != b'T' {
+            return Ok(());
+        }
+        if let Some(begin) = self.talk.withheld_begin.take() {
+            conversation::put_own_statement(&mut self.talk.to_send, &begin);
+        }
+        let mut aside = BytesMut::new();
+        _ = self.ask(FAIL, &mut aside).await?;
+        self.out.0.extend_from_slice(&aside);
+        // The cancellation itself may have ended the `BEGIN`. Nothing may run outside the transaction.
+        if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
     }
 
     /// Ends a batch of ours, and returns its replies that have this tag.

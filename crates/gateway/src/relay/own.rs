@@ -160,7 +160,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             ),
             Command::Explain { has_params } => {
                 let lines = self.explain(&own.text, *has_params).await?;
-                (lines.into_iter().map(|line| vec![Value::text(line)]).collect(), "EXPLAIN")
+                (lines.into_iter().map(|line| vec![line]).collect(), "EXPLAIN")
             }
             Command::Select => {
                 let rows = self.run_here(own, params).await?;
@@ -271,19 +271,15 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     /// A cache's plan, or else PostgreSQL's and then the reason, so that tools find what they expect.
-    async fn explain(&mut self, text: &str, has_params: bool) -> Attempt<Vec<String>> {
+    async fn explain(&mut self, text: &str, has_params: bool) -> Attempt<Vec<Value>> {
         let sql = after_first_word(text).trim().trim_end_matches(';');
         let why = match self.served_by(sql).await? {
-            Ok(plan) => return Ok(plan),
+            Ok(plan) => return Ok(plan.into_iter().map(Value::text).collect()),
             Err(why) => why,
         };
-        let plan = if has_params { Vec::new() } else { self.ask_upstream(text).await? };
-        Ok(plan
-            .into_iter()
-            .flatten()
-            .flatten()
-            .chain([format!("Sent to PostgreSQL: {why}")])
-            .collect())
+        let mut plan = if has_params { Vec::new() } else { self.lines_of(text).await? };
+        plan.push(Value::text(format!("Sent to PostgreSQL: {why}")));
+        Ok(plan)
     }
 
     async fn served_by(&mut self, sql: &str) -> Attempt<Result<Vec<String>, String>> {

@@ -330,3 +330,22 @@ async fn what_is_bound_here_is_given_up_if_that_takes_too_much() {
     assert!(plan.contains("takes too long to plan"), "{plan}");
     assert_eq!(answer(&client, &format!("{slow}, tributary.nodes")).await, "54001");
 }
+
+#[tokio::test]
+async fn statements_of_ours_answer_in_the_sessions_encoding() {
+    let pair = Pair::start(1).await;
+    let setup = "CREATE TABLE café (id int PRIMARY KEY); CREATE VIEW v AS TABLE café;
+        CREATE CACHE c AS SELECT count(*) FROM café";
+    run(&pair.through(0, "app").await, setup).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    for (encoding, name) in [("LATIN1", r"caf\xe9"), ("UTF8", r"caf\xc3\xa9")] {
+        raw.query(&format!("SET client_encoding = {encoding}"));
+        for sql in ["SHOW tributary.tables", "SHOW CACHES", "EXPLAIN SELECT * FROM v"] {
+            let said = raw.query(sql).concat();
+            assert!(said.contains(name), "{encoding}, {sql}: {said}");
+        }
+    }
+    // As PostgreSQL says of a character that the encoding lacks.
+    raw.query("SET client_encoding = KOI8R");
+    assert!(raw.query("SHOW CACHES").concat().contains("22P05"));
+}

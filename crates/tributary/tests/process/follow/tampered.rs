@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{sleep, spawn};
 use std::time::Duration;
 
+use tokio_postgres::NoTls;
+
 use super::{Pair, answer, run, until};
 use crate::cluster::succeed;
 use crate::raw::{Raw, message};
@@ -170,4 +172,44 @@ async fn a_secure_node_closes_a_cancellation_only_once_it_has_been_passed_on() {
     raw.send(&message(0, CANCEL)[1..]);
     assert!(raw.read_through("Z").is_empty());
     assert!(IS_PASSED_ON.load(SeqCst));
+}
+
+/// PostgreSQL has nothing to cancel while the node holds a read back, and may then block on it for ever.
+#[tokio::test]
+async fn a_cancellation_ends_a_read_that_has_yet_to_be_relayed() {
+    static MUST_HOLD: AtomicBool = AtomicBool::new(false);
+    static IS_HELD: AtomicBool = AtomicBool::new(false);
+    let pair = start(|tag, body| {
+        if tag == 0 && body.starts_with(b"\x04\xd2\x16\x2e") {
+            IS_HELD.store(false, SeqCst);
+            return false;
+        }
+        // The node's question about the session.
+        if find(body, "current_setting('array_nulls'").is_some() && MUST_HOLD.swap(false, SeqCst) {
+            IS_HELD.store(true, SeqCst);
+            while IS_HELD.load(SeqCst) {
+                sleep(Duration::from_millis(5));
+            }
+        }
+        true
+    })
+    .await;
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("{TABLE}; {CACHE}")).await;
+    pair.expect_cached(&client, READ, "0").await;
+    // The first `BEGIN` is kept from PostgreSQL until it is needed.
+    for (before, after) in [("", "1"), ("BEGIN", "25P02"), ("BEGIN; SELECT 1", "25P02")] {
+        run(&client, "SET bytea_output = escape").await;
+        run(&client, before).await;
+        MUST_HOLD.store(true, SeqCst);
+        let cancel = async {
+            until("the question", async || IS_HELD.load(SeqCst)).await;
+            let stream = tokio::net::TcpStream::connect(("127.0.0.1", pair.cluster.port(0))).await;
+            client.cancel_token().cancel_query_raw(stream.unwrap(), NoTls).await.unwrap();
+        };
+        assert_eq!(tokio::join!(answer(&client, READ), cancel).0, "57014", "{before}");
+        assert_eq!(answer(&client, "SELECT 1").await, after, "{before}");
+        run(&client, "ROLLBACK").await;
+        assert_eq!(answer(&client, READ).await, "0");
+    }
 }
