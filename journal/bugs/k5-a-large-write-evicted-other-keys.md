@@ -9,8 +9,7 @@ that took over 200 ms, it evicted every result of the source. Any other pull or 
 Lookups that roll an index use it too. Past 1,572,864 keys in one write, a node asks the shard for the hashes (`view/src/maintain/gather.rs`).
 A step waits 40 ms for a pull, and then goes on without it. Its readers are parked until it comes (`debts.rs`), and a cell is marked
 so that no page that shows it is read (`late_cells.rs`). Only a pull that fails evicts, or one for a key with a crowd that takes 200 ms.
-The write has touched those results. A pull from over a megabyte of the log runs off the threads that answer hits (`shard/src/service/reads.rs`).
-The same `INSERT` now leaves all 30,004.
+The write has touched those results. The same `INSERT` now leaves all 30,004.
 
 **Test.** `crates/sim/tests/sim/loads.rs`: `a_large_write_for_other_keys_is_not_even_pulled`, `a_result_whose_changes_come_late_waits_for_them_in_memory`,
 `a_write_with_too_many_keys_to_list_evicts_no_others`. Seeds with low thresholds list small writes, and wait for no pull.

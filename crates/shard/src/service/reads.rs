@@ -26,9 +26,6 @@ use crate::{ReadClass, ReadFailure, Reader, Selection, Status};
 const CATCH_UP: Duration = Duration::from_millis(25);
 /// About a millisecond of a scan, for which the thread does nothing else.
 const PAGE_ROWS: usize = 1024;
-/// A pull decodes all of its span, however little it wants. More than this takes many milliseconds,
-/// and every shard of every index pulls a large write, so those go to the threads that can wait.
-const LONG_PULL_BYTES: usize = 1 << 20;
 /// How many threads may be waiting for the disk, for maintenance and for all else. Each holds some
 /// megabytes, and few are needed: a read that is refused still starts, so the disk is also working
 /// for the questions that have no thread yet.
@@ -123,7 +120,7 @@ impl Service {
     ) -> Result<Answer, Unanswered> {
         let replicas = self.replicas.load();
         let replica = replicas.get(&shard).ok_or(Unanswered::Absent)?;
-        let answer = ask_at_once(&replica.reader, question);
+        let answer = without_waiting(|| ask(&replica.reader, question));
         self.account(replica, question, class, answer.unwrap_or(Err(ReadFailure::Behind)))
     }
 
@@ -220,7 +217,7 @@ impl Service {
         let replica = self.replicas.load().get(&shard).cloned().ok_or(Unanswered::Absent)?;
         loop {
             let progress = replica.reader.progress();
-            let answer = match ask_at_once(&replica.reader, question) {
+            let answer = match without_waiting(|| ask(&replica.reader, question)) {
                 Some(answer) => answer,
                 None => Box::pin(self.ask_disk(&replica.reader, question, class)).await?,
             };
@@ -244,19 +241,6 @@ impl Service {
         // The turn lasts as long as the thread is taken, even if the caller gives up.
         Ok(self.host.blocking(move || (ask(&reader, &question), turn).0).await)
     }
-}
-
-/// `None` if it needs the disk, or would keep the thread for long.
-fn ask_at_once(reader: &Reader, question: &Question) -> Option<Result<Answer, ReadFailure>> {
-    let is_long = || match question {
-        Question::Changes { span, .. }
-        | Question::Portion { span, .. }
-        | Question::Keys { span, .. } => {
-            reader.first_portion(span).is_ok_and(|(bytes, ..)| bytes > LONG_PULL_BYTES)
-        }
-        _ => false,
-    };
-    without_waiting(|| (!is_long()).then(|| ask(reader, question))).flatten()
 }
 
 fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
