@@ -10,7 +10,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -34,11 +34,10 @@ thread_local! {
 /// Whether the running task has kept its thread for long, when enough others already had.
 ///
 /// Work that can be refused should then be, since each such task takes a share of the cores from
-/// requests, and may hold much memory.
+/// requests, and may hold much memory. Only tasks that ask this count as others. The node's own work
+/// on one large write can keep several threads, and is no reason to refuse a client's only statement.
 pub fn is_one_too_many() -> bool {
-    DUTY.with_borrow(|duty| {
-        duty.as_ref().is_some_and(|duty| duty.is_surplus.load(Relaxed) && duty.crew.is_crowded())
-    })
+    DUTY.with_borrow(|duty| duty.as_deref().is_some_and(Duty::is_one_too_many))
 }
 
 /// One thread's turn at one worker.
@@ -48,7 +47,11 @@ pub struct Duty {
     worker: usize,
     /// Odd while the thread is in a task.
     beat: AtomicU64,
+    /// The beat of the last task that could be refused.
+    asked: AtomicU64,
     is_relieved: AtomicBool,
+    /// Whether it is among the crew's `refusable`.
+    is_counted: AtomicBool,
     is_surplus: AtomicBool,
 }
 
@@ -60,7 +63,27 @@ impl Duty {
     }
 
     pub fn is_relieved(&self) -> bool {
-        self.is_relieved.load(Relaxed)
+        self.is_relieved.load(Acquire)
+    }
+
+    fn is_one_too_many(&self) -> bool {
+        self.asked.store(self.beat.load(Relaxed), Relaxed);
+        if self.is_relieved() {
+            self.count();
+        }
+        self.is_surplus.load(Relaxed) && self.crew.is_crowded()
+    }
+
+    fn count(&self) {
+        if !self.is_counted.swap(true, Relaxed) {
+            self.crew.refusable.fetch_add(1, Relaxed);
+            self.is_surplus.store(self.crew.is_crowded(), Relaxed);
+        }
+    }
+
+    fn uncount(&self) {
+        self.crew.refusable.fetch_sub(self.is_counted.swap(false, Relaxed).into(), Relaxed);
+        self.is_surplus.store(false, Relaxed);
     }
 }
 
@@ -71,11 +94,14 @@ struct Crew {
     stack_bytes: usize,
     spares: Mutex<Vec<mpsc::Sender<Arc<Duty>>>>,
     relieved: AtomicUsize,
+    /// Those of them whose task [could be refused](is_one_too_many).
+    refusable: AtomicUsize,
 }
 
 pub fn start(workers: &'static Workers, stack_bytes: usize) -> io::Result<()> {
-    let (runtime, (spares, relieved)) = (Handle::current(), Default::default());
-    let crew = &*Box::leak(Box::new(Crew { workers, runtime, stack_bytes, spares, relieved }));
+    let (runtime, (spares, relieved, refusable)) = (Handle::current(), Default::default());
+    let crew = Crew { workers, runtime, stack_bytes, spares, relieved, refusable };
+    let crew = &*Box::leak(Box::new(crew));
     let duties =
         (0..workers.count()).map(|worker| crew.staff(worker)).collect::<io::Result<_>>()?;
     std::thread::Builder::new().name("overseer".into()).spawn(|| crew.oversee(duties)).map(drop)
@@ -83,13 +109,14 @@ pub fn start(workers: &'static Workers, stack_bytes: usize) -> io::Result<()> {
 
 impl Crew {
     fn is_crowded(&self) -> bool {
-        self.relieved.load(Relaxed) > self.workers.count() + 2
+        self.refusable.load(Relaxed) > self.workers.count() + 2
     }
 
     /// Puts a spare thread, or a new one, to work.
     fn staff(&'static self, worker: usize) -> io::Result<Arc<Duty>> {
-        let (beat, is_relieved, is_surplus) = Default::default();
-        let duty = Arc::new(Duty { crew: self, worker, beat, is_relieved, is_surplus });
+        let (beat, asked, is_relieved, is_counted, is_surplus) = Default::default();
+        let duty =
+            Arc::new(Duty { crew: self, worker, beat, asked, is_relieved, is_counted, is_surplus });
         let spare = self.spares.lock().pop();
         let thread = spare.map_or_else(|| self.hire(), Ok)?;
         thread.send(duty.clone()).map_err(io::Error::other)?;
@@ -105,6 +132,7 @@ impl Crew {
                 DUTY.set(Some(duty.clone()));
                 self.runtime.block_on(worker::work(self.workers, duty.worker, &duty));
                 self.spares.lock().push(own.clone());
+                duty.uncount();
                 self.relieved.fetch_sub(1, Relaxed);
             }
         };
@@ -133,8 +161,12 @@ impl Crew {
             return false;
         }
         self.relieved.fetch_add(1, Relaxed);
-        duty.is_surplus.store(self.is_crowded(), Relaxed);
+        // Before its thread can end the duty, which takes it out of the count.
+        if duty.asked.load(Relaxed) == duty.beat.load(Relaxed) {
+            duty.count();
+        }
         let Ok(next) = self.staff(duty.worker) else {
+            duty.uncount();
             self.relieved.fetch_sub(1, Relaxed);
             return false;
         };

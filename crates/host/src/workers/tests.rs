@@ -154,14 +154,17 @@ async fn a_client_waits_for_only_one_of_the_tasks_that_go_last() {
     assert_eq!(in_time(most).await, Ok(1));
 }
 
-#[tokio::test]
-async fn clients_are_served_while_more_tasks_are_stuck_than_there_are_workers() {
+/// Clients are served while six tasks stick. Returns whether the last is then one too many.
+async fn is_last_of_six_refused(can_others_be_refused: bool) -> bool {
     let (workers, mut stuck) = (workers(1), Vec::new());
     let mut client = echo(workers).await;
-    for _ in 0..6 {
+    for nth in 0..6 {
         let ((started, has_started), (release, released)) = (oneshot::channel(), mpsc::channel());
         let (verdict, was_one_too_many) = oneshot::channel();
         workers.spawn(async move {
+            if can_others_be_refused || nth == 5 {
+                is_one_too_many();
+            }
             started.send(()).unwrap();
             released.recv().unwrap_or(());
             _ = verdict.send(is_one_too_many());
@@ -172,7 +175,17 @@ async fn clients_are_served_while_more_tasks_are_stuck_than_there_are_workers() 
     }
     let (release, was_one_too_many) = stuck.pop().unwrap();
     drop(release);
-    assert_eq!(in_time(was_one_too_many).await, Ok(true));
+    in_time(was_one_too_many).await.unwrap()
+}
+
+#[tokio::test]
+async fn clients_are_served_while_more_tasks_are_stuck_than_there_are_workers() {
+    assert!(is_last_of_six_refused(true).await);
+}
+
+#[tokio::test]
+async fn a_lone_statement_is_not_refused_for_the_nodes_own_work() {
+    assert!(!is_last_of_six_refused(false).await);
 }
 
 #[tokio::test]
