@@ -484,8 +484,10 @@ impl Cluster {
         if expired() {
             return Err(FetchError::Gone);
         }
+        // Frames this old are for indexes, which pull all of a large write anyway.
+        let request = fetch::FetchFrames { after, wants_rosters: false };
         // A voter that is catching up lacks frames too, so only the horizon proves them gone.
-        let fetched = fetch::frames(node, &node.archives(), after).await;
+        let fetched = fetch::frames(node, &node.archives(), request).await;
         let mut page = fetched
             .map_err(|_| if expired() { FetchError::Gone } else { FetchError::Unreachable })?;
         node.timeline.write().prepend(

@@ -147,7 +147,7 @@ impl Entrance {
 
     fn on_fetch_frames(
         &self,
-        FetchFrames { after }: FetchFrames,
+        request @ FetchFrames { after, .. }: FetchFrames,
         responder: Responder<FetchFrames>,
     ) {
         let recent = self.cluster.get().and_then(|cluster| {
@@ -155,13 +155,14 @@ impl Entrance {
             timeline.page(after, timeline.state().epoch, PAGE_WEIGHT).ok()
         });
         if let Some(page) = recent.filter(|page| !page.is_empty()) {
-            return responder.reply(Some(page));
+            return responder.reply(Some(request.answer(page)));
         }
         let (sequencer, readers) = (self.sequencer.clone(), self.archive_readers.clone());
         self.host.spawn(async move {
             // Being busy is no answer at all, since `None` would say that the frames are gone.
             if let Ok(_turn) = timeout(fetch::TIMEOUT, readers.acquire()).await {
-                responder.reply(sequencer.frames(after, PAGE_WEIGHT).await);
+                let page = sequencer.frames(after, PAGE_WEIGHT).await;
+                responder.reply(page.map(|page| request.answer(page)));
             }
         });
     }

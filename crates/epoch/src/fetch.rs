@@ -2,6 +2,9 @@
 //!
 //! Frames and states are committed facts, so any peer's copy will do, however stale the peer. The
 //! node checks that they are of its own [history](crate::history).
+//!
+//! A frame's [rosters](crate::Roster) may be more than a link carries in the time that a fetch has. They
+//! only spare a question to a shard, so whoever has failed to get them does without.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +18,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::state::State;
 use crate::timeline::Frames;
-use crate::{Epoch, FetchError};
+use crate::{Epoch, FetchError, Frame};
 
 /// Old frames are sent in pages of about this size, so that no one reply holds a link for long.
 pub(crate) const PAGE_WEIGHT: usize = 1 << 20;
@@ -28,9 +31,22 @@ const DONOR_PATIENCE: Duration = Duration::from_millis(500);
 /// Beyond this many epochs, starting again is cheaper than taking the views through them all.
 const MAX_REPLAY: u64 = 1 << 13;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FetchFrames {
     pub after: Epoch,
+    pub wants_rosters: bool,
+}
+
+impl FetchFrames {
+    /// What to send of the frames that were found.
+    pub fn answer(self, mut page: Frames) -> Frames {
+        let is_listing =
+            |frame: &Frame| frame.advances.iter().any(|it| !it.notices.rosters().is_empty());
+        for frame in page.iter_mut().filter(|it| !self.wants_rosters && is_listing(it)) {
+            Arc::make_mut(frame).advances.iter_mut().for_each(|it| it.notices.drop_rosters());
+        }
+        page
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,19 +109,17 @@ async fn donated_state(host: &Host, donor: &Address, at_least: Epoch) -> Option<
     timeout(DONOR_PATIENCE, ask).await.ok()?
 }
 
-/// The first frames that follow `after`. `Gone` if some peer answered, and none had them.
+/// The first frames that are asked for. `Gone` if some peer answered, and none had them.
 pub(crate) async fn frames(
     node: &Node,
     peers: &[Address],
-    after: Epoch,
+    request: FetchFrames,
 ) -> Result<Frames, FetchError> {
     // Pages are large, and the next peers are the sequencer's voters, whom everyone is waiting for.
     let (host, leeway, mut error) = (&node.host, node.leeway(), FetchError::Unreachable);
     let (mut peers, mut calls) = (peers.iter(), FuturesUnordered::new());
     loop {
-        calls.extend(
-            peers.next().map(|peer| host.call(peer, FetchFrames { after }, TIMEOUT + 2 * leeway)),
-        );
+        calls.extend(peers.next().map(|peer| host.call(peer, request, TIMEOUT + 2 * leeway)));
         match timeout(HEDGE + leeway, calls.next()).await {
             Ok(Some(Ok(Some(page)))) => return Ok(page),
             Ok(Some(Ok(None))) => error = FetchError::Gone,
@@ -116,6 +130,7 @@ pub(crate) async fn frames(
 }
 
 pub(crate) async fn fill_gaps(node: Arc<Node>) {
+    let mut failed_after = None;
     loop {
         let Some(gap) = node.gap() else {
             node.gap_found.notified().await;
@@ -124,9 +139,10 @@ pub(crate) async fn fill_gaps(node: Arc<Node>) {
         let (after, mut peers) = (node.newest.get(), node.archives());
         peers.retain(|voter| *voter != gap.peer);
         peers.insert(0, gap.peer);
+        let request = FetchFrames { after, wants_rosters: failed_after != Some(after) };
         let fetched = match gap.through.0.saturating_sub(after.0) {
             0 => continue,
-            1..=MAX_REPLAY => frames(&node, &peers, after).await,
+            1..=MAX_REPLAY => frames(&node, &peers, request).await,
             _ => Err(FetchError::Gone),
         };
         match fetched {
@@ -138,7 +154,10 @@ pub(crate) async fn fill_gaps(node: Arc<Node>) {
                 }
             }
             Err(FetchError::Gone) => {}
-            Err(FetchError::Unreachable) => tokio::time::sleep(HEARTBEAT).await,
+            Err(FetchError::Unreachable) => {
+                failed_after = Some(after);
+                tokio::time::sleep(HEARTBEAT).await;
+            }
         }
     }
 }

@@ -145,6 +145,16 @@ impl Notices {
         self.rosters.push((source, roster));
     }
 
+    /// Says less in far fewer bytes: any key of a listed source may have changed.
+    pub(crate) fn drop_rosters(&mut self) {
+        self.rosters.clear();
+        for notice in &mut self.list {
+            if let Notice::Many { source } = *notice {
+                *notice = Notice::All { source };
+            }
+        }
+    }
+
     pub fn rosters(&self) -> &[(SourceId, Roster)] {
         &self.rosters
     }

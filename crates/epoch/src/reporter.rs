@@ -28,6 +28,8 @@ const MAX_WEIGHT_IN_FLIGHT: usize = 4 << 20;
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 /// Repeats slow down to this, so that they do not bury a sequencer that is only busy.
 const LONGEST_REPEAT: Duration = Duration::from_millis(800);
+/// Each this many bytes in flight put a repeat off by as long again, since they may be on their way still.
+const WEIGHT_TO_A_REPEAT: usize = 64 << 10;
 /// How soon a new label is passed on, and how soon an old one again, when nobody waits for it.
 const LABEL_INTERVAL: Duration = Duration::from_secs(1);
 /// Only a new leader of the sequencer needs to hear an unchanged label.
@@ -46,6 +48,19 @@ struct Outbox {
 }
 
 impl Outbox {
+    fn new(now: Instant) -> Outbox {
+        Outbox {
+            cut: Position(0),
+            in_flight: VecDeque::new(),
+            weight: 0,
+            waiting_since: now,
+            next_repeat: now,
+            indexes: Vec::new(),
+            indexes_sent: (Vec::new(), now),
+            awaited_sent: (Vec::new(), now),
+        }
+    }
+
     /// Returns whether reports were voided.
     fn follow(&mut self, cut: Position, now: Instant) -> bool {
         if cut > self.cut {
@@ -64,6 +79,12 @@ impl Outbox {
 
     fn start_waiting(&mut self, now: Instant) {
         (self.waiting_since, self.next_repeat) = (now, now + REPEAT_AFTER);
+    }
+
+    /// Heartbeats share the link, and would queue behind every copy of a large write's rosters.
+    fn repeat_at(&self) -> Instant {
+        let passage = REPEAT_AFTER * (self.weight / WEIGHT_TO_A_REPEAT) as u32;
+        self.next_repeat + passage.min(LONGEST_REPEAT)
     }
 
     fn end(&self) -> Position {
@@ -96,7 +117,7 @@ impl Line {
         let mut outbox = self.outbox(node, now);
         let mut parcels = Vec::from_iter(self.labels(node, &mut outbox, rerouted, now));
         let nodes = node.membership.current.load().live_nodes().len();
-        if rerouted || now >= outbox.next_repeat + 2 * node.config.added_spacing(nodes) {
+        if rerouted || now >= outbox.repeat_at() + 2 * node.config.added_spacing(nodes) {
             let backoff = (now - outbox.waiting_since) / 2;
             outbox.next_repeat = now + backoff.clamp(REPEAT_AFTER, LONGEST_REPEAT);
             parcels.extend(outbox.in_flight.iter().cloned().map(Parcel::Report));
@@ -144,17 +165,7 @@ pub struct Reporter {
 
 impl Reporter {
     pub(crate) fn new(node: Arc<Node>, shard: ShardId, term: u64) -> Reporter {
-        let now = Instant::now();
-        let outbox = Outbox {
-            cut: Position(0),
-            in_flight: VecDeque::new(),
-            weight: 0,
-            waiting_since: now,
-            next_repeat: now,
-            indexes: Vec::new(),
-            indexes_sent: (Vec::new(), now),
-            awaited_sent: (Vec::new(), now),
-        };
+        let outbox = Outbox::new(Instant::now());
         let line = Arc::new(Line { shard, outbox: Mutex::new(outbox), changed: Notify::new() });
         node.add_line(shard, &line);
         Reporter { node, term, line }
@@ -222,5 +233,23 @@ impl Reporter {
         let outbox = self.line.outbox(&self.node, now);
         self.node.is_cut_off()
             || (!outbox.in_flight.is_empty() && now >= outbox.waiting_since + CUT_OFF)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_report_is_repeated_later_but_before_its_shard_stalls() {
+        let now = Instant::now();
+        let wait = |weight| {
+            let mut outbox = Outbox { weight, ..Outbox::new(now) };
+            outbox.start_waiting(now);
+            outbox.repeat_at() - now
+        };
+        assert_eq!(wait(10_000), REPEAT_AFTER);
+        assert!(wait(1 << 20) >= LONGEST_REPEAT);
+        assert!(wait(12 << 20) < CUT_OFF / 2);
     }
 }

@@ -55,6 +55,7 @@ struct State {
     started: Instant,
     nodes: BTreeMap<Address, (Host, Arc<Process>)>,
     stalls: Stalls,
+    byte_time: Duration,
     conditions: Conditions,
     link_conditions: BTreeMap<(Address, Address), Conditions>,
     cut: BTreeSet<(Address, Address)>,
@@ -71,6 +72,7 @@ impl Network {
             started: Instant::now(),
             nodes: BTreeMap::new(),
             stalls: Stalls::default(),
+            byte_time: Duration::ZERO,
             conditions: Conditions::default(),
             link_conditions: BTreeMap::new(),
             cut: BTreeSet::new(),
@@ -167,6 +169,11 @@ impl Network {
     /// For one direction of one link, in place of the network's.
     pub fn set_link_conditions(&self, from: &Address, to: &Address, conditions: Conditions) {
         self.0.lock().link_conditions.insert((from.clone(), to.clone()), conditions);
+    }
+
+    /// Every message is delayed by this much more for each of its bytes. It holds up no other.
+    pub fn set_byte_time(&self, time: Duration) {
+        self.0.lock().byte_time = time;
     }
 
     /// Applies to the tasks of every node.

@@ -128,10 +128,11 @@ impl End {
                 } else {
                     1 + u8::from(twice && !matches!(packet.kind, Kind::Request | Kind::Onward))
                 };
+                let passage = self.network.0.lock().byte_time * packet.body.len() as u32;
                 for _ in 0..copies {
                     let delay =
                         conditions.delay + conditions.jitter.mul_f64(self.network.fraction());
-                    remote.post(Instant::now() + delay, Some(packet.clone()));
+                    remote.post(Instant::now() + delay + passage, Some(packet.clone()));
                 }
             }
         }

@@ -98,6 +98,29 @@ async fn a_result_is_right_while_its_changes_are_late() {
     assert_eq!(stage.total(EVICTIONS), evictions);
 }
 
+/// A link takes five seconds over the write's rosters, and a fetch of frames is given one.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_a_large_write_catches_up_over_a_slow_link() {
+    let stage = with_slow_links(Layout { nodes: 4, ..spread_out() }).await;
+    let network = &stage.fleet.network;
+    network.set_conditions(Conditions::default());
+    let membership = stage.fleet.membership().unwrap();
+    let holders = membership.shards().flat_map(|it| &it.replication.replicas);
+    let holders: Vec<_> = holders.filter_map(|id| stage.fleet.machine_of(*id)).collect();
+    let idle = (0..4).find(|it| !holders.contains(it)).unwrap();
+    network.isolate(&stage.fleet.address(idle));
+    sleep(Duration::from_secs(3)).await;
+    stage.on(holders[0], "INSERT INTO votes SELECT n, 1 FROM generate_series(20, 12000) n").await;
+    sleep(Duration::from_secs(1)).await;
+    network.set_byte_time(Duration::from_micros(50));
+    network.heal();
+    sleep(Duration::from_secs(15)).await;
+    for (thread, count) in [(19, "1"), (20, "2")] {
+        stage.expect(&of(VOTES, thread), count).await;
+        stage.expect(&of(VOTERS, thread), count).await;
+    }
+}
+
 /// Votes for threads that nobody reads.
 async fn copy(stage: &Stage, threads: Range<i32>, is_in_batches: &str) {
     let mut sent = Vec::new();
