@@ -13,4 +13,4 @@ decided (`sql/src/bind/subquery.rs`). What was refused is now answered.
 **Cost.** The earlier operands are evaluated twice, so the statement is refused with `0A000` if one of them is volatile.
 
 **Siblings.** The upper bound of `BETWEEN` and the argument of an aggregate with `FILTER` were missed, and are now treated alike. A later item of an `IN` list,
-a later field of a row comparison and the select list of `EXISTS` still run a subquery that PostgreSQL would skip.
+a later field of a row comparison and the select list of `EXISTS` are [refused](a-subquery-was-seen-to-run-early.md).

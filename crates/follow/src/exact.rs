@@ -316,6 +316,9 @@ impl<'a> Tracer<'a> {
             {
                 Err("it depends on the case or class of letters, in a locale that is not C".into())
             }
+            Function::Zone(_) if args.first().and_then(Expr::as_const).is_none() => {
+                Err("its time zone is not a constant, so its rules may not be PostgreSQL's".into())
+            }
             Function::Math(..) | Function::Time(_) | Function::Zone(_) | Function::IsDistinct => {
                 Ok(Trace::default())
             }

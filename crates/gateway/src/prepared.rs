@@ -41,6 +41,8 @@ pub struct Prepared {
     /// good, once a session has given the statement a name.
     pub has_local_literal: bool,
     pub literal_zone: Option<Zone>,
+    /// See [`Bound::named_zones`].
+    pub named_zones: Vec<Expr>,
     /// `None` unless it returns rows.
     pub description: Option<RowDescription>,
     /// The analysed form of a mutation or `TRUNCATE`, and its command tag.
@@ -110,12 +112,13 @@ impl Prepared {
         catalog: Arc<Catalog>,
         [zone, literal_zone]: [Option<&Zone>; 2],
     ) -> SqlResult<Prepared> {
-        let Bound { statement, reads_zone, has_local_literal } = match &parsed {
+        let Bound { statement, reads_zone, has_local_literal, named_zones } = match &parsed {
             Some(parsed) => tributary_sql::bind_in(parsed, &catalog, declared, zone, literal_zone)?,
             None => Bound {
                 statement: Statement::Nothing { tag: "" },
                 reads_zone: false,
                 has_local_literal: false,
+                named_zones: Vec::new(),
             },
         };
         // A client sends a value for each parameter that it declared, used or not.
@@ -137,6 +140,7 @@ impl Prepared {
             zone: zone.cloned(),
             has_local_literal,
             literal_zone: literal_zone.cloned(),
+            named_zones,
             reads_zone: reads_zone || params.iter().any(|ty| is_instant(*ty)),
             parsed,
             catalog,

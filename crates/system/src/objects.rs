@@ -56,6 +56,8 @@ pub struct Constraint<'a> {
     /// See [`schema::Texts::constraints`].
     pub text: &'a str,
     pub valid: bool,
+    /// A foreign key whose columns an older version may have paired wrongly.
+    is_doubtful: bool,
 }
 
 pub struct Attribute {
@@ -157,6 +159,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
             references: None,
             text,
             valid: true,
+            is_doubtful: false,
         }
     };
     let mut all = Vec::from_iter(table.declared_key().map(|key| new(&table.key_name, "p", key)));
@@ -172,6 +175,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
         Constraint {
             references,
             valid: catalog.is_valid_key(declared),
+            is_doubtful: declared.is_unenforced() && declared.columns.len() > 1,
             ..new(&declared.name, if references.is_some() { "f" } else { "u" }, &declared.columns)
         }
     }));
@@ -224,6 +228,18 @@ fn listed(table: &Table, columns: &[usize]) -> String {
     columns.iter().map(|column| quoted(&table.columns[*column].name)).collect::<Vec<_>>().join(", ")
 }
 
+/// A foreign key's options without its actions, and those as a comment. Whatever loads a dump enforces
+/// its keys, and no check of the rows can show that the columns are the right ones. Without its
+/// actions, a wrong key can refuse a write, but destroys no row.
+fn without_actions(options: &str) -> (String, String) {
+    let Some(start) = options.find(" ON ") else { return (options.into(), String::new()) };
+    let actions = options[start..].trim_end_matches(" INITIALLY DEFERRED");
+    let actions = actions.trim_end_matches(" DEFERRABLE");
+    // A column's name must not open or close a comment.
+    let remark = format!(" /* check the columns before adding{} */", actions.replace('*', " * "));
+    ([&options[..start], &options[start + actions.len()..]].concat(), remark)
+}
+
 impl Constraint<'_> {
     fn implied_index(&self, table: &Table) -> Index {
         let part = |column: &usize| IndexPart {
@@ -245,9 +261,11 @@ impl Constraint<'_> {
     pub fn definition(&self, table: &Table) -> String {
         let (columns, text) = (listed(table, &self.columns), self.text);
         let validity = if self.valid { "" } else { " NOT VALID" };
+        let (text, remark) =
+            if self.is_doubtful { without_actions(text) } else { (text.into(), String::new()) };
         match (self.kind, self.references) {
             (_, Some((parent, key))) => format!(
-                "FOREIGN KEY ({columns}) REFERENCES {}({}){text}{validity}",
+                "FOREIGN KEY ({columns}) REFERENCES {}({}){text}{validity}{remark}",
                 quoted(&parent.name),
                 listed(parent, key)
             ),

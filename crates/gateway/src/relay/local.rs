@@ -46,7 +46,7 @@ const ATTEMPTS: usize = 3;
 /// What a session needs to be answered here.
 #[derive(Default)]
 pub struct Reader {
-    vetted: Option<Vetted>,
+    pub vetted: Option<Vetted>,
     /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
     /// session's role or settings, and nothing in the statement or its reply need show it.
     is_distrusted: bool,
@@ -113,6 +113,8 @@ enum Action {
 pub enum Stop {
     RelayedSession,
     Unvetted,
+    /// It has yet to be vetted for these.
+    Zones(Vec<Zone>),
     /// The caches are late, or have refused a fill.
     Unready,
     /// While it waited for them.
@@ -307,7 +309,12 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) fn vetted(&self, route: &Route) -> Attempt<&Vetted> {
         let is_trusted = !self.reader.is_distrusted && !self.must_renew_vetting();
         let vetted = self.reader.vetted.as_ref().filter(|_| is_trusted);
-        vetted.filter(|it| route.suits(it.version, it.zone.as_ref())).ok_or(Stop::Unvetted)
+        let vetted = vetted.filter(|it| route.suits(it.version, it.zone.as_ref()));
+        let zones = route.cached.as_ref().map_or(&[][..], |cached| &cached.zones);
+        match vetted.ok_or(Stop::Unvetted)? {
+            vetted if vetted.covers(zones) => Ok(vetted),
+            _ => Err(Stop::Zones(zones.to_vec())),
+        }
     }
 
     /// While PostgreSQL is out of reach, the last vetting stands.
@@ -337,6 +344,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 let is_renewal = self.must_renew_vetting();
                 require(if is_renewal { self.renew_vetting().await? } else { self.vet().await? })
             }
+            Stop::Zones(zones) => Ok(self.vet_zones(zones).await?),
             Stop::Unready => {
                 let since = *efforts.waiting_since.get_or_insert_with(Instant::now);
                 self.await_caches(Duration::ZERO, since).await

@@ -18,6 +18,7 @@ mod routes;
 mod scan;
 mod spillway;
 mod vet;
+mod zones;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -78,6 +79,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
 pub struct Relaying {
     pub follow: Follow,
     routes: routes::Routes,
+    zones: zones::Verdicts,
     spillway: Spillway,
     cached_reads: Counter,
     pub relayed_reads: Counter,
@@ -93,6 +95,7 @@ impl Relaying {
         Relaying {
             follow,
             routes: Default::default(),
+            zones: Default::default(),
             spillway: Spillway::new(),
             cached_reads,
             relayed_reads,

@@ -16,7 +16,7 @@ use tributary_value::planning::{self, Limits};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Function, JsonOp, Type, Value, Zone};
 
-use crate::codec::{Body, Output};
+use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
 
 /// Longer queries are relayed unread.
@@ -51,6 +51,8 @@ pub struct Cached {
     pub reads_dates: bool,
     /// PostgreSQL reads such a literal when a statement is prepared, under the settings of that time.
     pub has_date_literal: bool,
+    /// Those whose rules could change its answer.
+    pub zones: Vec<Zone>,
 }
 
 impl Route {
@@ -131,7 +133,16 @@ impl Cached {
         let (tables, reads_dates) =
             (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
         let has_date_literal = mentions(query, &is_date_literal);
-        Some(Cached { prepared, admitted, tables, prints_intervals, reads_dates, has_date_literal })
+        let zones = zones(&prepared)?;
+        Some(Cached {
+            prepared,
+            admitted,
+            tables,
+            prints_intervals,
+            reads_dates,
+            has_date_literal,
+            zones,
+        })
     }
 
     /// The `RowDescription` that PostgreSQL would send.
@@ -151,6 +162,16 @@ impl Cached {
             }
         });
     }
+}
+
+/// `None` if one is not known until the query runs.
+fn zones(prepared: &Prepared) -> Option<Vec<Zone>> {
+    let named = |name: &Expr| Zone::named(name.clone().fold().as_const()?.as_str()?).ok();
+    let mut zones: Vec<_> = prepared.named_zones.iter().map(named).collect::<Option<_>>()?;
+    let is_local = prepared.reads_zone || prepared.fields().iter().any(|it| is_instant(it.ty));
+    zones.extend(prepared.zone.clone().filter(|_| is_local));
+    zones.retain(Zone::has_rules);
+    Some(zones)
 }
 
 fn mentions(query: &Query, test: &impl Fn(&Expr) -> bool) -> bool {

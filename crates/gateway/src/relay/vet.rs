@@ -44,11 +44,15 @@ pub struct Vetted {
     /// Of the catalog whose tables were asked about.
     pub version: u64,
     pub asked: LocalTime,
+    /// The incarnation of the session's server.
+    pub server: String,
     /// `None` for UTC.
     pub zone: Option<Zone>,
     /// Whether a cached read has to show all that an earlier read upstream did.
     pub is_monotonic: bool,
     pub has_timeout: bool,
+    /// Whether PostgreSQL has our rules, for each zone that the session has needed.
+    pub zones: Vec<(Zone, bool)>,
     /// Why no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
@@ -91,6 +95,8 @@ impl Vetted {
             version,
             asked,
             zone: zone.unwrap_or_default(),
+            server: get(SERVER).into(),
+            zones: Vec::new(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             has_timeout: get(TIMEOUT) != "0",
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))).or(astray),
@@ -106,14 +112,22 @@ impl Vetted {
 
     /// Why this session cannot be served a query.
     pub fn objection(&self, cached: &Cached) -> Option<&str> {
+        let is_foreign = |zone: &Zone| !self.zones.iter().any(|it| it.0 == *zone && it.1);
         if !cached.tables.iter().all(|table| self.readable.contains(table)) {
             Some("this role may not read the whole of a table, or its name means another here")
         } else if cached.prints_intervals && !self.has_plain_intervals {
             Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
         } else if cached.reads_dates && !self.has_plain_dates {
             Some("it is given dates, and the session's DateStyle is not 'ISO, MDY'")
+        } else if self.unfit.is_none() && cached.zones.iter().any(is_foreign) {
+            Some("PostgreSQL has other rules for its time zone than are built into Tributary")
         } else {
             self.unfit.as_deref()
         }
+    }
+
+    /// Whether it says all that there is to say of `zones`.
+    pub fn covers(&self, zones: &[Zone]) -> bool {
+        self.unfit.is_some() || zones.iter().all(|zone| self.zones.iter().any(|it| it.0 == *zone))
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_schema::{CacheId, Catalog, Delta, LeaseId, Query, SourceId, Unfinished};
+use tributary_schema::{CacheId, Catalog, Delta, LeaseId, Query, Rel, SourceId, Unfinished};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
 use tributary_value::{
@@ -380,7 +380,8 @@ impl Definer<'_> {
 }
 
 /// An error undoes no `setval`, but these come before any. A refusal says that nothing has happened,
-/// and PostgreSQL evaluates constants while it plans.
+/// and PostgreSQL evaluates constants while it plans. A subquery runs early here, so the error may
+/// have come first, and a sequence must not be wound back on that doubt.
 fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
     /// A constant that takes longer is taken not to be the cause.
     const STEPS: u64 = 1 << 22;
@@ -391,5 +392,8 @@ fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
     };
     let has_cause =
         || query.rel.any(&|rel| rel.expressions().iter().any(|it| it.contains(&is_cause)));
-    error.state == SqlState::REFUSED || Meter::new(STEPS).run(has_cause)
+    let sets_early = |rel: &Rel| matches!(rel, Rel::Subquery { query, .. } if query.calls(|it| it == AmbientCall::SetVal));
+    error.state == SqlState::REFUSED
+        || query.rel.any(&sets_early)
+        || Meter::new(STEPS).run(has_cause)
 }

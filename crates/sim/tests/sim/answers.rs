@@ -77,6 +77,18 @@ async fn a_subquery_that_is_skipped_has_no_effect() {
         (format!("SELECT n BETWEEN 9 AND {set} FROM t"), "f f f 1"),
         (format!("SELECT n BETWEEN SYMMETRIC 2 AND {next} FROM t ORDER BY n"), "t t f 2"),
         (format!("SELECT count({set}) FILTER (WHERE n > 9), sum({next}) FILTER (WHERE n > 1) FROM t"), "0,2 2"),
+        (format!("SELECT n IN (n, {set}) FROM t"), "0A000 1"),
+        (format!("SELECT (n, 1) = (9, {set}) FROM t"), "0A000 1"),
+        (format!("SELECT (n, {set}) < (9, 1) FROM t"), "0A000 1"),
+        (format!("SELECT (n, 1) IS DISTINCT FROM (9, {set}) FROM t"), "0A000 1"),
+        (format!("SELECT EXISTS (SELECT {set}, (SELECT 1))"), "0A000 1"),
+        (format!("SELECT EXISTS (SELECT DISTINCT {set})"), "0A000 1"),
+        (format!("SELECT nextval('s') FROM t ORDER BY {next}"), "0A000 1"),
+        (format!("SELECT NULL + {set}"), "0A000 1"),
+        (format!("SELECT {set} > 0 OR true"), "0A000 1"),
+        (format!("SELECT cardinality(array_agg(n ORDER BY {set}) FILTER (WHERE n > 9)) IS NULL FROM t"), "t 1"),
+        (format!("SELECT CASE WHEN max(n) IS NULL THEN {set} ELSE setval('s', max(n)) END FROM t"), "3 4"),
+        (format!("SELECT {next} IN (1, 2), ({next}, 1) = (2, 1)"), "t,t 3"),
         (format!("UPDATE t SET n = coalesce(n, {next})"), "1"),
         ("SELECT setval('s', coalesce((SELECT max(n) FROM t), 1), (SELECT max(n) IS NOT NULL FROM t))".into(), "3 4"),
     ];
@@ -105,6 +117,25 @@ async fn setval_is_rolled_back_only_with_the_sequence_itself() {
         ("BEGIN; CREATE TABLE u (n int DEFAULT nextval('q')); SELECT setval('q', 80); INSERT INTO u DEFAULT VALUES; COMMIT; TABLE u", "81"),
         ("SELECT setval('q', 85); BEGIN; ALTER SEQUENCE q RESTART; SELECT setval('q', 90); ROLLBACK; SELECT nextval('q')", "86"),
         ("BEGIN; CREATE SEQUENCE r; SELECT setval('r', 5), setval('q', 6); COMMIT; SELECT nextval('r'), nextval('q')", "6,7"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subquery_is_not_seen_to_run_before_what_is_written_earlier() {
+    expect_all(&[
+        ("CREATE SEQUENCE s; CREATE SEQUENCE r; CREATE TABLE t (n bigint, m bigint)", ""),
+        ("SELECT current_setting('a.c', true), (SELECT set_config('A.c', '1', true))", "0A000"),
+        ("SELECT set_config('a.c', '1', true) || (SELECT current_setting('a.c', true))", "0A000"),
+        ("SELECT nextval('s'), (SELECT nextval('s'))", "0A000"),
+        ("SELECT (SELECT nextval('s') + n), currval('s') FROM t", "0A000"),
+        ("INSERT INTO t VALUES (nextval('s'), (SELECT lastval()))", "0A000"),
+        ("SELECT (SELECT nextval('s')), nextval('s'), nextval('r'), (SELECT 7)", "1,2,1,7"),
+        ("SELECT nextval('r'), (SELECT nextval('s'))", "2,3"),
+        ("SELECT (SELECT currval('s')) WHERE nextval('s') > 0", "4"),
+        ("SELECT setval('s', (SELECT nextval('s') + 1)), setval('r', (SELECT count(*) + 1 FROM t))", "6,1"),
+        ("INSERT INTO t VALUES (0, 0); SELECT 1 / n, (SELECT setval('s', 1)) FROM t", "22012"),
+        ("SELECT nextval('s')", "7"),
     ])
     .await;
 }

@@ -261,6 +261,7 @@ impl Binder<'_> {
         let mut order = Vec::new();
         for by in each!(SortBy, call.agg_order) {
             let mut key = self.expr(required(&by.node)?)?;
+            self.skip_effects(&key.expr, filter.iter().cloned().map(super::subquery::is_not_true))?;
             self.resolve_unknown(&mut key)?;
             check_order(key.ty)?;
             if call.agg_distinct && key.expr != argument {

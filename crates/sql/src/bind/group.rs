@@ -38,6 +38,7 @@ impl Binder<'_> {
         Ok(Stage {
             rel,
             placed: (0..count).map(|index| (AGGREGATES + index, width + index)).collect(),
+            touched: Default::default(),
         })
     }
 }

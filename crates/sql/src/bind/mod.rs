@@ -6,6 +6,7 @@
 
 mod cache;
 mod copy;
+mod effects;
 mod expr;
 mod from;
 mod function;
@@ -59,6 +60,8 @@ pub struct Bound {
     /// Whether a `timestamptz` literal has no offset, and so was read in a zone: the session's, unless
     /// another was given for literals.
     pub has_local_literal: bool,
+    /// What follows each `AT TIME ZONE`, even one that has been folded into a constant.
+    pub named_zones: Vec<Expr>,
 }
 
 /// [`bind`] for a session in `zone`, or else in UTC. Caches are always bound in UTC.
@@ -73,7 +76,8 @@ pub fn bind_in(
         Binder { literal_zone: literal_zone.cloned(), ..Binder::in_zone(catalog, zone) };
     let statement = binder.parsed(parsed, declared)?;
     let ZoneUse { literal, computed } = binder.zone_use;
-    Ok(Bound { statement, reads_zone: literal || computed, has_local_literal: literal })
+    let (reads_zone, named_zones) = (literal || computed, binder.named_zones);
+    Ok(Bound { statement, reads_zone, has_local_literal: literal, named_zones })
 }
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
@@ -105,6 +109,7 @@ pub(crate) struct Binder<'a> {
     zone_use: ZoneUse,
     /// The zone of literals, if that is not the session's.
     literal_zone: Option<Zone>,
+    named_zones: Vec<Expr>,
     /// Of the column of the scalar subquery that was bound last.
     subquery_name: String,
     /// Whether the statement is a `SELECT`.
@@ -129,6 +134,7 @@ impl<'a> Binder<'a> {
             zone: None,
             zone_use: ZoneUse::default(),
             literal_zone: None,
+            named_zones: Vec::new(),
             subquery_name: String::new(),
             selects: false,
             marks_padding: false,

@@ -20,13 +20,6 @@ fn is_row(node: &Node) -> bool {
     matches!(node.node, Some(N::RowExpr(_)))
 }
 
-fn pairs(left: Vec<Typed>, right: Vec<Typed>) -> SqlResult<Vec<(Typed, Typed)>> {
-    if left.len() != right.len() {
-        bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
-    }
-    Ok(left.into_iter().zip(right).collect())
-}
-
 impl Binder<'_> {
     pub(super) fn operation(&mut self, operation: &pg::AExpr) -> SqlResult<Typed> {
         let name = ast::builtin_name(&operation.name)?;
@@ -89,6 +82,15 @@ impl Binder<'_> {
         Ok(signature.build(self.arguments(&signature, vec![left, right])?))
     }
 
+    /// Of two rows that are compared, which the first pair may decide.
+    fn fields(&mut self, left: Vec<Typed>, right: Vec<Typed>) -> SqlResult<Vec<(Typed, Typed)>> {
+        if left.len() != right.len() {
+            bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        self.refuse_effects(left.iter().skip(1).chain(right.iter().skip(1)).map(|it| &it.expr))?;
+        Ok(left.into_iter().zip(right).collect())
+    }
+
     /// `(a, b) < (x, y)` is `a < x OR (a = x AND b < y)`. A row of one is a plain comparison.
     pub(super) fn compare_rows(
         &mut self,
@@ -96,7 +98,7 @@ impl Binder<'_> {
         left: Vec<Typed>,
         right: Vec<Typed>,
     ) -> SqlResult<Expr> {
-        let mut pairs = pairs(left, right)?;
+        let mut pairs = self.fields(left, right)?;
         let strict = match name {
             "<" | "<=" => "<",
             ">" | ">=" => ">",
@@ -145,8 +147,8 @@ impl Binder<'_> {
     }
 
     fn is_distinct(&mut self, left: &Node, right: &Node) -> SqlResult<Expr> {
-        let mut terms = Vec::new();
-        for (left, right) in pairs(self.row(left)?, self.row(right)?)? {
+        let (left, right, mut terms) = (self.row(left)?, self.row(right)?, Vec::new());
+        for (left, right) in self.fields(left, right)? {
             let signature = resolve::operator("=", Some(left.ty), right.ty)?;
             let args = self.arguments(&signature, vec![left, right])?;
             let args = args.into_iter().map(|arg| resolve::comparable(arg, signature.args[0]));
@@ -192,6 +194,9 @@ impl Binder<'_> {
     fn in_list(&mut self, subject: &Node, list: &[Node]) -> SqlResult<Expr> {
         let mut subject = self.row(subject)?;
         let rows = list.iter().map(|item| self.row(item)).collect::<SqlResult<Vec<_>>>()?;
+        if rows.len() > 1 {
+            self.refuse_effects(rows.iter().flatten().map(|item| &item.expr))?;
+        }
         let is_scalar = subject.len() == 1 && rows.iter().all(|row| row.len() == 1);
         let shared = common("IN", subject.iter().chain(rows.iter().flatten())).ok();
         // Only the operator knows that the `jsonb`s 1.0 and 1.00 are equal.

@@ -435,6 +435,11 @@ impl Binder<'_> {
             has_set && !tail.distinct_on.is_empty(),
             "DISTINCT ON beside a set-returning function",
         )])?;
+        if tail.keys().any(|key| !self.effects_of(key).is_empty()) {
+            // PostgreSQL may evaluate the select list before it sorts.
+            let mut unsorted = Stage::new(build::unit());
+            tail.expressions().try_for_each(|expr| self.check_overtaking(&mut unsorted, expr))?;
+        }
         if tail.distinct || is_volatile || has_set {
             tail.expressions().try_for_each(|expr| self.place(&mut stage, expr))?;
         }

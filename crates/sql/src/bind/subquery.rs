@@ -10,6 +10,7 @@ use pg_query::protobuf::{BoolExprType, SubLinkType};
 use tributary_schema::{Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind};
 use tributary_value::{AmbientCall, Expr, SqlResult, Value};
 
+use super::effects::{Touched, refuse_unread_effects};
 use super::select::Selection;
 use super::types::{Typed, array_of};
 use super::{Binder, check_depth, check_list, rel_size};
@@ -36,11 +37,12 @@ pub(super) struct Appended {
 pub(super) struct Stage {
     pub rel: Rel,
     pub placed: BTreeMap<usize, usize>,
+    pub touched: Touched,
 }
 
 impl Stage {
     pub fn new(rel: Rel) -> Stage {
-        Stage { rel, placed: BTreeMap::new() }
+        Stage { rel, placed: BTreeMap::new(), touched: Touched::default() }
     }
 
     /// Puts an operator on top. It must keep the columns where they are.
@@ -60,6 +62,7 @@ impl Binder<'_> {
     /// Makes `expr`, which was bound at the current level, an expression over `stage`.
     pub(super) fn place(&mut self, stage: &mut Stage, expr: &mut Expr) -> SqlResult<()> {
         if !self.level().appended.is_empty() {
+            self.check_overtaking(stage, expr)?;
             expr.columns().into_iter().try_for_each(|column| self.provide(stage, column))?;
         }
         if !stage.placed.is_empty() {
@@ -71,6 +74,7 @@ impl Binder<'_> {
     pub(super) fn place_filter(&mut self, stage: &mut Stage, mut condition: Expr) -> SqlResult<()> {
         self.place(stage, &mut condition)?;
         stage.wrap(|input| build::filter(input, condition));
+        stage.touched = Touched::default();
         Ok(())
     }
 
@@ -125,12 +129,7 @@ impl Binder<'_> {
         value: &Expr,
         stops: impl Iterator<Item = Expr>,
     ) -> SqlResult<()> {
-        if self.levels.last().is_none_or(|level| level.appended.is_empty()) {
-            return Ok(());
-        }
-        let mut skipped = self.subqueries_of(value);
-        let appended = &self.level().appended;
-        skipped.retain(|at| appended[*at].query.calls(AmbientCall::has_effect));
+        let skipped = self.effects_of(value);
         if skipped.is_empty() {
             return Ok(());
         }
@@ -158,6 +157,17 @@ impl Binder<'_> {
         operands.clone().enumerate().skip(1).try_for_each(|(at, operand)| {
             self.skip_effects(operand, operands.clone().take(at).cloned().map(stops))
         })
+    }
+
+    /// The places of the subqueries that `value` needs, and that have an effect.
+    pub(super) fn effects_of(&mut self, value: &Expr) -> BTreeSet<usize> {
+        if self.levels.last().is_none_or(|level| level.appended.is_empty()) {
+            return BTreeSet::new();
+        }
+        let mut found = self.subqueries_of(value);
+        let appended = &self.level().appended;
+        found.retain(|at| appended[*at].query.calls(AmbientCall::has_effect));
+        found
     }
 
     /// Those of this level that `value` needs, by their places.
@@ -189,6 +199,7 @@ impl Binder<'_> {
         let selection = self.subselect(link)?;
         let (query, value) = match (link.sub_link_type(), &selection.outputs[..]) {
             (SubLinkType::ExistsSublink, _) => {
+                refuse_unread_effects(&selection.input)?;
                 return self.exists(tested_once(selection.input)).map(Typed::boolean);
             }
             (kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink), _) => {

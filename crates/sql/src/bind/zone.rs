@@ -115,6 +115,7 @@ impl Binder<'_> {
         mut args: Vec<Expr>,
     ) -> SqlResult<Expr> {
         use Type::{Interval, Text, Timestamptz};
+        self.named_zones.extend(args.first().filter(|_| name == "timezone").cloned());
         let depends = !ignores_zone(name, signature, &args);
         let Some(zone) = depends.then(|| self.zone_in_use()).flatten() else {
             return Ok(signature.build(args));

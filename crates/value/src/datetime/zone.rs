@@ -3,6 +3,7 @@
 //! Invariant: the rules are those built into the program, never the machine's, so that all nodes
 //! of one version agree on what an expression gives.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use jiff::Timestamp;
@@ -97,6 +98,23 @@ impl Zone {
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// Whether it comes from the built-in rules, and is not just an offset.
+    pub fn has_rules(&self) -> bool {
+        self.name.contains('/')
+    }
+
+    /// The stretches of `seconds` from 1970 in which its offset stays the same, each with that offset.
+    pub fn stretches(&self, seconds: Range<i64>) -> Vec<(Range<i64>, i32)> {
+        let at = |second: i64| instant(second * SECOND - UNIX_TO_POSTGRES);
+        let changes = self.rules.following(at(seconds.start)).map(|it| it.timestamp().as_second());
+        let ends = changes.take_while(|end| *end < seconds.end).chain([seconds.end]);
+        let stretch = |start: &mut i64, end| {
+            let offset = self.rules.to_offset(at(*start)).seconds();
+            Some((std::mem::replace(start, end)..end, offset))
+        };
+        ends.scan(seconds.start, stretch).collect()
     }
 
     /// `op` in this zone.

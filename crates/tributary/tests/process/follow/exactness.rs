@@ -381,6 +381,40 @@ async fn a_change_of_settings_is_heeded_as_postgresql_heeds_it() {
     super::until("the reload", async || answer(&client, "SELECT b FROM t").await == "ab").await;
 }
 
+/// Which zones differ depends on the machine's rules. Oslo's past and Vancouver's present often do.
+#[tokio::test]
+async fn a_time_zone_has_postgresqls_rules() {
+    const ALL: &str = "SELECT at FROM t ORDER BY at";
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    let table = "CREATE TABLE t (at timestamptz PRIMARY KEY);
+        INSERT INTO t VALUES ('1900-01-01Z'), ('1960-07-01Z'), ('2026-12-01Z')";
+    run(&client, &format!("{table}; CREATE CACHE a AS {ALL}")).await;
+    run(&client, "CREATE CACHE b AS SELECT count(*) FROM t WHERE at <= $1").await;
+    run(&client, "CREATE CACHE n AS SELECT count(*) FROM t").await;
+    let mut wrong = Vec::new();
+    for (at, zone) in ["Asia/Tokyo", "Europe/Oslo", "Canada/Pacific"].iter().enumerate() {
+        let local = format!("SELECT at AT TIME ZONE '{zone}' FROM t ORDER BY at");
+        let given = |time| {
+            format!("SELECT count(*) FROM t WHERE at <= timestamp '{time}' AT TIME ZONE '{zone}'")
+        };
+        run(&client, &format!("CREATE CACHE c{at} AS {local}")).await;
+        for session_zone in ["UTC", zone] {
+            let set = format!("SET TIME ZONE '{session_zone}'");
+            tokio::join!(run(&client, &set), run(&direct, &set));
+            pair.agree(&client, "SELECT count(*) FROM t").await;
+            for sql in [ALL, &local, &given("1960-07-01 01:30"), &given("2026-11-30 16:30")] {
+                if *zone == "Asia/Tokyo" {
+                    pair.expect_cached(&client, sql, &answer(&direct, sql).await).await;
+                } else if answer(&client, sql).await != answer(&direct, sql).await {
+                    wrong.push(format!("in {session_zone}: {sql}"));
+                }
+            }
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+}
+
 #[tokio::test]
 async fn a_built_in_that_was_vouched_for_and_then_renamed_is_not_run_by_a_cache() {
     const READ: &str = "SELECT abs(n) FROM t";

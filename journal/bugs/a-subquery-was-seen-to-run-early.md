@@ -1,0 +1,15 @@
+# A subquery was seen to run before what was written ahead of it
+
+**How it showed.** `SELECT nextval('s'), (SELECT nextval('s'))` gave 2 and 1. `current_setting('a.c', true)` saw the `set_config` of a later subquery.
+`n IN (n, (SELECT setval('s', 50)))` set the sequence, as did a later field of a row comparison, the select list of `EXISTS`, and `NULL + (…)`.
+Once a `setval` outlasted its statement's failure, `SELECT 1 / 0 …, (SELECT setval('s', 1))` wound back a sequence that PostgreSQL leaves alone.
+
+**Cause.** A subquery is joined to its query's rows before any expression is evaluated, and one that reads the row runs for many rows at once.
+
+**Fix.** `sql/src/bind/effects.rs` refuses with `0A000` a subquery with an effect that PostgreSQL's plan may skip, and a subquery that would overtake a call
+about the same sequence or setting, if either changes it. Calls about different ones, and `setval('s', (SELECT max(id) …))`, work as before.
+A failed statement keeps no `setval` if it has one in a subquery (`gateway/src/session/ddl.rs`).
+
+**Test.** `crates/sim/tests/sim/answers.rs`: `a_subquery_is_not_seen_to_run_before_what_is_written_earlier`, `a_subquery_that_is_skipped_has_no_effect`.
+
+**Cost.** Some statements that were answered rightly are refused too. A failed statement can still lack a `setval` that PostgreSQL would have kept (x60).
