@@ -8,13 +8,17 @@ On eight nodes that shared one core under 400 `local` writers, reads that were s
 was no longer waited for, so it could fall further. And a connection kept its thread for all of a pipeline that had arrived, so a read waited for thousands of those.
 
 **Fix.** A `local` commit [waits for its epoch](x17-local-commits-were-known-only-to-their-shard.md), and for settling too while that is 250 ms behind (`Cluster::keep_pace`).
-A node that is 500 ms behind, is not marked slow and is making progress sets the pace at which epochs settle (`epoch/src/relay/absences.rs`).
+A node that stays late, is 300 ms behind and is not marked slow sets the pace at which epochs settle, and `local` commits then wait to settle too (`epoch/src/relay/laggards.rs`).
 A pipeline gives way after every 16 statements (`gateway/src/wire/mod.rs`).
 
 **Test.** `crates/sim/tests/sim/pools.rs`: `writes_wait_for_a_node_that_falls_ever_further_behind`, `a_long_pipeline_of_hits_lets_other_connections_have_turns`.
 
-**Still open.** The pace only narrows the third case. With 200 `local` writers the node's longest lag fell from 2.2 s to 0.7, but with 200 and 400 ordinary ones only from 2.1 to 1.2
-and from 4.5 to 3.4. A threshold of 300 ms hardly helped. Probably the node seems to have stalled, since its warnings wait behind its frames. Its reads then wait, or miss
-writes as on a stalled node. `writes_wait_for_a_node_that_falls_behind_under_many_writers` is the expected failure.
+**A first version did little.** It left lags of 1.2, 3.4 and 2.6 s (200 and 400 ordinary writers, 400 `local`), and its test used the only one of seven workloads that got under 1 s.
+It learnt of a lag a whole lag late, and forgot it once the node had caught up. The writers that it had held were then let go together, and came back together. Now the root goes by
+its own clock, and the pace lasts for 10 s more. Those three lag 0.53, 0.39 and 0.39 s. Of 58 workloads (125 to 1,000 writers, of both kinds), 57 stay under 0.7 s.
 
-**Cost.** One overloaded node that is not marked slow now slows all writes. A long pipeline of hits pays for a look at the sockets every 16 statements.
+**Still open.** With 375 ordinary writers the lag is 2.06 s. They fall into step, until one batch keeps the node silent for two seconds, and it is taken to have stalled. Which
+counts do that is chance: the 300 ms was chosen on these workloads, and with 400 or 500 ms others did. A fix has to bound a batch by what the slowest node can take, or wait for dead nodes
+longer. `writes_wait_for_a_node_that_takes_seconds_over_one_batch` is the expected failure.
+
+**Cost.** One overloaded node that is not marked slow now slows all writes, and so does one that is 300 ms away. If it dies meanwhile, they wait until it is marked down. The pulse has a new field. A long pipeline of hits pays for a look at the sockets every 16 statements.

@@ -421,8 +421,11 @@ impl Cluster {
     }
 
     /// For a writer that does not wait for its own `epoch` to settle. It waits while earlier ones are
-    /// slow to, so that it cannot write faster than the nodes can show.
+    /// slow to, or a node sets the pace, so that it cannot write faster than the nodes can show.
     pub async fn keep_pace(&self, epoch: Epoch) {
+        if self.node().pulse().is_paced {
+            return self.wait_settled(epoch).await;
+        }
         let Node { settled, timeline, .. } = &**self.node();
         let is_recent = |arrived: Instant| arrived.elapsed() < LONGEST_SETTLING;
         let is_keeping_up = || {

@@ -122,7 +122,17 @@ impl Entrance {
         let root = state.membership.node_at(&reply.leader)?.id;
         let (term, now) = (reply.term, reply.now);
         let (settled, unanimous, everywhere) = Default::default();
-        let pulse = Pulse { term, beat: 0, root, now, settled, unanimous, everywhere, lateness: 0 };
+        let pulse = Pulse {
+            term,
+            beat: 0,
+            root,
+            now,
+            settled,
+            unanimous,
+            everywhere,
+            lateness: 0,
+            is_paced: false,
+        };
         let news = match unanswered {
             None => "joined the cluster",
             Some(_) => "starting the shards, from which the sequencer is being rebuilt",

@@ -547,7 +547,7 @@ impl Node {
     /// This node leads the sequencer, which is at the epoch `newest`.
     pub fn lead(&self, term: u64, clock: ClusterTime, everywhere: Epoch, newest: Epoch) {
         self.act(|core, now| {
-            core.relay.lead(term, clock, everywhere, now);
+            core.relay.lead(term, clock, everywhere, newest, now);
             self.note_gap(core, self.host.address(), newest, now);
         });
     }

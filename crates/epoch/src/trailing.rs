@@ -5,7 +5,7 @@
 //! asks the root what has settled, and raises the floor to that. Only the root knows: a parent may
 //! have been left behind too. All reads that began before a question was sent share its answer.
 //!
-//! Invariant: a read goes on without an answer only if this node has no sign of a root at all.
+//! Invariant: a read goes on without an answer only if this node has no sign of a root that hears it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};

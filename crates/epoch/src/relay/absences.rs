@@ -5,8 +5,7 @@
 //! the membership, and *warns* whoever is missing from it, directly. A node that is warned
 //! [trails](crate::trailing), and *pledges* to go on doing so for a while.
 //!
-//! Its reads wait for whatever settles without it. So if it runs, but falls ever further behind, epochs
-//! settle only as fast as it takes them, and it is the writes that wait.
+//! Its reads wait for whatever settles without it, which [the pace](super::laggards) keeps short.
 //!
 //! Invariant: an epoch settles only if each live node shows it, trails, or has left a warning
 //! unanswered for as long as it is waited for. That last node has itself stalled, or is cut off.
@@ -23,10 +22,6 @@ use crate::{Epoch, Membership, NodeId};
 /// For how long a node that has not been heard from keeps an epoch from being *unanimous*.
 pub const LONGEST_DISSENT: Duration = Duration::from_secs(1);
 
-/// Half of the second within which a write must show. A node that is later than this sets the pace, for
-/// as long as it makes some progress in as much time.
-const LONGEST_LAG: Duration = Duration::from_millis(500);
-
 /// How long a warning is waited on.
 #[derive(Clone, Copy)]
 pub(super) struct Waits {
@@ -41,41 +36,27 @@ struct Absence {
     due: Instant,
     /// Whether a brief wait will do.
     is_expected: bool,
+    is_returning: bool,
     warned: Option<Instant>,
     /// When the first warning that it has not answered will have been waited on.
     deadline: Option<Instant>,
     /// It trails until then. It was missed no later.
     pledged_until: Instant,
-    /// A node that has just come back is catching up, and is not yet held to any pace.
-    lag: Option<Lag>,
-}
-
-/// How far behind an absent node is.
-#[derive(Default)]
-struct Lag {
-    /// Its newest epoch, by its last pledge.
-    reached: Epoch,
-    /// An epoch that it is being timed to reach, and since when.
-    timed: Option<(Epoch, Instant)>,
-    is_too_long: bool,
-    sets_pace_until: Option<Instant>,
-}
-
-impl Lag {
-    fn note(&mut self, newest: Epoch, now: Instant) {
-        self.is_too_long |= self.timed.is_some_and(|(_, since)| now >= since + LONGEST_LAG);
-        self.timed.take_if(|(epoch, _)| *epoch <= newest);
-        if newest > self.reached {
-            self.reached = newest;
-            self.sets_pace_until = self.is_too_long.then_some(now + LONGEST_LAG);
-        }
-    }
+    /// When it last answered a warning, in time or not.
+    answered: Option<Instant>,
 }
 
 impl Absence {
     fn new(due: Instant, is_expected: bool, now: Instant) -> Absence {
-        let lag = (!is_expected).then(Lag::default);
-        Absence { due, is_expected, warned: None, deadline: None, pledged_until: now, lag }
+        Absence {
+            due,
+            is_expected,
+            is_returning: is_expected,
+            warned: None,
+            deadline: None,
+            pledged_until: now,
+            answered: None,
+        }
     }
 
     fn is_awaited(&self, now: Instant) -> bool {
@@ -98,6 +79,9 @@ pub(super) struct Absences {
     covered: NodeSet,
     /// Until when some node that has since been marked down keeps epochs from being unanimous.
     dissent_until: Option<Instant>,
+    /// Whether most of the sequencer's voters are heard from. If not, it may be the root that is cut off,
+    /// and a warning that goes unanswered shows nothing.
+    is_connected: bool,
     /// Whether an epoch is waiting to settle.
     is_pressed: bool,
 }
@@ -135,6 +119,11 @@ impl Absences {
             absence.is_expected |= account.silent.contains(node);
         }
         self.covered.clone_from(&account.covers);
+        let has_answered = |it: &Absence| it.answered.is_some_and(|at| now < at + 2 * HEARTBEAT);
+        let is_heard =
+            |it: &&NodeId| !is_missing(**it) || self.by_id.get(it).is_some_and(has_answered);
+        let voters = &membership.sequencer().replicas;
+        self.is_connected = 2 * voters.iter().filter(is_heard).count() > voters.len();
     }
 
     /// Those to warn now that all others are `done`, each with whether its link to the root is suspect.
@@ -149,10 +138,11 @@ impl Absences {
         for (node, absence) in &mut self.by_id {
             if absence.next_warning(self.is_pressed) <= now {
                 let wait = if absence.is_expected { waits.brief } else { waits.full };
-                let is_suspect = absence.is_expected || absence.deadline.is_some();
-                absence.deadline.get_or_insert(now + wait);
+                let is_unanswered = absence.warned > absence.answered;
+                let is_suspect = absence.is_expected || absence.deadline.is_some() || is_unanswered;
+                absence.deadline =
+                    absence.deadline.or(Some(now + wait)).filter(|_| self.is_connected);
                 absence.warned = Some(now);
-                absence.lag.iter_mut().for_each(|lag| _ = lag.timed.get_or_insert((done, now)));
                 warned.push((*node, is_suspect));
             }
         }
@@ -160,22 +150,16 @@ impl Absences {
     }
 
     pub fn take_pledge(&mut self, node: NodeId, until: Instant, now: Instant) {
-        if let Some(absence) = self.by_id.get_mut(&node).filter(|_| until > now) {
+        let Some(absence) = self.by_id.get_mut(&node) else { return };
+        absence.answered = Some(now);
+        if until > now {
             (absence.pledged_until, absence.deadline) = (absence.pledged_until.max(until), None);
         }
     }
 
-    pub fn note_progress(&mut self, node: NodeId, newest: Epoch, now: Instant) {
-        if let Some(lag) = self.by_id.get_mut(&node).and_then(|absence| absence.lag.as_mut()) {
-            lag.note(newest, now);
-        }
-    }
-
-    /// The newest epoch up to `done` that all have who set the pace.
-    pub fn paced(&self, done: Epoch, now: Instant) -> Epoch {
-        let lags = self.by_id.values().filter_map(|absence| absence.lag.as_ref());
-        let pacers = lags.filter(|lag| lag.sets_pace_until.is_some_and(|until| now < until));
-        pacers.map(|lag| lag.reached).fold(done, Epoch::min)
+    /// A node that has just come back is catching up, and is not yet held to any pace.
+    pub fn is_returning(&self, node: NodeId) -> bool {
+        self.by_id.get(&node).is_some_and(|absence| absence.is_returning)
     }
 
     pub fn is_anyone_awaited(&self, now: Instant) -> bool {

@@ -26,6 +26,8 @@ pub(crate) struct Pulse {
     pub everywhere: Epoch,
     /// The nodes' usual [lateness](super::pace), in microseconds.
     pub lateness: u32,
+    /// Whether some node [sets the pace](super::laggards), so that every write must wait to settle.
+    pub is_paced: bool,
 }
 
 /// A reading of one node's own clock, in microseconds. It wraps.
@@ -48,6 +50,8 @@ pub(crate) struct Down {
     pub pulse: Pulse,
     /// Whether the sender has a path to the root.
     pub in_touch: bool,
+    /// Whether there is a path from the receiver to the root too: the sender has one, and hears it.
+    pub is_heard: bool,
     /// The sender's newest epoch, which tells the receiver of a gap.
     pub newest: Epoch,
     /// That epoch's [mark](crate::history).

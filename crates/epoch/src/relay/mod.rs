@@ -11,6 +11,7 @@
 mod absences;
 mod children;
 mod compressed;
+mod laggards;
 pub(crate) mod messages;
 mod pace;
 mod steady;
@@ -27,6 +28,7 @@ use self::absences::Absences;
 pub use self::absences::LONGEST_DISSENT;
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
+use self::laggards::Laggards;
 use self::messages::{Account, Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up, Warning};
 use self::pace::Pace;
 pub(crate) use self::pace::leeway;
@@ -87,6 +89,10 @@ pub(crate) struct Relay {
     pulse: Pulse,
     /// When `pulse` was new.
     pulsed: Instant,
+    /// When a new pulse last showed that this node is heard.
+    heard: Instant,
+    /// The sequencer's newest epoch when this node was last elected. Any of those may have settled.
+    inherited: Epoch,
     steady: SteadyClock,
     leading: bool,
     parent: Option<Parent>,
@@ -99,6 +105,7 @@ pub(crate) struct Relay {
     absences: Absences,
     /// When those were last looked at.
     reviewed: Instant,
+    laggards: Laggards,
     parcels: Vec<(Hops, Parcel)>,
     hold_parcels_until: Option<Instant>,
     /// The subtree's *done* and schema epoch, as last passed on.
@@ -123,6 +130,8 @@ impl Relay {
             schema: state.schema.epoch,
             pulse,
             pulsed: now,
+            heard: now,
+            inherited: Epoch(0),
             steady: SteadyClock::new(pulse.term, pulse.now, now),
             leading: false,
             parent: None,
@@ -133,6 +142,7 @@ impl Relay {
             warned: None,
             absences: Absences::default(),
             reviewed: now,
+            laggards: Laggards::default(),
             parcels: Vec::new(),
             hold_parcels_until: None,
             told: (Epoch(0), None),
@@ -158,7 +168,7 @@ impl Relay {
 
     /// Reads must be answered at this epoch or later, since it may have been reported done.
     pub fn floor(&self) -> Epoch {
-        self.pace.floor().max(self.pulse.settled).min(self.newest)
+        self.pace.floor().max(self.pulse.settled).max(self.inherited).min(self.newest)
     }
 
     /// The newest epoch that this node may have reported done, and so one that may have settled.
@@ -166,10 +176,9 @@ impl Relay {
         self.done().max(self.floor())
     }
 
-    /// No later epoch has settled. Only the root can tell, and one that is new was waited for by
-    /// its predecessor.
+    /// No later epoch has settled. Only the root can tell.
     pub fn furthest_settled(&self) -> Option<Epoch> {
-        self.leading.then(|| self.told.0.max(self.pulse.settled))
+        self.leading.then(|| self.told.0.max(self.pulse.settled).max(self.inherited))
     }
 
     pub fn parent(&self) -> Option<(NodeId, &Address)> {
@@ -205,21 +214,29 @@ impl Relay {
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
-    /// This node leads the sequencer, whose clock reads `clock`.
-    pub fn lead(&mut self, term: u64, clock: ClusterTime, everywhere: Epoch, now: Instant) {
+    /// This node leads the sequencer, which is at the epoch `newest`, and whose clock reads `clock`.
+    pub fn lead(
+        &mut self,
+        term: u64,
+        clock: ClusterTime,
+        everywhere: Epoch,
+        newest: Epoch,
+        now: Instant,
+    ) {
         if term < self.pulse.term {
             return;
         }
         let elected = !self.leading || term > self.pulse.term;
         if elected {
-            self.absences = Absences::default();
+            (self.absences, self.laggards) = Default::default();
+            self.inherited = newest;
             self.absences.expect(self.pulse.root, now);
         }
         let spread = everywhere > self.pulse.everywhere;
         let beat = if term > self.pulse.term { 0 } else { self.pulse.beat };
         let everywhere = everywhere.max(self.pulse.everywhere);
         self.pulse = Pulse { term, beat, root: self.me, now: clock, everywhere, ..self.pulse };
-        (self.pulsed, self.leading) = (now, true);
+        (self.pulsed, self.heard, self.leading) = (now, now, true);
         self.steady.hear(term, clock, now);
         if elected {
             self.leave_parent();
@@ -252,6 +269,9 @@ impl Relay {
             let everywhere = old.everywhere.max(down.pulse.everywhere);
             self.pulse = Pulse { settled, unanimous, everywhere, ..down.pulse };
             self.pulsed = now;
+            if down.is_heard {
+                self.heard = now;
+            }
             self.steady.hear(down.pulse.term, down.pulse.now, now);
         }
         let astray = !self.leading
@@ -330,12 +350,12 @@ impl Relay {
 
     pub fn receive(&mut self, address: &Address, up: Up, now: Instant) {
         match up {
-            Up::Probe => self.nudge(address, now),
+            Up::Probe => self.reply(address, now),
             Up::Leave(child) => self.children.remove(child),
             Up::Pledge(pledge) => self.take_pledge(pledge, now),
             Up::News(mut news) => {
                 if self.children.hear(address, &mut news, now) {
-                    self.nudge(address, now);
+                    self.reply(address, now);
                 }
                 for (hops, parcel) in news.parcels {
                     self.carry(hops.saturating_add(1), parcel, now);
@@ -345,8 +365,13 @@ impl Relay {
         self.pass_up(false, now);
     }
 
-    /// Tells one node where things stand.
+    /// Tells a node that has not been heard from where things stand.
     pub fn nudge(&mut self, address: &Address, now: Instant) {
+        let down = Down { is_heard: false, ..self.down(Bundle::default(), now) };
+        self.outputs.push(Output::Down(vec![address.clone()], down));
+    }
+
+    fn reply(&mut self, address: &Address, now: Instant) {
         self.outputs.push(Output::Down(vec![address.clone()], self.down(Bundle::default(), now)));
     }
 
@@ -430,6 +455,7 @@ impl Relay {
             from,
             pulse,
             in_touch: self.in_touch(now),
+            is_heard: self.is_heard(now),
             newest,
             history: self.history,
             sent: self.children.stamp(now),
@@ -591,6 +617,7 @@ mod tests {
             unanimous,
             everywhere,
             lateness: 0,
+            is_paced: false,
         };
         let mut relays = [(1, 2), (2, 1)].map(|(me, other)| {
             let (config, state) = (Config::default(), State::default());

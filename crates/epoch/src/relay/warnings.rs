@@ -13,8 +13,10 @@ use crate::NodeId;
 
 /// Why a node trails although it is not slow.
 pub(super) struct Warned {
-    /// It has pledged to trail until then, and stops once a later question has been answered.
+    /// It trails until then, and stops once a later question has been answered.
     pub until: Instant,
+    /// Until then the root may be counting on that.
+    pledged_until: Instant,
     /// The latest root to have warned it, by its term.
     root: Option<(u64, NodeId)>,
     /// A node that has a link to both.
@@ -30,12 +32,16 @@ impl Relay {
         self.absences.call_roll((self.me, &self.membership), account, full, now);
         for (node, is_suspect) in self.absences.warn((old.settled, account.done), waits, now) {
             self.send_warning(node, is_suspect, account, now);
+            if !self.absences.is_returning(node) {
+                self.laggards.time(node, account.done, now);
+            }
         }
-        self.reviewed = now;
+        let paced = self.laggards.paced(account, &self.membership, now);
+        (self.pulse.is_paced, self.reviewed) = (self.laggards.is_pace_set(now), now);
         if self.absences.is_anyone_awaited(now) {
             return;
         }
-        self.pulse.settled = old.settled.max(self.absences.paced(account.done, now));
+        self.pulse.settled = old.settled.max(paced);
         if self.absences.is_unanimous(now) {
             self.pulse.unanimous = old.unanimous.max(account.done.min(self.pulse.settled));
         }
@@ -62,9 +68,7 @@ impl Relay {
         if self.leading && pledge.term == self.pulse.term {
             let left = pledge.until.since(self.children.stamp(now));
             self.absences.take_pledge(pledge.from, now + left, now);
-            if self.membership.is_live(pledge.from) && !self.membership.is_slow(pledge.from) {
-                self.absences.note_progress(pledge.from, pledge.newest, now);
-            }
+            self.laggards.note_progress(pledge.from, pledge.newest, now);
         }
     }
 
@@ -79,6 +83,7 @@ impl Relay {
         }
         let Some(root_address) = address(root).filter(|_| term >= self.pulse.term) else { return };
         let warned = self.trail_for(lasts, now);
+        warned.pledged_until = warned.pledged_until.max(now + lasts);
         warned.root = warned.root.max(Some((term, root)));
         if *from != root_address {
             warned.go_between = Some(from.clone());
@@ -88,21 +93,35 @@ impl Relay {
     }
 
     pub(super) fn trail_for(&mut self, time: Duration, now: Instant) -> &mut Warned {
-        let warned = self.warned.get_or_insert(Warned { until: now, root: None, go_between: None });
+        let warned = self.warned.get_or_insert(Warned {
+            until: now,
+            pledged_until: now,
+            root: None,
+            go_between: None,
+        });
         warned.until = warned.until.max(now + time);
         warned
     }
 
-    /// Whether epochs may settle that this node has not heard of. The root hears first.
+    /// Whether epochs may settle that this node has not heard of. The root hears first, but one that is
+    /// new may have been left behind by the last.
     pub fn is_trailing(&self) -> bool {
-        !self.leading && (self.is_slow() || self.warned.is_some())
+        match self.leading {
+            true => self.newest < self.inherited,
+            false => self.is_slow() || self.warned.is_some(),
+        }
+    }
+
+    /// Whether what it sends has lately reached the root. It may hear the root even if not.
+    pub(super) fn is_heard(&self, now: Instant) -> bool {
+        self.leading || now < self.heard + self.longest_silence()
     }
 
     /// Whether it trails, and has a sign of a root that it could ask. With none it is cut off, or no
     /// epochs are being made, and it answers from the past.
     pub fn must_ask(&self, now: Instant) -> bool {
-        let is_pledged = self.warned.as_ref().is_some_and(|warned| now < warned.until);
-        self.is_trailing() && (is_pledged || self.in_touch(now))
+        let is_pledged = self.warned.as_ref().is_some_and(|warned| now < warned.pledged_until);
+        self.is_trailing() && (is_pledged || self.is_heard(now))
     }
 
     /// Whether one more answer would end its trailing.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_host::memory::Conditions;
-use tributary_sim::{Fleet, Layout};
+use tributary_sim::{Connection, Fleet, Layout};
 use tributary_value::{SqlState, Value};
 
 use crate::stage::Stage;
@@ -219,6 +219,98 @@ async fn a_root_or_a_relay_that_is_away_for_any_time_hides_nothing_from_the_othe
     }
 }
 
+/// All but the root that are some node's parent.
+fn relays(fleet: &Fleet) -> Vec<usize> {
+    let (all, root) = (fleet.members(), root(fleet));
+    let is_parent = |it: &usize| all.iter().any(|node| parent(fleet, *node) == Some(*it));
+    all.iter().copied().filter(|it| *it != root && is_parent(it)).collect()
+}
+
+/// The warnings that it sent meanwhile went unanswered, but not because anyone else had failed.
+#[tokio::test(start_paused = true)]
+async fn a_root_that_was_cut_off_for_a_moment_warns_the_others_again() {
+    // At each step of a write.
+    for offset in 0..16 {
+        let stage = stage(12).await;
+        let (fleet, root, relay) = (&stage.fleet, root(&stage.fleet), relays(&stage.fleet)[0]);
+        let others = Vec::from_iter((0..12).filter(|it| ![root, relay].contains(it)));
+        let writer = *others.iter().rfind(|it| parent(fleet, **it) == Some(root)).unwrap();
+        let fail_relay = async {
+            sleep(500 * MS).await;
+            fleet.pause(relay);
+        };
+        let fail_root = async {
+            sleep((400 + offset) * MS).await;
+            fleet.network.isolate(&fleet.address(root));
+            sleep(220 * MS).await;
+            fleet.network.heal();
+        };
+        let pool = pool(fleet, writer, &others, CACHED, 1500 * MS);
+        tokio::join!(biased; pool, fail_relay, fail_root).0.assert_right(700 * MS);
+    }
+}
+
+/// It has the sequencer's log, but not yet the frames that settled without it.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_made_root_while_it_trails_hides_nothing() {
+    let stage = stage(12).await;
+    let (fleet, old, relays) = (&stage.fleet, root(&stage.fleet), relays(&stage.fleet));
+    let is_orphan = |it: &usize| parent(fleet, *it).is_some_and(|it| relays.contains(&it));
+    let orphans = Vec::from_iter((0..12).filter(is_orphan));
+    let mut readers = Vec::from_iter(orphans.iter().map(|it| fleet.connect(*it).unwrap()));
+    for reader in &mut readers {
+        for _ in 0..30 {
+            reader.execute(CACHED, &[]).await.unwrap();
+        }
+    }
+    relays.iter().for_each(|relay| fleet.pause(*relay));
+    stage.on(old, WRITE).await;
+    let read = async {
+        // Once it has resigned there is nobody to ask, so they are still asking when one is elected.
+        while fleet.node(old).is_some() && parent(fleet, old).is_none() {
+            sleep(MS).await;
+        }
+        join_all(readers.iter_mut().map(|reader| reader.execute(CACHED, &[]))).await
+    };
+    for answer in tokio::join!(biased; read, fleet.stop(old)).0 {
+        assert_eq!(answer.unwrap().rows, [[Value::Int(1)]]);
+    }
+    assert!(orphans.contains(&root(fleet)));
+}
+
+/// The root goes on calling on it, so it is never out of touch, and yet it can ask nobody.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_hears_but_is_not_heard_answers_from_the_past() {
+    for nodes in [3, 12] {
+        let stage = stage(nodes).await;
+        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        let relay = if nodes == 3 { (root + 1) % 3 } else { top_relay(fleet) };
+        let is_mute = |node: &usize| *node == relay || parent(fleet, *node) == Some(relay);
+        let (mute, heard): (Vec<_>, Vec<_>) = (0..nodes).partition(is_mute);
+        let mut readers = Vec::from_iter(mute.iter().map(|it| fleet.connect(*it).unwrap()));
+        for reader in &mut readers {
+            for _ in 0..30 {
+                reader.execute(CACHED, &[]).await.unwrap();
+            }
+        }
+        for (from, to) in mute.iter().flat_map(|from| heard.iter().map(move |to| (from, to))) {
+            fleet.network.cut_one_way(&fleet.address(*from), &fleet.address(*to));
+        }
+        let read = async |reader: &mut Connection| {
+            let mut waited = Duration::ZERO;
+            for _ in 0..50 {
+                sleep(100 * MS).await;
+                let started = Instant::now();
+                reader.execute(CACHED, &[]).await.unwrap();
+                waited += started.elapsed();
+            }
+            assert!(waited < 2000 * MS, "{waited:?}");
+        };
+        let reads = join_all(readers.iter_mut().map(read));
+        tokio::join!(biased; pool(fleet, root, &[], CACHED, 7000 * MS), reads);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_link_to_its_parent_breaks_misses_nothing() {
     for nodes in [3, 12] {
@@ -371,15 +463,20 @@ async fn longest_lag(commit: &str, writers: u32) -> Duration {
 
 #[tokio::test(start_paused = true)]
 async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
-    let longest = longest_lag("local", 200).await;
-    assert!(longest < 1000 * MS, "{longest:?}");
+    for (commit, writers) in
+        [100, 200, 400, 800].into_iter().flat_map(|it| [("on", it), ("local", it)])
+    {
+        let longest = longest_lag(commit, writers).await;
+        assert!(longest < 1000 * MS, "{longest:?} with {writers} writers, {commit}");
+    }
 }
 
-/// An open bug, in the README's known issues. The pace is set too late, and does not hold.
+/// An open bug, in the README's known issues. The writers fall into step, until one batch of theirs keeps
+/// the node silent for two seconds. It is then taken to have stalled.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a write reached the node after")]
-async fn writes_wait_for_a_node_that_falls_behind_under_many_writers() {
-    let longest = longest_lag("on", 400).await;
+async fn writes_wait_for_a_node_that_takes_seconds_over_one_batch() {
+    let longest = longest_lag("on", 375).await;
     assert!(longest < 1000 * MS, "a write reached the node after {longest:?}");
 }
 
