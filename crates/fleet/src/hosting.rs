@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use tributary_epoch::steering::HEARTBEAT;
 use tributary_epoch::steering::SEQUENCER;
@@ -21,6 +22,7 @@ use tributary_host::Address;
 use tributary_replica::{Evidence, Machine};
 use tributary_store::Result;
 
+use crate::salvage;
 use crate::steward::{Steward, addresses, goal};
 
 /// The first pause while a replica is in the way of another, or has yet to split. It grows.
@@ -51,7 +53,7 @@ pub struct Opening {
 
 struct Hosting<H: ShardHost> {
     steward: Arc<Steward>,
-    shards: H,
+    shards: Arc<Mutex<H>>,
     open: BTreeMap<ShardId, tributary_replica::Group<H::Machine>>,
     /// Those that came of a split, and have been open during this boot.
     met: BTreeSet<ShardId>,
@@ -59,6 +61,9 @@ struct Hosting<H: ShardHost> {
 
 pub(crate) async fn follow(steward: Arc<Steward>, shards: impl ShardHost) {
     let mut memberships = steward.cluster.watch_membership();
+    let shards = Arc::new(Mutex::new(shards));
+    let shared = shards.clone();
+    salvage::start(&steward, move |shard| shared.lock().last_hash(shard));
     let mut hosting = Hosting { steward, shards, open: BTreeMap::new(), met: BTreeSet::new() };
     let mut pause = PAUSE;
     loop {
@@ -81,7 +86,7 @@ impl<H: ShardHost> Hosting<H> {
     async fn review(&mut self, membership: &Membership) -> Result<bool> {
         // First, since a replica that has yet to split will leave a new one in the store.
         let is_current = |id: &ShardId| {
-            membership.shard(*id).map(|it| *it.hashes.end()) == self.shards.last_hash(*id)
+            membership.shard(*id).map(|it| *it.hashes.end()) == self.shards.lock().last_hash(*id)
         };
         let mut finished = self.open.keys().all(is_current);
         let stored = [self.steward.replicas.stored(), self.steward.replicas.in_store()?].concat();
@@ -98,7 +103,7 @@ impl<H: ShardHost> Hosting<H> {
             if is_released && let Some(group) = self.open.remove(&id) {
                 tracing::info!(shard = id.0, "removing a replica");
                 self.steward.untrack(Group::Shard(id));
-                self.shards.close(id);
+                self.shards.lock().close(id);
                 group.remove().await;
                 finished = false;
             } else if let Some(group) = self.open.get(&id) {
@@ -116,10 +121,9 @@ impl<H: ShardHost> Hosting<H> {
     async fn try_open(&mut self, membership: &Membership, shard: &ShardInfo) -> Result<()> {
         let opening = self.holdings()?.opening(self.steward.cluster.node_id(), membership, shard);
         let Some(mut opening) = opening else { return Ok(()) };
-        // An old log may give this node back a seat that it had left. A snapshot of that log lacks the
-        // split however late it is, and would overwrite the descendant here.
-        let is_wanted = shard.replication.wanted.contains(&self.steward.cluster.node_id());
-        if opening.floor > Position(0) && !is_wanted && self.steward.replicas.accepts_loss() {
+        // A snapshot of an old log may lack the split however late it is, and would overwrite the
+        // descendant here. `salvage` lowers the floor once the shard is known to have split.
+        if opening.floor > Position(0) && self.steward.replicas.accepts_loss() {
             opening.floor = Position(u64::MAX);
         }
         // Its log must never be durable without the state that it starts from.
@@ -133,7 +137,7 @@ impl<H: ShardHost> Hosting<H> {
         {
             self.steward.replicas.introduce(shard.id.group(), parent.id.group(), shard.birth.0);
         }
-        let group = self.shards.open(shard, opening);
+        let group = self.shards.lock().open(shard, opening);
         self.steward.track(Group::Shard(shard.id), group.watch());
         self.open.insert(shard.id, group);
         Ok(())
@@ -143,7 +147,7 @@ impl<H: ShardHost> Hosting<H> {
         let mut in_store = self.steward.replicas.in_store()?;
         in_store.retain(|group| *group != SEQUENCER);
         Ok(Holdings {
-            open: self.open.keys().map(|id| (*id, self.shards.last_hash(*id))).collect(),
+            open: self.open.keys().map(|id| (*id, self.shards.lock().last_hash(*id))).collect(),
             in_store: in_store.into_iter().map(|group| ShardId(group.0)).collect(),
         })
     }

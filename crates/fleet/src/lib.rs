@@ -18,6 +18,7 @@
 //! | `balancer` | asking those two, at the sequencer's leader |
 //! | `hosting`, `steward` | opening, steering and removing this node's replicas, and reporting on them |
 //! | `lag` | whether those keep up with their groups; no I/O |
+//! | `salvage` | restarting the shards that an accepted loss has left without a leader |
 //! | `admin`, `resume`, `seats` | an operator's commands |
 //!
 //! Invariant: the placement only says what is wanted. A group's own leader carries that out, and a
@@ -33,6 +34,7 @@ mod join;
 mod lag;
 mod placement;
 mod resume;
+mod salvage;
 mod seats;
 mod solo;
 mod steward;
@@ -42,3 +44,4 @@ pub use config::{Config, Splitting};
 pub use hosting::{Opening, ShardHost};
 pub use join::{Fleet, Joining};
 pub use resume::Inquiry;
+pub use salvage::has_survived;

@@ -125,7 +125,7 @@ impl Default for Options {
 /// All the replicas of one node. Cheap to clone.
 #[derive(Clone)]
 pub struct Replicas {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     appliers: Arc<[Applier]>,
 }
 

@@ -152,7 +152,7 @@ pub struct Shared {
     pub id: GroupId,
     pub urgent: bool,
     /// See [`crate::Replicas::open_from`].
-    pub floor: u64,
+    pub floor: AtomicU64,
     /// `None` until the group is first steered.
     pub goal: Mutex<Option<Goal>>,
     tenure: Mutex<Tenure>,
@@ -170,6 +170,8 @@ pub struct Shared {
     pub opened_at: AtomicU64,
     /// See [`Group::found_again`](crate::Group::found_again).
     pub founders: Mutex<Option<Vec<Address>>>,
+    /// See [`Replicas::go_on_alone`](crate::Replicas::go_on_alone).
+    pub goes_alone: AtomicBool,
     /// As of the last tick, and only while the group has no leader.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// The bytes that are committed and waiting for the machine.
@@ -206,7 +208,7 @@ impl Shared {
         Self {
             id,
             urgent,
-            floor,
+            floor: floor.into(),
             goal: Mutex::default(),
             tenure: Mutex::new(Tenure::Wanted),
             status: watch::Sender::new(status),
@@ -217,6 +219,7 @@ impl Shared {
             recovered_at: AtomicU64::new(u64::MAX),
             opened_at: AtomicU64::new(0),
             founders: Mutex::default(),
+            goes_alone: AtomicBool::new(false),
             logged: Mutex::default(),
             seats: Mutex::default(),
             obstacle: Mutex::default(),
@@ -231,7 +234,7 @@ impl Shared {
 
     /// Whether a replica that has applied this much may not go on by applying entries.
     pub fn needs_snapshot(&self, applied: EntryId) -> bool {
-        applied.index == 0 && self.floor > 0
+        applied.index == 0 && self.floor.load(Ordering::Relaxed) > 0
     }
 
     /// Returns whether it has been released.

@@ -99,7 +99,8 @@ impl Inquest<'_> {
             || are_witnessed(&self.state.membership, &testimonies)
     }
 
-    /// The voters, if every one of them has lost its replica, and a leader will find all that they had.
+    /// The voters, if every one of them has lost its replica, and a leader will find all that they had,
+    /// or the loss of some is accepted.
     pub async fn find_founders(&self) -> Option<Vec<Address>> {
         let (testimonies, latest) = self.canvass().await;
         let membership = latest?.membership;
@@ -108,7 +109,8 @@ impl Inquest<'_> {
         let is_lost = holders.all(|member| testimonies.contains_key(&member.address))
             && testimonies.values().all(|it| it.opened_at.is_none());
         let founders = sequencer.replicas.iter().filter_map(|id| membership.address(*id)).cloned();
-        (is_lost && are_witnessed(&membership, &testimonies)).then(|| founders.collect())
+        let is_enough = self.accepts_loss || are_witnessed(&membership, &testimonies);
+        (is_lost && is_enough).then(|| founders.collect())
     }
 
     /// The ledger may move on meanwhile, so the testimonies are held against a later look at it.

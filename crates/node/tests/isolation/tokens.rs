@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tributary_epoch::Epoch;
-use tributary_host::memory::Conditions;
+use tributary_host::memory::{Conditions, Network};
+use tributary_node::Node;
 
 use crate::stories::tell;
 use crate::told::sessions;
@@ -45,16 +46,30 @@ async fn a_write_that_timed_out_does_not_land_on_a_later_one() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_hears_everything_late_still_knows_that_a_write_is_too_late() {
-    write_past_a_leader_that_lags(Duration::from_millis(600)).await;
+    write_past_a_leader_that_lags(sessions().await, Duration::from_millis(600)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_has_heard_everything_late_for_minutes_knows_it_too() {
-    write_past_a_leader_that_lags(Duration::from_secs(100)).await;
+    write_past_a_leader_that_lags(sessions().await, Duration::from_secs(100)).await;
 }
 
-async fn write_past_a_leader_that_lags(since: Duration) {
+/// An open bug. It usually lasts one round trip, which is stretched here by dropping the question.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [\"1\"]")]
+async fn a_leader_that_lags_knows_it_before_a_new_sequencer_has_told_it_the_time() {
     let (network, nodes) = sessions().await;
+    nodes.iter().for_each(|node| node.host.screen(|_, name| name != "epoch.time"));
+    let leader = nodes[0].cluster.membership().sequencer().leader;
+    let leader = nodes.iter().find(|it| Some(it.cluster.node_id()) == leader).unwrap();
+    network.pause(leader.host.address());
+    sleep(Duration::from_secs(3)).await;
+    network.resume(leader.host.address());
+    sleep(Duration::from_secs(10)).await;
+    write_past_a_leader_that_lags((network, nodes), Duration::from_secs(100)).await;
+}
+
+async fn write_past_a_leader_that_lags((network, nodes): (Network, Vec<Node>), since: Duration) {
     let mut in_doubt = 0;
     Connection::to(&nodes[0]).await.ok("INSERT INTO sessions SELECT generate_series(1, 8)").await;
     // Each of these nodes may lead the row's shard.

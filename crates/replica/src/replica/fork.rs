@@ -10,10 +10,13 @@
 //! Invariant: a replica that has committed an entry which its leader lacks stops its node, and keeps
 //! that entry. It may be the only copy of a write.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use raft::Storage as _;
 
 use super::Replica;
 use crate::EntryId;
+use crate::membership::Seating;
 
 /// More elections than can have succeeded unknown to all who have reported.
 const LEAST_LEAP: u64 = 1 << 16;
@@ -24,6 +27,21 @@ impl Replica {
     /// The term to adopt, in place of the highest that was reported.
     pub(super) fn leap(&self, reported: u64) -> u64 {
         reported.max(self.raft.raft.term) + LEAST_LEAP + self.node.host.random() % LEAP_SPREAD
+    }
+
+    /// If asked to, it unseats all others. As their leader it logs that first, as founders do, and
+    /// then seats those that its goal names.
+    pub(super) fn go_on_alone(&mut self) {
+        let is_idle = self.restoring.is_none() && !self.raft.raft.raft_log.has_next_entries();
+        if !is_idle || !self.group.goes_alone.swap(false, Relaxed) {
+            return;
+        }
+        self.raft.raft.become_follower(self.leap(0), raft::INVALID_ID);
+        if let Err(error) = self.reseat(&Seating::founded_by(vec![self.address().clone()])) {
+            return self.node.host.fail(error);
+        }
+        self.recovery.finish();
+        self.join_elections();
     }
 
     /// Whether one of these, which are in the leader's log, is in the place of another that we have

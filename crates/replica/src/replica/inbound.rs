@@ -243,8 +243,8 @@ impl Replica {
         if term >= self.raft.raft.term && self.stops_at_fork([applied.entry].into_iter()) {
             return self.group.enqueue(Job::Settle { install: false });
         }
-        let is_too_old =
-            self.group.needs_snapshot(self.applied.entry) && applied.entry.index < self.group.floor;
+        let is_too_old = self.group.needs_snapshot(self.applied.entry)
+            && applied.entry.index < self.group.floor.load(Relaxed);
         let births = self.group.births.lock().clone();
         if is_too_old || self.released || self.has_departed || self.owes_a_birth(&births) {
             return self.group.enqueue(Job::Settle { install: false });

@@ -229,6 +229,7 @@ impl Replica {
         }
         self.complain();
         self.take_founders();
+        self.go_on_alone();
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
             peer.acknowledged = None;

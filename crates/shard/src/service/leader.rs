@@ -7,10 +7,10 @@
 //! in the order of the log. So it needs no other signal to report, and a write that met a lock is
 //! queued before the reply to that lock's release is seen.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -85,6 +85,8 @@ pub(super) struct Leader<'a> {
     order: Option<Split>,
     /// Whether a step of it is proposed.
     splitting: bool,
+    /// For each child of a lost split, whether it has survived.
+    searches: BTreeMap<ShardId, (Arc<OnceLock<bool>>, Task)>,
     /// Since the last report of the load.
     ops: u64,
     /// Whether a duty has failed, and is to be tried again at the next tick.
@@ -110,6 +112,7 @@ impl<'a> Leader<'a> {
             next_report: now,
             order: None,
             splitting: false,
+            searches: BTreeMap::new(),
             ops: 0,
             remiss: false,
         }
@@ -388,12 +391,32 @@ impl<'a> Leader<'a> {
         let status = self.context.reader.status();
         let ready = status.pending.is_empty() && !status.is_backfilling();
         if order.at <= status.extent.last && (status.division.is_none() || ready) {
+            let is_again = status.lost_through > Position(0)
+                && self.context.cluster.membership().shard(order.child).is_some();
+            let command = match if is_again { self.has_survived(order.child) } else { Some(false) }
+            {
+                // It has later rows than this shard, and a second birth would replace them.
+                Some(true) => Command::Cede(order),
+                Some(false) => Command::Split(order),
+                None => return self.remiss = true,
+            };
             self.splitting = true;
-            let membership = self.context.cluster.membership();
-            let is_elsewhere = lives_elsewhere(&membership, self.context.shard.id, order.child);
-            let command = if is_elsewhere { Command::Cede(order) } else { Command::Split(order) };
             self.propose(&command, Purpose::Split);
         }
+    }
+
+    /// Whether some disk has a child whose birth this shard has lost. `None` until the nodes have said.
+    fn has_survived(&mut self, child: ShardId) -> Option<bool> {
+        let (answer, _) = self.searches.entry(child).or_insert_with(|| {
+            let (context, answer) = (self.context.clone(), Arc::new(OnceLock::new()));
+            let found = answer.clone();
+            let search = self.context.host.spawn(async move {
+                let Context { host, cluster, shard, .. } = &context;
+                _ = found.set(tributary_fleet::has_survived(host, cluster, shard.id, child).await);
+            });
+            (answer, Task(search))
+        });
+        answer.get().copied()
     }
 
     fn trim(&mut self) {
@@ -471,14 +494,6 @@ fn lost_split(membership: &Membership, shard: &ShardInfo, status: &Status) -> Op
     let heirs = membership.shards().filter(|it| it.first_end == status.extent.last);
     let child = heirs.filter(|it| shard.is_ancestor_of(it)).min_by_key(|it| it.hashes.start())?;
     Some(Split { child: child.id, at: *child.hashes.start() })
-}
-
-/// Whether a child that its parent has yet to bear exists already, on a node that the parent is not on.
-/// That replica has later rows than the parent, and a second birth would replace them.
-fn lives_elsewhere(membership: &Membership, parent: ShardId, child: ShardId) -> bool {
-    membership.shard(parent).zip(membership.shard(child)).is_some_and(|(parent, child)| {
-        child.replication.replicas.iter().any(|node| !parent.replication.involves(*node))
-    })
 }
 
 /// Waits for the oldest proposal, and takes with it those behind it that are also done.

@@ -6,6 +6,8 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tributary_epoch::ShardId;
 use tributary_sim::Layout;
+use tributary_value::Value;
+use tributary_value::key::shard_hash;
 
 use crate::stage::Stage;
 
@@ -202,4 +204,116 @@ async fn a_lost_split_does_not_replace_a_shard_that_has_survived() {
     stage.expect("SELECT count(*), max(score) FROM threads", "300,1").await;
     stage.run("UPDATE threads SET score = 2").await;
     stage.expect("SELECT sum(score) FROM threads", "600").await;
+}
+
+fn holders(stage: &Stage, shard: ShardId) -> Vec<usize> {
+    let membership = stage.fleet.membership().unwrap();
+    let replicas = &membership.shard(shard).unwrap().replication.replicas;
+    replicas.iter().map(|id| stage.fleet.machine_of(*id).unwrap()).collect()
+}
+
+/// Restarts every node, and again any drained one that stops on being retired.
+async fn restart_all(stage: &mut Stage, accepts_loss: bool) {
+    stage.fleet.layout.config.replicas.accepts_loss = accepts_loss;
+    let fleet = &stage.fleet;
+    fleet.members().into_iter().for_each(|node| fleet.kill(node));
+    for _ in 0..LONG.as_secs() {
+        fleet.members().into_iter().for_each(|node| fleet.boot(node));
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(fleet.ailment(), None, "{:?}", fleet.network.failures());
+    stage.forget_epoch();
+}
+
+const FILL: &str = "INSERT INTO threads SELECT i, i % 3, 0 FROM generate_series(0, 299) i";
+
+/// Once the loss is accepted, and once the flag is gone, the table has these rows and takes writes.
+async fn expect_to_salvage(mut stage: Stage, rows: usize) {
+    restart_all(&mut stage, true).await;
+    stage.expect("SELECT count(*) FROM threads", &rows.to_string()).await;
+    stage.run(&format!("{FILL} ON CONFLICT DO NOTHING")).await;
+    restart_all(&mut stage, false).await;
+    stage.expect("SELECT count(*), sum(id) FROM threads", "300,44850").await;
+}
+
+/// The seats that it remembers are on nodes that have long given up their replicas.
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_before_the_other_replicas_moved_is_enough_to_go_on_from() {
+    for moves in [2, 3] {
+        let stage = Stage::with(Layout { nodes: 8, shards: 1, ..Layout::default() }).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+        stage.run(FILL).await;
+        sleep(Duration::from_secs(1)).await;
+        let first = holders(&stage, ShardId(1));
+        let (survivor, disk) = (first[2], fleet.copy_disk(first[2]));
+        for node in &first[..moves] {
+            let id = fleet.node(*node).unwrap().cluster.node_id();
+            tributary_fleet::drain(&operator, &fleet.address(*node), id).await.unwrap();
+        }
+        sleep(Duration::from_secs(3)).await;
+        stage.run("UPDATE threads SET score = 1").await;
+        holders(&stage, ShardId(1)).into_iter().for_each(|node| fleet.empty_disk(node));
+        fleet.kill(survivor);
+        fleet.swap_disk(survivor, disk);
+        expect_to_salvage(stage, 300).await;
+    }
+}
+
+/// The rows of the shards that have a replica elsewhere are all that is left.
+async fn empty_and_salvage(stage: Stage, lost: Vec<usize>) {
+    let membership = stage.fleet.membership().unwrap();
+    let is_kept = |id: &i64| {
+        let shard = membership.shard_of(shard_hash(&Value::Int(*id)));
+        holders(&stage, shard).iter().any(|node| !lost.contains(node))
+    };
+    let rows = (0..300).filter(is_kept).count();
+    assert!(rows > 0);
+    lost.into_iter().for_each(|node| stage.fleet.empty_disk(node));
+    expect_to_salvage(stage, rows).await;
+}
+
+/// The shard is a first one or came of a split, and it has split itself or not.
+#[tokio::test(start_paused = true)]
+async fn the_other_shards_can_be_copied_out_when_one_has_no_disk_left() {
+    let cases = [(7, 3, 3, 0, 1), (7, 3, 1, 1, 1), (7, 3, 1, 1, 4), (5, 1, 3, 2, 2)];
+    for (nodes, shards, replicas, splits, lost) in cases {
+        let stage = Stage::with(Layout { nodes, shards, replicas, ..Layout::default() }).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+        stage.run(FILL).await;
+        for _ in 0..splits {
+            tributary_fleet::split(&operator, &fleet.address(0), ShardId(1)).await.unwrap();
+            sleep(LONG).await;
+        }
+        let lost = holders(&stage, ShardId(lost));
+        empty_and_salvage(stage, lost).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_disk_can_be_copied_out_when_the_sequencer_has_none_left() {
+    let stage = Stage::with(Layout { nodes: 4, ..Layout::default() }).await;
+    stage.run(FILL).await;
+    sleep(Duration::from_secs(3)).await;
+    let voters = stage.fleet.membership().unwrap().sequencer().replicas.clone();
+    let lost = voters.into_iter().map(|id| stage.fleet.machine_of(id).unwrap()).collect();
+    empty_and_salvage(stage, lost).await;
+}
+
+/// The placement says that the child lives elsewhere, but the parent's old disk has its only rows.
+#[tokio::test(start_paused = true)]
+async fn a_lost_split_keeps_the_rows_of_a_shard_that_has_not_survived() {
+    let stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+    stage.run(FILL).await;
+    sleep(Duration::from_secs(1)).await;
+    let old = holders(&stage, ShardId(1)).into_iter().map(|it| (it, fleet.copy_disk(it)));
+    let old = Vec::from_iter(old);
+    let child = tributary_fleet::split(&operator, &fleet.address(0), ShardId(1)).await.unwrap();
+    sleep(LONG).await;
+    let (parents, children) = (holders(&stage, ShardId(1)), holders(&stage, child));
+    assert_ne!(parents, children, "placement spreads the two");
+    let (survivor, disk) = old.into_iter().find(|(node, _)| parents.contains(node)).unwrap();
+    parents.iter().chain(&children).for_each(|node| fleet.empty_disk(*node));
+    fleet.swap_disk(survivor, disk);
+    expect_to_salvage(stage, 300).await;
 }
