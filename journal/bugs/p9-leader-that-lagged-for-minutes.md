@@ -7,6 +7,6 @@
 **Fix.** Each node also asks the sequencer's leader for the time, and counts on from when it asked (`epoch/src/ceiling.rs`). That shows how late it is at most, however slow the link,
 and a leader refuses writes by it. From a change of the sequencer's leader until its first answer, one round trip, only the pulses count.
 
-**Test.** `crates/node/tests/isolation/tokens.rs`: `a_leader_that_has_heard_everything_late_for_minutes_knows_it_too`.
+**Test.** `crates/node/tests/isolation/tokens.rs`: `a_leader_that_has_heard_everything_late_for_minutes_knows_it_too`. That round trip is an expected failure beside it.
 
 **Cost.** One small call from each node every 30 s, and a few more after each election of the sequencer. A leader refuses writes earlier by up to its best round trip and 6 ms.

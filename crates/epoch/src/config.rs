@@ -28,6 +28,8 @@ pub struct Config {
     /// In a larger cluster than this, two nodes that seldom talk do so by way of a third. A node
     /// with a machine to itself can afford four times as many peers.
     pub fully_connected: usize,
+    /// The node has set a damaged disk aside, so it is not new even if its disk is empty.
+    pub has_lost_disk: bool,
 }
 
 /// No answer depends on these, so a simulation lowers them.
@@ -68,6 +70,7 @@ impl Default for Config {
             inline_bytes: Config::INLINE_COUNT_BYTES,
             naming: Naming::default(),
             fully_connected: 128,
+            has_lost_disk: false,
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Sequencer;
 use crate::steering::Policy;
-use crate::{Amendment, Cluster, Config, ceiling, keepers, witness};
+use crate::{Amendment, Cluster, Config, NodeId, ceiling, keepers, witness};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
 const ARCHIVE_READERS: usize = 2;
@@ -99,7 +99,8 @@ impl Entrance {
         let mut peers = voters.to_vec();
         peers.rotate_left(host.random() as usize % voters.len().max(1));
         let zone = zone.to_owned();
-        let request = match self.sequencer.witness.former_id(address) {
+        let forgotten = self.config.has_lost_disk.then_some(NodeId(0));
+        let request = match self.sequencer.witness.former_id(address).or(forgotten) {
             Some(former) => Request::Return { address: address.clone(), zone, former },
             None => Request::Join { address: address.clone(), zone },
         };

@@ -81,9 +81,18 @@ impl DataDir {
         })
     }
 
+    /// Whether it still keeps what it had set aside.
+    pub fn has_set_aside(&self) -> bool {
+        self.aside(1).exists()
+    }
+
+    fn aside(&self, number: usize) -> PathBuf {
+        self.path.join(format!("damaged-{number}"))
+    }
+
     /// A disk that goes on corrupting data needs an operator in the end: before the copies fill it.
     fn set_aside(&self) -> Result<PathBuf> {
-        let name = |n: usize| self.path.join(format!("damaged-{n}"));
+        let name = |number| self.aside(number);
         let copies: Vec<_> = (1..).map(name).take_while(|path| path.exists()).collect();
         let disk = rustix::fs::statvfs(&self.path)?;
         ensure!(

@@ -228,9 +228,10 @@ async fn restart_all(stage: &mut Stage, accepts_loss: bool) {
 const FILL: &str = "INSERT INTO threads SELECT i, i % 3, 0 FROM generate_series(0, 299) i";
 
 /// Once the loss is accepted, and once the flag is gone, the table has these rows and takes writes.
-async fn expect_to_salvage(mut stage: Stage, rows: usize) {
+async fn expect_to_salvage(mut stage: Stage, kept: impl Iterator<Item = i64>) {
     restart_all(&mut stage, true).await;
-    stage.expect("SELECT count(*) FROM threads", &rows.to_string()).await;
+    let found = stage.run("SELECT id FROM threads").await;
+    kept.for_each(|id| assert!(found.split(' ').any(|it| it == id.to_string()), "{id} is gone"));
     stage.run(&format!("{FILL} ON CONFLICT DO NOTHING")).await;
     restart_all(&mut stage, false).await;
     stage.expect("SELECT count(*), sum(id) FROM threads", "300,44850").await;
@@ -255,21 +256,21 @@ async fn a_disk_from_before_the_other_replicas_moved_is_enough_to_go_on_from() {
         holders(&stage, ShardId(1)).into_iter().for_each(|node| fleet.empty_disk(node));
         fleet.kill(survivor);
         fleet.swap_disk(survivor, disk);
-        expect_to_salvage(stage, 300).await;
+        expect_to_salvage(stage, 0..300).await;
     }
 }
 
-/// The rows of the shards that have a replica elsewhere are all that is left.
+/// The rows of the shards that have a replica elsewhere are kept. A parent's log may bring back more.
 async fn empty_and_salvage(stage: Stage, lost: Vec<usize>) {
     let membership = stage.fleet.membership().unwrap();
     let is_kept = |id: &i64| {
         let shard = membership.shard_of(shard_hash(&Value::Int(*id)));
         holders(&stage, shard).iter().any(|node| !lost.contains(node))
     };
-    let rows = (0..300).filter(is_kept).count();
-    assert!(rows > 0);
+    let kept = Vec::from_iter((0..300).filter(is_kept));
+    assert!(!kept.is_empty());
     lost.into_iter().for_each(|node| stage.fleet.empty_disk(node));
-    expect_to_salvage(stage, rows).await;
+    expect_to_salvage(stage, kept.into_iter()).await;
 }
 
 /// The shard is a first one or came of a split, and it has split itself or not.
@@ -315,5 +316,5 @@ async fn a_lost_split_keeps_the_rows_of_a_shard_that_has_not_survived() {
     let (survivor, disk) = old.into_iter().find(|(node, _)| parents.contains(node)).unwrap();
     parents.iter().chain(&children).for_each(|node| fleet.empty_disk(*node));
     fleet.swap_disk(survivor, disk);
-    expect_to_salvage(stage, 300).await;
+    expect_to_salvage(stage, 0..300).await;
 }

@@ -99,6 +99,21 @@ async fn a_drained_node_takes_no_replicas_until_its_directory_is_emptied() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_that_has_set_its_disk_aside_takes_no_replicas() {
+    let mut stage = Stage::with(Layout { nodes: 5, shards: 10, ..Layout::default() }).await;
+    stage.fleet.layout.config.cluster.epochs.has_lost_disk = true;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+    tributary_fleet::drain(&operator, &fleet.address(0), NodeId(5)).await.unwrap();
+    for (node, is_drained) in [(4, true), (3, false)] {
+        fleet.empty_disk(node);
+        sleep(Duration::from_secs(12)).await;
+        fleet.boot(node);
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(replicas_on(fleet, node) == 0, is_drained);
+    }
+}
+
 /// The node dies as a learner, and the move to it is called off.
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_as_a_drain_ends_leaves_nobody_waiting_for_that_node() {

@@ -166,8 +166,9 @@ async fn serve(
     host.spawn(sync_marks(host.clone(), log.clone()));
     tracing::info!(peer = %host.address(), version = env!("CARGO_PKG_VERSION"), "waiting to join a cluster");
     let run = async {
-        let starting =
-            Node::start(host.clone(), store.clone(), log, options.config(secrets.clone()));
+        let mut config = options.config(secrets.clone());
+        config.cluster.epochs.has_lost_disk = directory.has_set_aside();
+        let starting = Node::start(host.clone(), store.clone(), log, config);
         let node = join(host.run(starting), &process, options).await?;
         tracing::info!(node = node.cluster.node_id().0, sql = %options.sql, http = %options.http, "serving");
         gauges::of_cluster(&node);
