@@ -315,7 +315,9 @@ impl Inquest<'_> {
         audit: &Audit,
     ) -> Option<(Address, Findings)> {
         let replication = &membership.shard(audit.shard)?.replication;
-        let holders = membership.nodes().filter(|it| replication.involves(it.id));
+        // After an accepted loss it may go on from a disk that the placement knows nothing of.
+        let holders =
+            membership.nodes().filter(|it| self.accepts_loss || replication.involves(it.id));
         let mut asked: BTreeSet<Address> = holders.map(|it| it.address.clone()).collect();
         let ask = |node: Address| {
             self.host.call(&node, audit.clone(), AUDIT_TIMEOUT).map(move |answer| (node, answer))

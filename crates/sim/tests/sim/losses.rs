@@ -303,6 +303,16 @@ async fn the_last_disk_can_be_copied_out_when_the_sequencer_has_none_left() {
 /// The placement says that the child lives elsewhere, but the parent's old disk has its only rows.
 #[tokio::test(start_paused = true)]
 async fn a_lost_split_keeps_the_rows_of_a_shard_that_has_not_survived() {
+    lose_a_child_and_its_birth(false).await;
+}
+
+/// The child is born again where the placement does not have it, and nothing can correct that yet.
+#[tokio::test(start_paused = true)]
+async fn a_sequencer_is_rebuilt_from_a_shard_that_is_not_where_it_was_placed() {
+    lose_a_child_and_its_birth(true).await;
+}
+
+async fn lose_a_child_and_its_birth(loses_sequencer: bool) {
     let stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
     let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
     stage.run(FILL).await;
@@ -314,7 +324,10 @@ async fn a_lost_split_keeps_the_rows_of_a_shard_that_has_not_survived() {
     let (parents, children) = (holders(&stage, ShardId(1)), holders(&stage, child));
     assert_ne!(parents, children, "placement spreads the two");
     let (survivor, disk) = old.into_iter().find(|(node, _)| parents.contains(node)).unwrap();
-    parents.iter().chain(&children).for_each(|node| fleet.empty_disk(*node));
+    let voters = fleet.membership().unwrap().sequencer().replicas.clone();
+    let voters = voters.into_iter().filter(|_| loses_sequencer);
+    let voters = Vec::from_iter(voters.map(|id| fleet.machine_of(id).unwrap()));
+    parents.iter().chain(&children).chain(&voters).for_each(|node| fleet.empty_disk(*node));
     fleet.swap_disk(survivor, disk);
     expect_to_salvage(stage, 0..300).await;
 }
