@@ -22,7 +22,9 @@ use crate::format::{Definitions, first, second};
 
 const MAGIC: &[u8; 17] = b"tributary backup\n";
 /// See [`crate::format`]. The first format went by the version of the program that wrote it.
-const FORMAT: &str = "3";
+const FORMAT: &str = "4";
+/// The same, except that it has no enforced foreign keys.
+const THIRD_FORMAT: &str = "3";
 const SECOND_FORMAT: &str = "2";
 const FIRST_FORMAT: &str = "0.1.0";
 const NONSENSE: &str = "the backup is damaged, although its checksums are right";
@@ -163,7 +165,7 @@ impl<R: Read> Reader<R> {
         ensure!(records.array()? == *MAGIC, "this is not a Tributary backup");
         records.offset = MAGIC.len() as u64;
         let manifest: Manifest = match &*records.next::<String>()? {
-            FORMAT => records.next()?,
+            FORMAT | THIRD_FORMAT => records.next()?,
             SECOND_FORMAT => {
                 let (id, cluster, epoch, contents): (_, _, _, second::Contents) = records.next()?;
                 Manifest { id, cluster, epoch, definitions: contents.into() }

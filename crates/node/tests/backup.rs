@@ -328,10 +328,11 @@ async fn an_enum_is_restored_with_its_order() {
 }
 
 /// One backup of each format, written by the first version that had it: `first` by `93c4bed`.
-const OLD_BACKUPS: [&[u8]; 3] = [
+const OLD_BACKUPS: [&[u8]; 4] = [
     include_bytes!("backups/first.backup"),
     include_bytes!("backups/second.backup"),
     include_bytes!("backups/third.backup"),
+    include_bytes!("backups/fourth.backup"),
 ];
 const CACHED: [&str; 4] = [
     "SELECT age FROM people WHERE mail = 'a@x'",
@@ -379,10 +380,12 @@ async fn a_backup_of_every_earlier_format_restores() {
         fresh.query(statement).await;
     }
     let expected = answers(fresh).await;
-    for file in OLD_BACKUPS {
+    for (format, file) in (1..).zip(OLD_BACKUPS) {
         let world = World::start(0, 3, 2).await;
         world.restore(file, || {}).await.unwrap();
-        declare_the_old_key_again(&world).await;
+        if format < 4 {
+            declare_the_old_key_again(&world).await;
+        }
         for (answer, expected) in answers(world).await.iter().zip(&expected) {
             assert_eq!(answer, expected);
         }

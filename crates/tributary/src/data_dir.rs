@@ -15,9 +15,10 @@ use tributary_replica::DiskLog;
 use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
-const FORMAT: u32 = 4;
-/// This is read too, and then labelled anew, so that the version which wrote it keeps out.
-const EARLIER_FORMAT: u32 = 3;
+const FORMAT: u32 = 5;
+/// Formats from this one on are read too, and then labelled anew, so that the versions which wrote
+/// them keep out.
+const EARLIEST_FORMAT: u32 = 3;
 const LABEL: &str = "node.json";
 const LOCK: &str = "lock";
 const STORE: &str = "store";
@@ -158,7 +159,7 @@ fn check_label(path: &Path, peer: &Address) -> Result<()> {
         return write_label(path, peer);
     };
     ensure!(
-        [EARLIER_FORMAT, FORMAT].contains(&label.format),
+        (EARLIEST_FORMAT..=FORMAT).contains(&label.format),
         "it has format {}, and this version reads {FORMAT}; run the version that wrote it, or move \
          the data: `tributary backup` with that version, then `tributary restore` into a new \
          cluster of this one",
@@ -199,12 +200,14 @@ mod tests {
     }
 
     #[test]
-    fn a_directory_of_the_earlier_format_opens_and_is_labelled_anew() {
-        let dir = tempfile::tempdir().unwrap();
-        let label = dir.path().join(LABEL);
-        fs::write(&label, r#"{"format": 3, "peer": "127.0.0.1:1"}"#).unwrap();
-        open(dir.path()).unwrap();
-        let label: Nameplate = serde_json::from_slice(&fs::read(label).unwrap()).unwrap();
-        assert!(label.format > 3);
+    fn a_directory_of_an_earlier_format_opens_and_is_labelled_anew() {
+        for format in [3, 4] {
+            let dir = tempfile::tempdir().unwrap();
+            let label = dir.path().join(LABEL);
+            fs::write(&label, format!(r#"{{"format": {format}, "peer": "127.0.0.1:1"}}"#)).unwrap();
+            open(dir.path()).unwrap();
+            let label: Nameplate = serde_json::from_slice(&fs::read(label).unwrap()).unwrap();
+            assert!(label.format > 4);
+        }
     }
 }
