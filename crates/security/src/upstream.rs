@@ -74,6 +74,15 @@ impl Judge {
         let algorithms = provider().signature_verification_algorithms;
         Ok(Judge { algorithms, authorities, checks_name: matches!(trust, Trust::Host(_)) })
     }
+
+    /// Where any certificate will do, having its key proves nothing. Checking that would only refuse
+    /// the certificates that the library cannot read, such as those of version 1.
+    fn if_identifying(
+        &self,
+        check: impl FnOnce() -> Result<HandshakeSignatureValid, Error>,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        if self.authorities.is_some() { check() } else { Ok(HandshakeSignatureValid::assertion()) }
+    }
 }
 
 fn decode(certificate: &CertificateDer) -> Result<Certificate, Error> {
@@ -162,7 +171,9 @@ impl ServerCertVerifier for Judge {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, certificate, signed, &self.algorithms)
+        self.if_identifying(|| {
+            verify_tls12_signature(message, certificate, signed, &self.algorithms)
+        })
     }
 
     fn verify_tls13_signature(
@@ -171,7 +182,9 @@ impl ServerCertVerifier for Judge {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, certificate, signed, &self.algorithms)
+        self.if_identifying(|| {
+            verify_tls13_signature(message, certificate, signed, &self.algorithms)
+        })
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -270,5 +283,48 @@ mod tests {
             let own = params.self_signed(&key).unwrap();
             assert_eq!(accepts(Trust::Host(&own.pem()), &own, "x", now), is_server);
         }
+    }
+
+    /// Whether a handshake succeeds with a server that shows `certificate` and signs with `key`.
+    fn shakes_hands(trust: Trust, certificate: Vec<u8>, key: &KeyPair) -> [bool; 2] {
+        use rustls::sign::{CertifiedKey, SingleCertAndKey};
+        use rustls::{ClientConnection, Connection, ServerConfig, ServerConnection, version};
+        let key = provider().key_provider.load_private_key(key.serialize_der().try_into().unwrap());
+        let shown = CertifiedKey::new(vec![certificate.into()], key.unwrap());
+        let shown = Arc::new(SingleCertAndKey::from(shown));
+        [&version::TLS12, &version::TLS13].map(|version| {
+            let server = ServerConfig::builder_with_provider(provider());
+            let server = server.with_protocol_versions(&[version]).unwrap().with_no_client_auth();
+            let server = ServerConnection::new(Arc::new(server.with_cert_resolver(shown.clone())));
+            let client = Arc::new(client_config(trust).unwrap());
+            let client = ClientConnection::new(client, "db".try_into().unwrap());
+            let (mut from, mut to): (Connection, Connection) =
+                (client.unwrap().into(), server.unwrap().into());
+            while from.is_handshaking() || to.is_handshaking() {
+                let mut bytes = Vec::new();
+                from.write_tls(&mut bytes).unwrap();
+                to.read_tls(&mut &bytes[..]).unwrap();
+                if to.process_new_packets().is_err() {
+                    return false;
+                }
+                std::mem::swap(&mut from, &mut to);
+            }
+            true
+        })
+    }
+
+    #[test]
+    fn a_server_must_have_its_key_unless_any_certificate_will_do() {
+        use x509_cert::der::Encode;
+        let (key, other) = (KeyPair::generate().unwrap(), KeyPair::generate().unwrap());
+        let own = of_common_name("db").self_signed(&key).unwrap();
+        for trust in [Trust::Host(&own.pem()), Trust::Authority(&own.pem())] {
+            assert_eq!(shakes_hands(trust, own.der().to_vec(), &key), [true; 2]);
+            assert_eq!(shakes_hands(trust, own.der().to_vec(), &other), [false; 2]);
+        }
+        let mut old = decode(own.der()).unwrap();
+        old.tbs_certificate.version = x509_cert::Version::V1;
+        old.tbs_certificate.extensions = None;
+        assert_eq!(shakes_hands(Trust::Anyone, old.to_der().unwrap(), &key), [true; 2]);
     }
 }

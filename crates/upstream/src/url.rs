@@ -1,7 +1,7 @@
 //! Connection strings.
 
 use tokio_postgres::Config;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::{ChannelBinding, Host, SslMode};
 use tributary_schema::{Secret, Server, Tls};
 
 /// Reads a `postgres://` URL, or libpq's `key=value` form. `PGPASSWORD`, `PGSSLMODE` and
@@ -25,6 +25,12 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
     let config: Config = (base + &kept.join(separator)).parse().map_err(|_| {
         "expected a URL such as postgres://user:password@host:5432/database".to_owned()
     })?;
+    // The library has read the spellings that are not picked out above, such as `sslmode = require`.
+    let needs_tls = config.get_ssl_mode() == SslMode::Require
+        || config.get_channel_binding() == ChannelBinding::Require;
+    if needs_tls && matches!(mode.as_deref(), None | Some("disable" | "allow" | "prefer")) {
+        mode = Some("require".into());
+    }
     let host = match config.get_hosts() {
         [] => "localhost".into(),
         [Host::Tcp(name)] => name.clone(),
@@ -55,5 +61,22 @@ fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
         }
         ("verify-ca" | "verify-full", None) => Err("this sslmode needs sslrootcert=FILE".into()),
         (other, _) => Err(format!("there is no sslmode {other}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_way_of_insisting_on_tls_allows_plain_text() {
+        for url in [
+            "user=u sslmode = require",
+            "user=u\tsslmode=require",
+            "postgres://u@h?ssl%6dode=require",
+            "postgres://u@h?channel_binding=require",
+        ] {
+            assert!(!matches!(parse_url(url).unwrap().tls, Tls::Disable | Tls::Prefer), "{url}");
+        }
     }
 }
