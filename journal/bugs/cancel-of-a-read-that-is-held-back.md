@@ -7,8 +7,7 @@ went on waiting for the lock.
 a transaction, and only while it waited for a barrier: not during a miss, or its question about the session.
 
 **Fix.** A batch that was cancelled while it was held is neither relayed nor tried again, and gets `57014`. In a transaction the
-node first sends PostgreSQL a statement that fails, so that the transaction is aborted as it would have been. A cancellation
-that reaches another node than the session's is still lost in that time.
+node first sends PostgreSQL a statement that fails, so that the transaction is aborted as it would have been.
 
 **Test.** `crates/tributary/tests/process/follow/tampered.rs`, `a_cancellation_ends_a_read_that_has_yet_to_be_relayed`.
 

@@ -10,6 +10,7 @@
 #![recursion_limit = "256"]
 
 mod advice;
+mod cancel;
 mod codec;
 mod leases;
 mod prepared;
@@ -122,7 +123,7 @@ impl Gateway {
         };
         let follow = Follow::start(host.clone(), cluster.clone(), shards.clone());
         host.spawn(session::renew_older_plans(cluster.clone()));
-        Gateway(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
             relaying: relay::Relaying::new(&host, follow),
             statements: prepared::Statements::default(),
@@ -141,7 +142,9 @@ impl Gateway {
             cluster,
             shards,
             views,
-        }))
+        });
+        cancel::answer_peers(&shared);
+        Gateway(shared)
     }
 
     /// This node's part in following a PostgreSQL, if the cluster does.

@@ -121,7 +121,8 @@ pub async fn serve(
 /// The client has PostgreSQL's own key, so any node can pass a cancellation on. It takes the closing
 /// of its connection to mean that this has been acted on, and sends its next statement then.
 async fn cancel(shared: &Shared, server: &Server, key: Vec<u8>) {
-    shared.connections.cancel(key.get(..8).unwrap_or_default());
+    // The session's node first, so that a read which it relays meanwhile is not missed by both.
+    crate::cancel::anywhere(shared, key.get(..8).unwrap_or_default()).await;
     _ = send_cancellation(server, &login::packet(CANCEL_REQUEST, &key)).await;
 }
 

@@ -63,11 +63,10 @@ impl Connections {
         Ok(Listing { connections: self, key })
     }
 
-    pub fn cancel(&self, key: &[u8]) {
-        let Ok(key) = key.try_into().map(u64::from_be_bytes) else { return };
-        if let Some(connection) = self.open.lock().get(&key) {
-            connection.canceller.cancel();
-        }
+    /// Returns whether the connection is one of these.
+    pub fn cancel(&self, key: [u8; 8]) -> bool {
+        let key = u64::from_be_bytes(key);
+        self.open.lock().get(&key).inspect(|connection| connection.canceller.cancel()).is_some()
     }
 
     /// Ends when the node is shutting down. It registers no waker, since it is polled for every

@@ -67,7 +67,7 @@ pub(super) async fn accept<'a>(
     let (code, body) =
         timeout(PATIENCE, first_packet(stream, false)).await.or(Err(Closed::ByClient))??;
     if code == CANCEL_REQUEST {
-        shared.connections.cancel(&body);
+        Box::pin(crate::cancel::anywhere(shared, &body)).await;
         return Err(Closed::ByClient);
     }
     super::make_way().await;

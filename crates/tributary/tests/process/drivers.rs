@@ -105,3 +105,27 @@ async fn a_long_read_times_out_or_is_cancelled() {
         () = keep_cancelling => panic!("the node stopped listening"),
     }
 }
+
+#[tokio::test]
+async fn a_statement_is_cancelled_through_any_node() {
+    let cluster = Cluster::start(3);
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 3000)").await.unwrap();
+    client.batch_execute("SET statement_timeout = 60000").await.unwrap();
+    let canceller = client.cancel_token();
+    let keep_cancelling = async {
+        loop {
+            let stream = tokio::net::TcpStream::connect(("127.0.0.1", cluster.port(1))).await;
+            canceller.cancel_query_raw(stream.unwrap(), NoTls).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let endless = "SELECT count(*) FROM t a, t b, t c WHERE a.id + b.id + c.id < 0";
+    tokio::select! {
+        result = client.simple_query(endless) => {
+            assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+        }
+        () = keep_cancelling => {}
+    }
+}

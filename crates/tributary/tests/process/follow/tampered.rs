@@ -25,7 +25,11 @@ async fn start(tamper: Tamper) -> Pair {
 }
 
 async fn start_with(tamper: Tamper, options: &[&str]) -> Pair {
-    let pair = Pair::prepare(1, "").await;
+    start_nodes(1, tamper, options).await
+}
+
+async fn start_nodes(nodes: usize, tamper: Tamper, options: &[&str]) -> Pair {
+    let pair = Pair::prepare(nodes, "").await;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (ours, theirs) = (listener.local_addr().unwrap(), pair.postgres.port());
     spawn(move || {
@@ -212,4 +216,37 @@ async fn a_cancellation_ends_a_read_that_has_yet_to_be_relayed() {
         run(&client, "ROLLBACK").await;
         assert_eq!(answer(&client, READ).await, "0");
     }
+}
+
+#[tokio::test]
+async fn a_cancellation_through_another_node_ends_a_read_that_has_yet_to_be_relayed() {
+    static MUST_HOLD: AtomicBool = AtomicBool::new(false);
+    static IS_HELD: AtomicBool = AtomicBool::new(false);
+    let tamper: Tamper = |tag, body| {
+        if tag == 0 && body.starts_with(b"\x04\xd2\x16\x2e") {
+            IS_HELD.store(false, SeqCst);
+            return false;
+        }
+        if find(body, "current_setting('array_nulls'").is_some() && MUST_HOLD.swap(false, SeqCst) {
+            IS_HELD.store(true, SeqCst);
+            while IS_HELD.load(SeqCst) {
+                sleep(Duration::from_millis(5));
+            }
+        }
+        true
+    };
+    let pair = start_nodes(3, tamper, &[]).await;
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("{TABLE}; {CACHE}")).await;
+    pair.expect_cached(&client, READ, "0").await;
+    // A new session is always asked about, however late the caches are.
+    let client = pair.through(0, "app").await;
+    MUST_HOLD.store(true, SeqCst);
+    let cancel = async {
+        until("the question", async || IS_HELD.load(SeqCst)).await;
+        let stream = tokio::net::TcpStream::connect(("127.0.0.1", pair.cluster.port(1))).await;
+        client.cancel_token().cancel_query_raw(stream.unwrap(), NoTls).await.unwrap();
+    };
+    assert_eq!(tokio::join!(answer(&client, READ), cancel).0, "57014");
+    assert_eq!(answer(&client, READ).await, "0");
 }
