@@ -1,0 +1,16 @@
+"""When following, revoking `txid_current_if_assigned` straight in PostgreSQL fails relayed reads for about 0.1 s. Needs PostgreSQL 15. It is minor: it ends by itself, and no answer is wrong.
+
+What happens: the node adds a call of that function to each relayed read, until the follower notices and takes the caches out of use. Meanwhile the reads get 42501.
+What should: a read that PostgreSQL would answer is answered.
+Cause: gateway/src/relay/conversation.rs, `call_witness`, runs in the client's own batch.
+"""
+from f_support import *
+
+pg = Postgres(); pg.conn().q("CREATE TABLE t (id int PRIMARY KEY)"); front, admin = Front(pg), pg.conn("postgres"); c = front.session()
+c.q("CREATE CACHE c AS SELECT id FROM t WHERE id = $1"); assert front.warm(c, "SELECT id FROM t WHERE id = 1")
+failed = 0
+for _ in range(3):
+    admin.q("REVOKE EXECUTE ON FUNCTION txid_current_if_assigned() FROM PUBLIC")
+    failed += sum(isinstance(c.t("SELECT count(*) FROM pg_am"), str) for _ in range(50))
+    admin.q("GRANT EXECUTE ON FUNCTION txid_current_if_assigned() TO PUBLIC"); front.warm(c, "SELECT id FROM t WHERE id = 1")
+verdict(failed, f"{failed} of 150 reads failed")
