@@ -256,3 +256,38 @@ async fn a_snapshot_from_before_a_large_write_evicts_nothing_beside_a_lost_shard
     sleep(Duration::from_secs(10)).await;
     assert_eq!(stage.total(EVICTIONS), evictions);
 }
+
+/// The shard answers the snapshots' fills, and is lost before it can be asked for what they lack.
+#[tokio::test(start_paused = true)]
+async fn an_old_snapshot_does_not_cost_others_the_keys_that_they_share_with_it() {
+    let (listed, noticed) = (6000, THREADS);
+    for last in [listed, noticed] {
+        let (stage, other) = (with_slow_links(spread_out()).await, VOTERS.replace("+ 1", "+ 2"));
+        stage.fleet.network.set_conditions(Conditions::default());
+        stage.run(&format!("CREATE CACHE e AS {other}")).await;
+        let mut snapshots = Vec::new();
+        for _ in 0..THREADS {
+            snapshots.push(stage.session(0).await.unwrap());
+            for sql in ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1 FROM users"] {
+                snapshots.last_mut().unwrap().execute(sql, &[]).await.unwrap();
+            }
+        }
+        let voters = 12_000 / last;
+        let votes = format!("generate_series(1, {last}) n, generate_series(1, {voters}) v");
+        stage.run(&format!("INSERT INTO votes SELECT n, v FROM {votes}")).await;
+        sleep(Duration::from_secs(2)).await;
+        let delay = Duration::from_millis(120);
+        stage.fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
+        let read = async |(mut snapshot, thread): (Connection, i32)| {
+            _ = snapshot.execute(&of(&other, thread), &[]).await
+        };
+        let kill = async {
+            sleep(Duration::from_millis(300)).await;
+            stage.fleet.kill(2);
+            stage.total(EVICTIONS)
+        };
+        let (_, evictions) = tokio::join!(join_all(snapshots.into_iter().zip(1..).map(read)), kill);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(stage.total(EVICTIONS), evictions, "{last} keys were written");
+    }
+}

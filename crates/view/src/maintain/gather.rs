@@ -5,6 +5,7 @@
 //!
 //! Invariant: of one key, either all the changes are gathered, in order, or all of them are late.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -145,6 +146,25 @@ async fn to_pull(
     pulled.sort_unstable();
     pulled.dedup();
     pulled
+}
+
+/// The epochs in which any of these keys is named with a change that does not ride along.
+pub fn pulls_of(frames: &[Arc<Frame>], hashes: &FxHashSet<KeyHash>) -> BTreeSet<(KeyHash, Epoch)> {
+    let mut pulls = BTreeSet::new();
+    for frame in frames.iter().take_while(|_| !hashes.is_empty()) {
+        for notices in frame.advances.iter().map(|advance| &advance.notices) {
+            let noticed = notices.iter().filter_map(|notice| match *notice {
+                Notice::Key { hash, .. } if hashes.contains(&hash) => Some(hash),
+                _ => None,
+            });
+            pulls.extend(noticed.map(|hash| (hash, frame.epoch)));
+            for (_, roster) in notices.rosters() {
+                let listed = hashes.iter().filter(|hash| roster.contains(**hash));
+                pulls.extend(listed.map(|hash| (*hash, frame.epoch)));
+            }
+        }
+    }
+    pulls
 }
 
 async fn sift(

@@ -82,6 +82,8 @@ pub struct Candidate {
     pub cache: CacheHandle,
     pub key: Key,
     pub epoch: Epoch,
+    /// Where the resident results were when its fill began, if that was for a snapshot. Else `epoch`.
+    pub began: Epoch,
     pub state: Resting,
     pub keys: Box<[KeyHash]>,
     pub page: Arc<Page>,
@@ -296,6 +298,7 @@ impl Maintainer {
         let oldest = cluster.oldest().max(Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND)));
         candidates.retain(|candidate| candidate.epoch >= oldest && self.is_welcome(candidate));
         self.decline_outrun(&mut candidates, step.start);
+        self.decline_repeated_pulls(&mut candidates);
         let late = self.late_outcomes(oldest);
         let exact = candidates.iter().map(|it| it.epoch).chain(late.iter().map(|it| it.step.end));
         let after = exact.fold(step.start, Epoch::min);
@@ -359,6 +362,26 @@ impl Maintainer {
                 candidates.retain(|candidate| candidate.epoch >= frame.epoch);
             }
         }
+    }
+
+    /// Drops a snapshot's fill if it lacks a change that would be pulled again, to a key that resident
+    /// results read. They would be parked while that pull was late, and evicted if it failed.
+    fn decline_repeated_pulls(&self, candidates: &mut Vec<Candidate>) {
+        let shared = |it: &Candidate| -> Vec<KeyHash> {
+            let routed = it.keys.iter().copied().filter(|it| self.inventory.routes.is_read(*it));
+            let cells = it.page.cells(&it.cache.definition.plan);
+            routed.chain(cells.filter(|id| self.inventory.is_watched(*id)).map(|id| id.1)).collect()
+        };
+        let old = || candidates.iter().filter(|it| it.epoch < it.began);
+        let (after, through) = (old().map(|it| it.epoch).min(), old().map(|it| it.began).max());
+        let (Some(after), Some(through)) = (after, through) else { return };
+        let frames = self.frames(after, through).unwrap_or_default();
+        let pulls = gather::pulls_of(&frames, &old().flat_map(shared).collect());
+        candidates.retain(|it| {
+            let (first, last) = (Epoch(it.epoch.0 + 1), it.began);
+            let is_pulled = |hash| pulls.range((hash, first)..=(hash, last)).next().is_some();
+            first > last || !shared(it).into_iter().any(is_pulled)
+        });
     }
 
     /// A fill that this step had no room for must not outlive an eviction that came after it.

@@ -97,6 +97,7 @@ impl Writer {
             cache: self.cache.clone(),
             key: Key::new(&self.cache, &ARGS),
             epoch,
+            began: epoch,
             state: Resting::Packed(Box::default()),
             keys: Box::default(),
             page: self.page(n),

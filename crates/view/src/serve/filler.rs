@@ -367,6 +367,12 @@ impl Filler {
             Order { cache, whole, pieces: &pieces, epoch, worth, is_owed: was_owed },
             Instant::now(),
         );
+        let epochs = match purpose {
+            Purpose::Key { is_exact: true, .. } | Purpose::Parts { is_exact: true } => {
+                (epoch, self.keeping.residents.done())
+            }
+            _ => (epoch, epoch),
+        };
         let evaluated = self.evaluator.evaluate(&order).await;
         let let_in_by = Instant::now() + began.elapsed() + OFFER_PATIENCE;
         let filled = |page| Filled { epoch, page, was_owed, let_in_by };
@@ -385,7 +391,7 @@ impl Filler {
             evaluated.iter().map(|it| filled(Ok((it.page.clone(), it.cost)))).collect();
         claims.iter().zip(&all).for_each(|(claim, filled)| claim.answer(filled));
         let concluded = claims.into_iter().zip(evaluated);
-        self.linger(concluded.filter_map(|it| self.conclude(cache, it, epoch, purpose)).collect());
+        self.linger(concluded.filter_map(|it| self.conclude(cache, it, epochs, purpose)).collect());
         all
     }
 
@@ -394,7 +400,7 @@ impl Filler {
         &self,
         cache: &CacheHandle,
         (claim, Evaluated { circuit, page, cost }): (Claim, Evaluated),
-        epoch: Epoch,
+        (epoch, began): (Epoch, Epoch),
         purpose: Purpose,
     ) -> Option<(Arc<AnswerFlight>, usize)> {
         let (key, args, keeps, policy) = (claim.key, claim.args, claim.keeps, &self.keeping.policy);
@@ -414,7 +420,8 @@ impl Filler {
             let keys = circuit.keys(&cache.definition.plan, args);
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             let flight = Some((turn, flight.clone()));
-            let candidate = Candidate { cache, key, epoch, state, keys, page, saving, flight };
+            let candidate =
+                Candidate { cache, key, epoch, began, state, keys, page, saving, flight };
             self.keeping.inbox.offer(candidate);
         }
         // A resident result will not serve a snapshot that is older than it is.
