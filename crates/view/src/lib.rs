@@ -46,7 +46,7 @@ use crate::caches::Caches;
 use crate::maintain::{Eviction, Inbox, Maintainer};
 use crate::policy::{FillCost, Policy, Upkeep, Wagers};
 use crate::resident::{Key, Residents};
-use crate::serve::{Misses, Oversized};
+use crate::serve::{Absences, Misses, Oversized};
 pub use crate::stats::CacheStats;
 
 /// How much a node keeps in memory, and how much of that it keeps current at once.
@@ -119,6 +119,7 @@ struct Keeping {
     shards: Shards,
     residents: Arc<Residents>,
     policy: Policy,
+    absences: Arc<Absences>,
     inbox: Arc<Inbox>,
 }
 
@@ -272,6 +273,7 @@ impl Views {
             shards,
             residents: residents.clone(),
             policy,
+            absences: Arc::default(),
             inbox: inbox.clone(),
         });
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);

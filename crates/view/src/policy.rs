@@ -2,8 +2,9 @@
 //!
 //! A result's *score* is the work that it saves for each byte that it takes: how often it has been
 //! read of late, times what a read costs without it. A newcomer gets in only by beating the score
-//! of what would have to leave, so a scan of cold keys, or the keys of a node that died, cannot
-//! flush hotter ones. What its changes cost is taken off, at prices that are measured as it is stepped.
+//! of what would have to leave, so a scan of cold keys cannot flush hotter ones. What its changes
+//! cost is taken off, at prices that are measured as it is stepped. The keys of a node that is away
+//! are only *guests* (`serve/guests.rs`). They compete with each other, for the room that is left.
 //!
 //! Free memory is not reason enough to keep a key, or to step it, since both take time. Most keys of
 //! some caches are never read again, and then a key is kept only from its second read ([`Wagers`]).
@@ -135,12 +136,28 @@ impl Popularity {
     }
 }
 
+/// Which results one competes with for memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    Own,
+    Guest,
+}
+
+impl Rank {
+    pub fn of<T>(as_guest: Option<T>) -> Self {
+        if as_guest.is_some() { Self::Guest } else { Self::Own }
+    }
+}
+
 pub struct Policy {
     /// A count-min sketch of the keys that are not resident here.
     sketch: Box<[Frequency]>,
     recorded: AtomicUsize,
     /// The bits of the score to beat. Zero while there is room.
     bar: AtomicU32,
+    /// The same among guests, and how many bytes all of them may take.
+    guests_bar: AtomicU32,
+    guests_room: AtomicUsize,
     is_overloaded: AtomicBool,
     pace: Slowness,
 }
@@ -450,8 +467,8 @@ impl Policy {
     pub fn new(budget: usize) -> Self {
         let counters = (budget / 128).clamp(1 << 10, 1 << 24);
         let sketch = std::iter::repeat_with(Frequency::default).take(counters).collect();
-        let (recorded, bar, is_overloaded, pace) = Default::default();
-        Self { sketch, recorded, bar, is_overloaded, pace }
+        let (recorded, bar, guests_bar, is_overloaded, pace) = Default::default();
+        Self { sketch, recorded, bar, guests_bar, guests_room: budget.into(), is_overloaded, pace }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -514,8 +531,13 @@ impl Policy {
     /// whose readers then join the flood, so under overload only a popular key displaces another
     /// on the strength of its count. One that would win even if it were never read again needs no
     /// count, or a few huge results could keep out for good the small ones that would end the overload.
-    pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
-        let (bar, least) = (self.bar(), if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 });
+    pub fn admits(&self, rank: Rank, saving: Saving, reads: u8, bytes: usize) -> bool {
+        let bar = match rank {
+            Rank::Own => self.own_bar(),
+            Rank::Guest if bytes > self.guests_room.load(Relaxed) => return false,
+            Rank::Guest => self.bar(rank).max(self.bar(Rank::Own)),
+        };
+        let least = if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 };
         let believed = if reads >= least { reads - 2 } else { 0 };
         bar == 0.0 || reads >= 2 && saving.score(believed, bytes) >= bar
     }
@@ -535,16 +557,16 @@ impl Policy {
 
     /// Whether a key that has yet to be filled stands a chance, even if its result takes only half
     /// of what the cache's usually do. A popular one always does, so that its readers share a fill.
-    pub fn may_admit(&self, cache: &Published, hash: u64) -> bool {
+    pub fn may_admit(&self, rank: Rank, cache: &Published, hash: u64) -> bool {
         let (reads, keys) = (self.estimate(hash), cache.keys.load(Relaxed));
         let bytes = cache.bytes.load(Relaxed).checked_div(2 * keys).unwrap_or(RESULT_OVERHEAD);
         let saving = cache.fill_cost.usual_saving();
-        reads >= POPULAR || self.admits(saving, reads, bytes.max(RESULT_OVERHEAD))
+        reads >= POPULAR || self.admits(rank, saving, reads, bytes.max(RESULT_OVERHEAD))
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.
     pub fn wants_second_read(&self, cache: &Published, hash: u64) -> bool {
-        if self.bar() != 0.0 {
+        if self.own_bar() != 0.0 {
             return false;
         }
         let reads = self.estimate(hash);
@@ -557,12 +579,12 @@ impl Policy {
     pub fn saving_of_copy(&self, cost: &FillCost, reads: u8, reply_bytes: usize) -> Option<Saving> {
         let saving = Saving::of_hop(reply_bytes);
         let is_due = reads >= COPIED_FROM.saturating_add(cost.in_hops() as u8);
-        (is_due && self.admits_copy(saving, reads, reply_bytes)).then_some(saving)
+        (is_due && self.admits_copy(Rank::Own, saving, reads, reply_bytes)).then_some(saving)
     }
 
     /// Judges a result that has yet to be filled by the size of its reply.
-    pub fn admits_copy(&self, saving: Saving, reads: u8, reply_bytes: usize) -> bool {
-        self.admits(saving, reads, RESULT_OVERHEAD + reply_bytes * 3 / 2)
+    pub fn admits_copy(&self, rank: Rank, saving: Saving, reads: u8, reply_bytes: usize) -> bool {
+        self.admits(rank, saving, reads, RESULT_OVERHEAD + reply_bytes * 3 / 2)
     }
 
     pub fn set_overloaded(&self, is_overloaded: bool) {
@@ -571,12 +593,32 @@ impl Policy {
         }
     }
 
-    pub fn bar(&self) -> f32 {
-        f32::from_bits(self.bar.load(Relaxed))
+    /// Where it is guests that fill the memory, one of them would have to leave. So a scan of cold
+    /// keys does not flush hot guests either.
+    fn own_bar(&self) -> f32 {
+        Some(self.bar(Rank::Own)).filter(|bar| *bar != 0.0).unwrap_or_else(|| self.bar(Rank::Guest))
     }
 
-    pub fn set_bar(&self, score: f32) {
-        self.bar.store(score.to_bits(), Relaxed);
+    fn bits_of_bar(&self, rank: Rank) -> &AtomicU32 {
+        if rank == Rank::Own { &self.bar } else { &self.guests_bar }
+    }
+
+    pub fn bar(&self, rank: Rank) -> f32 {
+        f32::from_bits(self.bits_of_bar(rank).load(Relaxed))
+    }
+
+    /// Moves a bar this `share` of the way to a `score`.
+    pub fn move_bar(&self, rank: Rank, score: f32, share: f32) {
+        let bar = self.bar(rank) * (1.0 - share) + score * share;
+        self.bits_of_bar(rank).store(bar.to_bits(), Relaxed);
+    }
+
+    pub fn clear_bar(&self, rank: Rank) {
+        self.bits_of_bar(rank).store(0, Relaxed);
+    }
+
+    pub fn set_guests_room(&self, bytes: usize) {
+        self.guests_room.store(bytes, Relaxed);
     }
 }
 

@@ -8,6 +8,7 @@ mod costs;
 mod crowds;
 mod foreign_keys;
 mod growth;
+mod guests;
 mod hazards;
 mod herds;
 mod histories;

@@ -20,6 +20,7 @@ use tributary_schema::{Blob, Cache, CacheId, Entry, KeyHash, SourceId};
 
 use super::changes::Backlog;
 use super::cohorts::Cohorts;
+use super::guests::{Guests, Seat};
 use super::job::Update;
 use super::routes::Routes;
 use super::tables::{Slots, Striped};
@@ -56,6 +57,7 @@ pub struct Inventory {
     results: Slots<Held>,
     by_hash: Striped<u64, Slot>,
     cohorts: Cohorts,
+    guests: Guests,
     pub routes: Routes,
     /// How many slots of pages show each key.
     watched: Striped<CellId, u32>,
@@ -97,6 +99,8 @@ pub struct Held {
     size: usize,
     /// How many its latest page has.
     slots: u32,
+    /// If it is a guest.
+    pub seat: Option<Seat>,
 }
 
 enum Superseding {
@@ -182,6 +186,10 @@ fn weight_of(rows: usize) -> f32 {
     1.0 + rows.saturating_sub(1) as f32 / ROWS_TO_A_STEP
 }
 
+fn with_watches(size: usize, slots: u32) -> usize {
+    size + slots as usize * WATCH_SIZE
+}
+
 /// Each of some sorted keys, once.
 pub fn distinct<'a>(keys: impl Iterator<Item = &'a KeyHash>) -> impl Iterator<Item = KeyHash> {
     let mut last = None;
@@ -199,6 +207,7 @@ impl Inventory {
             results: Slots::default(),
             by_hash: Striped::new(budget),
             cohorts: Cohorts::default(),
+            guests: Guests::default(),
             routes,
             watched: Striped::new(budget),
             lost_cells: FxHashSet::default(),
@@ -286,6 +295,15 @@ impl Inventory {
         &self.results
     }
 
+    pub fn guests(&self) -> &Guests {
+        &self.guests
+    }
+
+    /// Has a result no longer count as a guest.
+    pub fn unseat(&mut self, slot: Slot) {
+        self.results[slot].seat.take().inspect(|seat| self.guests.remove(*seat));
+    }
+
     pub fn slot_of(&self, hash: u64) -> Option<Slot> {
         self.by_hash.get(&hash).copied()
     }
@@ -362,7 +380,7 @@ impl Inventory {
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
     /// must wait for the end of `step`.
     pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step) -> Slot {
-        let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
+        let Candidate { cache, key, state, keys, page, saving, epoch, guest, .. } = candidate;
         let size = size_of_result(&key, &state, keys.len(), &page);
         let slot = self.results.vacant();
         let rival = self.by_hash.insert(key.hash, slot);
@@ -397,6 +415,7 @@ impl Inventory {
             price: None,
             size,
             slots,
+            seat: guest.map(|home| self.guests.add(slot, home, with_watches(size, slots))),
         };
         if !held.crowds.is_empty() {
             held.publish_signals(&self.routes);
@@ -422,6 +441,7 @@ impl Inventory {
         self.bytes = self.bytes + size - held.size;
         self.cohorts.resize(&resident, held.size, size);
         (held.state, held.size) = (Some(update.state), size);
+        held.seat.inspect(|seat| self.guests.resize(*seat, with_watches(size, held.slots)));
         new
     }
 
@@ -484,6 +504,7 @@ impl Inventory {
 
     pub fn remove(&mut self, slot: Slot) -> Arc<Resident> {
         self.unpark(slot);
+        self.unseat(slot);
         let Held { resident, keys, size, .. } = self.results.remove(slot);
         self.residents.remove(resident.key.hash);
         self.by_hash.remove(&resident.key.hash);

@@ -10,6 +10,7 @@ mod changes;
 mod cohorts;
 mod debts;
 mod gather;
+mod guests;
 mod inventory;
 mod job;
 mod late_cells;
@@ -49,9 +50,9 @@ use crate::cells::CellId;
 use crate::dataflow::Page;
 use crate::history::Step;
 use crate::parking::CaughtUp;
-use crate::policy::Saving;
+use crate::policy::{Rank, Saving};
 use crate::resident::{Key, Resident};
-use crate::serve::FillFlight;
+use crate::serve::{FillFlight, Home};
 use crate::{CacheHandle, Config, Keeping, Thresholds};
 
 /// What any result costs: its entries in three tables, its key, a version and a page.
@@ -88,6 +89,8 @@ pub struct Candidate {
     pub keys: Box<[KeyHash]>,
     pub page: Arc<Page>,
     pub saving: Saving,
+    /// Its home, if it is only a guest here.
+    pub guest: Option<Home>,
     /// Keeps others from filling the key again meanwhile. The maintainer takes it.
     pub flight: Option<FillFlight>,
 }
@@ -405,8 +408,8 @@ impl Maintainer {
 
     fn is_welcome(&self, candidate: &Candidate) -> bool {
         let size = candidate.size();
-        let policy = &self.keeping.policy;
-        policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
+        let (policy, rank) = (&self.keeping.policy, Rank::of(candidate.guest));
+        policy.admits(rank, candidate.saving, policy.estimate(candidate.key.hash), size)
             && self.inventory.may_hold(&candidate.cache, &candidate.page)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
     }

@@ -8,6 +8,7 @@
 
 use super::Maintainer;
 use super::inventory::{Inventory, Slot};
+use crate::policy::Rank;
 use crate::resident::HOT;
 
 /// Victims are the worst of this many results, drawn at random.
@@ -25,6 +26,12 @@ const VISITS_TO_A_FREEING: usize = 8;
 const COUNTERS_TO_A_FREEING: usize = 4096;
 /// A result counts as one more freeing for each so many bytes.
 const BYTES_TO_A_FREEING: usize = 4096;
+
+/// This share of the budget is kept free for guests, so that a full node can hold the hottest of a
+/// dead one's keys without giving up any of its own.
+const GUESTS_SHARE: usize = 32;
+/// A guest is taken to need this many times its own size, with its reply, its cells and its changes.
+const GUESTS_MARGIN: usize = 2;
 
 /// Work that has been begun.
 #[derive(Default)]
@@ -148,18 +155,34 @@ impl Maintainer {
         let limit = budget - budget / 64;
         // A post that reaches many feeds doubles them until it is settled. Letting their readers see
         // it a little early is cheaper than evicting for that moment.
-        if self.used() > limit && self.inventory.superseded_bytes() > budget / 64 {
+        if self.used() > limit - self.vacant_for_guests()
+            && self.inventory.superseded_bytes() > budget / 64
+        {
             self.inventory.forget_before(residents.done());
         }
         self.evict_down_to(limit);
-        if self.used() < limit - limit / 16 {
-            policy.set_bar(0.0);
-        } else if let Some((_, score)) = self.sample_worst() {
-            policy.set_bar(policy.bar() * 0.95 + score * 0.05);
-        }
+        let own = self.used().saturating_sub(self.inventory.guests().bytes());
+        self.adjust_bar(Rank::Own, own >= limit - limit / 16);
+        self.adjust_bar(Rank::Guest, self.used() >= limit - limit / 64);
+        policy.set_guests_room(limit.saturating_sub(own));
         let held = self.fixed_size() + self.inventory.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
         self.bytes.set(self.used() as f64);
+    }
+
+    fn adjust_bar(&mut self, rank: Rank, is_full: bool) {
+        if !is_full {
+            self.keeping.policy.clear_bar(rank);
+        } else if let Some((_, score)) = self.sample_worst(rank) {
+            self.keeping.policy.move_bar(rank, score, 0.05);
+        }
+    }
+
+    /// What guests have yet to take of their share. While there is any, they are not why memory is
+    /// full. Once there is none, they are the first to go. So none ever costs another result its place.
+    fn vacant_for_guests(&self) -> usize {
+        let taken = self.inventory.guests().bytes() * GUESTS_MARGIN;
+        (self.config.budget / GUESTS_SHARE).saturating_sub(taken)
     }
 
     fn evict_down_to(&mut self, limit: usize) {
@@ -169,6 +192,7 @@ impl Maintainer {
             _ => EVICTIONS_OVER_BUDGET,
         };
         for evicted in 0.. {
+            let limit = limit - self.vacant_for_guests();
             if self.used() <= if evicted < EVICTIONS_AT_ONCE { limit } else { self.config.budget } {
                 return;
             }
@@ -190,37 +214,49 @@ impl Maintainer {
         if self.inventory.forget_one() {
             return true;
         }
-        let Some((victim, score)) = self.sample_worst() else { return false };
-        let policy = &self.keeping.policy;
-        policy.set_bar(policy.bar() * 0.9 + score * 0.1);
-        let victim = self.look_further(victim, score);
-        self.evict(victim);
+        let first = if self.vacant_for_guests() == 0 { Rank::Guest } else { Rank::Own };
+        let sample = |rank| Some((rank, self.sample_worst(rank)?));
+        let Some((rank, (victim, score))) = [first, Rank::Guest].into_iter().find_map(sample)
+        else {
+            return false;
+        };
+        self.keeping.policy.move_bar(rank, score, 0.1);
+        let victim = self.look_further(rank, victim, score);
+        match self.inventory.results()[victim].seat.map(|seat| self.inventory.guests().home(seat)) {
+            Some(home) if self.keeping.has_inherited(home) => self.inventory.unseat(victim),
+            _ => self.evict(victim),
+        }
         true
     }
 
     /// Now and then a whole sample is of results that are well worth keeping.
-    fn look_further(&mut self, victim: Slot, score: f32) -> Slot {
-        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar());
+    fn look_further(&mut self, rank: Rank, victim: Slot, score: f32) -> Slot {
+        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar(rank));
         for _ in 1..MOST_SAMPLES {
             if worst.1 <= bar {
                 break;
             }
-            worst = self.sample_worst().filter(|other| other.1 < worst.1).unwrap_or(worst);
+            worst = self.sample_worst(rank).filter(|other| other.1 < worst.1).unwrap_or(worst);
         }
         worst.0
     }
 
-    fn sample_worst(&mut self) -> Option<(Slot, f32)> {
-        let results = self.inventory.results();
+    fn sample_worst(&mut self, rank: Rank) -> Option<(Slot, f32)> {
+        let (results, guests) = (self.inventory.results(), self.inventory.guests());
         let (first, last) = (results.first_from(0)?, results.last()?);
-        let mut draw = || {
+        let draw = |_| {
             self.random =
                 self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-            first + (self.random >> 33) as usize % (last - first + 1)
+            let random = (self.random >> 33) as usize;
+            match rank {
+                Rank::Own => Some(first + random % (last - first + 1)),
+                Rank::Guest => guests.draw(random),
+            }
         };
-        let drawn = (0..SAMPLE * 8).map(|_| draw()).chain([first]);
+        let drawn = (0..SAMPLE * 8).map_while(draw).chain([first]);
         let now = self.keeping.residents.now();
-        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
+        let of_rank = |slot| results.get(slot).filter(|held| Rank::of(held.seat) == rank);
+        let scored = drawn.filter_map(|slot| Some((slot, of_rank(slot)?.score(now))));
         scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }
 }

@@ -32,7 +32,7 @@ use super::Answer;
 use super::fill::{Evaluated, Evaluator, Order, Piece};
 use crate::dataflow::Page;
 use crate::maintain::{Candidate, Resting, least_size};
-use crate::policy::{POPULAR, Saving};
+use crate::policy::{POPULAR, Rank, Saving};
 use crate::render::{Overrides, render};
 use crate::resident::Key;
 use crate::{At, CacheHandle, Keeping, Request, Served};
@@ -246,11 +246,16 @@ impl Filler {
             At::Exactly(epoch) if is_owed || !self.is_recent(epoch) => true,
             _ if is_owed => false,
             _ => {
-                cache.is_flat && !policy.may_admit(cache, key.hash)
+                cache.is_flat
+                    && !policy.may_admit(self.rank(cache, request.args, key), cache, key.hash)
                     || policy.wants_second_read(cache, key.hash)
             }
         };
         (!is_passing).then(|| self.turns.join(key))
+    }
+
+    fn rank(&self, cache: &CacheHandle, args: &[Value], key: &Key) -> Rank {
+        Rank::of(self.keeping.as_guest(cache, args, key))
     }
 
     fn is_recent(&self, epoch: Epoch) -> bool {
@@ -302,7 +307,8 @@ impl Filler {
             waits.push(match self.answers.join(&(key.clone(), epoch)) {
                 Role::Passenger(passenger) => Some(passenger),
                 Role::Leader(flight) => {
-                    let keeps = usual.repays_keeping(reads) && policy.admits_copy(usual, reads, 0);
+                    let keeps = usual.repays_keeping(reads)
+                        && policy.admits_copy(self.rank(cache, args, key), usual, reads, 0);
                     let turn = keeps.then(|| self.turn_to_keep(key, epoch)).flatten();
                     claims.push(Claim { key, args, flight, keeps: turn.is_some(), turn, reads });
                     None
@@ -328,13 +334,23 @@ impl Filler {
     }
 
     /// Starts to keep a key that can be had otherwise, without making any reader wait for it.
-    pub fn adopt(self: &Arc<Self>, request: &Request, key: &Key, saving: Saving) {
+    pub fn adopt(
+        self: &Arc<Self>,
+        request: &Request,
+        key: &Key,
+        saving: Saving,
+        reply_bytes: usize,
+    ) {
+        let (policy, rank) = (&self.keeping.policy, self.rank(request.cache, request.args, key));
+        let reads = policy.estimate(key.hash);
+        if !policy.admits_copy(rank, saving, reads, reply_bytes) {
+            return;
+        }
         let epoch = request.cache.published.max(self.keeping.cluster.settled());
         let Some(turn) = self.turn_to_keep(key, epoch) else { return };
         let Some(flight) = self.answers.join(&(key.clone(), epoch)).lead() else { return };
         let (filler, cache, key) = (self.clone(), request.cache.clone(), key.clone());
-        let (args, reads): (Row, _) =
-            (request.args.to_vec(), self.keeping.policy.estimate(key.hash));
+        let args: Row = request.args.to_vec();
         self.keeping.host.spawn(async move {
             let claim =
                 Claim { key: &key, args: &args, flight, turn: Some(turn), keeps: true, reads };
@@ -414,14 +430,18 @@ impl Filler {
             }
             _ => (cost, claim.turn.filter(|_| keeps)),
         };
-        let kept = circuit.zip(turn).filter(|_| policy.admits(saving, reads, size));
-        let is_in_demand = reads > claim.reads || kept.is_none() && reads >= POPULAR;
+        let guest = self.keeping.as_guest(cache, args, key);
+        let kept =
+            circuit.zip(turn).filter(|_| policy.admits(Rank::of(guest), saving, reads, size));
+        // A guest may yet be turned away, once its state has been weighed.
+        let is_in_demand =
+            reads > claim.reads || (kept.is_none() || guest.is_some()) && reads >= POPULAR;
         if let Some((circuit, turn)) = kept {
             let keys = circuit.keys(&cache.definition.plan, args);
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             let flight = Some((turn, flight.clone()));
             let candidate =
-                Candidate { cache, key, epoch, began, state, keys, page, saving, flight };
+                Candidate { cache, key, epoch, began, state, keys, page, saving, guest, flight };
             self.keeping.inbox.offer(candidate);
         }
         // A resident result will not serve a snapshot that is older than it is.

@@ -113,7 +113,7 @@ impl Forwarder {
         if reply.was_resident
             && let Some(saving) = policy.saving_of_copy(cost, reads, reply.rows.len())
         {
-            self.filler.adopt(request, key, saving);
+            self.filler.adopt(request, key, saving, reply.rows.len());
         }
         out.extend_from_slice(&reply.rows);
         Some(Ok(Answer { served: reply.served, was_resident: reply.was_resident }))
@@ -157,7 +157,7 @@ impl Forwarder {
     /// The key's owner, if that is another node and is answering.
     fn other_owner(&self, request: &Request, key: &Key) -> Option<Address> {
         let membership = self.keeping.cluster.membership();
-        let owner = self.handover.owner(&membership, Home::of(request, key))?;
+        let owner = self.handover.owner(&membership, Home::of(request.cache, request.args, key))?;
         let address =
             membership.address(owner).filter(|_| owner != self.keeping.cluster.node_id())?;
         (!self.keeping.shards.health().is_suspect(address)).then(|| address.clone())

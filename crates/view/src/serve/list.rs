@@ -19,7 +19,7 @@ use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 use super::filler::Standing;
 use super::{Answer, Misses};
 use crate::dataflow::shown_range;
-use crate::policy::{POPULAR, Saving};
+use crate::policy::{POPULAR, Rank, Saving};
 use crate::render::merge;
 use crate::resident::{Key, Residents};
 use crate::{At, CacheHandle, Formats, Keeping, Request, Served};
@@ -117,10 +117,10 @@ impl List<'_> {
             residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
         };
         if reads >= if is_sorted(request.cache) { 2 } else { POPULAR }
-            && policy.admits_copy(saving, reads, bytes)
+            && policy.admits_copy(Rank::Own, saving, reads, bytes)
             && !self.parts().any(is_costly)
         {
-            misses.filler.adopt(request, whole, saving);
+            misses.filler.adopt(request, whole, saving, bytes);
         }
     }
 

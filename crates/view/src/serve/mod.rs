@@ -7,6 +7,7 @@ mod budget;
 mod fill;
 mod filler;
 mod forward;
+mod guests;
 mod list;
 mod oversized;
 mod owners;
@@ -21,9 +22,10 @@ use tributary_value::{SqlResult, SqlState};
 pub use self::filler::FillFlight;
 use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner};
+pub use self::guests::Absences;
 pub use self::list::List;
 pub use self::oversized::Oversized;
-pub use self::owners::start_of;
+pub use self::owners::{Home, start_of};
 use crate::caches::Caches;
 use crate::resident::Key;
 use crate::{Keeping, Request, Served};
@@ -45,6 +47,7 @@ impl Misses {
     /// Also starts answering other nodes' misses.
     pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>, budget: usize) -> Self {
         let filler = Arc::new(Filler::new(keeping.clone(), budget));
+        keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
         Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
         Self { forwarder: Forwarder::start(keeping.clone(), filler.clone()), keeping, filler }
     }

@@ -21,14 +21,14 @@ use tributary_schema::{Cache, Operator, Plan, Scan, SourceKind};
 use tributary_value::{Expr, Value, key};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Request;
+use crate::CacheHandle;
 use crate::resident::Key;
 
 /// If this many in a row are slow, a key has no owner.
 const STAND_INS: u64 = 3;
 /// A node that has come up gets its keys evenly over this long, so only a tenth of them miss in any
 /// second.
-const RAMP: Duration = Duration::from_secs(10);
+pub const RAMP: Duration = Duration::from_secs(10);
 
 /// What decides a key's owner.
 #[derive(Clone, Copy)]
@@ -39,15 +39,15 @@ pub struct Home {
 }
 
 impl Home {
-    pub fn of(request: &Request, key: &Key) -> Self {
-        let start = request.cache.start.map(|param| match &request.args[param] {
+    pub fn of(cache: &CacheHandle, args: &[Value], key: &Key) -> Self {
+        let start = cache.start.map(|param| match &args[param] {
             Value::Array(elements) if elements.len() == 1 => key::shard_hash(&elements[0]),
             value => key::shard_hash(value),
         });
         Self { hash: key.hash, start }
     }
 
-    fn owner(self, membership: &Membership) -> Option<NodeId> {
+    pub(super) fn owner(self, membership: &Membership) -> Option<NodeId> {
         let shard = self.start.and_then(|hash| membership.shard(membership.shard_of(hash)));
         let replicas = shard.into_iter().flat_map(|shard| &shard.replication.replicas);
         let draw = |node: &&NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), self.hash);

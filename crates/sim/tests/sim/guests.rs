@@ -1,0 +1,157 @@
+//! The keys of a node that is away take no room from the others' own, until it is gone for good.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use tributary_sim::Layout;
+use tributary_value::Value;
+
+use crate::stage::{MISSES, Stage, Statistic};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FILLS: &str = "tributary_cache_fills_total";
+const COOL: &str =
+    "SELECT max(u.name) FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
+const HOT: &str =
+    "SELECT min(u.name) FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
+const SURVIVORS: [usize; 2] = [0, 1];
+const VICTIM: usize = 2;
+
+struct Scene {
+    stage: Stage,
+    /// The threads that the victim owns.
+    orphans: Vec<i64>,
+}
+
+impl Scene {
+    /// Every node is full of cool keys that it owns.
+    async fn new() -> Scene {
+        let mut layout = Layout::default();
+        layout.config.cache_memory = 512 << 10;
+        let stage = Stage::with(layout).await;
+        stage.run("INSERT INTO users VALUES (1, 'ann')").await;
+        stage.run("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 3000) n").await;
+        stage.run(&format!("CREATE CACHE cool AS {COOL}; CREATE CACHE hot AS {HOT}")).await;
+        let mut scene = Scene { stage, orphans: Vec::new() };
+        sleep(15 * SECOND).await;
+        for thread in 1..=600 {
+            let fills = scene.on(VICTIM, FILLS);
+            scene.read(0, HOT, thread).await;
+            if scene.on(VICTIM, FILLS) > fills {
+                scene.orphans.push(thread);
+            }
+        }
+        sleep(SECOND).await;
+        scene.stage.run("EVICT CACHE hot").await;
+        for thread in 1..=3000 {
+            for node in 0..3 {
+                scene.read(node, COOL, thread).await;
+            }
+            sleep(SECOND / 1000).await;
+        }
+        sleep(SECOND).await;
+        for node in SURVIVORS {
+            let full = scene.on(node, "tributary_cache_bytes") / f64::from(512 << 10);
+            assert!(full > 0.9, "node {node} is only {full} full");
+        }
+        scene
+    }
+
+    fn on(&self, node: usize, metric: &str) -> f64 {
+        self.stage.fleet.node(node).unwrap().host.metrics().total(metric)
+    }
+
+    async fn read(&self, node: usize, query: &str, thread: i64) {
+        let mut connection = self.stage.fleet.connect(node).unwrap();
+        let answer = connection.execute(query, &[Value::Int(thread)]).await.unwrap();
+        assert_eq!(answer.rows, [[Value::text("ann")]]);
+    }
+
+    async fn read_orphans(&self) {
+        for thread in &self.orphans {
+            for turn in 0..16 {
+                self.read(SURVIVORS[turn % 2], HOT, *thread).await;
+            }
+            sleep(SECOND / 100).await;
+        }
+    }
+
+    /// How many keys of a cache the running nodes hold. The victim gets no cool ones once killed.
+    async fn held(&self, cache: &str) -> i64 {
+        let mut connection = self.stage.fleet.connect(0).unwrap();
+        let rows = connection.execute("SHOW CACHES", &[]).await.unwrap().rows;
+        let row = rows.iter().find(|row| row[0] == Value::text(cache)).unwrap();
+        let Value::Int(keys) = row[Statistic::Keys as usize] else { panic!("{row:?}") };
+        keys
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_and_a_return_cost_the_survivors_none_of_their_keys() {
+    let scene = Scene::new().await;
+    scene.stage.fleet.kill(VICTIM);
+    let cool = scene.held("cool").await;
+    // The first of these come before the node is known to be down.
+    for _ in 0..2 {
+        scene.read_orphans().await;
+        assert_eq!(scene.held("cool").await, cool, "while it is away");
+        assert!(scene.held("hot").await > 0);
+    }
+    scene.stage.fleet.boot(VICTIM);
+    scene.stage.fleet.until_healthy().await;
+    scene.read_orphans().await;
+    assert_eq!(scene.held("cool").await, cool, "during the hand-over");
+    sleep(30 * SECOND).await;
+    scene.stage.run("INSERT INTO users VALUES (2, 'bo')").await;
+    sleep(SECOND).await;
+    assert_eq!(scene.held("cool").await, cool, "after it");
+    scene.stage.assert_within_budget();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_herd_on_a_guest_is_coalesced_among_hotter_guests() {
+    let scene = Scene::new().await;
+    scene.stage.fleet.kill(VICTIM);
+    sleep(5 * SECOND).await;
+    scene.read_orphans().await;
+    for thread in &scene.orphans[..20] {
+        let fills = scene.stage.total(FILLS);
+        join_all((0..100).map(|reader| scene.read(SURVIVORS[reader % 2], HOT, *thread))).await;
+        sleep(SECOND).await;
+        let fills = scene.stage.total(FILLS) - fills;
+        assert!(fills <= 2, "{fills} fills on two nodes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_node_that_never_returns_become_their_heirs_own() {
+    let scene = Scene::new().await;
+    scene.stage.fleet.kill(VICTIM);
+    scene.read_orphans().await;
+    sleep(310 * SECOND).await;
+    for _ in 0..3 {
+        scene.read_orphans().await;
+    }
+    let misses = scene.stage.total(MISSES);
+    scene.read_orphans().await;
+    let misses = scene.stage.total(MISSES) - misses;
+    assert!(misses < scene.orphans.len() as u64, "{misses} of 16 reads of each key missed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_cold_keys_does_not_flush_hot_guests_from_what_was_free_room() {
+    let scene = Scene::new().await;
+    scene.stage.run("EVICT CACHE cool").await;
+    scene.stage.fleet.kill(VICTIM);
+    sleep(5 * SECOND).await;
+    scene.read_orphans().await;
+    let hot = scene.held("hot").await;
+    for thread in 3001..=6000 {
+        let mut connection = scene.stage.fleet.connect(0).unwrap();
+        connection.execute(COOL, &[Value::Int(thread)]).await.unwrap();
+        sleep(SECOND / 1000).await;
+    }
+    let left = scene.held("hot").await;
+    assert!(hot > 100 && left > hot * 9 / 10, "{left} of {hot} are left");
+}

@@ -1,0 +1,115 @@
+//! Which results are only guests on this node, and so must not take the place of its own.
+//!
+//! When a node is away, the others get its keys and its clients. Many of those keys are hotter than
+//! some that they hold, so by score alone one failure would cost hits all over the cluster, and
+//! again when the node returned. So meanwhile a node keeps as its own only the keys that it would own
+//! if nobody were away. Any other newcomer is a *guest*, and gets only the room that is left.
+//!
+//! Invariant: no node counts as away for ever, so the keys of one that never returns become their
+//! heirs' own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use tokio::time::{Instant, sleep_until};
+use tributary_epoch::{Amendment, Cluster, Membership, NodeId, NodeState};
+use tributary_value::Value;
+
+use super::owners::{Home, RAMP};
+use crate::resident::Key;
+use crate::{CacheHandle, Keeping};
+
+/// A node that has been down, recovering or slow for this long is no longer waited for.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
+
+/// The membership as it would be if nobody were away, while somebody is.
+#[derive(Default)]
+pub struct Absences(ArcSwapOption<Membership>);
+
+impl Absences {
+    pub async fn follow(self: Arc<Self>, cluster: Cluster) {
+        let (mut memberships, mut away) = (cluster.watch_membership(), Away::default());
+        loop {
+            let membership = memberships.borrow_and_update().clone();
+            away.hear(&membership);
+            self.0.store(away.restored(&membership).map(Arc::new));
+            let next = away.awaited().map(|(_, until)| until).min();
+            tokio::select! {
+                biased;
+                changed = memberships.changed() => if changed.is_err() { return },
+                () = sleep_until(next.unwrap_or_else(Instant::now)), if next.is_some() => {}
+            }
+        }
+    }
+}
+
+/// Until when each node counts as away.
+#[derive(Default)]
+struct Away {
+    /// Those that have been seen fit. Any other is only starting, and has left no keys behind.
+    known: BTreeSet<NodeId>,
+    unfit: BTreeMap<NodeId, Instant>,
+    /// These are fit again, and are being handed their keys.
+    returning: BTreeMap<NodeId, Instant>,
+}
+
+impl Away {
+    fn hear(&mut self, membership: &Membership) {
+        let (now, before) = (Instant::now(), std::mem::take(&mut self.unfit));
+        let is_staying = |id: &NodeId| membership.node(*id).is_some_and(|it| !it.draining);
+        self.returning.retain(|id, until| *until > now && is_staying(id));
+        self.known.retain(is_staying);
+        for member in membership.nodes().filter(|member| !member.draining) {
+            let until = before.get(&member.id).copied();
+            if member.state == NodeState::Up && !membership.is_slow(member.id) {
+                self.known.insert(member.id);
+                self.returning.extend(until.map(|_| (member.id, now + RAMP)));
+            } else if self.known.contains(&member.id) {
+                self.unfit.insert(member.id, until.unwrap_or(now + LONGEST_ABSENCE));
+            }
+        }
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = (NodeId, Instant)> {
+        let (now, all) = (Instant::now(), self.unfit.iter().chain(&self.returning));
+        all.map(|(id, until)| (*id, *until)).filter(move |(_, until)| *until > now)
+    }
+
+    fn restored(&self, membership: &Membership) -> Option<Membership> {
+        self.awaited().next()?;
+        let mut whole = membership.clone();
+        for (id, _) in self.awaited() {
+            whole.amend(&Amendment::State(id, NodeState::Up));
+            whole.amend(&Amendment::Slow(id, false));
+        }
+        Some(whole)
+    }
+}
+
+impl Keeping {
+    /// The key's home, if it would be a guest here.
+    pub fn as_guest(&self, cache: &CacheHandle, args: &[Value], key: &Key) -> Option<Home> {
+        let home = Home::of(cache, args, key);
+        let owner = self.rightful_owner(home).filter(|owner| *owner != self.cluster.node_id())?;
+        // Calls to a dead node fail for about a second before the membership says so.
+        let is_silent = || {
+            let membership = self.cluster.membership();
+            membership.address(owner).is_some_and(|it| self.shards.health().is_suspect(it))
+        };
+        (self.absences.0.load().is_some() || is_silent()).then_some(home)
+    }
+
+    /// Whether a guest has become this node's own.
+    pub fn has_inherited(&self, home: Home) -> bool {
+        self.rightful_owner(home) == Some(self.cluster.node_id())
+    }
+
+    fn rightful_owner(&self, home: Home) -> Option<NodeId> {
+        match self.absences.0.load().as_deref() {
+            Some(whole) => home.owner(whole),
+            None => home.owner(&self.cluster.membership()),
+        }
+    }
+}
