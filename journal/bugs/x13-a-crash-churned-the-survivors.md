@@ -12,9 +12,14 @@ evicted first once they have taken the room that is kept for them (`maintain/tid
 minutes, is no longer waited for, and its keys are then their heirs' own.
 
 **Test.** `crates/sim/tests/sim/guests.rs`: `a_crash_and_a_return_cost_the_survivors_none_of_their_keys`. The others there guard what
-the fix could break: herds on guests, hot guests beside a cold scan, and a node that never returns.
+the fix could break: herds on guests, hot guests beside a cold scan, a drain, and a node that never returns. At first a newcomer had to
+beat the worst *guest* wherever guests filled the memory, so hot guests kept warm keys out of a node full of cold ones, even after the
+return. It now has to beat the worst of either rank (`hot_guests_do_not_keep_warm_keys_out_of_a_memory_that_is_full_of_cold_ones`).
 
 **Cost.** A 32nd of the view budget stays free for guests, so a full node holds about 3% less. On a full node the dead one's keys get only
-that room, so more of them miss during an outage. No format or protocol changed.
+that room, so more of them miss during an outage. One that is larger than that room is not kept until its owner is back or the five
+minutes are over, and those start again each time that the owner has been fit. No format or protocol changed.
 
-**Not fixed.** The scenario's other bar, twice the usual p99 in every second, is not shown to be met: see [failover](../failover.md).
+**Not fixed.** The real scenario has not yet met its bars, neither for hits nor for the p99. In two pairs of runs on an overloaded machine, an
+early form of this fix took the fall in hits from 33.4 to 13.3 points and from 18.5 to 10.3, against a bar of 1. The final form has had no
+such run. For the p99, see [failover](../failover.md).

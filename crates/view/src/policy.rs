@@ -533,7 +533,7 @@ impl Policy {
     /// count, or a few huge results could keep out for good the small ones that would end the overload.
     pub fn admits(&self, rank: Rank, saving: Saving, reads: u8, bytes: usize) -> bool {
         let bar = match rank {
-            Rank::Own => self.own_bar(),
+            Rank::Own => self.bar(rank),
             Rank::Guest if bytes > self.guests_room.load(Relaxed) => return false,
             Rank::Guest => self.bar(rank).max(self.bar(Rank::Own)),
         };
@@ -566,7 +566,7 @@ impl Policy {
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.
     pub fn wants_second_read(&self, cache: &Published, hash: u64) -> bool {
-        if self.own_bar() != 0.0 {
+        if self.bar(Rank::Own) != 0.0 {
             return false;
         }
         let reads = self.estimate(hash);
@@ -591,12 +591,6 @@ impl Policy {
         if self.is_overloaded.load(Relaxed) != is_overloaded {
             self.is_overloaded.store(is_overloaded, Relaxed);
         }
-    }
-
-    /// Where it is guests that fill the memory, one of them would have to leave. So a scan of cold
-    /// keys does not flush hot guests either.
-    fn own_bar(&self) -> f32 {
-        Some(self.bar(Rank::Own)).filter(|bar| *bar != 0.0).unwrap_or_else(|| self.bar(Rank::Guest))
     }
 
     fn bits_of_bar(&self, rank: Rank) -> &AtomicU32 {

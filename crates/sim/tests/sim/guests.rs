@@ -25,9 +25,12 @@ struct Scene {
 }
 
 impl Scene {
-    /// Every node is full of cool keys that it owns.
     async fn new() -> Scene {
-        let mut layout = Layout::default();
+        Scene::with(Layout::default()).await
+    }
+
+    /// Every node is full of cool keys that it owns.
+    async fn with(mut layout: Layout) -> Scene {
         layout.config.cache_memory = 512 << 10;
         let stage = Stage::with(layout).await;
         stage.run("INSERT INTO users VALUES (1, 'ann')").await;
@@ -154,4 +157,53 @@ async fn a_flood_of_cold_keys_does_not_flush_hot_guests_from_what_was_free_room(
     }
     let left = scene.held("hot").await;
     assert!(hot > 100 && left > hot * 9 / 10, "{left} of {hot} are left");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_guests_do_not_keep_warm_keys_out_of_a_memory_that_is_full_of_cold_ones() {
+    let scene = Scene::new().await;
+    scene.stage.run("EVICT CACHE cool").await;
+    scene.stage.fleet.kill(VICTIM);
+    sleep(5 * SECOND).await;
+    for _ in 0..6 {
+        scene.read_orphans().await;
+    }
+    scene.stage.fleet.boot(VICTIM);
+    scene.stage.fleet.until_healthy().await;
+    sleep(30 * SECOND).await;
+    for thread in 1..=2800 {
+        scene.read(thread as usize % 2, COOL, thread).await;
+        sleep(SECOND / 1000).await;
+        if thread % 700 == 0 {
+            scene.read_orphans().await;
+        }
+    }
+    let mut fills = 0;
+    for _ in 0..8 {
+        let before = scene.stage.total(FILLS);
+        for thread in 2901..=3000 {
+            scene.read(VICTIM, COOL, thread).await;
+            sleep(SECOND / 100).await;
+        }
+        fills = scene.stage.total(FILLS) - before;
+        scene.read_orphans().await;
+    }
+    assert!(fills < 10, "{fills} of 100 keys were filled at their eighth read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_drained_node_are_their_heirs_own_at_once() {
+    let scene = Scene::with(Layout { nodes: 4, ..Layout::default() }).await;
+    let (fleet, operator) = (&scene.stage.fleet, scene.stage.fleet.network.start("drainer"));
+    let id = fleet.node(VICTIM).unwrap().cluster.node_id();
+    tributary_fleet::drain(&operator, &fleet.address(0), id).await.unwrap();
+    fleet.kill(VICTIM);
+    sleep(30 * SECOND).await;
+    for _ in 0..3 {
+        scene.read_orphans().await;
+    }
+    let misses = scene.stage.total(MISSES);
+    scene.read_orphans().await;
+    let misses = scene.stage.total(MISSES) - misses;
+    assert!(misses < scene.orphans.len() as u64, "{misses} of 16 reads of each key missed");
 }

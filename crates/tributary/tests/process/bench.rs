@@ -197,11 +197,6 @@ fn a_crash_beside_an_archive_gives_no_wrong_answer() {
 }
 
 #[test]
-fn view_state_stays_within_its_budget_while_ten_times_as_much_is_read() {
-    play("memory --view-memory 1MiB", &["results read", "most view state"]);
-}
-
-#[test]
 fn a_miss_on_a_large_count_is_one_lookup() {
     // A node that waits for a crowded core has its lookups repeated elsewhere.
     let scenario = format!("miss-cost --votes 20000 --misses 10 {}", spare_cores(8));

@@ -162,18 +162,29 @@ impl Maintainer {
         }
         self.evict_down_to(limit);
         let own = self.used().saturating_sub(self.inventory.guests().bytes());
-        self.adjust_bar(Rank::Own, own >= limit - limit / 16);
-        self.adjust_bar(Rank::Guest, self.used() >= limit - limit / 64);
+        let is_full = self.used() >= limit - limit / 64;
+        // Where it takes guests to fill the memory, a newcomer has to beat the worst of either rank.
+        // So a scan of cold keys does not flush hot guests, and hot guests do not shield cold keys.
+        let rivals: &[Rank] = match (own >= limit - limit / 16, is_full) {
+            (true, _) => &[Rank::Own],
+            (false, true) => &[Rank::Own, Rank::Guest],
+            (false, false) => &[],
+        };
+        self.adjust_bar(Rank::Own, rivals);
+        self.adjust_bar(Rank::Guest, if is_full { &[Rank::Guest] } else { &[] });
         policy.set_guests_room(limit.saturating_sub(own));
         let held = self.fixed_size() + self.inventory.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
         self.bytes.set(self.used() as f64);
     }
 
-    fn adjust_bar(&mut self, rank: Rank, is_full: bool) {
-        if !is_full {
+    /// Moves a bar towards the worst of its `rivals`. There are none while there is room.
+    fn adjust_bar(&mut self, rank: Rank, rivals: &[Rank]) {
+        let worst = rivals.iter().filter_map(|rival| Some(self.sample_worst(*rival)?.1));
+        let worst = worst.min_by(f32::total_cmp);
+        if rivals.is_empty() {
             self.keeping.policy.clear_bar(rank);
-        } else if let Some((_, score)) = self.sample_worst(rank) {
+        } else if let Some(score) = worst {
             self.keeping.policy.move_bar(rank, score, 0.05);
         }
     }

@@ -5,7 +5,7 @@
 //! again when the node returned. So meanwhile a node keeps as its own only the keys that it would own
 //! if nobody were away. Any other newcomer is a *guest*, and gets only the room that is left.
 //!
-//! Invariant: no node counts as away for ever, so the keys of one that never returns become their
+//! Invariant: no one absence is waited out for ever, so the keys of one that never returns become their
 //! heirs' own.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,8 +34,9 @@ impl Absences {
         loop {
             let membership = memberships.borrow_and_update().clone();
             away.hear(&membership);
-            self.0.store(away.restored(&membership).map(Arc::new));
+            // This comes first, so that a wait which ends between the two is not overslept.
             let next = away.awaited().map(|(_, until)| until).min();
+            self.0.store(away.restored(&membership).map(Arc::new));
             tokio::select! {
                 biased;
                 changed = memberships.changed() => if changed.is_err() { return },
