@@ -27,10 +27,23 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - Open writers get `40001` after [a change of their table](bugs/t1-commit-across-a-migration.md), and `TRUNCATE` in a transaction locks it.
 - A node that is cut off refuses searching writes and `FOR UPDATE`.
 - After most of the sequencer's voters restart, writes across shards that were in flight [keep their locks](bugs/lost-decisions-of-the-sequencer.md) while one of their shards is missing.
+- [Foreign keys](bugs/t8-foreign-keys-were-ignored.md) are checked: a child's insert usually spans two shards, a parent's delete searches for children, and adding a key locks both tables.
+- `synchronous_commit = local` [waits for the sequencer](bugs/x17-local-commits-were-known-only-to-their-shard.md), which is most of what it used to save.
+- A node that writes have left behind [asks before each read](bugs/p5-a-failed-relay-hid-writes-below-it.md), and one that lags [slows all writes](bugs/x12-overload-made-results-stale.md).
+  One that can hear but not be heard [holds its reads once](bugs/a-node-that-was-not-heard-refused-its-resident-keys.md), for about 1.4 s.
+- A `COPY` in batches [is paced](bugs/k8-a-copy-emptied-the-caches.md). One large write [adds up to 12 MiB](bugs/k5-a-large-write-evicted-other-keys.md) to what every node is sent.
+- A miss of a cache that sorts children by a column of their parents [reads more](bugs/k3-one-update-took-a-cache-away.md): about 2 s for a key with 30,000 parents, where it took under 0.1 s.
+  A [sorted list](bugs/k20-herd-in-sorted-lists.md) misses twice on each node, and not once in the cluster.
+- One part in 32 of `--cache-memory` is kept free for the keys of nodes that are away.
+- Statements have [a budget of memory](bugs/s3-one-client-exhausted-memory.md), each and together. A drained node [works again](bugs/d11-drained-nodes-took-replicas-again.md) only with an empty directory.
+- In front of a PostgreSQL, any node's failure [holds commits once](bugs/f9-a-stalled-node-kept-its-lease.md), for up to a second, and a time zone whose rules differ in any year
+  [is relayed](bugs/a-cache-had-other-time-zone-rules-than-postgresql.md).
+- A role that may only read [cannot import](bugs/x16-import-ran-an-index-made-meanwhile.md) another role's table that has a generated column.
 
 ## Formats
 
-- The peers' protocol went from 4 to 5, so all nodes are stopped for the upgrade.
-- Data directories went from format 3 to 4. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Old backups restore.
+- The peers' protocol went from 4 to 6, so all nodes are stopped for the upgrade.
+- Data directories went from format 3 to 5. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
+- A session's token is eight digits longer. Earlier ones are still taken.
 - Every node now keeps the catalog on its disk, with the roles' password verifiers.
 - `--skip-entry` takes [the entry's checksum](bugs/b5-skip-entry-outlives-cluster.md) too.
