@@ -4,7 +4,8 @@
 //! what it holds. The best log that is left then goes on alone, if the seats that it remembers have
 //! been given up. A shard of which nothing is left is founded again, empty, so that the rest can be read.
 //!
-//! Invariant: neither happens without `--accept-data-loss`, nor while any node has not answered.
+//! Invariant: neither happens without `--accept-data-loss`, nor while any node has not answered,
+//! other than a drained one that the shard has left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -60,6 +61,13 @@ impl Stock {
 
     fn of(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &Holding)> + Clone {
         self.0.iter().filter_map(move |(node, held)| Some((*node, held.get(&shard)?)))
+    }
+
+    /// A node that is leaving may have stopped for good. But until its replica has moved it may have the
+    /// only copy, and be merely slow.
+    fn is_whole(&self, membership: &Membership, shard: &ShardInfo) -> bool {
+        let mut silent = membership.nodes().filter(|it| !self.0.contains_key(&it.id));
+        silent.all(|it| it.draining && !shard.replication.involves(it.id))
     }
 
     fn has(&self, shard: ShardId) -> bool {
@@ -137,10 +145,9 @@ impl Salvager {
             }
             let membership = self.steward.cluster.membership().clone();
             let stock = Stock::take(&self.steward.host, &membership).await;
-            let is_whole = membership.nodes().all(|it| it.draining || stock.0.contains_key(&it.id));
             for shard in membership.shards() {
                 self.admit_snapshots(&stock, shard);
-                if is_whole {
+                if stock.is_whole(&membership, shard) {
                     self.restart(&stock, &membership, shard);
                 }
             }

@@ -331,3 +331,29 @@ async fn lose_a_child_and_its_birth(loses_sequencer: bool) {
     fleet.swap_disk(survivor, disk);
     expect_to_salvage(stage, 0..300).await;
 }
+
+/// Nothing is lost here. The flag was only left on the command line.
+#[tokio::test(start_paused = true)]
+async fn a_shard_is_not_given_up_while_the_nodes_that_it_is_leaving_are_slow() {
+    for (replicas, slow) in [(1, 1), (3, 2)] {
+        let layout = Layout { nodes: 9, shards: 9, replicas, ..Layout::default() };
+        let mut stage = Stage::with(layout).await;
+        restart_all(&mut stage, true).await;
+        stage.run(FILL).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+        let membership = fleet.membership().unwrap();
+        let id = |node: usize| fleet.node(node).unwrap().cluster.node_id();
+        let votes = |node: &usize| membership.sequencer().replicas.contains(&id(*node));
+        let others = |it| Vec::from_iter(holders(&stage, it).into_iter().filter(|it| !votes(it)));
+        let mut held = membership.shards().map(|it| others(it.id));
+        let leaving = held.find(|it| it.len() >= slow).unwrap()[..slow].to_vec();
+        let voter = fleet.address(fleet.members().into_iter().find(votes).unwrap());
+        leaving.iter().for_each(|node| fleet.network.pause(&fleet.address(*node)));
+        for node in &leaving {
+            _ = timeout(LONG, tributary_fleet::drain(&operator, &voter, id(*node))).await;
+        }
+        leaving.iter().for_each(|node| fleet.network.resume(&fleet.address(*node)));
+        sleep(LONG).await;
+        expect_to_salvage(stage, 0..300).await;
+    }
+}
