@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 use tributary_host::{Lane, Message, Request};
 
 use crate::ClusterTime;
@@ -51,18 +52,26 @@ impl Reading {
     }
 }
 
-/// The tightest bound that any answer of the latest term gives.
 #[derive(Default)]
-pub(crate) struct Ceiling(Mutex<Option<Reading>>);
+pub(crate) struct Ceiling {
+    /// The tightest bound that any answer of the latest term gives.
+    best: Mutex<Option<Reading>>,
+    /// It was read in vain, so there may be a new leader to ask.
+    missed: Notify,
+}
 
 impl Ceiling {
     /// `None` until the leader of that term has answered.
     pub fn read(&self, term: u64) -> Option<ClusterTime> {
-        self.0.lock().filter(|it| it.term == term).map(|it| it.by(Instant::now()))
+        let best = self.best.lock().filter(|it| it.term == term);
+        if best.is_none() {
+            self.missed.notify_one();
+        }
+        best.map(|it| it.by(Instant::now()))
     }
 
     fn note(&self, new: Reading) {
-        let (now, mut best) = (Instant::now(), self.0.lock());
+        let (now, mut best) = (Instant::now(), self.best.lock());
         if best.is_none_or(|best| best.term != new.term || best.by(now) >= new.by(now)) {
             *best = Some(new);
         }
@@ -75,18 +84,32 @@ pub(crate) async fn run(node: Arc<Node>) {
         let pulse = this.pulse();
         responder.reply((pulse.root == this.id).then(|| (pulse.term, this.steady_clock())));
     });
-    // Each new leader changes the membership.
-    let mut memberships = node.membership.watchers.subscribe();
     let mut pause = HEARTBEAT;
     loop {
         let term = node.pulse().term;
-        pause = if ask(&node).await { LONGEST_PAUSE } else { LONGEST_PAUSE.min(2 * pause) };
-        let next = Instant::now() + pause;
-        while node.pulse().term == term
-            && let Ok(Ok(())) = timeout_at(next, memberships.changed()).await
-        {}
-        if node.pulse().term != term {
-            pause = HEARTBEAT;
+        let round = async {
+            let is_prompt = ask(&node).await;
+            let longest = if node.ceiling.read(term).is_some() { LONGEST_PAUSE } else { TIMEOUT };
+            pause = if is_prompt { longest } else { longest.min(2 * pause) };
+            sleep(pause).await;
+        };
+        // A question to a leader that has died must not hold up the first one to its successor.
+        tokio::select! {
+            biased;
+            () = outlast(&node, term) => pause = HEARTBEAT / 2,
+            () = round => {}
+        }
+    }
+}
+
+/// Each new leader changes the membership, but its pulse may be heard after that.
+async fn outlast(node: &Node, term: u64) {
+    let mut memberships = node.membership.watchers.subscribe();
+    while node.pulse().term == term {
+        tokio::select! {
+            biased;
+            Ok(()) = memberships.changed() => {}
+            () = node.ceiling.missed.notified() => {}
         }
     }
 }

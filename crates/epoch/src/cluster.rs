@@ -654,10 +654,19 @@ impl Cluster {
     }
 
     /// The latest that it can be, however long this node has heard the sequencer late. Until a new leader
-    /// of that has first answered, it is only [`steady_now`](Self::steady_now).
+    /// of that has first answered, it assumes the longest lag with which a node still counts as in touch.
     pub fn latest_now(&self) -> ClusterTime {
-        let ceiling = self.node().ceiling.read(self.node().pulse().term);
-        self.steady_now().max(ceiling.unwrap_or_default())
+        let steady = self.steady_now();
+        self.ceiling().map_or(steady + crate::relay::CUT_OFF, |it| it.max(steady))
+    }
+
+    /// The times that may have passed or not, if the sequencer's leader has yet to tell this node which.
+    pub fn doubtful_times(&self) -> Option<std::ops::RangeInclusive<ClusterTime>> {
+        self.ceiling().is_none().then(|| self.steady_now()..=self.latest_now())
+    }
+
+    fn ceiling(&self) -> Option<ClusterTime> {
+        self.node().ceiling.read(self.node().pulse().term)
     }
 
     /// Starts a transaction that aborts unless it commits within `timeout`. Nothing is sent.

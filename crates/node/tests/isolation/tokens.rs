@@ -54,9 +54,8 @@ async fn a_leader_that_has_heard_everything_late_for_minutes_knows_it_too() {
     write_past_a_leader_that_lags(sessions().await, Duration::from_secs(100)).await;
 }
 
-/// An open bug. It usually lasts one round trip, which is stretched here by dropping the question.
+/// That usually lasts one round trip, which is stretched here by dropping the question.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [\"1\"]")]
 async fn a_leader_that_lags_knows_it_before_a_new_sequencer_has_told_it_the_time() {
     let (network, nodes) = sessions().await;
     nodes.iter().for_each(|node| node.host.screen(|_, name| name != "epoch.time"));

@@ -188,6 +188,7 @@ impl<'a> Leader<'a> {
             job.decline(Declined::Stalled);
         } else if job.catalog() > self.catalog.version
             || self.proposals.len() + self.queue.len() > MAX_JOBS
+            || self.context.cluster.doubtful_times().is_some_and(|it| job.has_cutoff_in(&it))
         {
             job.decline(Declined::Busy);
         } else {

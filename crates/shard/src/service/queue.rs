@@ -13,6 +13,7 @@
 //! - A write that keeps finding one of its keys locked shuts out all prepares until it is through.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tokio::time::Instant;
 use tributary_epoch::{ClusterTime, Position, Revocations, ShardId, Transaction, TransactionId};
@@ -90,6 +91,10 @@ impl Job {
             Command::Prepare(prepare) => prepare.ops.len(),
             _ => 0,
         }
+    }
+
+    pub fn has_cutoff_in(&self, times: &RangeInclusive<ClusterTime>) -> bool {
+        matches!(self, Job::Write(write) if write.cutoffs.iter().any(|it| times.contains(it)))
     }
 
     pub fn decline(self, why: Declined) {
