@@ -7,7 +7,7 @@
 **Fix.** Each node also asks the sequencer's leader for the time, and counts on from when it asked (`epoch/src/ceiling.rs`). That shows how late it is at most, however slow the link,
 and a leader refuses writes by it. From a change of the sequencer's leader until its first answer, one round trip, a node assumes that its pulses are 2 s late. A write with less time than
 that left is turned away as busy, and its caller sends it again. Others go ahead, so a failover takes no longer. A question to the old leader no longer holds up the first to the new one.
-What is left is a shard's leader that hears everything over 2 s late, still leads, and has had no answer in that term.
+By reading, what is left is a shard's leader that hears everything over 2 s late, still leads, and has had no answer in that term. Lags of 2.3 to 4.5 s did not show it in the simulator.
 
 **Test.** `crates/node/tests/isolation/tokens.rs`: `a_leader_that_has_heard_everything_late_for_minutes_knows_it_too`. For that round trip, `a_leader_that_lags_knows_it_before_a_new_sequencer_has_told_it_the_time`.
 
