@@ -289,3 +289,55 @@ One backup failed, with an excuse, in each of 31104, 31105, 31106 and 31305. The
   and is then not waited for; the relay's own question can abort a client's transaction; and `verify-ca` and self-signed certificates are refused.
 - **Not explained.** On an idle node, a lone `INSERT … SELECT` from `generate_series` that computes for over five seconds got `40001` ("the epoch is older than the shards remember")
   in about half of the tries, nearly always just after another large write. Nobody else was writing.
+
+## `a4fef8f`, with the next fixes merged
+
+A release build, with new seeds, by another checker who had written none of the server. Three runs at a time shared twelve cores of a busy machine, so verdicts on time are weak.
+The runs were short: those of the history check had at most seven faults each. Of 37 runs, 36 kept every promise that they judge. The other failed by a mistake of the outside checker, which is explained below.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 41032 | 3 | 50 | `--follow --joins --foreign-keys --huge-rows 50000` | 58 | kept |
+| outside | 41051 | 5 | 50 | `--search` | 58 | kept |
+| history | 41031 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 58 | kept |
+| history | 41033 | 3 | 40 | `--traps sum --joins --cache-memory 512KiB --ballast 5000` | 55 | kept |
+| history | 41121 | 12 | 50 | `--traps --foreign-keys` | 55 | kept |
+| history | 41052 | 5 | 50 | `--fault storm --foreign-keys --migrations --backups` | 56 | kept |
+| history | 41011 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 49 | kept |
+| outside | 41012 | 1 | 30 | `--search --faults proc,io,power` | 49 | kept |
+| history | 41081 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 50 | kept |
+| history | 41053 | 5 | 35 | `--fault replace --foreign-keys --traps search,sum` | 50 | kept |
+| history | 41054 | 5 | 35 | `--fault lost-shard --foreign-keys --joins` | 60 | kept |
+| outside | 41122 | 12 | 40 | `--search` | 65 | kept |
+| history | 41055 | 5 | 50 | `--follow --joins --fault storm` | 65 | kept |
+| history | 41034 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 62 | kept |
+| history | 41123 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 62 | kept |
+| outside | 41035 | 3 | 40 | `--search --rude` | 64 | kept |
+| history | 41057 | 5 | 35 | `--fault stutter --traps sum,search --joins --cache-memory 16MiB` | 68 | kept |
+| outside | 41056 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 65 | **O8-bank, E3-code-42P01**. See below |
+| outside | 41059 | 5 | 35 | `--search --mode stutter` | 71 | kept |
+| history | 41058 | 5 | 45 | `--secure --backups --foreign-keys --migrations` | 70 | kept |
+| history | 41036 | 3 | 35 | `--follow --joins --fault none --shards 1` | 65 | kept |
+| outside | 41037 | 3 | 35 | `--search --slow-sync 5` | 62 | kept |
+| history | 41038 | 3 | 30 | `--fault isolate --foreign-keys --traps` | 57 | kept |
+| outside | 41060 | 5 | 30 | `--search --mode lost` | 56 | kept |
+| history | 41039 | 3 | 30 | `--fault old-disk-lagging --foreign-keys --joins` | 47 | kept |
+| history | 41061 | 5 | 30 | `--fault split --foreign-keys --traps sum --joins` | 46 | kept |
+| history | 41124 | 12 | 40 | `--follow --joins --huge-rows 50000` | 52 | kept |
+| outside | 41040 | 3 | 30 | `--search --mode resume` | 44 | kept |
+| history | 41125 | 12 | 45 | `--fault storm --joins --traps sum,search --foreign-keys` | 49 | kept |
+| history | 41062 | 5 | 45 | `--fault stay-down --foreign-keys --joins --cache-memory 512KiB` | 49 | kept |
+| outside | 41056 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 49 | kept. With the set-up mended |
+| history | 41041 | 3 | 40 | `--follow --joins --fault kill --foreign-keys` | 79 | kept |
+| history | 41063 | 5 | 30 | `--fault restart-all --foreign-keys --backups` | 69 | kept |
+| history | 41042 | 3 | 20 | `--rush --joins --fault pause` | 52 | kept |
+| history | 41043 | 3 | 30 | `--follow --joins --fault drop-slot` | 52 | kept |
+| outside | 41064 | 5 | 45 | `--search --faults topo,power,proc` | 55 | kept |
+| history | 41065 | 5 | 30 | `--fault one-way --foreign-keys --traps` | 80 | kept |
+
+**Seed 41056.** The first backup, once restored, had no table `acct`. The checker starts its loads in a random order, and had begun its backups before it made that table.
+The backup's file was written from 2.00 to 2.06 s, and the `CREATE TABLE` was sent at 1.99 s and acknowledged at 2.48 s, so the backup was right to lack it. The other three backups of that run were right.
+A copy of the checker that begins its backups after all other set-up, and judges as before, then ran that seed once. Nobody else had reviewed that change when it ran.
+
+Four of nine backups failed in 41052 (storms), and four of six in 41063 (all nodes killed), each with an excuse that the check allows. Freshness was at most 22 ms at p99, and 75 ms in front of a PostgreSQL.
+Writes resumed within 0.95 s of the loss of a node, and within 1.45 s in front of a PostgreSQL. No run had over 12 nodes to begin with, or aimed at very large writes to the cluster's own tables, or at writes at full speed.
