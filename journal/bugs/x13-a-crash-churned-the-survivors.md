@@ -20,6 +20,7 @@ return. It now has to beat the worst of either rank (`hot_guests_do_not_keep_war
 that room, so more of them miss during an outage. One that is larger than that room is not kept until its owner is back or the five
 minutes are over, and those start again each time that the owner has been fit. No format or protocol changed.
 
-**Not fixed.** The real scenario has not yet met its bars, neither for hits nor for the p99. In two pairs of runs on an overloaded machine, an
-early form of this fix took the fall in hits from 33.4 to 13.3 points and from 18.5 to 10.3, against a bar of 1. The final form has had no
-such run. For the p99, see [failover](../failover.md).
+**Not fixed.** The real scenario has not yet met all its bars. In two pairs of runs on an overloaded machine, an
+early form of this fix took the fall in hits from 33.4 to 13.3 points and from 18.5 to 10.3, against a bar of 1. The final form has had one run,
+at `de358ba`, on 16 cores beside other tests, 95% full and not overloaded at first: no hit was lost and no resident key refused, but the worst p99 was 41.5 times the usual, against
+a bar of 2, and reads never came back within their limit. The old code has had no run like it. For the p99, see [failover](../failover.md).

@@ -141,6 +141,16 @@ async fn a_subquery_is_not_seen_to_run_before_what_is_written_earlier() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_subquery_may_read_the_serial_of_another_table() {
+    expect_all(&[
+        ("CREATE TABLE p (id serial); CREATE TABLE c (id serial, p bigint)", ""),
+        ("INSERT INTO p DEFAULT VALUES; INSERT INTO c (p) VALUES ((SELECT currval(pg_get_serial_sequence('public.P', 'id')))) RETURNING p", "1"),
+        ("INSERT INTO c (p) VALUES ((SELECT currval(pg_get_serial_sequence('c', 'id'))))", "0A000"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn setval_outlasts_the_failure_of_its_statement() {
     expect_all(&[
         ("CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (0)", ""),

@@ -3,10 +3,11 @@
 //! That shows only through a sequence or a setting: if PostgreSQL might not have run the subquery at
 //! all, or if it would overtake a call that is about the same one, and either changes it.
 
-use tributary_schema::Rel;
-use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, Value};
+use tributary_schema::{Catalog, Rel};
+use tributary_value::{AmbientCall, CatalogCall, Expr, Function, SqlError, SqlResult, Value};
 
 use super::Binder;
+use super::function::relation_name;
 use super::subquery::{APPENDED, Stage};
 use crate::reference::correlated_columns;
 
@@ -28,7 +29,7 @@ struct Touch {
 }
 
 impl Touch {
-    fn of(expr: &Expr) -> Option<Touch> {
+    fn of(expr: &Expr, catalog: &Catalog) -> Option<Touch> {
         use AmbientCall::{CurrVal, CurrentSetting, LastVal, NextVal, SetConfig, SetVal};
         let Expr::Call(Function::Ambient(call), args) = expr else { return None };
         let is_setting = matches!(call, CurrentSetting | SetConfig);
@@ -37,15 +38,16 @@ impl Touch {
         }
         let plain =
             |it: &Value| it.as_str().map_or(it.clone(), |it| Value::text(it.to_lowercase()));
-        let target = args.first().and_then(Expr::as_const).map(plain);
+        let target =
+            args.first().and_then(|it| it.as_const().map(plain).or_else(|| serial(it, catalog)));
         Some(Touch { is_setting, target, changes: call.has_effect() })
     }
 
-    fn all_in(rel: &Rel) -> Vec<Touch> {
+    fn all_in(rel: &Rel, catalog: &Catalog) -> Vec<Touch> {
         let inputs = rel.inputs().into_iter();
-        let mut all = Vec::from_iter(inputs.flat_map(|(input, _)| Touch::all_in(input)));
+        let mut all = Vec::from_iter(inputs.flat_map(|(input, _)| Touch::all_in(input, catalog)));
         for expr in rel.expressions() {
-            expr.visit(&mut |it| all.extend(Touch::of(it)));
+            expr.visit(&mut |it| all.extend(Touch::of(it, catalog)));
         }
         all
     }
@@ -54,6 +56,20 @@ impl Touch {
         let are_apart =
             self.target.as_ref().zip(other.target.as_ref()).is_some_and(|(a, b)| a != b);
         are_apart || self.is_setting != other.is_setting || !(self.changes || other.changes)
+    }
+}
+
+/// The id of the sequence, if `expr` is only `pg_get_serial_sequence` of constants.
+fn serial(expr: &Expr, catalog: &Catalog) -> Option<Value> {
+    let Expr::Call(Function::Ambient(AmbientCall::Catalog(call)), args) = expr else { return None };
+    match (call, &args[..]) {
+        (CatalogCall::SequenceId | CatalogCall::Lookup(_), [name]) => serial(name, catalog),
+        (CatalogCall::SerialSequence, [table, column]) => {
+            let table = catalog.table_named(&relation_name(table.as_const()?.as_str()?))?;
+            let column = table.column_named(column.as_const()?.as_str()?)?;
+            Some(Value::Int(catalog.sequence_of(table.id, column)?.id.0.into()))
+        }
+        _ => None,
     }
 }
 
@@ -79,6 +95,7 @@ impl Binder<'_> {
     pub(super) fn check_overtaking(&mut self, stage: &mut Stage, expr: &Expr) -> SqlResult<()> {
         expr.children().into_iter().try_for_each(|child| self.check_overtaking(stage, child))?;
         self.refuse_effects(folded_away(expr))?;
+        let catalog = self.catalog;
         let appended = match *expr {
             Expr::Column(column @ APPENDED..) if !stage.placed.contains_key(&column) => {
                 self.level().appended.get(column - APPENDED).filter(|it| it.kind.is_some())
@@ -86,8 +103,8 @@ impl Binder<'_> {
             _ => None,
         };
         let (own, is_subquery) = match appended {
-            Some(subquery) => (Touch::all_in(&subquery.query), true),
-            None => (Vec::from_iter(Touch::of(expr)), false),
+            Some(subquery) => (Touch::all_in(&subquery.query, catalog), true),
+            None => (Vec::from_iter(Touch::of(expr, catalog)), false),
         };
         if own.is_empty() {
             return Ok(());

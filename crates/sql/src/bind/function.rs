@@ -153,9 +153,7 @@ impl Binder<'_> {
                 vec![oid],
             ));
         };
-        let name = text.strip_prefix("public.").unwrap_or(&text);
-        let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-        let name = quoted.map_or_else(|| name.to_ascii_lowercase(), str::to_owned);
+        let name = relation_name(&text);
         let Some(sequence) = self.catalog.sequence_named(&name) else {
             bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
         };
@@ -313,4 +311,11 @@ fn overload(name: &str, args: &[Typed]) -> SqlResult<(Agg, Type, Type)> {
         // No scalar function has an aggregate's name, so this says what is wrong.
         _ => return Err(resolve::function(name, &types).expect_err("it is an aggregate")),
     })
+}
+
+/// What a text names where a function takes it for a table or a sequence.
+pub(super) fn relation_name(text: &str) -> String {
+    let name = text.strip_prefix("public.").unwrap_or(text);
+    let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+    quoted.map_or_else(|| name.to_ascii_lowercase(), str::to_owned)
 }
