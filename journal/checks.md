@@ -341,3 +341,39 @@ A copy of the checker that begins its backups after all other set-up, and judges
 
 Four of nine backups failed in 41052 (storms), and four of six in 41063 (all nodes killed), each with an excuse that the check allows. Freshness was at most 22 ms at p99, and 75 ms in front of a PostgreSQL.
 Writes resumed within 0.95 s of the loss of a node, and within 1.45 s in front of a PostgreSQL. No run had over 12 nodes to begin with, or aimed at very large writes to the cluster's own tables, or at writes at full speed.
+
+## `de358ba`, after the last fix
+
+A release build, with new seeds, by a third checker who had written none of the server. **All 21 runs kept every promise that they judge**, and none was repeated.
+Up to six ran at a time, on 16 cores and later on all 32, so verdicts on time are weak. The run on 40 nodes had no other run beside it.
+The outside checker was the unmended one, so it ran without its backups, which are all that the mending touches.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 42032 | 3 | 30 | `--follow --joins --fault huge-write` | 18 | kept |
+| history | 42051 | 5 | 50 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 18 | kept |
+| history | 42121 | 12 | 50 | `--traps --foreign-keys` | 18 | kept |
+| history | 42031 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 18 | kept |
+| outside | 42055 | 5 | 45 | `--search` | 22 | kept |
+| history | 42011 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 60 | kept |
+| history | 42033 | 3 | 45 | `--fault kill --foreign-keys --traps --migrations` | 61 | kept |
+| history | 42052 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 59 | kept |
+| outside | 42012 | 1 | 30 | `--search --faults proc,io,power` | 59 | kept |
+| history | 42122 | 12 | 40 | `--fault kill --joins --cache-memory 512KiB` | 59 | kept |
+| history | 42053 | 5 | 45 | `--follow --joins --foreign-keys --fault storm` | 58 | kept |
+| outside | 42034 | 3 | 35 | `--search --slow-sync 5 --faults power,proc` | 60 | kept |
+| history | 42054 | 5 | 30 | `--follow --joins --fault huge-write --huge-rows 200000` | 59 | kept |
+| history | 42036 | 3 | 40 | `--follow --joins --foreign-keys --fault kill` | 56 | kept |
+| history | 42035 | 3 | 50 | `--fault kill --foreign-keys --joins --cache-memory 512KiB` | 56 | kept |
+| history | 42056 | 5 | 45 | `--fault stay-down --traps sum --joins --cache-memory 512KiB` | 56 | kept |
+| outside | 42123 | 12 | 35 | `--search` | 68 | kept |
+| history | 42057 | 5 | 50 | `--fault kill --foreign-keys` | 53 | kept |
+| outside | 42058 | 5 | 45 | `--search --faults proc,power --flags --cache-memory=512KiB` | 49 | kept |
+| history | 42124 | 12 | 40 | `--fault storm --joins --traps sum,search --foreign-keys --cache-memory 512KiB` | 45 | kept |
+| history | 42401 | 40 | 60 | `--joins` | 32 | kept |
+
+Five kills were aimed at the sequencer's leader (42035 twice, 42051, 42057, 42122), and the outside checker staged 16 power cuts. In front of a PostgreSQL, one transaction changed a million rows (42032), and four changed 200,000 each (42054).
+Freshness was at most 24 ms at p99, and 71 ms in front of a PostgreSQL. Writes resumed within 1.23 s of the loss of a node, and within 1.43 s in front of a PostgreSQL.
+One of nine backups failed in 42052 (storms), with an excuse that the check allows: every snapshot of a shard was out of reach.
+
+The runs were short. None used `--secure`, `old-disks` or `empty-disks`, made the requests behind the known issues, or aimed at very large writes to the cluster's own tables, or at writes at full speed.
