@@ -377,3 +377,23 @@ Freshness was at most 24 ms at p99, and 71 ms in front of a PostgreSQL. Writes r
 One of nine backups failed in 42052 (storms), with an excuse that the check allows: every snapshot of a shard was out of reach.
 
 The runs were short. None used `--secure`, `old-disks` or `empty-disks`, made the requests behind the known issues, or aimed at very large writes to the cluster's own tables, or at writes at full speed.
+
+## `013fdd2`, after one more fix
+
+One fix to the binder came after the check above. A release build of it had one batch of six runs, side by side on 24 cores, with new seeds, by a fourth checker who had written none of the server.
+**All six kept every promise that they judge**, and none was repeated.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 43031 | 3 | 35 | `--secure --joins` | 19 | kept |
+| history | 43051 | 5 | 35 | `--fault old-disks --foreign-keys --joins` | 19 | kept |
+| history | 43052 | 5 | 35 | `--fault empty-disks --foreign-keys --joins` | 19 | kept |
+| history | 43053 | 5 | 35 | `--traps --foreign-keys --migrations` | 19 | kept |
+| history | 43032 | 3 | 35 | `--follow --joins --foreign-keys` | 19 | kept |
+| history | 43033 | 3 | 35 | `--traps --foreign-keys --joins` | 19 | kept |
+
+Freshness was at most 18 ms at p99, and 45 ms in front of a PostgreSQL. Writes resumed within 0.71 s of the loss of a node, and within 1.46 s in front of a PostgreSQL.
+The runs were short, with three to eight faults each. None tried a write on a cut-off minority or took backups, and the outside checker did not run.
+
+The fix itself was read, and tried with 14 statements on one node, with no PostgreSQL beside it: quoted and mixed-case names, casts to `regclass` and `text`, `lastval`, a sequence that two tables share,
+and a prepared statement before and after `ALTER SEQUENCE … OWNED BY`. The ten whose subquery would overtake a use of the same sequence were refused, and the other four were answered rightly.
