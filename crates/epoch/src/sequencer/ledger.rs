@@ -149,9 +149,14 @@ impl Ledger {
         self.transactions.any_staked(self.state.schema.catalog.version)
     }
 
-    /// The undecided transactions of gateways that are down, and so will not collect their votes.
+    /// The undecided transactions that could only hold their locks until they expire: their gateway is
+    /// down and will not collect their votes, or one of their shards has lost its majority.
     pub fn orphans(&self) -> impl Iterator<Item = &Transaction> {
-        self.transactions.in_doubt().filter(|it| !self.state.membership.is_live(it.id.gateway()))
+        let membership = &self.state.membership;
+        self.transactions.in_doubt().filter(|it| {
+            !membership.is_live(it.id.gateway())
+                || it.participants.iter().any(|shard| !membership.is_available(*shard))
+        })
     }
 
     /// How far the horizon may move: past what is older than `retention` and not `needed` by an

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tributary_host::memory::Conditions;
 use tributary_sim::Layout;
-use tributary_value::{SqlState, Value};
+use tributary_value::{SqlState, Value, key};
 
 use crate::stage::Stage;
 
@@ -175,6 +175,29 @@ async fn the_locks_of_a_dead_gateway_are_soon_released() {
         let everywhere = "INSERT INTO users SELECT i, 'b' FROM generate_series(1, 60) AS s (i)";
         let write = timeout(Duration::from_secs(2), stage.on((gateway + 1) % 3, everywhere));
         assert!(write.await.is_ok(), "node {gateway} died {millis} ms into its commit");
+    }
+}
+
+/// `TRUNCATE` locks whole shards too. Its attempt has four seconds, and the loss is known after one.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_waits_for_a_lost_shard_soon_releases_the_others() {
+    let stage = Stage::with(Layout { nodes: 7, shards: 7, ..Layout::default() }).await;
+    let fleet = &stage.fleet;
+    stage.run("CREATE TABLE swept (id int PRIMARY KEY)").await;
+    sleep(Duration::from_secs(2)).await;
+    let membership = fleet.node(0).unwrap().cluster.membership().clone();
+    let lost = &membership.shards().last().unwrap().replication.replicas[1..];
+    let is_lost = |node: &usize| lost.contains(&fleet.node(*node).unwrap().cluster.node_id());
+    let (dead, alive): (Vec<_>, Vec<_>) = (0..7).partition(is_lost);
+    dead.into_iter().for_each(|node| fleet.kill(node));
+    let sweep = timeout(Duration::from_secs(2), stage.try_on(alive[0], "TRUNCATE swept")).await;
+    assert_eq!(sweep.expect("it still waits").unwrap_err().state, SqlState::REFUSED);
+
+    let membership = fleet.node(alive[1]).unwrap().cluster.membership().clone();
+    let shard_of = |id: &i64| membership.shard_of(key::shard_hash(&Value::Int(*id)));
+    for id in (1..30).filter(|id| membership.is_available(shard_of(id))) {
+        let insert = format!("INSERT INTO users VALUES ({id}, 'a')");
+        timeout(Duration::from_millis(500), stage.on(alive[1], &insert)).await.unwrap();
     }
 }
 
