@@ -614,7 +614,11 @@ impl Transaction {
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
             let told = self.answers();
-            if self.repeat_as_told(epoch, context).await.is_err() || self.answers() != told {
+            // A statement may give the same answer, and yet put off a check that it did not need before.
+            if self.repeat_as_told(epoch, context).await.is_err()
+                || self.answers() != told
+                || self.check_deferred_at(epoch, context).await.is_err()
+            {
                 return Outcome::at(epoch, Err(serialization_failure()));
             }
         }

@@ -1,6 +1,8 @@
 //! `SET CONSTRAINTS`, and the checks of foreign keys that were put off until then or until the commit.
 //!
 //! Each such check is a step, whose ops go with the commit like those of any statement.
+//!
+//! Invariant: no check is owed when the ops are sent, however often the steps have been drafted.
 
 use tributary_epoch::Epoch;
 use tributary_schema::TableId;
@@ -62,6 +64,18 @@ impl Transaction {
             return Ok(());
         }
         Box::pin(self.set_constraints(Some(Schedule::IMMEDIATE), context)).await
+    }
+
+    /// The same, once all steps have been drafted at `now`.
+    pub(super) async fn check_deferred_at(
+        &mut self,
+        now: Epoch,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        if !self.owes_checks() {
+            return Ok(());
+        }
+        self.repeat_checks(Some(Schedule::IMMEDIATE), now, context).await
     }
 
     /// Adds the step at `now`, as part of drafting all steps there.

@@ -174,10 +174,7 @@ impl Transaction {
             let draft = self.draft((&write, &params), &mut tape, epoch, context).await?;
             self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)?;
         }
-        if self.owes_checks() {
-            self.repeat_checks(Some(Schedule::IMMEDIATE), epoch, context).await?;
-        }
-        Ok(())
+        self.check_deferred_at(epoch, context).await
     }
 }
 

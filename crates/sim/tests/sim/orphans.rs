@@ -51,6 +51,34 @@ async fn whichever_of_a_child_and_its_parents_delete_comes_second_sees_the_other
     }
 }
 
+/// Each statement needs no check when it is first run. It does when its commit runs it again.
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_drafted_again_checks_what_it_has_only_then_put_off() {
+    let key = "REFERENCES p (code) DEFERRABLE INITIALLY DEFERRED";
+    let stage = stage(&format!("CREATE TABLE c (id int PRIMARY KEY, p int {key}, n int)")).await;
+    let upsert = "INSERT INTO c VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = 1";
+    let leave = "UPDATE c SET p = NULL";
+    let (keep, take) = ("UPDATE c SET p = 1 WHERE id = 1", "DELETE FROM p WHERE id = 2");
+    for (slow, fast, commits) in [
+        (upsert, "DELETE FROM c; DELETE FROM p", false),
+        (upsert, "DELETE FROM c", true),
+        (keep, &format!("{leave}; DELETE FROM p"), false),
+        (keep, leave, true),
+        (take, "UPDATE p SET code = 2 WHERE id = 2; UPDATE c SET p = 2", false),
+        (take, "UPDATE p SET code = 2 WHERE id = 2", true),
+    ] {
+        stage.run("DELETE FROM c; DELETE FROM p; INSERT INTO p VALUES (1, 1), (2, NULL)").await;
+        stage.run("INSERT INTO c VALUES (1, 1)").await;
+        let mut open = stage.session(1).await.unwrap();
+        run(&mut open, &format!("BEGIN; {slow}")).await.unwrap();
+        stage.run(fast).await;
+        let refusal = run(&mut open, "COMMIT").await.err().map(|error| error.state);
+        let orphans = "SELECT count(p) FROM c WHERE NOT EXISTS (SELECT FROM p WHERE code = c.p)";
+        stage.expect(orphans, "0").await;
+        assert_eq!(refusal, (!commits).then_some(SqlState::REFUSED), "{slow}, after {fast}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_from_before_a_key_does_not_commit_after_it() {
     let stage = stage("CREATE TABLE c (p int); INSERT INTO p VALUES (1, 1), (2, 2)").await;
