@@ -45,9 +45,22 @@ pub struct Named {
     /// Of the names and their entries. Each statement has a claim of its own.
     own_bytes: usize,
     claim: Claim,
+    /// Whether the statement under way has no name, and its text came since the last `ReadyForQuery`.
+    pub is_fresh: bool,
 }
 
 impl Named {
+    /// PostgreSQL keeps a table locked from parsing such a statement to running it, so its result never
+    /// changes in between. Its client knows of no plan to make again, but may send it again.
+    pub fn explain(&self, error: SqlError) -> SqlError {
+        match self.is_fresh && error == reshaped() {
+            true => {
+                SqlError::refused("the columns that the statement returns have just been altered")
+            }
+            false => error,
+        }
+    }
+
     fn get(&self, name: &[u8]) -> SqlResult<&Arc<Held>> {
         self.statements.get(name).ok_or_else(|| no_such_statement(name))
     }
@@ -318,11 +331,13 @@ impl<'a> Binder<'a> {
             let pin = || prepared.pinned(prepared.catalog.clone(), zone, &literals);
             prepared = self.finish_binding(self.caller.locals.plan(pin)?)?;
         }
+        self.named.is_fresh |= name.is_empty();
         self.named.add(name, prepared)
     }
 
     /// A named statement, good for the current catalog.
     pub fn statement(self, name: &[u8]) -> SqlResult<&'a Arc<Held>> {
+        self.named.is_fresh &= name.is_empty();
         let held = self.named.get(name)?;
         self.blocks.admit(held.0.parsed.as_ref())?;
         if let Some(new) = self.rebound(&held.0)? {
@@ -333,8 +348,9 @@ impl<'a> Binder<'a> {
 }
 
 pub fn same_result(old: &Prepared, new: &Prepared) -> SqlResult<()> {
-    if old.fields() == new.fields() {
-        return Ok(());
-    }
-    Err(SqlError::new(SqlState::NOT_SUPPORTED, "cached plan must not change result type"))
+    if old.fields() == new.fields() { Ok(()) } else { Err(reshaped()) }
+}
+
+fn reshaped() -> SqlError {
+    SqlError::new(SqlState::NOT_SUPPORTED, "cached plan must not change result type")
 }

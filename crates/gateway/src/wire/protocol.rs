@@ -164,6 +164,7 @@ impl Protocol {
         if error.is_panic() || error.state == SqlState::CONNECTION_FAILURE {
             return Err(Closed::Fatal(error));
         }
+        let error = self.session.named.explain(error);
         Box::pin(self.session.fail(error)).await;
         Ok(())
     }
@@ -249,6 +250,7 @@ impl Protocol {
             self.portals.close_all();
         }
         self.session.ready();
+        self.session.named.is_fresh = false;
         (self.finished_reply, self.spent) = (true, Duration::ZERO);
     }
 
@@ -300,6 +302,7 @@ impl Protocol {
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
         }
         self.session.blocks.admit(prepared.parsed.as_ref())?;
+        self.session.named.is_fresh = true;
         if let Some(description) = &prepared.description {
             self.session.out.describe(Some(description), &[]);
         }

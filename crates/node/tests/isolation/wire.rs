@@ -49,6 +49,15 @@ impl Connection {
         self.receive(b"CE").await
     }
 
+    /// One statement and its `Sync`, sent together.
+    pub async fn run_unnamed(&mut self, sql: &str) -> Answer {
+        self.send(b'P', &format!("\0{sql}\0\0\0")).await;
+        for (kind, zeros) in [(b'B', 8), (b'E', 5)] {
+            self.send(kind, &"\0".repeat(zeros)).await;
+        }
+        self.sync().await
+    }
+
     pub async fn sync(&mut self) -> Answer {
         self.send(b'S', "").await;
         self.receive(b"Z").await
