@@ -397,3 +397,92 @@ The runs were short, with three to eight faults each. None tried a write on a cu
 
 The fix itself was read, and tried with 14 statements on one node, with no PostgreSQL beside it: quoted and mixed-case names, casts to `regclass` and `text`, `lastval`, a sequence that two tables share,
 and a prepared statement before and after `ALTER SEQUENCE … OWNED BY`. The ten whose subquery would overtake a use of the same sequence were refused, and the other four were answered rightly.
+
+## `7cc4fff`
+
+A release build, with new seeds, by a fifth checker who had written none of the server. **All 23 runs kept every promise that they judge**, and none was repeated.
+Three ran at a time on eight cores, beside compilers and the scripts below, so verdicts on time are weak. The outside checker was mended as before: it begins its backups after all other set-up.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 44001 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 44 | kept |
+| outside | 44002 | 5 | 45 | `--search` | 44 | kept |
+| history | 44003 | 3 | 45 | `--follow --joins --foreign-keys` | 44 | kept |
+| history | 44004 | 12 | 45 | `--traps --foreign-keys` | 74 | kept |
+| outside | 44005 | 1 | 30 | `--search --faults proc,io,power` | 74 | kept |
+| history | 44006 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 80 | kept |
+| history | 44007 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 94 | kept |
+| outside | 44008 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 106 | kept |
+| history | 44009 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 106 | kept |
+| history | 44010 | 5 | 45 | `--follow --joins --fault storm` | 100 | kept |
+| outside | 44011 | 12 | 40 | `--search` | 83 | kept |
+| history | 44012 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 80 | kept |
+| history | 44013 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 81 | kept |
+| outside | 44014 | 3 | 40 | `--search --rude` | 88 | kept |
+| history | 44015 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 79 | kept |
+| history | 44016 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 70 | kept |
+| history | 44017 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 68 | kept |
+| outside | 44018 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 77 | kept |
+| history | 44019 | 3 | 30 | `--follow --joins --fault cut-postgres` | 96 | kept |
+| history | 44020 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 95 | kept |
+| history | 44021 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 95 | kept |
+| history | 44022 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 101 | kept |
+| history | 44023 | 40 | 60 | `--joins` | 142 | kept |
+
+Freshness was at most 57 ms at p99, or 128 ms in the runs in front of a PostgreSQL. Writes resumed within 1.98 s of the loss of a node (44004), which is close to the 2 s allowed.
+The outside checker staged 8 power cuts. One of its four backups failed, with every snapshot of a shard out of reach, which it allows. The history check's 26 all succeeded.
+
+### Aimed by hand at `7cc4fff`
+
+These found three bugs that the runs above did not. The *racers* are eight clients that make about 40 kinds of random write, at every level and with savepoints, on tables with composite, deferred and
+self-referring foreign keys, and keys to a `UNIQUE`. Others move money between rows whose keys cascade, and look for orphans. Nodes are cut off, paused and killed.
+
+| script | seed | nodes | what | verdict |
+| --- | --- | --- | --- | --- |
+| racers | 44201 | 3 | 50 s | **An orphan**, in 11 reads. [Fixed](bugs/z2-a-repeated-commit-left-an-orphan.md) |
+| racers | 44202 | 3 | 80 s, while keys are added and dropped, and tables altered | **`0A000`** for a simple query, once. [Now `40001`](bugs/z3-an-unprepared-statement-was-told-of-a-cached-plan.md) |
+| racers | 44203 | 5 | the same, 100 s | **`0A000`**, twice. The same |
+| pairs | 443000 | 1 | 6,750 transactions stay open while another commits, and half are held against both serial orders in PostgreSQL | kept |
+| pairs | 444000 | 1 | 20,051 more, on fewer keys | **An orphan**, once. The same bug |
+| a lost shard | | 7 | `TRUNCATE` just after a shard has lost its majority | **Other shards' writes waited 3.6 s.** [Fixed](bugs/z1-a-lost-shard-stopped-the-others.md) |
+| random DDL | 44100 | 1 | 7,219 statements and transactions with foreign keys, against PostgreSQL, with 24 restores or imports between them | one difference: a `serial`'s next value, which may skip |
+| imports | 44400 | 3 | 23 whose own node was cut off, paused or killed, or that were killed themselves | the 14 that succeeded were exact; after each of the others, the next began cleanly once its tables were dropped |
+| large writes | 44501 | 4 | 62 of thousands of keys, under 21 faults; 16,839 cached reads against uncached ones of the same snapshot | kept |
+
+## `e1dfe1e`, with those three fixes
+
+A release build, checked by the author of the fixes. **All 23 runs kept every promise that they judge**, and none was repeated. Two ran at a time, and the run on 40 nodes alone.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 44601 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 91 | kept |
+| outside | 44602 | 5 | 45 | `--search` | 91 | kept |
+| history | 44603 | 3 | 45 | `--follow --joins --foreign-keys` | 108 | kept |
+| history | 44604 | 12 | 45 | `--traps --foreign-keys` | 110 | kept |
+| outside | 44605 | 1 | 30 | `--search --faults proc,io,power` | 186 | kept |
+| history | 44606 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 181 | kept |
+| history | 44607 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 160 | kept |
+| outside | 44608 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 163 | kept |
+| history | 44609 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 160 | kept |
+| history | 44610 | 5 | 45 | `--follow --joins --fault storm` | 159 | kept |
+| outside | 44611 | 12 | 40 | `--search` | 136 | kept |
+| history | 44612 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 169 | kept |
+| history | 44613 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 178 | kept |
+| outside | 44614 | 3 | 40 | `--search --rude` | 166 | kept |
+| history | 44615 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 205 | kept |
+| history | 44616 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 207 | kept |
+| history | 44617 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 212 | kept |
+| outside | 44618 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 212 | kept |
+| history | 44619 | 3 | 30 | `--follow --joins --fault cut-postgres` | 211 | kept |
+| history | 44620 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 207 | kept |
+| history | 44621 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 206 | kept |
+| history | 44622 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 212 | kept |
+| history | 44623 | 40 | 60 | `--joins` | 217 | kept |
+
+Freshness was at most 111 ms at p99, and writes resumed within 1.65 s. Two of the outside checker's three backups failed under its overlapping faults, and one of ten in 44607, each with an excuse that its checker allows.
+
+- **The racers** kept everything, with the seeds 44201 and 44203 again, and with 44204 (3 nodes, 150 s, with DDL). A seed does not fix the timing, so each bug also has a test that does.
+- **Pairs.** Seed 444070, which had left the orphan, no longer does. Of 38,750 more (446000), none left one, and two differed from PostgreSQL, neither through a race. In one an `UPDATE` let two rows trade a unique value,
+  [as it may](../docs/transactions.md#differences-from-postgresql). In the other a `DELETE` of two parents ran one key's cascade for both before another key's `SET DEFAULT`, and succeeded.
+  PostgreSQL goes row by row, and met the rows in an order that fails.
+- **DDL among open transactions.** Three sessions interleaved 47,000 writes, savepoints and changes of keys (445000). No valid key had an orphan, and no `UNIQUE` a duplicate.
