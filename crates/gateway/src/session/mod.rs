@@ -78,7 +78,7 @@ use self::roles::change_roles;
 pub(crate) use self::set::set_at_startup;
 use self::settings::Settings;
 pub(crate) use self::settings::TOKEN;
-use self::statements::{Binder, Named, same_result};
+use self::statements::{Binder, Named, as_told, same_result};
 pub(crate) use self::statements::{Held, Name};
 use self::write::{Deferred, Writer};
 use crate::Shared;
@@ -270,7 +270,8 @@ impl Session {
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
         self.warn_of_unenforced_key(call.prepared);
         if self.writer().may_defer(call.prepared) {
-            return self.writer().defer(call).map(|()| Done::Deferred);
+            let is_fresh = self.named.is_fresh;
+            return self.writer().defer(call, is_fresh).map(|()| Done::Deferred);
         }
         self.writer().undefer().await?;
         match &call.prepared.statement {
@@ -421,6 +422,7 @@ impl Session {
 
     /// Reports an error, and fails the transaction that it happened in.
     pub(crate) async fn fail(&mut self, error: SqlError) {
+        let error = as_told(error, self.named.is_fresh);
         // Writes that came before are answered first, and one of them may fail instead.
         let error = self.writer().undefer().await.err().unwrap_or(error);
         // Taken first, since the error may be about a table that goes with the transaction.

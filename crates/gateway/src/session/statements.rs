@@ -50,17 +50,6 @@ pub struct Named {
 }
 
 impl Named {
-    /// PostgreSQL keeps a table locked from parsing such a statement to running it, so its result never
-    /// changes in between. Its client knows of no plan to make again, but may send it again.
-    pub fn explain(&self, error: SqlError) -> SqlError {
-        match self.is_fresh && error == reshaped() {
-            true => {
-                SqlError::refused("the columns that the statement returns have just been altered")
-            }
-            false => error,
-        }
-    }
-
     fn get(&self, name: &[u8]) -> SqlResult<&Arc<Held>> {
         self.statements.get(name).ok_or_else(|| no_such_statement(name))
     }
@@ -349,6 +338,17 @@ impl<'a> Binder<'a> {
 
 pub fn same_result(old: &Prepared, new: &Prepared) -> SqlResult<()> {
     if old.fields() == new.fields() { Ok(()) } else { Err(reshaped()) }
+}
+
+/// What to tell the client of a statement that failed with `error`, if it [is fresh](Named::is_fresh).
+///
+/// PostgreSQL keeps a table locked from parsing such a statement to running it, so its result never
+/// changes in between. Its client knows of no plan to make again, but may send it again.
+pub fn as_told(error: SqlError, is_fresh: bool) -> SqlError {
+    match is_fresh && error == reshaped() {
+        true => SqlError::refused("the columns that the statement returns have just been altered"),
+        false => error,
+    }
 }
 
 fn reshaped() -> SqlError {

@@ -30,7 +30,7 @@ use super::ddl::{Definer, restart};
 use super::migration::overtaken;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
-use super::statements::Common;
+use super::statements::{Common, as_told};
 use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
@@ -62,6 +62,8 @@ struct Gap {
     offset: usize,
     prepared: Arc<Prepared>,
     formats: Vec<Format>,
+    /// What [`Named::is_fresh`](super::Named::is_fresh) was, since other statements may have come after it.
+    is_fresh: bool,
 }
 
 pub fn tag(prepared: &Prepared, rows: u64) -> Tag {
@@ -147,7 +149,7 @@ impl Writer<'_> {
                 || self.caller.settings().isolation() == Isolation::ReadCommitted)
     }
 
-    pub fn defer(&mut self, call: Call) -> SqlResult<()> {
+    pub fn defer(&mut self, call: Call, is_fresh: bool) -> SqlResult<()> {
         self.caller.settings().check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
         let repeated = self
             .deferred
@@ -164,6 +166,7 @@ impl Writer<'_> {
             offset: self.out.0.len(),
             prepared: call.prepared.clone(),
             formats: call.formats.to_vec(),
+            is_fresh,
         });
         Ok(())
     }
@@ -195,7 +198,7 @@ impl Writer<'_> {
             match self.buffer(&gap.prepared, params).await {
                 Ok(affected) => results.push(affected),
                 Err(error) => {
-                    outcome = Err(error);
+                    outcome = Err(as_told(error, gap.is_fresh));
                     break;
                 }
             }
@@ -359,7 +362,8 @@ impl Writer<'_> {
         loop {
             let catalog = self.shared.cluster.catalog();
             for (gap, (write, _)) in deferred.gaps.iter_mut().zip(&mut deferred.writes) {
-                if let Some(rebound) = self.rebound(&gap.prepared)? {
+                let rebound = self.rebound(&gap.prepared);
+                if let Some(rebound) = rebound.map_err(|error| as_told(error, gap.is_fresh))? {
                     *write = analysed(&rebound).clone();
                     gap.prepared = rebound;
                 }

@@ -164,7 +164,6 @@ impl Protocol {
         if error.is_panic() || error.state == SqlState::CONNECTION_FAILURE {
             return Err(Closed::Fatal(error));
         }
-        let error = self.session.named.explain(error);
         Box::pin(self.session.fail(error)).await;
         Ok(())
     }

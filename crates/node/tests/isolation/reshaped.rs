@@ -32,6 +32,20 @@ async fn a_statement_that_was_not_prepared_beforehand_may_be_tried_again() {
     assert_eq!(beside_a_migration(unnamed).await, "40001");
 }
 
+/// Both writes wait for `Sync`, by when the unnamed one is no longer the statement under way.
+#[tokio::test(start_paused = true)]
+async fn so_may_one_that_a_named_statement_follows() {
+    for next in ["INSERT INTO t VALUES (2, 0)", "SELECT 1"] {
+        let pipeline = async |it: &mut Connection| {
+            it.ok(&format!("PREPARE next AS {next}")).await;
+            it.queue_unnamed(UPDATE).await;
+            it.queue_named("next").await;
+            it.sync().await
+        };
+        assert_eq!(beside_a_migration(pipeline).await, "40001", "{next}");
+    }
+}
+
 /// Drivers know this error, and prepare the statement again.
 #[tokio::test(start_paused = true)]
 async fn a_named_statement_is_told_what_postgresql_tells_it() {

@@ -51,11 +51,20 @@ impl Connection {
 
     /// One statement and its `Sync`, sent together.
     pub async fn run_unnamed(&mut self, sql: &str) -> Answer {
-        self.send(b'P', &format!("\0{sql}\0\0\0")).await;
-        for (kind, zeros) in [(b'B', 8), (b'E', 5)] {
-            self.send(kind, &"\0".repeat(zeros)).await;
-        }
+        self.queue_unnamed(sql).await;
         self.sync().await
+    }
+
+    /// One statement of a pipeline, whose answer is not asked for before [`Connection::sync`].
+    pub async fn queue_unnamed(&mut self, sql: &str) {
+        self.send(b'P', &format!("\0{sql}\0\0\0")).await;
+        self.queue_named("").await;
+    }
+
+    /// The same for one that has been prepared.
+    pub async fn queue_named(&mut self, name: &str) {
+        self.send(b'B', &format!("\0{name}{}", "\0".repeat(7))).await;
+        self.send(b'E', &"\0".repeat(5)).await;
     }
 
     pub async fn sync(&mut self) -> Answer {
