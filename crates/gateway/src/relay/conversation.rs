@@ -593,6 +593,10 @@ impl Conversation {
     fn finish(&mut self, status: u8) -> Finished {
         let unforeseen = || Batch { effects: Effects::ANY, ..Batch::default() };
         let batch = self.batches.pop_front().unwrap_or_else(unforeseen);
+        if let Some(next) = self.batches.front_mut().and_then(|it| it.timed.as_mut()) {
+            // Until now it has only waited for its turn.
+            next.sent = Instant::now();
+        }
         let may_have_written = batch.may_have_written_unseen(status != b'I');
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {

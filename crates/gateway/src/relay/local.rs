@@ -259,7 +259,8 @@ impl<C: Client> RelayedSession<'_, C> {
         }
     }
 
-    /// Whether a batch should wait for those before it, rather than follow them upstream.
+    /// Whether a batch should wait for those before it, rather than follow them upstream. It notes a
+    /// query that has no cache.
     pub(super) fn may_be_answered(&mut self, batch: &[u8]) -> bool {
         let mut has_cache = false;
         for message in messages(batch) {
@@ -283,7 +284,8 @@ impl<C: Client> RelayedSession<'_, C> {
                 (Kind::Select, b'B') => self.route_statement(text.as_bytes()),
                 _ => None,
             };
-            if route.is_none_or(|route| route.cached.is_none()) {
+            if route.as_ref().is_none_or(|route| route.cached.is_none()) {
+                self.reader.missed = route.or(self.reader.missed.take());
                 return false;
             }
             has_cache = true;

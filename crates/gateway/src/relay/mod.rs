@@ -524,7 +524,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                         break;
                     }
                     let batch = self.requests.buffer.split_to(size);
-                    messages(&batch).try_for_each(|message| self.forward(message, true))?;
+                    self.forward_batch(&batch)?;
                 }
                 Next::Foreign => {
                     let Some(message) = self.requests.take()? else { break };
@@ -589,6 +589,15 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if self.answer(batch).await? {
             return Ok(());
         }
+        if !self.has_caches() {
+            // A `BEGIN` then goes upstream at once, before any query behind it has been looked at.
+            self.may_be_answered(batch);
+        }
+        self.forward_batch(batch)
+    }
+
+    /// Also times it, if it has a query that was found to have no cache.
+    fn forward_batch(&mut self, batch: &[u8]) -> Result<(), Ended> {
         messages(batch).try_for_each(|message| self.forward(message, true))?;
         if let Some(route) = self.reader.take_missed() {
             let arguments = BuildHasherDefault::<DefaultHasher>::new().hash_one(batch);

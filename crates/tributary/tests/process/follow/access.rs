@@ -325,6 +325,18 @@ async fn uncached_queries_are_shown_only_to_roles_that_could_have_sent_them() {
 }
 
 #[tokio::test]
+async fn a_query_that_is_sent_with_its_begin_is_suggested_before_any_cache_exists() {
+    let pair = Pair::start(1).await;
+    let app = pair.through(0, "app").await;
+    run(&app, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    // As in JDBC, the query does not wait for the reply to `BEGIN`.
+    tokio::join!(run(&app, "BEGIN"), run(&app, "SELECT n AS earliest FROM t"));
+    run(&app, "COMMIT").await;
+    let shown = answer(&app, "SHOW UNCACHED QUERIES").await;
+    assert!(shown.contains("earliest"), "{shown}");
+}
+
+#[tokio::test]
 async fn a_node_does_not_decide_by_itself_that_postgresql_is_gone() {
     let pair = Pair::start(3).await;
     let client = pair.through(0, "app").await;
