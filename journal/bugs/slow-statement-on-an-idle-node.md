@@ -9,7 +9,7 @@ same to the insert's look for duplicates, since keys share undo's 2,048 slots.
 
 **Fix.** Only the seconds in which a shard has moved count towards the five, for up to two minutes. And a lone insert whose look
 for duplicates is too old leaves that to the shards, which check anyway. One with `ON CONFLICT`, with a foreign key or in a
-transaction still gets `40001` on a busy shard.
+transaction still got `40001` on a busy shard, [until later](x82-slow-insert-beside-other-writes.md).
 
 **Test.** `crates/query/tests/query/slow.rs`, `an_epoch_lasts_while_nothing_is_written` and
 `a_lone_insert_outlasts_its_epoch_and_still_finds_a_duplicate`.

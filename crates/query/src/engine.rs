@@ -17,7 +17,7 @@ use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
 use crate::digest::Digester;
 use crate::locks::{Cut, forbid_moves, forbid_references};
-use crate::tables::{Overlaid, Overlay, Stored, Tables};
+use crate::tables::{Later, Overlaid, Overlay, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
 use crate::{
     Affected, Environment, Isolation, Outlet, PreparedWrite, SessionState, Transaction, plan,
@@ -207,9 +207,11 @@ impl Engine {
                 Ok(epoch) => epoch,
                 Err(error) => return Outcome::at(epoch, Err(error)),
             };
-            let stored = self.stored(catalog, epoch);
+            let later = write.inserts_given_rows().then(Later::default);
+            let stored = Stored { later: later.as_ref(), ..self.stored(catalog, epoch) };
             let mut cut = Cut::before(write, self.cluster(), epoch);
             let draft = ambience.draft(write, params, ([&stored; 2], &nothing), assurance).await;
+            let epoch = later.map_or(epoch, |later| later.or(epoch));
             let Draft { mut ops, counted, affected, searched_parents, is_unchecked, .. } =
                 match draft {
                     Ok(draft) => draft,
@@ -327,6 +329,7 @@ impl Engine {
             epoch,
             drifting: false,
             frozen: None,
+            later: None,
         }
     }
 

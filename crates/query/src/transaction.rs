@@ -31,7 +31,7 @@ use crate::locks::{Cut, RowLocks, forbid_moves, forbid_rewrites};
 use crate::plan::may_stop_among_ties;
 use crate::scalar::row_size;
 use crate::tables::{
-    Evidence, Frozen, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
+    Evidence, Frozen, Later, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
 };
 use crate::write::{Assurance, Draft, Revisions, Size};
 use crate::{Affected, Context, Engine, Outcome, Outlet, PreparedWrite};
@@ -449,11 +449,16 @@ impl Transaction {
         self.check_writable(write.command())?;
         let epoch = self.epoch(context.epoch);
         let mut tape = Tape::default();
-        let mut draft = self.draft((write, params), &mut tape, epoch, context).await;
+        let later = (!self.has_snapshot() && write.inserts_given_rows()).then(Later::default);
+        let mut draft =
+            self.draft((write, params), &mut tape, (epoch, later.as_ref()), context).await;
+        context.epoch = later.map_or(context.epoch, |later| later.or(context.epoch));
         if let Err(error) = &draft
             && self.doubts(error, context).await?
         {
-            draft = Box::pin(self.draft((write, params), &mut tape, context.epoch, context)).await;
+            draft =
+                Box::pin(self.draft((write, params), &mut tape, (context.epoch, None), context))
+                    .await;
         }
         if let Err(error) = &draft
             && let Some(epoch) = self.doubts_snapshot(error, context).await?
@@ -468,7 +473,7 @@ impl Transaction {
         &mut self,
         (write, params): (&PreparedWrite, &[Value]),
         tape: &mut Tape,
-        epoch: Epoch,
+        (epoch, later): (Epoch, Option<&Later>),
         context: &mut Context<'_>,
     ) -> SqlResult<Draft> {
         self.revisions.check_overlay(&self.overlay, context.catalog)?;
@@ -481,7 +486,8 @@ impl Transaction {
             Isolation::RepeatableRead => (searches, Assurance::Exact),
             Isolation::Serializable => (true, Assurance::Guarded),
         };
-        let (catalog, stored) = (context.catalog, self.engine.stored(context.catalog, epoch));
+        let catalog = context.catalog;
+        let stored = Stored { later, ..self.engine.stored(catalog, epoch) };
         let engine = self.engine.clone();
         let mut cut = Cut::before(write, engine.cluster(), epoch);
         let ambience =

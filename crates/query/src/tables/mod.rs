@@ -19,7 +19,7 @@ use futures::stream::BoxStream;
 pub use memory::MemoryTables;
 pub(crate) use overlay::{Edit, Overlaid, Overlay, Reach};
 use rustc_hash::FxHashSet;
-pub(crate) use stored::Stored;
+pub(crate) use stored::{Later, Stored};
 use tributary_schema::Blob;
 use tributary_schema::{Catalog, Index, SourceId, Table, TableId};
 use tributary_shard::{Expect, KeyRange, Op, Verb};

@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
@@ -29,6 +30,38 @@ pub(crate) struct Stored<'a> {
     pub drifting: bool,
     /// At the same epoch. Scans of its tables read these instead, and so never grow too old either.
     pub frozen: Option<&'a Frozen>,
+    /// If lookups by key may go on at a later epoch, once this one is too old.
+    pub later: Option<&'a Later>,
+}
+
+/// The epoch that lookups have moved on to, if any. It is only for an `INSERT` that finds nothing by
+/// searching, and has no snapshot. That looks up duplicates and parents, which PostgreSQL too takes as
+/// they are by then, and has ops that check each. Its session must be raised to this epoch.
+#[derive(Default)]
+pub(crate) struct Later(AtomicU64);
+
+impl Later {
+    pub fn or(&self, first: Epoch) -> Epoch {
+        first.max(Epoch(self.0.load(Ordering::Relaxed)))
+    }
+}
+
+impl Stored<'_> {
+    async fn lookup_table(
+        &self,
+        definition: &Arc<Definition>,
+        ranges: &[KeyRange],
+    ) -> Result<Vec<Window>, ReadError> {
+        let epoch = self.later.map_or(self.epoch, |later| later.or(self.epoch));
+        let answer = self.shards.lookup_table(definition, epoch, ranges).await;
+        let (Err(ReadError::TooOld), Some(later)) = (&answer, self.later) else { return answer };
+        let newest = self.cluster.newest();
+        if newest <= epoch || !self.cluster.describes(self.catalog.version, newest) {
+            return answer;
+        }
+        later.0.fetch_max(newest.0, Ordering::Relaxed);
+        Box::pin(self.shards.lookup_table(definition, newest, ranges)).await
+    }
 }
 
 impl Selection {
@@ -143,7 +176,7 @@ impl Tables for Stored<'_> {
     ) -> Pages<'a> {
         let pages = async move {
             let ask = async |selection: &Selection| {
-                self.shards.lookup_table(&selection.definition(order), self.epoch, ranges).await
+                self.lookup_table(&selection.definition(order), ranges).await
             };
             if selection.is_fit_to_send() {
                 let windows = ask(selection).await;

@@ -50,7 +50,7 @@ impl Transaction {
         epoch: Epoch,
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
-        let draft = self.draft((&write, &params), &mut tape, epoch, context).await;
+        let draft = self.draft((&write, &params), &mut tape, (epoch, None), context).await;
         self.tell(write, params, tape, draft)
     }
 
@@ -171,7 +171,7 @@ impl Transaction {
         for (write, params) in batch.iter().cloned() {
             let mut tape = earlier.next().map(|statement| statement.tape).unwrap_or_default();
             tape.forget_numbers();
-            let draft = self.draft((&write, &params), &mut tape, epoch, context).await?;
+            let draft = self.draft((&write, &params), &mut tape, (epoch, None), context).await?;
             self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)?;
         }
         self.check_deferred_at(epoch, context).await

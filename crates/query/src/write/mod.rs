@@ -332,6 +332,12 @@ impl PreparedWrite {
             || matches!(write.action, Action::Insert { rows: Rel::Values { .. }, .. })
     }
 
+    /// Whether it is an `INSERT` whose rows come from no table.
+    pub(crate) fn inserts_given_rows(&self) -> bool {
+        matches!(&self.0, Kind::Rows(it) if matches!(it.action, Action::Insert { .. }))
+            && !self.searches()
+    }
+
     /// Whether a foreign key has a say in it.
     pub(crate) fn is_linked(&self) -> bool {
         matches!(&self.0, Kind::Rows(write) if !write.linked.is_empty())

@@ -39,3 +39,37 @@ async fn a_lone_insert_outlasts_its_epoch_and_still_finds_a_duplicate() {
     assert_eq!(client.ok("SELECT count(*) FROM t").await, ["20000"]);
     assert_eq!(client.retries(), 0.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_insert_that_outlasts_its_epoch_finds_conflicts_as_they_are_by_then() {
+    let database = Database::start(1, TABLES).await;
+    let (mut client, mut other) = (database.connect(0), database.connect(0));
+    client.leeway = Duration::from_secs(60);
+    let rows = "SELECT generate_series(1, 20000)";
+    for (begin, tail, expected) in [
+        (false, "ON CONFLICT DO NOTHING", Ok(19_999)),
+        (true, "ON CONFLICT DO NOTHING", Ok(19_999)),
+        (true, "", Err("23505".into())),
+    ] {
+        client.ok("DELETE FROM t; DELETE FROM other").await;
+        if begin {
+            client.ok("BEGIN").await;
+        }
+        let sql = format!("INSERT INTO t {rows} {tail}");
+        let answer = {
+            let mut insert = pin!(client.run(&sql));
+            assert!(futures::poll!(&mut insert).is_pending());
+            other.ok("INSERT INTO t VALUES (7)").await;
+            for second in 0..15 {
+                other.ok(&format!("INSERT INTO other VALUES ({second})")).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+            insert.await.map(|it| it.count).map_err(|error| error.state.to_string())
+        };
+        assert_eq!(answer, expected, "{sql}");
+        if begin && answer.is_ok() {
+            client.ok("COMMIT").await;
+        }
+    }
+    assert_eq!(client.retries(), 0.0);
+}

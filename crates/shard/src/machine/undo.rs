@@ -45,7 +45,7 @@ struct Chains {
     bytes: usize,
     /// Every overwrite after this position is still here, unless `lost` says otherwise.
     floor: Position,
-    /// For each space, the last overwrite that is gone. A long scan of one table outlives the undo
+    /// For each space, the last overwrite that is gone. A read of one table outlives the undo
     /// of writes to others.
     lost: FxHashMap<u32, Position>,
     /// For each space, the last entry that emptied it without keeping anything here.
@@ -177,7 +177,7 @@ impl Undo {
             return Err(ReadFailure::TooOld);
         }
         match slot {
-            Some(slot) => chains.walk(slot, position, &mut visit)?,
+            Some(slot) => chains.walk(space, slot, position, &mut visit)?,
             None => chains.walk_all(space, position, &mut visit)?,
         }
         Ok(Some(images))
@@ -213,13 +213,17 @@ impl Chains {
 
     fn walk(
         &self,
+        space: u32,
         slot: usize,
         after: Position,
         visit: &mut impl FnMut(&Item),
     ) -> Result<(), ReadFailure> {
         let mut link = self.heads[slot];
         while link.position > after {
-            let index = link.serial.checked_sub(self.first).ok_or(ReadFailure::TooOld)?;
+            // The rest of the chain is gone, but it may have had only other spaces' items.
+            let Some(index) = link.serial.checked_sub(self.first) else {
+                return self.check_kept(space, after);
+            };
             let item = &self.items[index as usize];
             visit(item);
             link = item.previous;
@@ -233,10 +237,14 @@ impl Chains {
         after: Position,
         visit: &mut impl FnMut(&Item),
     ) -> Result<(), ReadFailure> {
-        if after < *self.lost.get(&space).unwrap_or(&self.floor) {
-            return Err(ReadFailure::TooOld);
-        }
+        self.check_kept(space, after)?;
         self.items.iter().rev().take_while(|item| item.position > after).for_each(visit);
         Ok(())
+    }
+
+    /// Fails unless every overwrite in `space` after that position is still here.
+    fn check_kept(&self, space: u32, after: Position) -> Result<(), ReadFailure> {
+        let lost = *self.lost.get(&space).unwrap_or(&self.floor);
+        if after < lost { Err(ReadFailure::TooOld) } else { Ok(()) }
     }
 }

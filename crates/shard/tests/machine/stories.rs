@@ -278,6 +278,27 @@ fn a_scan_outlives_the_undo_of_other_tables_only() {
 }
 
 #[test]
+fn a_lookup_outlives_the_undo_of_other_tables_only() {
+    let (quiet, busy) = (table(1, 1, 1), table(2, 1, 1));
+    let mut replica = Replica::with(&catalog(&[quiet.clone(), busy.clone()], &[]));
+    replica.write(vec![insert(&quiet, &[1])]).unwrap();
+    let then = moment(replica.last());
+    // These reach every slot.
+    replica.write((0..30_000).map(|id| insert(&busy, &[id])).collect()).unwrap();
+    replica.reader.release_undo(replica.last());
+    replica.write(vec![insert(&quiet, &[2])]).unwrap();
+    let counts = |replica: &Replica, table| {
+        let target = Target::Table(Arc::new(rows_of(table, 1)));
+        let windows = replica.reader.lookup(&target, &then, &[whole_key(&[1]), whole_key(&[2])])?;
+        Ok(Vec::from_iter(windows.iter().map(|window| window.entries.len())))
+    };
+    assert_eq!(counts(&replica, &quiet), Ok(vec![1, 0]));
+    assert_eq!(counts(&replica, &busy), Err(ReadFailure::TooOld));
+    replica.reader.release_undo(replica.last());
+    assert_eq!(counts(&replica, &quiet), Err(ReadFailure::TooOld));
+}
+
+#[test]
 fn a_pull_from_a_source_that_was_dropped_fails_rather_than_finds_nothing() {
     let (votes, with_tally) = votes();
     let mut replica = Replica::with(&with_tally);
