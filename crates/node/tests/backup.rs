@@ -396,6 +396,14 @@ async fn a_backup_of_every_earlier_format_restores() {
 async fn declare_the_old_key_again(world: &World) {
     let valid = "SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND convalidated";
     assert_eq!(world.number(valid).await, 0);
+    for sql in ["DELETE FROM people", "TRUNCATE people", "COPY posts FROM STDIN"] {
+        let (mut replies, sql) = (Vec::new(), format!("BEGIN; {sql}\0"));
+        let length = (sql.len() as u32 + 4).to_be_bytes();
+        let sent =
+            [b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0Q", &length[..], sql.as_bytes()].concat();
+        world.nodes[0].gateway.serve(tokio::io::join(&sent[..], &mut replies)).await;
+        assert!(String::from_utf8_lossy(&replies).contains("is not enforced"), "{sql}");
+    }
     let mut session = world.nodes[0].gateway.session();
     for sql in ["BEGIN", "DELETE FROM people WHERE id = -1"] {
         session.execute(sql, &[]).await.unwrap();

@@ -81,6 +81,12 @@ impl Catalog {
         self.declarations.iter().filter_map(Declaration::enforced)
     }
 
+    /// A key from or to `table` that an older version declared, if there is one.
+    pub fn unenforced_key(&self, table: TableId) -> Option<&Declaration> {
+        let mut keys = self.declarations.iter().filter(|key| key.is_unenforced());
+        keys.find(|key| key.table == table || key.refers_to(table))
+    }
+
     /// The enforced key that `child` has by that name.
     pub fn foreign_key(&self, child: TableId, name: &str) -> Option<ForeignKey<'_>> {
         self.foreign_keys().find(|key| key.child == child && key.name == name)

@@ -2,9 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use tributary_value::{AmbientCall, Expr, Function, Type};
+use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, Type};
 
-use crate::{Catalog, Sequence, TableId};
+use crate::{Catalog, Identity, Sequence, Table, TableId};
 
 /// Where [`Texts::constraints`](crate::Texts::constraints) has the `AS` of a sequence. That table has
 /// no constraints of its own.
@@ -17,6 +17,18 @@ fn largest(ty: Type) -> i64 {
 }
 
 impl Catalog {
+    /// Refuses a value for a column that is `GENERATED ALWAYS`.
+    pub fn check_writable(&self, table: &Table, column: usize) -> SqlResult<()> {
+        let sequence = self.sequence_of(table.id, column);
+        if sequence.is_some_and(|sequence| sequence.identity == Some(Identity::Always)) {
+            let name = &table.columns[column].name;
+            let message = format!("cannot write a non-DEFAULT value to column \"{name}\"");
+            let error = SqlError::new(SqlState::GENERATED_ALWAYS, message);
+            return Err(error.with_detail("It is an identity column defined as GENERATED ALWAYS."));
+        }
+        Ok(())
+    }
+
     /// Records the `AS` of the sequence with this name, or forgets it.
     pub fn declare_sequence_type(&mut self, sequence: &str, ty: Option<Type>) {
         match ty {

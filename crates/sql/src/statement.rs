@@ -17,8 +17,8 @@ pub enum Statement {
     },
     Mutation(Mutation),
     /// An unconditional delete for each table, to be run as one write, and the sequences that
-    /// `RESTART IDENTITY` restarts, with their first values.
-    Truncate(Vec<Mutation>, BTreeMap<String, i64>),
+    /// `RESTART IDENTITY` restarts, with their first values. Last, the tables that `CASCADE` has added.
+    Truncate(Vec<Mutation>, BTreeMap<String, i64>, Vec<String>),
     CopyFrom(CopyFrom),
     CopyTo {
         query: Query,

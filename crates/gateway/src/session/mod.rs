@@ -269,6 +269,11 @@ impl Session {
         let rebound = self.binder().rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
         self.warn_of_unenforced_key(call.prepared);
+        if let Statement::Truncate(.., cascaded) = &call.prepared.statement {
+            for table in cascaded {
+                self.out.notice(&format!("truncate cascades to table \"{table}\""));
+            }
+        }
         if self.writer().may_defer(call.prepared) {
             let is_fresh = self.named.is_fresh;
             return self.writer().defer(call, is_fresh).map(|()| Done::Deferred);
@@ -290,7 +295,7 @@ impl Session {
 
     /// Once for each connection.
     fn warn_of_unenforced_key(&mut self, prepared: &Prepared) {
-        if let Some(name) = prepared.write.as_ref().and_then(|(write, _)| write.unenforced_key())
+        if let Some(name) = &prepared.unenforced_key
             && !std::mem::replace(&mut self.knows_of_unenforced_keys, true)
         {
             let message = format!(

@@ -75,7 +75,7 @@ pub fn tag(prepared: &Prepared, rows: u64) -> Tag {
 
 fn restarts(prepared: &Prepared) -> Option<&BTreeMap<String, i64>> {
     match &prepared.statement {
-        Statement::Truncate(_, sequences) if !sequences.is_empty() => Some(sequences),
+        Statement::Truncate(_, sequences, _) if !sequences.is_empty() => Some(sequences),
         _ => None,
     }
 }
@@ -237,7 +237,7 @@ impl Writer<'_> {
         let (catalog, is_migration) = (&prepared.catalog, self.blocks.migration().is_some());
         let mut migrator = Migrator::new(self.shared, self.caller, self.blocks);
         match &prepared.statement {
-            Statement::Truncate(deletes, _) => {
+            Statement::Truncate(deletes, ..) => {
                 let tables = deletes.iter().map(|delete| delete.table).collect();
                 Box::pin(migrator.hold_to_empty(&tables, catalog)).await?
             }

@@ -248,7 +248,11 @@ impl<'a> Enforcer<'a> {
         for (old, new) in changed {
             let reference = pick(old, &link.referenced);
             let encoded = key::encode(&reference);
-            let is_kept = |new: &Row| key::encode(&pick(new, &link.referenced)) == encoded;
+            // As in PostgreSQL, `1.0` to `1.00` is a change. It leaves no orphan, so only an action cares.
+            let is_kept = |new: &Row| match link.rules.on_update {
+                Reaction::NoAction => key::encode(&pick(new, &link.referenced)) == encoded,
+                _ => pick(new, &link.referenced) == reference,
+            };
             if !reference.iter().any(Value::is_null) && !new.as_ref().is_some_and(is_kept) {
                 let vacated = if new.is_some() { &mut updated } else { &mut deleted };
                 vacated.insert(encoded, (reference, new.as_ref()));
@@ -323,6 +327,14 @@ impl<'a> Enforcer<'a> {
 
     async fn act(&mut self, link: &Link, vacated: &Vacated<'_>, how: Reaction) -> SqlResult<()> {
         let references: Vec<&Row> = vacated.values().map(|(reference, _)| reference).collect();
+        let is_update = vacated.values().any(|(_, successor)| successor.is_some());
+        // As in PostgreSQL, this fails whether there are children or not.
+        let given = match how {
+            Reaction::Cascade | Reaction::SetNull if is_update => &link.columns[..],
+            Reaction::SetNull => &link.rules.set_on_delete,
+            _ => &[],
+        };
+        given.iter().try_for_each(|it| self.statement.catalog.check_writable(&link.child, *it))?;
         let mut rows = Vec::new();
         for child in self.children(link, &references, None).await? {
             let reference = key::encode(&link.reference_of(&child)?.unwrap_or_default());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tributary_schema::{Catalog, ForeignKey, JoinKind, Rel, Rules, Table};
 use tributary_shard::{Expect, KeyRange, Op, Verb};
 use tributary_value::resolve::{self, Coercion};
-use tributary_value::{Comparison, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Comparison, Expr, Row, Scope, SqlError, SqlResult, SqlState, Type, Value};
 use tributary_value::{key, wire};
 
 use super::deferral::{KeyName, Owner};
@@ -49,6 +49,8 @@ impl Link {
             match (child.columns[own].ty, parent.columns[other].ty) {
                 // One that is out of the parent's range just has no parent.
                 (from, to) if from.is_integer() && to.is_integer() => Ok(Expr::Column(own)),
+                // PostgreSQL has an `=` for these, where a cast would cut the text short.
+                (Type::Text, Type::Name) => Ok(Expr::Column(own)),
                 (from, to) => resolve::cast(Expr::Column(own), from, to, -1, Coercion::Assignment),
             }
         };

@@ -22,8 +22,7 @@ pub(crate) use enforce::{Enforcer, Views};
 pub(crate) use link::Link;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
-    Action, Catalog, Declaration, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique,
-    Upsert,
+    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
 use tributary_value::{
@@ -76,7 +75,6 @@ struct RowWrite {
     linked: BTreeSet<TableId>,
     /// See [`PreparedWrite::part_of_copy`].
     is_partial: bool,
-    unenforced: Option<String>,
 }
 
 /// A table that is written, with the tables that hold its claims.
@@ -343,12 +341,6 @@ impl PreparedWrite {
         matches!(&self.0, Kind::Rows(write) if !write.linked.is_empty())
     }
 
-    /// The name of a foreign key from or to its table that an older version declared, if there is one.
-    pub fn unenforced_key(&self) -> Option<&str> {
-        let Kind::Rows(write) = &self.0 else { return None };
-        write.unenforced.as_deref()
-    }
-
     /// Whether it may take from a parent what its children refer to.
     pub(crate) fn searches_for_children(&self) -> bool {
         self.is_linked() && matches!(&self.0, Kind::Rows(it) if !it.target.children.is_empty())
@@ -430,11 +422,8 @@ impl RowWrite {
         });
         let sets_config = mutation.calls(|call| call == AmbientCall::SetConfig);
         let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
-        let Mutation { table, action, locks, .. } = mutation;
+        let Mutation { action, locks, .. } = mutation;
         let linked = target.tables_linked(&action, catalog);
-        let involves = |it: &&Declaration| it.table == table || it.refers_to(table);
-        let unenforced = catalog.declarations.iter().filter(involves).find(|it| it.is_unenforced());
-        let unenforced = unenforced.map(|key| key.name.clone());
         let (direct, is_partial) = (None, false);
         let mut write = RowWrite {
             target,
@@ -447,7 +436,6 @@ impl RowWrite {
             sets_config,
             linked,
             is_partial,
-            unenforced,
         };
         write.direct = write.analyse();
         Ok(write)
@@ -467,7 +455,6 @@ impl RowWrite {
             sets_config: false,
             linked: [table].into(),
             is_partial: false,
-            unenforced: None,
         }
     }
 

@@ -157,7 +157,7 @@ impl Client {
                 let fields = mutation.returning.iter().map(|(field, _)| field);
                 Ok(Answer::new(affected.count, &affected.rows, fields))
             }
-            Statement::Truncate(deletes, _) => {
+            Statement::Truncate(deletes, ..) => {
                 let write = PreparedWrite::truncate(deletes.iter().map(|it| it.table).collect());
                 self.write(&write, &catalog).await.map(|_| Answer::default())
             }

@@ -86,7 +86,7 @@ impl Oracle {
                 let fields = mutation.returning.iter().map(|(field, _)| field);
                 return Ok(Answer::new(affected.count, &affected.rows, fields));
             }
-            Statement::Truncate(deletes, _) => drop(tables.write(catalog, &deletes[0], &[])?),
+            Statement::Truncate(deletes, ..) => drop(tables.write(catalog, &deletes[0], &[])?),
             Statement::Transaction(Control::Begin(_)) => *saved = vec![tables.clone()],
             Statement::Transaction(Control::Savepoint(_)) => saved.push(tables.clone()),
             Statement::Transaction(Control::RollbackTo(_)) => {

@@ -187,3 +187,84 @@ async fn a_new_type_does_not_change_which_parent_a_child_has() {
     ])
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_action_writes_an_identity_that_is_generated_always() {
+    let child = |actions| {
+        format!(
+            "DROP TABLE IF EXISTS c; CREATE TABLE c (id int GENERATED ALWAYS AS IDENTITY REFERENCES p {actions});
+            INSERT INTO c DEFAULT VALUES"
+        )
+    };
+    expect_all(&[
+        (PARENTS, ""),
+        (&child("ON UPDATE CASCADE ON DELETE SET NULL"), ""),
+        ("UPDATE p SET id = 9 WHERE id = 1", "428C9"),
+        ("UPDATE p SET id = 9 WHERE id = 2", "428C9"),
+        ("DELETE FROM p WHERE id = 1", "428C9"),
+        ("UPDATE p SET id = id, n = 1; TABLE c", "1"),
+        // On one node, so that the default is the next number.
+        (
+            &(child("ON UPDATE SET DEFAULT ON DELETE CASCADE")
+                + "; COMMIT; UPDATE p SET id = 9 WHERE id = 1; TABLE c"),
+            "2",
+        ),
+        ("DELETE FROM p WHERE id = 2; TABLE c", ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_is_spelled_anew_has_changed() {
+    let child = |action| {
+        format!(
+            "DROP TABLE IF EXISTS c; UPDATE p SET k = 1.0;
+            CREATE TABLE c (k numeric REFERENCES p ON UPDATE {action}); INSERT INTO c VALUES (1)"
+        )
+    };
+    let respell = "UPDATE p SET k = 1.00; TABLE c";
+    expect_all(&[
+        ("CREATE TABLE p (k numeric PRIMARY KEY); INSERT INTO p VALUES (1)", ""),
+        (&child("CASCADE"), ""),
+        ("UPDATE p SET k = 1.0; TABLE c", "1"),
+        (respell, "1.00"),
+        (&child("SET NULL"), ""),
+        (respell, "null"),
+        (&child("RESTRICT"), ""),
+        (respell, "23503"),
+        (&child("NO ACTION"), ""),
+        (respell, "1"),
+        (
+            "CREATE TABLE a (id int PRIMARY KEY, k interval UNIQUE);
+            CREATE TABLE b (k interval PRIMARY KEY REFERENCES a (k) ON UPDATE CASCADE);
+            CREATE TABLE g (k interval REFERENCES b ON UPDATE CASCADE);
+            INSERT INTO a VALUES (1, '1 day'); INSERT INTO b VALUES ('1 day'); INSERT INTO g TABLE b",
+            "",
+        ),
+        ("BEGIN; UPDATE a SET k = '24 hours' WHERE id = 1; COMMIT; SELECT * FROM b, g", "24:00:00,24:00:00"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_and_a_text_are_compared_whole() {
+    expect_all(&[
+        ("CREATE TABLE p (n name PRIMARY KEY, v varchar(9) UNIQUE); INSERT INTO p VALUES (repeat('x', 63), 'a')", ""),
+        ("CREATE TABLE c (t text REFERENCES p, v varchar REFERENCES p, n name REFERENCES p (v) ON UPDATE CASCADE)", ""),
+        ("INSERT INTO c (t) VALUES (repeat('x', 64))", "23503"),
+        ("INSERT INTO c (n) VALUES ('b')", "23503"),
+        ("INSERT INTO c VALUES (repeat('x', 63), repeat('x', 64), 'a')", ""),
+        ("UPDATE p SET v = 'b'; SELECT n FROM c", "b"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncate_names_the_tables_that_it_cascades_to() {
+    let stage = Stage::without_tables(Layout::default()).await;
+    stage.run(PARENTS).await;
+    stage.run("CREATE TABLE c (p int REFERENCES p); CREATE TABLE d (p int REFERENCES p)").await;
+    let replies = stage.converse(&["TRUNCATE p, d CASCADE"]).await;
+    assert!(replies.contains("truncate cascades to table \"c\""), "{replies}");
+    assert_eq!(replies.matches("cascades").count(), 1, "{replies}");
+}

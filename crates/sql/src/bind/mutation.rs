@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::{OnConflictAction, OverridingKind};
-use tributary_schema::{
-    Action, Arbiter, Field, Identity, Mutation, OnConflict, Rel, Table, Upsert,
-};
-use tributary_value::{Expr, SqlResult};
+use tributary_schema::{Action, Arbiter, Field, Mutation, OnConflict, Rel, Table, Upsert};
+use tributary_value::{AmbientCall, Expr, Function, SqlResult};
 
 use super::from::Named;
 use super::scope::{Clause, Scope};
@@ -105,18 +103,6 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Refuses a value for a column that is `GENERATED ALWAYS`.
-    fn check_writable(&self, table: &Table, column: usize) -> SqlResult<()> {
-        let sequence = self.catalog.sequence_of(table.id, column);
-        if sequence.is_some_and(|sequence| sequence.identity == Some(Identity::Always)) {
-            let name = &table.columns[column].name;
-            let error =
-                error!(GENERATED_ALWAYS, "cannot write a non-DEFAULT value to column \"{name}\"");
-            return Err(error.with_detail("It is an identity column defined as GENERATED ALWAYS."));
-        }
-        Ok(())
-    }
-
     fn mutation(
         &mut self,
         target: Target,
@@ -203,7 +189,7 @@ impl<'a> Binder<'a> {
         let mut values = Vec::new();
         for (output, &column) in selection.outputs.into_iter().zip(&columns) {
             if !overrides {
-                self.check_writable(table, column)?;
+                self.catalog.check_writable(table, column)?;
             }
             self.check_lasting(table, column)?;
             values.push(self.assign(output.value, &table.columns[column])?);
@@ -228,10 +214,10 @@ impl<'a> Binder<'a> {
                 .filter_map(|list| ast::items(list).get(index))
                 .any(|node| !is_default(node))
             {
-                self.check_writable(table, column)?;
+                self.catalog.check_writable(table, column)?;
             }
         }
-        let mut rows = Vec::with_capacity(lists.len());
+        let mut rows: Vec<Vec<Expr>> = Vec::with_capacity(lists.len());
         for list in lists {
             let values = ast::items(list).iter().zip(columns);
             let values = values.map(|(node, &column)| self.value_or_default(node, table, column));
@@ -334,7 +320,7 @@ impl<'a> Binder<'a> {
             }
             let node = assigned_node(required(&target.val)?)?;
             if !is_default(node) {
-                self.check_writable(table, column)?;
+                self.catalog.check_writable(table, column)?;
             }
             set.push((column, self.value_or_default(node, table, column)?));
         }
@@ -417,11 +403,14 @@ impl<'a> Binder<'a> {
         let mut tables = each!(RangeVar, truncate.relations)
             .map(|name| self.table(name))
             .collect::<SqlResult<Vec<_>>>()?;
+        let (named, mut cascaded) =
+            (BTreeSet::from_iter(tables.iter().map(|it| it.id)), Vec::new());
         tables.reverse();
         while let Some(table) = tables.pop() {
             if deletes.iter().any(|delete| delete.table == table.id) {
                 continue;
             }
+            cascaded.extend((!named.contains(&table.id)).then(|| table.name.clone()));
             if truncate.restart_seqs {
                 let owned =
                     (0..table.columns.len()).filter_map(|i| self.catalog.sequence_of(table.id, i));
@@ -442,7 +431,7 @@ impl<'a> Binder<'a> {
             });
         }
         self.check_truncation(&deletes)?;
-        Ok(Statement::Truncate(deletes, restarts))
+        Ok(Statement::Truncate(deletes, restarts, cascaded))
     }
 
     /// Children go in the same write as their parents, so there is nothing to search for.

@@ -72,7 +72,9 @@ pub(super) fn timing(written: Written) -> SqlResult<Timing> {
 fn check_types(name: &str, own: Type, other: Type) -> SqlResult<()> {
     let casts = |from, to, coercion| resolve::cast(Expr::Column(0), from, to, -1, coercion).is_ok();
     let are_both = |test: fn(Type) -> bool| test(own) && test(other);
-    let are_alike = are_both(|ty| ty.is_integer()) || casts(own, other, Coercion::Implicit);
+    // A key of `varchar` is compared as `text`.
+    let compared = if other == Type::Varchar { Type::Text } else { other };
+    let are_alike = are_both(|ty| ty.is_integer()) || casts(own, compared, Coercion::Implicit);
     let are_kin = are_both(|ty| matches!(ty, Type::Float4 | Type::Float8))
         || are_both(|ty| matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz));
     if !are_alike && !are_kin {

@@ -60,7 +60,7 @@ impl Database {
         match statement {
             Statement::Select { query, .. } => return self.rows(&query.rel, &Scope::default()),
             Statement::Mutation(mutation) => return self.mutate(mutation),
-            Statement::Truncate(deletes, _) => {
+            Statement::Truncate(deletes, ..) => {
                 deletes.iter().try_for_each(|delete| self.mutate(delete).map(drop))?
             }
             Statement::Ddl(ddl) => drop(self.define(ddl)?),

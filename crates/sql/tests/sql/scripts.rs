@@ -69,7 +69,7 @@ fn describe(database: &mut Database, parsed: &Parsed) -> SqlResult<Vec<String>> 
             }
             written(database, mutation)
         }
-        Statement::Truncate(deletes, _) => {
+        Statement::Truncate(deletes, ..) => {
             deletes.iter().flat_map(|delete| written(database, delete)).collect()
         }
         Statement::Ddl(ddl) => defined(database, ddl)?,
