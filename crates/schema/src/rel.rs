@@ -167,6 +167,20 @@ impl Rel {
         self.any(&|rel| rel.expressions().into_iter().any(|expr| expr.calls(&test)))
     }
 
+    /// The queries of the `Subquery` operators at its top, from the last.
+    pub fn subqueries(&self) -> impl Iterator<Item = &Rel> + Clone {
+        fn parts(rel: &Rel) -> Option<(&Rel, &Rel)> {
+            if let Rel::Subquery { input, query, .. } = rel { Some((input, query)) } else { None }
+        }
+        std::iter::successors(parts(self), |(input, _)| parts(input)).map(|(_, query)| query)
+    }
+
+    /// Whether it is a `Project` that runs the subqueries directly beneath it only as its columns reach
+    /// them. That is what it means if [the order shows](order_shows), so nothing may be put in between.
+    pub fn is_in_order(&self) -> bool {
+        matches!(self, Rel::Project { input, columns } if order_shows(columns.iter(), input.subqueries()))
+    }
+
     /// How many columns its rows have.
     pub fn width(&self) -> usize {
         match self {
@@ -185,4 +199,16 @@ impl Rel {
             | Rel::Limit { input, .. } => input.width(),
         }
     }
+}
+
+/// Whether a sequence or a setting could show if, or when, `columns` have their `subqueries` run.
+pub fn order_shows<'a>(
+    columns: impl Iterator<Item = &'a Expr> + Clone,
+    mut subqueries: impl Iterator<Item = &'a Rel>,
+) -> bool {
+    use AmbientCall::{CurrVal, CurrentSetting, LastVal};
+    subqueries.any(|query| {
+        query.calls(|call| call.has_effect() || matches!(call, CurrVal | LastVal))
+            || query.calls(|call| call == CurrentSetting) && columns.clone().any(Expr::has_effect)
+    })
 }

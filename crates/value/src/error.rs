@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Type;
 
 /// A PostgreSQL error code.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SqlState(pub [u8; 5]);
 
 impl SqlState {
@@ -103,7 +103,7 @@ impl SqlState {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SqlError {
     pub state: SqlState,
     pub message: String,

@@ -144,8 +144,11 @@ struct Evaluator<'a, 'b> {
 }
 
 fn column_of(row: Option<&[Value]>, column: usize) -> SqlResult<&Value> {
-    let value = row.and_then(|row| row.get(column));
-    value.ok_or_else(|| SqlError::internal(format!("the row has no column {column}")))
+    match row.and_then(|row| row.get(column)) {
+        Some(Value::Failed(error)) => Err(SqlError::clone(error)),
+        Some(value) => Ok(value),
+        None => Err(SqlError::internal(format!("the row has no column {column}"))),
+    }
 }
 
 #[inline]

@@ -89,6 +89,7 @@ fn write_ascending(out: &mut Vec<u8>, value: &Value) {
             write_fixed(out, INTERVAL, &(value.length() ^ i128::MIN).to_be_bytes())
         }
         Value::Uuid(bytes) => write_fixed(out, UUID, bytes),
+        Value::Failed(_) => unreachable!("no expression gives it"),
         Value::Array(elements) => {
             out.push(ARRAY);
             write_all(out, elements.iter());

@@ -83,6 +83,7 @@ pub fn write(out: &mut impl Sink, value: &Value) {
             out.put(&micros.to_le_bytes());
         }
         Value::Uuid(bytes) => write_fixed(out, UUID, bytes),
+        Value::Failed(_) => unreachable!("no expression gives it"),
         Value::Array(elements) => write_sized(out, ARRAY, &encode(elements.iter())),
     }
 }

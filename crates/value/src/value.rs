@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Numeric, SqlResult, meter};
+use crate::{Numeric, SqlError, SqlResult, meter};
 
 /// A value does not know its exact type: all integer widths are `Int`, most strings are `Text`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,6 +35,10 @@ pub enum Value {
     Interval(Interval),
     Uuid([u8; 16]),
     Array(Arc<[Value]>),
+    /// Stands for a subquery's answer within one uncached evaluation. An expression that reads it
+    /// fails with this error, so it is never a result, and is never stored or sent.
+    #[serde(skip)]
+    Failed(Arc<SqlError>),
 }
 
 const _: () = assert!(size_of::<Value>() <= 24);
@@ -100,6 +104,7 @@ impl Value {
             Value::Text(text) | Value::Padded(text) => COUNTS + text.len(),
             Value::Bytes(bytes) => COUNTS + bytes.len(),
             Value::Numeric(numeric) => COUNTS + numeric.heap_size(),
+            Value::Failed(error) => COUNTS + size_of::<SqlError>() + error.message.len(),
             Value::Array(elements) => {
                 COUNTS + elements.iter().map(|e| size_of::<Value>() + e.heap_size()).sum::<usize>()
             }

@@ -67,6 +67,7 @@ fn write(out: &mut Vec<u8>, value: &Value) {
             );
         }
         Value::Uuid(bytes) => put(UUID, bytes),
+        Value::Failed(_) => unreachable!("no expression gives it"),
         Value::Array(elements) => put(ARRAY, &encode(elements)),
     }
 }

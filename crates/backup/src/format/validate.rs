@@ -30,6 +30,7 @@ fn fits(value: &Value, ty: Type) -> bool {
         Value::Timestamp(_) => matches!(ty, Timestamp | Timestamptz),
         Value::Interval(_) => ty == Interval,
         Value::Uuid(_) => ty == Uuid,
+        Value::Failed(_) => false,
         Value::Array(elements) => {
             let element = ty.element().or((ty == Int2Vector).then_some(Int2));
             element.is_some_and(|ty| elements.iter().all(|value| fits(value, ty)))

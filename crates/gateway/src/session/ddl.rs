@@ -380,7 +380,7 @@ impl Definer<'_> {
 }
 
 /// An error undoes no `setval`, but these come before any. A refusal says that nothing has happened,
-/// and PostgreSQL evaluates constants while it plans. A subquery runs early here, so the error may
+/// and PostgreSQL evaluates constants while it plans. If a subquery has run early, the error may
 /// have come first, and a sequence must not be wound back on that doubt.
 fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
     /// A constant that takes longer is taken not to be the cause.
@@ -392,8 +392,20 @@ fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
     };
     let has_cause =
         || query.rel.any(&|rel| rel.expressions().iter().any(|it| it.contains(&is_cause)));
-    let sets_early = |rel: &Rel| matches!(rel, Rel::Subquery { query, .. } if query.calls(|it| it == AmbientCall::SetVal));
     error.state == SqlState::REFUSED
-        || query.rel.any(&sets_early)
+        || sets_early(&query.rel, false)
         || Meter::new(STEPS).run(has_cause)
+}
+
+/// Whether it has a `setval` in a subquery that runs before it is reached. `is_in_order` says that
+/// those at its top do not.
+fn sets_early(rel: &Rel, is_in_order: bool) -> bool {
+    match rel {
+        Rel::Subquery { input, query, .. } => {
+            !is_in_order && query.calls(|call| call == AmbientCall::SetVal)
+                || sets_early(query, false)
+                || sets_early(input, is_in_order)
+        }
+        _ => rel.inputs().into_iter().any(|(input, _)| sets_early(input, rel.is_in_order())),
+    }
 }

@@ -3,6 +3,9 @@
 //! Three things keep a correlated subquery from costing a scan for each row: an answer is reused
 //! for rows with the same arguments, several run at once, and the part that is the same for every
 //! row is kept and hashed.
+//!
+//! So a subquery runs before anyone knows whether a `CASE` or an `OR` will skip it. If it fails, its
+//! column is [`Value::Failed`], and the error is raised by whichever expression reads that.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -49,6 +52,12 @@ struct Applying<'a, 'e> {
     charge: Charge<'a>,
 }
 
+/// Whether an error comes of what was evaluated, and not of a limit, a cancellation or the cluster.
+fn is_about_values(state: SqlState) -> bool {
+    matches!(state.0, [b'2', b'1' | b'2', ..] | [b'4', b'2', ..] | [b'0', b'A', ..])
+        || state == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+}
+
 impl<'a> Operator<'a, '_> {
     pub(super) fn apply(self, apply: &'a Apply, probe: &[Row]) -> Batches<'a> {
         let (input, charge) = (self.run(&apply.input, probe), self.statement().budget.charge());
@@ -56,24 +65,57 @@ impl<'a> Operator<'a, '_> {
         batches(Applying { operator: self, apply, input, waiting, answers, charge })
     }
 
-    /// As many of the query's rows for `row` as it takes to combine them.
-    fn answer<'r>(self, apply: &'a Apply, row: &'r [Value]) -> BoxFuture<'r, SqlResult<Vec<Row>>>
+    /// The rows to put beside `row`. A subquery has one, of one value.
+    async fn answer(self, apply: &'a Apply, row: &[Value]) -> SqlResult<Vec<Row>> {
+        match apply.combine {
+            Combine::Column(kind) => Ok(vec![vec![self.value(apply, kind, row).await?]]),
+            Combine::Lateral { .. } => self.first_rows(&apply.query, row, usize::MAX).await,
+        }
+    }
+
+    pub(super) async fn value(
+        self,
+        apply: &'a Apply,
+        kind: SubqueryKind,
+        row: &[Value],
+    ) -> SqlResult<Value> {
+        let enough = if kind == SubqueryKind::Exists { 1 } else { 2 };
+        let rows = self.first_rows(&apply.query, row, enough).await;
+        let value = rows.and_then(|rows| match (kind, &rows[..]) {
+            (SubqueryKind::Exists, _) => Ok(Value::Bool(!rows.is_empty())),
+            (SubqueryKind::Scalar, []) => Ok(Value::Null),
+            (SubqueryKind::Scalar, [only]) => Ok(only[0].clone()),
+            (SubqueryKind::Scalar, _) => Err(SqlError::new(
+                SqlState::CARDINALITY_VIOLATION,
+                "more than one row returned by a subquery used as an expression",
+            )),
+        });
+        match value {
+            // One with an effect runs only where it is reached, and must not be left half done.
+            Err(error) if is_about_values(error.state) && !apply.has_effect => {
+                Ok(Value::Failed(error.into()))
+            }
+            value => value,
+        }
+    }
+
+    /// At least `enough` of the rows that `query` has for `row`, or all.
+    fn first_rows<'r>(
+        self,
+        query: &'a Plan,
+        row: &'r [Value],
+        enough: usize,
+    ) -> BoxFuture<'r, SqlResult<Vec<Row>>>
     where
         'a: 'r,
     {
-        let enough = match apply.combine {
-            Combine::Column(SubqueryKind::Exists) => 1,
-            Combine::Column(SubqueryKind::Scalar) => 2,
-            Combine::Lateral { .. } => usize::MAX,
-        };
         async move {
             let scope = self.scope.nested(row);
             let run = self.execution.drawn.start(self.run);
             let nested = Operator { execution: self.execution, scope: &scope, run: &run };
-            let mut rows = nested.collect(nested.run(&apply.query, &[]), enough).await?;
+            let rows = nested.collect(nested.run(query, &[]), enough).await;
             self.execution.drawn.end(&run);
-            rows.truncate(enough);
-            Ok(rows)
+            rows
         }
         .boxed()
     }
@@ -85,15 +127,9 @@ impl<'a> Operator<'a, '_> {
         answer: &[Row],
         out: &mut Vec<Row>,
     ) -> SqlResult<()> {
-        match (how, answer) {
-            (Combine::Column(SubqueryKind::Exists), _) => row.push(Value::Bool(!answer.is_empty())),
-            (Combine::Column(SubqueryKind::Scalar), []) => row.push(Value::Null),
-            (Combine::Column(SubqueryKind::Scalar), [only]) => row.push(only[0].clone()),
-            (Combine::Column(SubqueryKind::Scalar), _) => {
-                let message = "more than one row returned by a subquery used as an expression";
-                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
-            }
-            (Combine::Lateral { on, padding }, _) => {
+        match how {
+            Combine::Column(_) => row.push(answer[0][0].clone()),
+            Combine::Lateral { on, padding } => {
                 let (before, mut charge) = (out.len(), self.statement().budget.charge());
                 for right in answer {
                     let joined = [&row[..], right].concat();
@@ -173,7 +209,7 @@ impl Cursor for Applying<'_, '_> {
             let Some(rows) = self.input.try_next().await? else { return Ok(None) };
             self.waiting = rows.into();
         }
-        if self.charge.bytes() > ANSWER_BYTES || apply.arguments.is_none() {
+        if self.charge.bytes() > ANSWER_BYTES || !apply.is_stable {
             self.answers.clear();
             self.charge.clear();
         }
@@ -181,8 +217,10 @@ impl Cursor for Applying<'_, '_> {
         while runs.len() < CONCURRENT_RUNS.get(apply.depth).copied().unwrap_or(1)
             && let Some(row) = self.waiting.pop_front()
         {
-            let unique = || vec![Value::Int(rows.len() as i64)];
-            let arguments = apply.arguments.as_ref().map_or_else(unique, |used| pick(&row, used));
+            let arguments = match apply.is_stable {
+                true => pick(&row, &apply.arguments),
+                false => vec![Value::Int(rows.len() as i64)],
+            };
             if !self.answers.contains_key(&arguments) {
                 self.answers.insert(arguments.clone(), Vec::new());
                 runs.push(rows.len());

@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod apply;
+mod in_order;
 mod join;
 mod once;
 mod read;
@@ -174,8 +175,8 @@ fn with_params(expr: &Expr, params: &[Value]) -> SqlResult<Expr> {
     meter::spend(resolved.weight() as u64).map(|()| resolved)
 }
 
-/// Which of its own effects a query can see. It must then see them as PostgreSQL would, which takes
-/// each row through all of its operators before it makes the next.
+/// Which of its own effects a query can see, or leave behind if it fails. It must then have them as
+/// PostgreSQL would, which takes each row through all of its operators before it makes the next.
 #[derive(Clone, Copy)]
 struct Effects {
     on_settings: bool,
@@ -184,12 +185,12 @@ struct Effects {
 
 impl Effects {
     fn of(rel: &Rel) -> Self {
-        use AmbientCall::{CurrVal, CurrentSetting, LastVal, SetConfig};
+        use AmbientCall::{CurrVal, CurrentSetting, LastVal, SetConfig, SetVal};
         let has_any = rel.calls(AmbientCall::has_effect);
         let calls = |wanted| has_any && rel.calls(|call| call == wanted);
         Self {
             on_settings: calls(SetConfig) && calls(CurrentSetting),
-            on_sequences: calls(CurrVal) || calls(LastVal),
+            on_sequences: calls(CurrVal) || calls(LastVal) || calls(SetVal),
         }
     }
 
@@ -272,6 +273,9 @@ impl<'a, 'e> Operator<'a, 'e> {
             }
             PlanNode::Project { input, columns } => {
                 self.each(self.run(input, probe), move |row| self.eval_all(columns, &row).map(Some))
+            }
+            PlanNode::InOrder { input, subqueries, columns } => {
+                self.in_order(input, *subqueries, columns, probe)
             }
             PlanNode::Join(join) => self.join(join, probe),
             PlanNode::Apply(apply) => self.apply(apply, probe),

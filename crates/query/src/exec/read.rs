@@ -92,7 +92,7 @@ impl Cursor for Ranges<'_> {
 impl<'a> Operator<'a, '_> {
     pub(super) fn read(self, access: &'a Access, probe: &[Row]) -> SqlResult<Batches<'a>> {
         let tables = self.execution.tables;
-        let filter = access.filter.as_ref().map(|filter| self.without_outer_rows(filter));
+        let filter = access.filter.as_ref().map(|it| self.without_outer_rows(it)).transpose()?;
         // Copies of a constant share its memory only until the filter is sent to a shard.
         meter::check_size(filter.as_ref().map_or(0, Expr::weight) / 4)?;
         let (table, columns) = (access.table.clone(), access.columns.clone());
@@ -129,11 +129,14 @@ impl<'a> Operator<'a, '_> {
         Ok(rows.and_then(paced).boxed())
     }
 
-    fn without_outer_rows(self, filter: &Expr) -> Expr {
-        filter.clone().transform(&mut |node| match node {
-            Expr::Outer { .. } => self.eval(&node, &[]).map_or(node, Expr::Const),
-            _ => node,
-        })
+    fn without_outer_rows(self, filter: &Expr) -> SqlResult<Expr> {
+        let (mut filter, mut outcome) = (filter.clone(), Ok(()));
+        filter.visit_mut(&mut |node| {
+            if outcome.is_ok() && matches!(node, Expr::Outer { .. }) {
+                outcome = self.eval(node, &[]).map(|value| *node = Expr::Const(value));
+            }
+        });
+        outcome.map(|()| filter)
     }
 
     /// The distinct keys that `parts` spell. Null equals nothing, so a key with one is left out.

@@ -59,7 +59,9 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
     let (label, inputs): (&str, Vec<&Plan>) = match node {
         PlanNode::Read(access) => return (Some(describe_access(access)), Vec::new()),
         PlanNode::System { name } => return (Some(format!("Read {name}")), Vec::new()),
-        PlanNode::Project { input, .. } => return (None, vec![input]),
+        PlanNode::Project { input, .. } | PlanNode::InOrder { input, .. } => {
+            return (None, vec![input]);
+        }
         PlanNode::Values { .. } => ("Values", Vec::new()),
         PlanNode::Unnest { .. } => ("Unnest", Vec::new()),
         PlanNode::Filter { input, .. } => ("Filter", vec![input]),

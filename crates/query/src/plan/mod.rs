@@ -60,6 +60,12 @@ pub(crate) enum PlanNode {
         input: Box<Plan>,
         columns: Vec<Expr>,
     },
+    /// A projection that [is in order](Rel::is_in_order). So many [`Apply`]s are at the top of its input.
+    InOrder {
+        input: Box<Plan>,
+        subqueries: usize,
+        columns: Vec<Expr>,
+    },
     Join(Box<Join>),
     Apply(Box<Apply>),
     /// Runs `input` with the rows of `values` as its probe. They stand one level deeper.
@@ -118,8 +124,11 @@ pub(crate) struct Join {
 pub(crate) struct Apply {
     pub input: Plan,
     pub query: Plan,
-    /// The input columns that the answer depends on, or `None` if it may differ each time.
-    pub arguments: Option<Vec<usize>>,
+    /// The input columns that it reads.
+    pub arguments: Vec<usize>,
+    /// Whether the same arguments give the same answer.
+    pub is_stable: bool,
+    pub has_effect: bool,
     pub combine: Combine,
     /// How many subqueries enclose it.
     pub depth: usize,
@@ -288,6 +297,8 @@ impl Planner<'_> {
                 return self.apply(left, right, combine, demand.reading([on]));
             }
             Rel::Subquery { kind, input, query } => {
+                let kept = with_first_settings(query);
+                let query = kept.as_ref().unwrap_or(query);
                 return self.apply(input, query, Combine::Column(*kind), demand);
             }
             Rel::Aggregate { input, groups, aggregates } => {
@@ -405,10 +416,16 @@ impl Planner<'_> {
         outputs: &[Expr],
         mut demand: Demand,
     ) -> SqlResult<Plan> {
+        // The columns from `known` on are of subqueries that run only when an output reads them.
+        let subqueries = if rel.is_in_order() { input.subqueries().count() } else { 0 };
+        let known = if subqueries > 0 { input.width() - subqueries } else { usize::MAX };
+        let runs_one = |expr: &Expr| expr.contains(&|it| bare_column(it) >= Some(known));
         // Only bare columns and constants are substituted, so that no expression can grow.
-        let held = demand.hold_back(|c| matches!(outputs[c], Expr::Column(_) | Expr::Const(_)));
+        let held = demand.hold_back(|c| {
+            matches!(outputs[c], Expr::Column(_) | Expr::Const(_)) && !runs_one(&outputs[c])
+        });
         let kept = |(column, expr): (usize, &Expr)| {
-            let is_needed = demand.columns.contains(&column) || expr.has_effect();
+            let is_needed = demand.columns.contains(&column) || expr.has_effect() || runs_one(expr);
             if is_needed { expr.clone() } else { Expr::NULL }
         };
         let columns: Vec<Expr> = outputs.iter().enumerate().map(kept).collect();
@@ -420,7 +437,11 @@ impl Planner<'_> {
         demand.columns.clear();
         demand.rows = demand.rows.filter(|_| held.is_empty());
         let input = self.plan(input, demand.reading(&columns))?;
-        Ok(self.filtered(input.under(rel, |input| PlanNode::Project { input, columns }), held))
+        let node = |input| match subqueries {
+            0 => PlanNode::Project { input, columns },
+            _ => PlanNode::InOrder { input, subqueries, columns },
+        };
+        Ok(self.filtered(input.under(rel, node), held))
     }
 
     fn apply(
@@ -460,7 +481,7 @@ impl Planner<'_> {
         query.each_expression(0, &mut |expr, _| stable &= expr.is_deterministic());
         let is_once = arguments.is_empty() && on.is_none();
         let is_volatile = !is_once && query.is_volatile();
-        let arguments = (stable || is_once).then_some(arguments);
+        let has_effect = !stable && query.calls(AmbientCall::has_effect);
         self.depth += 1;
         let query = self.plan(query, wanted)?;
         self.depth -= 1;
@@ -472,6 +493,8 @@ impl Planner<'_> {
             input,
             query,
             arguments,
+            is_stable: stable || is_once,
+            has_effect,
             combine,
             depth: self.depth,
         }));
@@ -577,6 +600,17 @@ impl Planner<'_> {
         plan.traits.narrow |= rows.is_some();
         Ok(self.filtered(plan.unordered(), held))
     }
+}
+
+/// A subquery that reads nothing of its row keeps its first answer, as in PostgreSQL, even if it reads
+/// a setting that the statement goes on to change. Two rows decide any subquery's answer.
+fn with_first_settings(query: &Rel) -> Option<Rel> {
+    let needs_keeping = query.calls(|call| call == AmbientCall::CurrentSetting)
+        && !query.is_volatile()
+        && outer_references(query).iter().all(|(depth, _)| *depth > 0);
+    let limit = Some(Expr::Const(Value::Int(2)));
+    needs_keeping
+        .then(|| Rel::once(Rel::Limit { input: query.clone().into(), limit, offset: None }))
 }
 
 /// Whether `expr` may give another value for the same row in the next run of its operator.

@@ -400,8 +400,7 @@ impl<'a> Writer<'a> {
         let (mut seen, mut arrivals) = (BTreeSet::new(), Vec::new());
         for mut row in rows.into_iter().filter(|row| seen.insert(encoded_key(table, row))) {
             let set = set.map(|set| resolve_set(set, self.params, self.statement)).transpose()?;
-            let set = set
-                .map(|set| set.into_iter().map(|(c, e)| (c, narrowed(e, width, &row))).collect());
+            let set = set.map(|set| self.over_own_columns(set, &row)).transpose()?;
             row.truncate(width);
             let filter = filter.as_ref().map(|(short, pinned)| {
                 let pinned = pinned.iter().copied().filter(|column| !table.key.contains(column));
@@ -414,6 +413,21 @@ impl<'a> Writer<'a> {
         // Every key is given up before any is taken, so rows may trade places.
         self.waiting = 0;
         self.admit(arrivals).await
+    }
+
+    /// `set`, without the columns that joins and subqueries have added to `row`. A subquery's failure
+    /// cannot be a constant, so then all is evaluated at once. Such a row is pinned as a whole anyway.
+    fn over_own_columns(
+        &self,
+        set: Vec<(usize, Expr)>,
+        row: &[Value],
+    ) -> SqlResult<Vec<(usize, Expr)>> {
+        let has_failure = row.iter().any(|value| matches!(value, Value::Failed(_)));
+        let own = |expr| match has_failure {
+            true => self.statement.eval(&expr, row, &Scope::default()).map(Expr::Const),
+            false => Ok(narrowed(expr, self.table().columns.len(), row)),
+        };
+        set.into_iter().map(|(column, expr)| Ok((column, own(expr)?))).collect()
     }
 
     /// Guards that the row with this key, if there is one, still fails `filter`.

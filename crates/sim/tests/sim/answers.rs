@@ -72,7 +72,8 @@ async fn a_subquery_that_is_skipped_has_no_effect() {
         (format!("SELECT CASE WHEN true THEN 1 ELSE CASE WHEN true THEN {set} END END"), "1 1"),
         (format!("SELECT CASE WHEN EXISTS (TABLE t) THEN 1 ELSE {set} END"), "1 1"),
         (format!("SELECT true OR EXISTS (SELECT WHERE {set} > 0)"), "t 1"),
-        (format!("SELECT CASE WHEN random() < 0 THEN {set} END"), "0A000 1"),
+        (format!("SELECT CASE WHEN random() < 0 THEN {set} END"), "null 1"),
+        (format!("SELECT max(CASE WHEN random() < 0 THEN {set} END)"), "0A000 1"),
         ("SELECT max(CASE n WHEN 2 THEN (SELECT nextval('s') + n) END) FROM t".into(), "3 2"),
         (format!("SELECT n BETWEEN 9 AND {set} FROM t"), "f f f 1"),
         (format!("SELECT n BETWEEN SYMMETRIC 2 AND {next} FROM t ORDER BY n"), "t t f 2"),
@@ -125,11 +126,17 @@ async fn setval_is_rolled_back_only_with_the_sequence_itself() {
 async fn a_subquery_is_not_seen_to_run_before_what_is_written_earlier() {
     expect_all(&[
         ("CREATE SEQUENCE s; CREATE SEQUENCE r; CREATE TABLE t (n bigint, m bigint)", ""),
-        ("SELECT current_setting('a.c', true), (SELECT set_config('A.c', '1', true))", "0A000"),
-        ("SELECT set_config('a.c', '1', true) || (SELECT current_setting('a.c', true))", "0A000"),
-        ("SELECT nextval('s'), (SELECT nextval('s'))", "0A000"),
-        ("SELECT (SELECT nextval('s') + n), currval('s') FROM t", "0A000"),
-        ("INSERT INTO t VALUES (nextval('s'), (SELECT lastval()))", "0A000"),
+        ("SELECT current_setting('a.c', true), (SELECT set_config('A.c', '1', true))", "null,1"),
+        ("SELECT set_config('a.c', '1', true) || (SELECT current_setting('a.c', true))", "11"),
+        ("SELECT nextval('s'), (SELECT nextval('s'))", "1,2"),
+        ("SELECT (SELECT nextval('s') + n), currval('s') FROM t", ""),
+        ("INSERT INTO t VALUES (nextval('s'), (SELECT lastval())) RETURNING *", "3,3"),
+        ("DELETE FROM t; COMMIT; ALTER SEQUENCE s RESTART", ""),
+        ("SELECT WHERE current_setting('a.c', true) = (SELECT set_config('A.c', '1', true))", "0A000"),
+        ("SELECT WHERE set_config('a.c', '1', true) = (SELECT current_setting('a.c', true))", "0A000"),
+        ("SELECT DISTINCT nextval('s'), (SELECT nextval('s'))", "0A000"),
+        ("SELECT FROM t WHERE (SELECT nextval('s') + n) = currval('s')", "0A000"),
+        ("INSERT INTO t VALUES (nextval('s'), (SELECT lastval())), (0, 0)", "0A000"),
         ("SELECT (SELECT nextval('s')), nextval('s'), nextval('r'), (SELECT 7)", "1,2,1,7"),
         ("SELECT nextval('r'), (SELECT nextval('s'))", "2,3"),
         ("SELECT (SELECT currval('s')) WHERE nextval('s') > 0", "4"),
@@ -145,7 +152,9 @@ async fn a_subquery_may_read_the_serial_of_another_table() {
     expect_all(&[
         ("CREATE TABLE p (id serial); CREATE TABLE c (id serial, p bigint)", ""),
         ("INSERT INTO p DEFAULT VALUES; INSERT INTO c (p) VALUES ((SELECT currval(pg_get_serial_sequence('public.P', 'id')))) RETURNING p", "1"),
-        ("INSERT INTO c (p) VALUES ((SELECT currval(pg_get_serial_sequence('c', 'id'))))", "0A000"),
+        ("INSERT INTO c (p) VALUES ((SELECT currval(pg_get_serial_sequence('c', 'id')))) RETURNING *", "2,2"),
+        ("INSERT INTO p DEFAULT VALUES; INSERT INTO c (p) VALUES (0), ((SELECT currval(pg_get_serial_sequence('p', 'id')))) RETURNING p", "0 2"),
+        ("INSERT INTO c (p) VALUES (0), ((SELECT currval(pg_get_serial_sequence('c', 'id'))))", "0A000"),
     ])
     .await;
 }
@@ -447,4 +456,96 @@ async fn keys_count_in_the_size_of_a_write() {
         let write = format!("{verb} WHERE id = repeat('x', 34000000);");
         assert!(stage.converse(&[&write.repeat(3)]).await.contains("54000"), "{verb}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subquery_that_is_skipped_raises_no_error() {
+    let (name, many) =
+        ("(SELECT name FROM users WHERE id = 10 / t.author)", "(SELECT id FROM users)");
+    let guarded = format!("CASE WHEN t.author <> 0 THEN {name} END");
+    let cases = [
+        ("INSERT INTO users VALUES (1, 'ann'), (2, 'bob'); INSERT INTO threads VALUES (1, 0), (2, 5)".into(), ""),
+        (format!("SELECT {guarded} FROM threads t ORDER BY id"), "null bob"),
+        (format!("SELECT {name} FROM threads t"), "22012"),
+        (format!("SELECT id FROM threads t WHERE author = 0 OR {name} = 'ann'"), "1"),
+        (format!("SELECT id FROM threads t WHERE author = 5 OR {name} = 'ann'"), "22012"),
+        (format!("SELECT author <> 0 AND EXISTS {name} FROM threads t ORDER BY id"), "f t"),
+        (format!("SELECT coalesce(author, {many}) FROM threads ORDER BY 1"), "0 5"),
+        (format!("SELECT coalesce(score, {many}) FROM threads"), "21000"),
+        (format!("SELECT id FROM threads t ORDER BY {guarded}"), "2 1"),
+        (format!("SELECT max({guarded}), min({name}) FILTER (WHERE author > 0) FROM threads t"), "bob,bob"),
+        (format!("SELECT author = 0 OR {name} IN (SELECT name FROM users) FROM threads t"), "t t"),
+        (format!("SELECT {name} IN (SELECT name FROM users) FROM threads t"), "22012"),
+        (format!("SELECT CASE WHEN id > 5 THEN (SELECT {many}) ELSE 0 END FROM threads"), "0 0"),
+        (format!("UPDATE threads t SET score = length({name})"), "22012"),
+        (format!("UPDATE threads t SET score = length({guarded}); SELECT score FROM threads ORDER BY id"), "null 3"),
+        (format!("DELETE FROM threads t WHERE author = 0 OR {name} = 'ann' RETURNING id"), "1"),
+    ];
+    expect_all(&Vec::from_iter(cases.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cached_query_skips_a_subquery_that_comes_to_fail() {
+    let stage = Stage::new().await;
+    let query = "SELECT coalesce(score, (SELECT id FROM users)) FROM threads WHERE id =";
+    stage
+        .run("INSERT INTO users VALUES (1); INSERT INTO threads VALUES (1, 0, 7), (2, 0, NULL)")
+        .await;
+    stage.run(&format!("CREATE CACHE c AS {query} $1")).await;
+    stage.expect(&format!("{query} 1"), "7").await;
+    stage.expect(&format!("{query} 2"), "1").await;
+    stage.run("INSERT INTO users VALUES (2)").await;
+    stage.expect(&format!("{query} 1"), "7").await;
+    let error = stage.try_on(0, &format!("{query} 2")).await.unwrap_err();
+    assert_eq!(error.state.as_str(), "21000");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_select_list_runs_a_subquery_where_it_reaches_it() {
+    let (next, set) = ("(SELECT nextval('s'))", "(SELECT setval('s', 50))");
+    let cases = [
+        ("CREATE SEQUENCE s; CREATE TABLE t (n bigint, m bigint); INSERT INTO t VALUES (1), (2)".into(), ""),
+        ("SELECT set_config('a.x', (SELECT max(n)::text FROM t), true)".into(), "2"),
+        ("SELECT set_config('a.x', '1', true), (SELECT n FROM t WHERE n = current_setting('a.x')::int)".into(), "1,1"),
+        ("SELECT set_config('a.' || n, 'v', true), (SELECT current_setting('a.2', true)) FROM generate_series(1, 2) n".into(), "v,null v,null"),
+        ("SELECT nextval('s'), (SELECT currval('s')) FROM t ORDER BY n".into(), "0A000"),
+        ("SELECT current_setting('a.c', true), (SELECT set_config('A.c', '1', true))".into(), "null,1"),
+        ("SET a.f = 1; SELECT (SELECT current_setting('a.f')), set_config('a.f', '2', true), (SELECT current_setting('a.f'))".into(), "1,2,2"),
+        ("SET a.f = 1; SELECT (SELECT set_config('a.f', (SELECT current_setting('a.f')) || n, true)) FROM t ORDER BY n".into(), "11 12"),
+        ("SELECT CASE WHEN current_setting('a.d', true) IS NULL THEN set_config('a.d', '1', true) || (SELECT set_config('a.e', '2', true)) END".into(), "12"),
+        (format!("SELECT nextval('s'), {next}, nextval('s') + {next} FROM t"), "1,2,7 5,2,10"),
+        ("SELECT (SELECT nextval('s') + 0 * n), currval('s') FROM t".into(), "7,7 8,8"),
+        (format!("SELECT CASE WHEN random() < 0 THEN {set} END, nextval('s')"), "null,9"),
+        (format!("SELECT CASE WHEN nextval('s') > 0 THEN {set} ELSE 0 END, nextval('s')"), "50,51"),
+        (format!("SELECT CASE WHEN count(*) = 0 THEN setval('s', 1) ELSE {set} END FROM t"), "50"),
+        (format!("SELECT CASE WHEN false THEN {set} ELSE 1 END IN (SELECT n FROM t), nextval('s')"), "t,51"),
+        ("INSERT INTO t VALUES (nextval('s'), (SELECT lastval())) RETURNING *".into(), "52,52"),
+        (format!("INSERT INTO t (m, n) SELECT {next}, {next} RETURNING *"), "54,53"),
+        (format!("SELECT count(*) FROM (SELECT {next} FROM t) x; SELECT nextval('s')"), "56"),
+        (format!("SELECT n FROM t WHERE CASE WHEN random() < 0 THEN {set} > 0 END"), "0A000"),
+        ("SELECT EXISTS (SELECT nextval('s'), (SELECT currval('s')))".into(), "0A000"),
+    ];
+    expect_all(&Vec::from_iter(cases.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_statement_keeps_the_setval_that_it_had_reached() {
+    let mut steps = vec![(
+        "CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1)".to_owned(),
+        "",
+    )];
+    for (rest, state, next) in [
+        ("setval('s', 50), (SELECT n FROM t)", "21000", "51"),
+        ("(SELECT n FROM t), setval('s', 50)", "21000", "1"),
+        ("(SELECT setval('s', 50)), 1 / (n - 1) FROM t", "22012", "51"),
+        ("1 / (n - 1), (SELECT setval('s', 50)) FROM t", "22012", "1"),
+        ("(SELECT setval('s', 50) FROM t)", "21000", "51"),
+        ("setval('s', 10 * n) FROM generate_series(1, 5) n WHERE 1 / (3 - n) >= 0", "22012", "21"),
+        ("setval('s', n), (SELECT 1 / (3 - n)) FROM generate_series(1, 5) n", "22012", "4"),
+        ("n FROM t WHERE 1 / (n - 1) = (SELECT setval('s', 50))", "22012", "1"),
+    ] {
+        steps.push((format!("ALTER SEQUENCE s RESTART; SELECT {rest}"), state));
+        steps.push(("SELECT nextval('s')".into(), next));
+    }
+    expect_all(&Vec::from_iter(steps.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
 }

@@ -2,6 +2,7 @@
 //!
 //! That shows only through a sequence or a setting: if PostgreSQL might not have run the subquery at
 //! all, or if it would overtake a call that is about the same one, and either changes it.
+//! A select list seldom comes to this, since it can be [evaluated in order](Rel::is_in_order).
 
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{AmbientCall, CatalogCall, Expr, Function, SqlError, SqlResult, Value};
@@ -18,6 +19,12 @@ pub(super) struct Touched {
     late: Vec<Touch>,
     /// By their subqueries that run for each row, and for many rows before anything else does.
     early: Vec<Touch>,
+}
+
+impl Touched {
+    pub fn is_empty(&self) -> bool {
+        self.late.is_empty() && self.early.is_empty()
+    }
 }
 
 /// A call that reads or changes a sequence or a setting.
@@ -126,23 +133,36 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// For the parts of `expr` that a constant decides.
+    pub(super) fn refuse_folded_effects(&mut self, expr: &Expr) -> SqlResult<()> {
+        expr.children().into_iter().try_for_each(|child| self.refuse_folded_effects(child))?;
+        self.refuse_effects(folded_away(expr))
+    }
+
     /// For `values` of which PostgreSQL's plan may skip any.
     pub(super) fn refuse_effects<'e>(
         &mut self,
         values: impl IntoIterator<Item = &'e Expr>,
     ) -> SqlResult<()> {
         let has_one = values.into_iter().any(|value| !self.effects_of(value).is_empty());
-        if has_one { Err(refusal(MAY_BE_SKIPPED)) } else { Ok(()) }
+        if has_one { Err(may_be_skipped()) } else { Ok(()) }
     }
 }
 
-const MAY_BE_SKIPPED: &str = "a subquery that changes a sequence or a setting, and may be skipped,";
+pub(super) fn may_be_skipped() -> SqlError {
+    refusal("a subquery that changes a sequence or a setting, and may be skipped,")
+}
 
 /// For the rows of an `EXISTS`, whose select list and order PostgreSQL may drop.
 pub(super) fn refuse_unread_effects(rows: &Rel) -> SqlResult<()> {
     match rows {
+        Rel::Project { columns, .. }
+            if rows.is_in_order() && columns.iter().any(Expr::has_effect) =>
+        {
+            Err(may_be_skipped())
+        }
         Rel::Subquery { query, .. } if query.calls(AmbientCall::has_effect) => {
-            Err(refusal(MAY_BE_SKIPPED))
+            Err(may_be_skipped())
         }
         Rel::Subquery { input, .. }
         | Rel::Aggregate { input, .. }

@@ -54,7 +54,7 @@ impl Binder<'_> {
             bail!(NOT_SUPPORTED, "set-returning functions are not allowed in {}", clause.name);
         }
         let rows = Rel::Unnest { array: lift(value.expr, 1) };
-        Ok(Typed { expr: self.append(Appended { kind: None, query: rows })?, ..value })
+        Ok(Typed { expr: self.append(Appended::new(None, rows))?, ..value })
     }
 
     /// Also whether it returns a set, in which case its expression is an array of its type.

@@ -452,6 +452,11 @@ impl Binder<'_> {
         }
         tail.keys().try_for_each(|key| self.place(&mut stage, key))?;
         let Tail { mut outputs, order, distinct_on, .. } = tail;
+        if !order.is_empty() && outputs.len() > 1 && !self.level().appended.is_empty() {
+            // If PostgreSQL sorts, it runs subqueries before that, and other columns' volatile calls after.
+            let mut early = Stage { placed: stage.placed.clone(), ..Stage::new(build::unit()) };
+            outputs.iter().try_for_each(|it| self.check_overtaking(&mut early, &it.value.expr))?;
+        }
         if !order.is_empty() {
             stage.wrap(|input| Rel::Sort { input: Box::new(input), by: order });
         }
@@ -463,7 +468,13 @@ impl Binder<'_> {
         if limit.is_some() || offset.is_some() {
             stage.wrap(|input| Rel::Limit { input: Box::new(input), limit, offset });
         }
-        outputs.iter_mut().try_for_each(|output| self.place(&mut stage, &mut output.value.expr))?;
+        // A literal or a parameter stays where it is, since it may have no type yet.
+        let values = outputs.iter_mut().map(|output| &mut output.value.expr);
+        let mut values: Vec<_> =
+            values.filter(|value| !matches!(value, Expr::Const(_) | Expr::Param(_))).collect();
+        if !self.place_in_order(&mut stage, &mut values)? {
+            values.into_iter().try_for_each(|value| self.place(&mut stage, value))?;
+        }
         Ok(Selection { input: stage.rel, outputs })
     }
 

@@ -42,11 +42,15 @@ impl Binder<'_> {
         if self.level().appended.is_empty() {
             return Ok(Rel::Values { rows, width });
         }
-        let mut inputs = Vec::new();
+        // Of several rows that are inserted, PostgreSQL evaluates the defaults last.
+        let (mut inputs, is_alone) = (Vec::new(), rows.len() == 1);
         for mut row in rows {
             let has_subquery = row.iter().flat_map(Expr::columns).any(|column| column >= APPENDED);
             if has_subquery {
                 let mut stage = Stage::new(build::unit());
+                if is_alone && self.place_in_order(&mut stage, &mut Vec::from_iter(&mut row))? {
+                    return Ok(stage.rel);
+                }
                 row.iter_mut().try_for_each(|expr| self.place(&mut stage, expr))?;
                 inputs.push(build::project(stage.rel, row));
             } else if let Some(Rel::Values { rows, .. }) = inputs.last_mut() {

@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::{BoolExprType, SubLinkType};
-use tributary_schema::{Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind};
+use tributary_schema::{
+    Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind, order_shows,
+};
 use tributary_value::{AmbientCall, Expr, SqlResult, Value};
 
-use super::effects::{Touched, refuse_unread_effects};
+use super::effects::{Touched, may_be_skipped, refuse_unread_effects};
 use super::select::Selection;
 use super::types::{Typed, array_of};
 use super::{Binder, check_depth, check_list, rel_size};
@@ -26,11 +28,32 @@ pub(super) const APPENDED: usize = 1 << 28;
 /// The placeholder of a level's first aggregate.
 pub(super) const AGGREGATES: usize = 1 << 29;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub(super) struct Appended {
     /// `None` for a function that returns a set, which repeats the row for each element.
     pub kind: Option<SubqueryKind>,
     pub query: Rel,
+    /// How many limits [`Binder::skip_effects`] has put on top of `query`.
+    guards: usize,
+    /// Whether it lacks one, since what decides if it is skipped cannot be evaluated twice.
+    is_unguarded: bool,
+    /// Whether it is written more than once.
+    is_shared: bool,
+}
+
+impl Appended {
+    pub fn new(kind: Option<SubqueryKind>, query: Rel) -> Appended {
+        Appended { kind, query, guards: 0, is_unguarded: false, is_shared: false }
+    }
+
+    /// For where it runs only if it is reached.
+    fn drop_guards(&mut self) {
+        for _ in 0..std::mem::take(&mut self.guards) {
+            let Rel::Limit { input, .. } = &mut self.query else { unreachable!("a guard is one") };
+            self.query = std::mem::replace(input, build::unit());
+        }
+        self.is_unguarded = false;
+    }
 }
 
 /// A relation under construction, and where it has the values of placeholders.
@@ -71,6 +94,60 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// Projects `stage` to `columns` [in order](Rel::is_in_order), if their subqueries need that and
+    /// nothing has been evaluated too early for it. The columns then become those of the new rows.
+    pub(super) fn place_in_order(
+        &mut self,
+        stage: &mut Stage,
+        columns: &mut [&mut Expr],
+    ) -> SqlResult<bool> {
+        if self.level().appended.is_empty() || !stage.touched.is_empty() {
+            return Ok(false);
+        }
+        let is_new = |column: &usize| *column >= APPENDED && !stage.placed.contains_key(column);
+        let read: BTreeSet<_> = columns.iter().flat_map(|it| it.columns()).filter(is_new).collect();
+        let whole = Expr::Array(read.iter().copied().map(Expr::Column).collect());
+        let mut needed = self.subqueries_of(&whole);
+        needed.retain(|at| is_new(&(APPENDED + at)));
+        let appended = &self.level().appended;
+        let has_set = read.iter().any(|column| appended[column - APPENDED].kind.is_none());
+        let queries = needed.iter().map(|at| &appended[*at].query);
+        if has_set || !order_shows(columns.iter().map(|it| &**it), queries) {
+            return Ok(false);
+        }
+        // One that only another subquery reads is run just before that, and so keeps its guards.
+        read.iter().for_each(|column| self.level().appended[column - APPENDED].drop_guards());
+        let mut projected = Vec::new();
+        for column in columns {
+            self.refuse_folded_effects(column)?;
+            self.unshare(column, &read)?;
+            column.columns().into_iter().try_for_each(|it| self.provide(stage, it))?;
+            stage.substitute(column, 0);
+            let moved = Expr::Column(projected.len());
+            projected.push(std::mem::replace(*column, moved));
+        }
+        stage.wrap(|input| build::project(input, projected));
+        stage.placed.clear();
+        Ok(true)
+    }
+
+    /// Each mention of a subquery that reads a setting gets its own, since the setting may change
+    /// between them. Only the placeholders `among` these have yet to be placed.
+    fn unshare(&mut self, expr: &mut Expr, among: &BTreeSet<usize>) -> SqlResult<()> {
+        if let Expr::Column(column) = expr
+            && among.contains(column)
+            && let shared @ Appended { is_shared: true, .. } =
+                &self.level().appended[*column - APPENDED]
+            && shared.query.calls(|call| call == AmbientCall::CurrentSetting)
+        {
+            let (copy, appended) = (shared.clone(), &mut self.level().appended);
+            *column = APPENDED + appended.len();
+            appended.push(copy);
+            return check_list(appended.len());
+        }
+        expr.children_mut().into_iter().try_for_each(|child| self.unshare(child, among))
+    }
+
     pub(super) fn place_filter(&mut self, stage: &mut Stage, mut condition: Expr) -> SqlResult<()> {
         self.place(stage, &mut condition)?;
         stage.wrap(|input| build::filter(input, condition));
@@ -82,7 +159,11 @@ impl Binder<'_> {
         if column < APPENDED || stage.placed.contains_key(&column) {
             return Ok(());
         }
-        let Appended { kind, mut query } = self.level().appended[column - APPENDED].clone();
+        let Appended { kind, mut query, is_unguarded, .. } =
+            self.level().appended[column - APPENDED].clone();
+        if is_unguarded {
+            return Err(may_be_skipped());
+        }
         self.charge(rel_size(&query))?;
         correlated_columns(&query).into_iter().try_for_each(|read| self.provide(stage, read))?;
         query.each_expression_mut(1, &mut |expr, level| stage.substitute(expr, level));
@@ -110,8 +191,10 @@ impl Binder<'_> {
     pub(super) fn append(&mut self, new: Appended) -> SqlResult<Expr> {
         self.check_takes_subqueries()?;
         let level = self.level();
-        let known = level.appended.iter().position(|known| *known == new);
+        let known =
+            level.appended.iter().position(|it| it.kind == new.kind && it.query == new.query);
         if let Some(index) = known.filter(|_| !new.query.is_volatile()) {
+            level.appended[index].is_shared = true;
             return Ok(Expr::Column(APPENDED + index));
         }
         if new.kind.is_none() && level.appended.iter().any(|known| known.kind.is_none()) {
@@ -140,8 +223,13 @@ impl Binder<'_> {
         let limit = Expr::Case { arms, otherwise: Box::new(Expr::NULL) };
         // What decides is never skipped. The subject of a `CASE` is part of each condition.
         for at in &skipped - &self.subqueries_of(&limit) {
+            if limit.is_volatile() {
+                self.level().appended[at].is_unguarded = true;
+                continue;
+            }
             let limit = Some(lift(self.repeat(&limit)?, 1));
-            let query = &mut self.level().appended[at].query;
+            let Appended { query, guards, .. } = &mut self.level().appended[at];
+            *guards += 1;
             let input = Box::new(std::mem::replace(query, build::unit()));
             *query = Rel::Limit { input, limit, offset: None };
         }
@@ -184,7 +272,7 @@ impl Binder<'_> {
     }
 
     fn exists(&mut self, query: Rel) -> SqlResult<Expr> {
-        self.append(Appended { kind: Some(SubqueryKind::Exists), query })
+        self.append(Appended::new(Some(SubqueryKind::Exists), query))
     }
 
     fn subselect(&mut self, link: &pg::SubLink) -> SqlResult<Selection> {
@@ -219,7 +307,7 @@ impl Binder<'_> {
             _ => bail!(SYNTAX_ERROR, "subquery must return only one column"),
         };
         let query = if is_drawn_once(&query) { Rel::once(query) } else { query };
-        let expr = self.append(Appended { kind: Some(SubqueryKind::Scalar), query })?;
+        let expr = self.append(Appended::new(Some(SubqueryKind::Scalar), query))?;
         Ok(Typed { expr, ..value })
     }
 
@@ -351,7 +439,7 @@ fn tested_once(query: Rel) -> Rel {
 /// row, and are not themselves volatile, PostgreSQL makes it a join, which evaluates its `FROM` once.
 pub(super) fn joined_once(query: Rel) -> Rel {
     match query {
-        _ if !has_own_draws(&query) || is_drawn_once(&query) => query,
+        _ if !has_own_draws(&query) || is_drawn_once(&query) || query.is_in_order() => query,
         Rel::Project { input, columns } if !columns.iter().any(Expr::is_volatile) => {
             build::project(once_or_joined(*input), columns)
         }

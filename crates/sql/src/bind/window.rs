@@ -49,9 +49,7 @@ impl Binder<'_> {
             (!level.clause.sets, &format!("a window function in {}", level.clause.name)),
         ])?;
         let index = *level.total.get_or_insert_with(|| {
-            level
-                .appended
-                .push(Appended { kind: Some(SubqueryKind::Scalar), query: build::unit() });
+            level.appended.push(Appended::new(Some(SubqueryKind::Scalar), build::unit()));
             level.appended.len() - 1
         });
         Ok(Typed::new(Expr::Column(APPENDED + index), Type::Int8))

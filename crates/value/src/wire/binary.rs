@@ -46,6 +46,7 @@ pub fn write(out: &mut impl Buffer, value: &Value, ty: Type) {
             out.put_i32(interval.months);
         }
         (Value::Uuid(bytes), _) => out.put_slice(bytes),
+        (Value::Failed(_), _) => unreachable!("no expression gives it"),
         (Value::Array(numbers), Type::Int2Vector) => write_array(out, numbers, Type::Int2),
         (Value::Array(elements), _) => write_array(out, elements, ty.element().unwrap_or(ty)),
     }

@@ -33,6 +33,7 @@ pub fn write(out: &mut impl Buffer, value: &Value, ty: Type) {
             datetime::write_timestamp(out, *at, (ty == Type::Timestamptz).then_some(0))
         }
         Value::Interval(interval) => datetime::write_interval(out, *interval),
+        Value::Failed(_) => unreachable!("no expression gives it"),
         Value::Uuid(bytes) => {
             write_hex(out, &bytes[..4]);
             for group in [4..6, 6..8, 8..10, 10..16] {
