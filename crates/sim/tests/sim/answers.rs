@@ -549,3 +549,15 @@ async fn a_failed_statement_keeps_the_setval_that_it_had_reached() {
     }
     expect_all(&Vec::from_iter(steps.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_query_of_an_insert_recalls_a_number_before_its_row_draws_one() {
+    expect_all(&[
+        ("CREATE TABLE p (id serial); CREATE TABLE c (id serial, p bigint); ALTER SEQUENCE p_id_seq RESTART 70", ""),
+        ("INSERT INTO p DEFAULT VALUES; INSERT INTO c (p) SELECT lastval() RETURNING *", "1,70"),
+        ("SELECT nextval('c_id_seq'); INSERT INTO c (p) SELECT currval('c_id_seq') FROM generate_series(1, 2) RETURNING *", "3,2 4,3"),
+        ("INSERT INTO c (p) VALUES (lastval()) RETURNING *", "5,5"),
+        ("SELECT nextval('p_id_seq'); INSERT INTO c (p) VALUES (lastval()), (lastval()) RETURNING *", "6,71 7,6"),
+    ])
+    .await;
+}

@@ -194,7 +194,10 @@ impl<'a> Binder<'a> {
             self.check_lasting(table, column)?;
             values.push(self.assign(output.value, &table.columns[column])?);
         }
-        Ok(build::project(selection.input, full_row(table, &columns, values)))
+        Ok(match may_recall_own_number(table, values.iter()) {
+            true => with_defaults(table, &columns, build::project(selection.input, values)),
+            false => build::project(selection.input, full_row(table, &columns, values)),
+        })
     }
 
     fn inserted_values(
@@ -221,9 +224,15 @@ impl<'a> Binder<'a> {
         for list in lists {
             let values = ast::items(list).iter().zip(columns);
             let values = values.map(|(node, &column)| self.value_or_default(node, table, column));
-            rows.push(full_row(table, columns, values.collect::<SqlResult<_>>()?));
+            rows.push(values.collect::<SqlResult<_>>()?);
         }
-        self.rows(rows, table.columns.len())
+        // PostgreSQL takes several rows for a query, but evaluates one in the order of the table's columns.
+        if rows.len() > 1 && may_recall_own_number(table, rows.iter().flatten()) {
+            let width = rows[0].len();
+            return Ok(with_defaults(table, columns, self.rows(rows, width)?));
+        }
+        let rows = rows.into_iter().map(|values| full_row(table, columns, values));
+        self.rows(rows.collect(), table.columns.len())
     }
 
     fn value_or_default(&mut self, node: &Node, table: &Table, column: usize) -> SqlResult<Expr> {
@@ -446,6 +455,33 @@ impl<'a> Binder<'a> {
                 "Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE."
             )))
     }
+}
+
+/// Whether a `lastval` or a `currval` among `values` could see a number that is drawn for the same row.
+fn may_recall_own_number<'e>(table: &'e Table, values: impl Iterator<Item = &'e Expr>) -> bool {
+    use AmbientCall::{CurrVal, LastVal, NextVal};
+    // Each sequence that is named by a constant, and `None` for any other.
+    let (mut recalled, mut drawn) = (BTreeSet::new(), BTreeSet::new());
+    for expr in values.chain(table.columns.iter().flat_map(|column| &column.default)) {
+        expr.visit(&mut |node| {
+            if let Expr::Call(Function::Ambient(call @ (CurrVal | LastVal | NextVal)), args) = node
+            {
+                let sequences = if *call == NextVal { &mut drawn } else { &mut recalled };
+                sequences.insert(args.first().and_then(Expr::as_const).cloned());
+            }
+        });
+    }
+    let may_be_among =
+        |some: &BTreeSet<_>, others: &BTreeSet<_>| some.contains(&None) && !others.is_empty();
+    !recalled.is_disjoint(&drawn)
+        || may_be_among(&recalled, &drawn)
+        || may_be_among(&drawn, &recalled)
+}
+
+/// Whole rows of `table`, from `rows` of its first so many `columns`. Each row's defaults are evaluated after it.
+fn with_defaults(table: &Table, columns: &[usize], rows: Rel) -> Rel {
+    let given = build::columns(0..rows.width());
+    build::project(rows, full_row(table, columns, given))
 }
 
 /// Only then do the columns give the values their types, and may `DEFAULT` appear.
