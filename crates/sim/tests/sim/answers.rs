@@ -551,6 +551,23 @@ async fn a_failed_statement_keeps_the_setval_that_it_had_reached() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cached_sum_of_floats_keeps_nothing_of_a_value_that_has_left() {
+    let (stage, query) = (Stage::new().await, "SELECT sum(x), avg(x) FROM f WHERE k = 1");
+    stage.run("CREATE TABLE f (k int, n int, x float8, PRIMARY KEY (k, n))").await;
+    stage.run("INSERT INTO f SELECT 1, n, 0.25 FROM generate_series(1, 400) n").await;
+    stage.run(&format!("CREATE CACHE c AS {}", query.replace('1', "$1"))).await;
+    stage.expect(query, "100,0.25").await;
+    for (value, sum) in
+        [("1e20", "1e+20"), ("1e308", "1e+308"), ("Infinity", "Infinity"), ("NaN", "NaN")]
+    {
+        stage.run(&format!("INSERT INTO f VALUES (1, 0, '{value}')")).await;
+        assert!(stage.run(query).await.starts_with(&format!("{sum},")), "{value}");
+        stage.run("DELETE FROM f WHERE n = 0").await;
+        stage.expect_resident(query, "100,0.25").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_query_of_an_insert_recalls_a_number_before_its_row_draws_one() {
     expect_all(&[
         ("CREATE TABLE p (id serial); CREATE TABLE c (id serial, p bigint); ALTER SEQUENCE p_id_seq RESTART 70", ""),
