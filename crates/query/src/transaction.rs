@@ -640,12 +640,12 @@ impl Transaction {
         let drawn = context.session.drawn.clone();
         let mut attempts = Attempts::new(engine, context.epoch, context.deadline);
         loop {
-            let (epoch, last) = match attempts.epoch_under(context.catalog.version) {
+            let (mut epoch, last) = match attempts.epoch_under(context.catalog.version) {
                 Ok(epoch) => (epoch, batch.len() - 1),
                 Err(error) => return (Outcome::at(context.epoch, Err(error)), 0),
             };
             context.session.drawn = drawn.clone();
-            if let Err(error) = this.draft_batch(batch, epoch, context).await {
+            if let Err(error) = this.draft_batch(batch, &mut epoch, context).await {
                 return (Outcome::at(epoch, Err(error)), this.steps.len().min(last));
             }
             let ops = match this.ops(context.catalog) {

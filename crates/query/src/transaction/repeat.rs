@@ -16,7 +16,7 @@ use super::{Drafted, Isolation, MAX_KEPT_QUERY_BYTES, Transaction};
 use crate::ambient::Tape;
 use crate::engine::serialization_failure;
 use crate::scalar::row_size;
-use crate::tables::Overlay;
+use crate::tables::{Later, Overlay};
 use crate::write::{Draft, Schedule};
 use crate::{Affected, Context, PreparedWrite};
 
@@ -161,20 +161,24 @@ impl Transaction {
     }
 
     /// Drafts `batch` at `epoch` in place of all its steps. After an error, those before it remain.
+    /// A slow insert may move `epoch` [on](Later), and the statements after it read there.
     pub(super) async fn draft_batch(
         &mut self,
         batch: &[(Arc<PreparedWrite>, Vec<Value>)],
-        epoch: Epoch,
+        epoch: &mut Epoch,
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
         let mut earlier = self.start_again().into_iter().filter_map(|step| step.statement);
         for (write, params) in batch.iter().cloned() {
             let mut tape = earlier.next().map(|statement| statement.tape).unwrap_or_default();
             tape.forget_numbers();
-            let draft = self.draft((&write, &params), &mut tape, (epoch, None), context).await?;
-            self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft)?;
+            let later = write.inserts_given_rows().then(Later::default);
+            let when = (*epoch, later.as_ref());
+            let draft = self.draft((&write, &params), &mut tape, when, context).await;
+            *epoch = later.map_or(*epoch, |later| later.or(*epoch));
+            self.push(Some(Repeatable { work: Work::Write(write), params, tape }), draft?)?;
         }
-        self.check_deferred_at(epoch, context).await
+        self.check_deferred_at(*epoch, context).await
     }
 }
 

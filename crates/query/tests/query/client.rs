@@ -192,6 +192,7 @@ impl Client {
         };
         let batch: Vec<_> = script.split(';').map(prepare).collect();
         let mut context = context(&catalog, self.epoch, &mut self.session);
+        context.deadline += self.leeway;
         let (outcome, at) = self.engine.write_batch(&batch, &mut context).await;
         match self.acknowledge(outcome).await {
             Ok(answers) => Ok(answers.iter().map(|affected| affected.count).collect()),

@@ -73,3 +73,20 @@ async fn an_insert_that_outlasts_its_epoch_finds_conflicts_as_they_are_by_then()
     }
     assert_eq!(client.retries(), 0.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_goes_on_at_the_epoch_that_its_slow_insert_has_moved_to() {
+    let database = Database::start(1, TABLES).await;
+    let (mut client, mut other) = (database.connect(0), database.connect(0));
+    client.leeway = Duration::from_secs(60);
+    let script = "INSERT INTO t SELECT generate_series(1, 20000) ON CONFLICT DO NOTHING;
+        DELETE FROM t WHERE id < 10";
+    let mut batch = pin!(client.batch(script));
+    assert!(futures::poll!(&mut batch).is_pending());
+    other.ok("INSERT INTO t VALUES (7)").await;
+    for second in 0..15 {
+        other.ok(&format!("INSERT INTO other VALUES ({second})")).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(batch.await, Ok(vec![19_999, 9]));
+}
