@@ -11,6 +11,12 @@ A statement with a `setval` takes each row through all of its operators before t
 In `WHERE`, and between the columns of a sorted list, PostgreSQL's order depends on its plan: it reorders conditions by cost, and puts volatile columns off until after a sort.
 The refusals stay there, as they do with `DISTINCT` and in aggregates. A failed statement still drops a `setval` that is in a subquery outside a plain select list (x60).
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_select_list_runs_a_subquery_where_it_reaches_it`, `a_failed_statement_keeps_the_setval_that_it_had_reached`.
+At first such a list evaluated every column that has a subquery, even one that no outer query reads, so `1 / n + (SELECT 1)` there failed a statement that had worked.
+Now only a column with an effect is kept. And a `nextval` no longer counts as something that a subquery's `current_setting` could show, which had refused an `EXISTS`.
+
+To keep every `setval` would not close the rest: `WHERE 1 / n = (SELECT setval('s', 50))` would then wind back a sequence that PostgreSQL leaves alone. Nor can it be refused, since it works when nothing fails.
+
+**Test.** `crates/sim/tests/sim/answers.rs`: `a_select_list_runs_a_subquery_where_it_reaches_it`, `a_failed_statement_keeps_the_setval_that_it_had_reached`,
+`a_column_that_nobody_reads_is_evaluated_only_for_an_effect`.
 
 **Cost.** Such a select list runs its subqueries one at a time, where it ran sixteen.

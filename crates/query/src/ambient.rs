@@ -70,7 +70,8 @@ pub struct SessionState {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Drawn {
     by_sequence: BTreeMap<String, Value>,
-    last: Option<Value>,
+    /// The name of the sequence that `nextval` was last called on, and its `currval`.
+    last: Option<(String, Value)>,
 }
 
 impl SessionState {
@@ -80,8 +81,16 @@ impl SessionState {
         std::mem::take(&mut self.restarts)
     }
 
-    fn note_drawn(&mut self, sequence: &Sequence, value: &Value) {
-        let by_sequence = &mut Arc::make_mut(&mut self.drawn).by_sequence;
+    /// For a `nextval`, or a `setval` whose value counts as drawn.
+    fn note_drawn(&mut self, call: AmbientCall, sequence: &Sequence, value: &Value) {
+        let Drawn { by_sequence, last } = Arc::make_mut(&mut self.drawn);
+        match last {
+            Some((name, drawn)) if *name == sequence.name => *drawn = value.clone(),
+            _ if call == AmbientCall::NextVal => {
+                *last = Some((sequence.name.clone(), value.clone()));
+            }
+            _ => {}
+        }
         match by_sequence.get_mut(&sequence.name) {
             Some(drawn) => *drawn = value.clone(),
             None => _ = by_sequence.insert(sequence.name.clone(), value.clone()),
@@ -355,12 +364,13 @@ impl<'a> Ambience<'a> {
                     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 })
             }
-            AmbientCall::LastVal => state.session.drawn.last.clone().ok_or_else(|| {
-                SqlError::new(
+            AmbientCall::LastVal => match &state.session.drawn.last {
+                Some((_, value)) => Ok(value.clone()),
+                None => Err(SqlError::new(
                     SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "lastval is not yet defined in this session",
-                )
-            }),
+                )),
+            },
             AmbientCall::SetVal => {
                 self.environment.check_may_move_sequences()?;
                 state.session.set_value(self.catalog, args)
@@ -430,10 +440,7 @@ impl World for Ambience<'_> {
         if let (AmbientCall::NextVal, _) | (AmbientCall::SetVal, [.., Value::Bool(true)]) =
             (call, args)
         {
-            state.session.note_drawn(sequence_of(self.catalog, args)?, &answer);
-        }
-        if call == AmbientCall::NextVal {
-            Arc::make_mut(&mut state.session.drawn).last = Some(answer.clone());
+            state.session.note_drawn(call, sequence_of(self.catalog, args)?, &answer);
         }
         Ok(answer)
     }

@@ -206,9 +206,10 @@ pub fn order_shows<'a>(
     columns: impl Iterator<Item = &'a Expr> + Clone,
     mut subqueries: impl Iterator<Item = &'a Rel>,
 ) -> bool {
-    use AmbientCall::{CurrVal, CurrentSetting, LastVal};
+    use AmbientCall::{CurrVal, CurrentSetting, LastVal, SetConfig};
+    let sets_config = |column: &Expr| column.calls(|call| call == SetConfig);
     subqueries.any(|query| {
         query.calls(|call| call.has_effect() || matches!(call, CurrVal | LastVal))
-            || query.calls(|call| call == CurrentSetting) && columns.clone().any(Expr::has_effect)
+            || query.calls(|call| call == CurrentSetting) && columns.clone().any(sets_config)
     })
 }

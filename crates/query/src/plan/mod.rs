@@ -424,8 +424,12 @@ impl Planner<'_> {
         let held = demand.hold_back(|c| {
             matches!(outputs[c], Expr::Column(_) | Expr::Const(_)) && !runs_one(&outputs[c])
         });
+        let effects = if subqueries > 0 { columns_with_effects(input) } else { BTreeSet::new() };
+        let has_effect = |expr: &Expr| {
+            expr.has_effect() || runs_one(expr) && !expr.columns().is_disjoint(&effects)
+        };
         let kept = |(column, expr): (usize, &Expr)| {
-            let is_needed = demand.columns.contains(&column) || expr.has_effect() || runs_one(expr);
+            let is_needed = demand.columns.contains(&column) || has_effect(expr);
             if is_needed { expr.clone() } else { Expr::NULL }
         };
         let columns: Vec<Expr> = outputs.iter().enumerate().map(kept).collect();
@@ -600,6 +604,17 @@ impl Planner<'_> {
         plan.traits.narrow |= rows.is_some();
         Ok(self.filtered(plan.unordered(), held))
     }
+}
+
+/// The columns of the subqueries at the top of `rel` that have an effect, or read one that has.
+fn columns_with_effects(rel: &Rel) -> BTreeSet<usize> {
+    let Rel::Subquery { input, query, .. } = rel else { return BTreeSet::new() };
+    let mut columns = columns_with_effects(input);
+    let reads_one = |(depth, column): &(usize, usize)| *depth == 0 && columns.contains(column);
+    if query.calls(AmbientCall::has_effect) || outer_references(query).iter().any(reads_one) {
+        columns.insert(input.width());
+    }
+    columns
 }
 
 /// A subquery that reads nothing of its row keeps its first answer, as in PostgreSQL, even if it reads

@@ -578,3 +578,33 @@ async fn the_query_of_an_insert_recalls_a_number_before_its_row_draws_one() {
     ])
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_column_that_nobody_reads_is_evaluated_only_for_an_effect() {
+    let from = |columns| format!("FROM (SELECT n, {columns} FROM t) x; SELECT nextval('s')");
+    let cases = [
+        ("CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (0)".into(), ""),
+        (format!("SELECT n {}", from("(SELECT nextval('s')), 1 / n + (SELECT 1)")), "2"),
+        (format!("SELECT n {}", from("(SELECT nextval('s')), (SELECT 1 / n)")), "4"),
+        (format!("SELECT n {}", from("(SELECT nextval('s')) IN (SELECT n FROM t)")), "6"),
+        ("SELECT EXISTS (SELECT (SELECT current_setting('a.b', true)), nextval('s'))".into(), "t"),
+    ];
+    expect_all(&Vec::from_iter(cases.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lastval_follows_a_setval_of_the_sequence_that_was_last_drawn_from() {
+    expect_all(&[
+        (
+            "CREATE SEQUENCE s; CREATE SEQUENCE r; COMMIT; SELECT setval('s', 5); SELECT lastval()",
+            "55000",
+        ),
+        (
+            "SELECT nextval('s'); SELECT setval('s', 50); SELECT setval('s', 60); SELECT lastval()",
+            "60",
+        ),
+        ("SELECT nextval('s'); SELECT setval('r', 70); SELECT lastval()", "61"),
+        ("SELECT nextval('r'); SELECT setval('r', 90, false); SELECT lastval()", "71"),
+    ])
+    .await;
+}
