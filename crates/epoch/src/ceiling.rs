@@ -24,6 +24,8 @@ const DRIFT: u32 = 5000;
 /// An answer that is this prompt needs no other until clocks have drifted by about as much.
 const PROMPT: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// An older answer allows for so much drift that writes would be refused needlessly.
+const LONGEST_USE: Duration = Duration::from_secs(100);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,10 @@ struct Reading {
 }
 
 impl Reading {
+    fn serves(&self, term: u64) -> bool {
+        self.term == term && self.asked.elapsed() < LONGEST_USE
+    }
+
     fn by(self, now: Instant) -> ClusterTime {
         self.time + (now - self.asked) + (now - self.asked) / DRIFT
     }
@@ -61,9 +67,9 @@ pub(crate) struct Ceiling {
 }
 
 impl Ceiling {
-    /// `None` until the leader of that term has answered.
+    /// `None` unless the leader of that term has lately answered.
     pub fn read(&self, term: u64) -> Option<ClusterTime> {
-        let best = self.best.lock().filter(|it| it.term == term);
+        let best = self.best.lock().filter(|it| it.serves(term));
         if best.is_none() {
             self.missed.notify_one();
         }
@@ -72,7 +78,7 @@ impl Ceiling {
 
     fn note(&self, new: Reading) {
         let (now, mut best) = (Instant::now(), self.best.lock());
-        if best.is_none_or(|best| best.term != new.term || best.by(now) >= new.by(now)) {
+        if best.is_none_or(|best| !best.serves(new.term) || best.by(now) >= new.by(now)) {
             *best = Some(new);
         }
     }
@@ -81,8 +87,8 @@ impl Ceiling {
 pub(crate) async fn run(node: Arc<Node>) {
     let this = node.clone();
     node.host.on_request(move |_, AskTime, responder| {
-        let pulse = this.pulse();
-        responder.reply((pulse.root == this.id).then(|| (pulse.term, this.steady_clock())));
+        let (pulse, time) = (this.pulse(), this.steady_clock());
+        responder.reply((pulse.root == this.id && pulse.term == time.0).then_some(time));
     });
     let mut pause = HEARTBEAT;
     loop {

@@ -648,25 +648,17 @@ impl Cluster {
         self.node().clock()
     }
 
-    /// The same, but it runs on while this node is paused, cut off, or hears the sequencer late.
-    pub fn steady_now(&self) -> ClusterTime {
+    /// The earliest that it can be on that clock, which runs on while this node is paused, cut off, or hears
+    /// the sequencer late. It comes after its term, since the next leader's clock may start behind it.
+    pub fn steady_now(&self) -> (u64, ClusterTime) {
         self.node().steady_clock()
     }
 
-    /// The latest that it can be, however long this node has heard the sequencer late. Until a new leader
-    /// of that has first answered, it assumes the longest lag with which a node still counts as in touch.
-    pub fn latest_now(&self) -> ClusterTime {
-        let steady = self.steady_now();
-        self.ceiling().map_or(steady + crate::relay::CUT_OFF, |it| it.max(steady))
-    }
-
-    /// The times that may have passed or not, if the sequencer's leader has yet to tell this node which.
-    pub fn doubtful_times(&self) -> Option<std::ops::RangeInclusive<ClusterTime>> {
-        self.ceiling().is_none().then(|| self.steady_now()..=self.latest_now())
-    }
-
-    fn ceiling(&self) -> Option<ClusterTime> {
-        self.node().ceiling.read(self.node().pulse().term)
+    /// The latest that it can be on the clock of a term, however long this node has heard the sequencer
+    /// late. `None` unless the leader of that term has lately told it the time.
+    pub fn latest_in(&self, term: u64) -> Option<ClusterTime> {
+        let (ceiling, (heard, steady)) = (self.node().ceiling.read(term)?, self.steady_now());
+        Some(if heard == term { ceiling.max(steady) } else { ceiling })
     }
 
     /// Starts a transaction that aborts unless it commits within `timeout`. Nothing is sent.

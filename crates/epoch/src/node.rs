@@ -592,7 +592,7 @@ impl Node {
         self.core.lock().relay.clock(Instant::now())
     }
 
-    pub fn steady_clock(&self) -> ClusterTime {
+    pub fn steady_clock(&self) -> (u64, ClusterTime) {
         self.core.lock().relay.steady_clock(Instant::now())
     }
 

@@ -11,6 +11,7 @@
 
 mod advice;
 mod cancel;
+mod claims;
 mod codec;
 mod leases;
 mod prepared;
@@ -143,6 +144,7 @@ impl Gateway {
             shards,
             views,
         });
+        shared.host.spawn(claims::mend_after_losses(shared.cluster.clone(), shared.engine.clone()));
         cancel::answer_peers(&shared);
         Gateway(shared)
     }

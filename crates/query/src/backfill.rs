@@ -4,7 +4,7 @@
 //! it reads ever newer epochs, and may take as long as the table is large.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -12,12 +12,12 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Query, Table, TableId, Unique};
 use tributary_shard::{OnDuplicate, Op, Verb, Written, duplicate};
-use tributary_value::{Row, SqlError, SqlResult};
+use tributary_value::{Row, SqlError, SqlResult, key};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::engine::{Attempts, is_outdated, serialization_failure};
 use crate::exec::fetch;
-use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key};
+use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key, guard};
 use crate::write::{Link, Target};
 use crate::{Context, Engine, Outcome};
 
@@ -87,52 +87,94 @@ impl Engine {
         claims: TableId,
         context: &mut Context<'_>,
     ) -> Outcome<()> {
-        let result = self.claim_table(table, claims, context.catalog, context.epoch).await;
+        let Context { catalog, epoch, .. } = *context;
+        let result = async { Builder::new(self, catalog, table, claims)?.claim_all(epoch).await };
+        let result = result.await;
         Outcome::at(self.cluster().newest(), result)
     }
 
-    async fn claim_table(
+    /// The same after a loss, when claims may also be left that no row makes. Rows that break the
+    /// constraint do not stop it. It returns the error that the first of them would have given.
+    pub async fn mend_claims(
         &self,
         table: TableId,
         claims: TableId,
         catalog: &Catalog,
-        epoch: Epoch,
-    ) -> SqlResult<()> {
-        let target = Target::new(table, catalog)?;
-        let found = target.uniques().find(|(unique, _)| unique.claims == claims);
-        let (unique, claims) =
-            found.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
-        let builder = Builder { engine: self, catalog, target: &target, unique, claims };
-        let table = &target.table;
-        let keys =
-            Selection { columns: table.key.iter().copied().collect(), ..Selection::whole(table) };
-        let tables = Stored { drifting: true, ..self.stored(catalog, epoch) };
-        let mut scan = tables.scan(keys);
-        while let Some(rows) = scan.try_next().await? {
-            for rows in rows.chunks(BATCH_ROWS) {
-                let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
-                builder.claim(&keys, epoch).await?;
-            }
-        }
-        Ok(())
+    ) -> SqlResult<Option<SqlError>> {
+        let mut builder = Builder::new(self, catalog, table, claims)?;
+        builder.is_lenient = true;
+        builder.sweep(self.cluster().newest()).await?;
+        builder.claim_all(self.cluster().newest()).await?;
+        Ok(builder.duplicate.into_inner())
     }
 }
 
 struct Builder<'a> {
     engine: &'a Engine,
     catalog: &'a Catalog,
-    target: &'a Target,
-    unique: &'a Unique,
-    claims: &'a Arc<Table>,
+    target: Target,
+    unique: Unique,
+    claims: Arc<Table>,
+    /// Whether a row is passed over if another has its claim.
+    is_lenient: bool,
+    duplicate: OnceLock<SqlError>,
 }
 
-impl Builder<'_> {
-    /// Returns once this node holds an epoch at which the rows with these keys have their claims.
-    async fn claim(&self, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<()> {
+/// What is done for a batch of keys.
+#[derive(Clone, Copy)]
+enum Chore {
+    /// They are of rows, which get their claims.
+    Claim,
+    /// They are of claims, which go unless their rows make them.
+    Sweep,
+}
+
+impl<'a> Builder<'a> {
+    fn new(
+        engine: &'a Engine,
+        catalog: &'a Catalog,
+        table: TableId,
+        claims: TableId,
+    ) -> SqlResult<Self> {
+        let target = Target::new(table, catalog)?;
+        let found = target.uniques().find(|(unique, _)| unique.claims == claims);
+        let (unique, claims) =
+            found.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
+        let (unique, claims, duplicate) = (unique.clone(), claims.clone(), OnceLock::new());
+        Ok(Builder { engine, catalog, target, unique, claims, is_lenient: false, duplicate })
+    }
+
+    async fn claim_all(&self, epoch: Epoch) -> SqlResult<()> {
+        self.go_through(&self.target.table, Chore::Claim, epoch).await
+    }
+
+    async fn sweep(&self, epoch: Epoch) -> SqlResult<()> {
+        self.go_through(&self.claims, Chore::Sweep, epoch).await
+    }
+
+    async fn go_through(&self, table: &Arc<Table>, chore: Chore, epoch: Epoch) -> SqlResult<()> {
+        let keys =
+            Selection { columns: table.key.iter().copied().collect(), ..Selection::whole(table) };
+        let tables = Stored { drifting: true, ..self.engine.stored(self.catalog, epoch) };
+        let mut scan = tables.scan(keys);
+        while let Some(rows) = scan.try_next().await? {
+            for rows in rows.chunks(BATCH_ROWS) {
+                let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
+                self.finish(chore, &keys, epoch).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once this node holds an epoch at which the chore is done for these keys.
+    async fn finish(&self, chore: Chore, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<()> {
         let deadline = Instant::now() + BATCH_TIME;
         let mut attempts = Attempts::new(self.engine, epoch, deadline);
         loop {
-            let ops = self.missing_claims(keys, attempts.epoch()).await?;
+            let ops = match chore {
+                Chore::Claim => self.missing_claims(keys, attempts.epoch()).await?,
+                Chore::Sweep => self.stale_claims(keys, attempts.epoch()).await?,
+            };
             let Written { result, commit } = self.engine.send(self.catalog, ops, deadline).await;
             match (result, commit) {
                 (Ok(_), None) => return Ok(()),
@@ -147,9 +189,32 @@ impl Builder<'_> {
         }
     }
 
+    /// Ops that delete each claim that its row does not make, provided that neither has changed.
+    async fn stale_claims(&self, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<Vec<Op>> {
+        let Self { target, unique, claims, .. } = self;
+        let (tables, width) = (self.engine.stored(self.catalog, epoch), unique.columns.len());
+        let held = Vec::from_iter(fetch(&tables, claims, keys).await?.into_iter().flatten());
+        let claimants = Vec::from_iter(held.iter().map(|claim| key::encode(&claim[width..])));
+        let rows = fetch(&tables, &target.table, &claimants).await?;
+
+        let columns = unique.columns.iter().copied().collect();
+        let claimed = Selection { columns, ..Selection::whole(&target.table) };
+        let mut ops = Vec::new();
+        for (claim, row) in held.into_iter().zip(rows) {
+            let made = row.as_ref().and_then(|row| target.claim(unique, row));
+            if made.is_none_or(|made| key::encode(&made) != key::encode(&claim)) {
+                let absence = || guard(&target.table, claim[width..].to_vec(), None, 0);
+                ops.push(row.map_or_else(absence, |row| claimed.pin(&row)));
+                let key = claim[..width].to_vec();
+                ops.push(Op::new(claims, Verb::Swap { key, old: Some(claim), new: None }));
+            }
+        }
+        Ok(ops)
+    }
+
     /// Ops that write each missing claim, provided that its row still has those values.
     async fn missing_claims(&self, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<Vec<Op>> {
-        let Self { target, unique, claims, .. } = *self;
+        let Self { target, unique, claims, .. } = self;
         let tables = self.engine.stored(self.catalog, epoch);
         let rows = fetch(&tables, &target.table, keys).await?.into_iter().flatten();
         let rows = rows.filter_map(|row| Some((target.claim(unique, &row)?, row)));
@@ -161,14 +226,15 @@ impl Builder<'_> {
         let claimed = Selection { columns, ..Selection::whole(&target.table) };
         let (mut ops, mut taken) = (Vec::new(), BTreeSet::new());
         for (((claim, row), key), holder) in rows.into_iter().zip(keys).zip(holders) {
-            let claimant =
-                |claim: &Row| tributary_value::key::encode(&claim[unique.columns.len()..]);
+            let claimant = |claim: &Row| key::encode(&claim[unique.columns.len()..]);
             if !taken.insert(key)
                 || holder.as_ref().is_some_and(|it| claimant(it) != claimant(&claim))
             {
-                return Err(duplicated(claims, &claim));
-            }
-            if holder.is_none() {
+                if !self.is_lenient {
+                    return Err(duplicated(claims, &claim));
+                }
+                self.duplicate.get_or_init(|| duplicated(claims, &claim));
+            } else if holder.is_none() {
                 let insert = Verb::Insert { row: claim, on_duplicate: OnDuplicate::Fail };
                 ops.extend([claimed.pin(&row), Op::new(claims, insert)]);
             }

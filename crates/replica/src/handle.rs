@@ -322,6 +322,11 @@ impl Replicas {
         self.node.groups.lock().get(&group)?.seats.lock().clone()
     }
 
+    /// Whether the store is known to be sound. Until then its replicas may be no good copies.
+    pub fn is_verified(&self) -> bool {
+        self.node.store.is_verified()
+    }
+
     /// Whether any open group is recovering.
     pub fn recovering(&self) -> bool {
         self.node.groups.lock().values().any(|group| group.status.borrow().recovering)

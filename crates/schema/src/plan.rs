@@ -28,6 +28,11 @@ impl Catalog {
     pub fn vouch_for_plans(&mut self) {
         self.texts.constraints.insert(PLANNED_BY, PLANNER.into());
     }
+
+    /// Has every cache planned again, since something that its plan may rely on no longer holds.
+    pub(crate) fn doubt_plans(&mut self) {
+        self.texts.constraints.remove(&PLANNED_BY);
+    }
 }
 
 /// A result is the ranked rows of `body`, each extended by `decorations` and mapped by `outputs`.

@@ -152,6 +152,17 @@ pub(crate) enum Declined {
     Busy,
     /// The shard has not been sequenced for a while, so nothing that it logs would be visible.
     Stalled,
+    /// The leader cannot tell the time on the call's clock. This is what its own shows.
+    OtherClock(Clock, ClusterTime),
+}
+
+/// What a call's cutoffs are measured on. Each runs steadily, but says nothing of any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Clock {
+    /// That of the sequencer's leader in this term, which every node follows.
+    Sequencer(u64),
+    /// That of the shard's leader in this term. It costs a round trip to read.
+    Leader(u64),
 }
 
 /// A request that only a shard's leader can serve.
@@ -193,6 +204,7 @@ pub(crate) struct Submit {
     /// For each write, when the leader must stop proposing it. Its caller gives up soon after, and may
     /// then write again by way of another node.
     pub cutoffs: Vec<ClusterTime>,
+    pub clock: Clock,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -234,6 +246,9 @@ pub(crate) struct Canvass {
     /// wait for anyone.
     pub patient: bool,
     pub prepare: Prepare,
+    /// As for a [`Submit`]. The transaction's deadline does not say on which sequencer's clock it is.
+    pub cutoff: ClusterTime,
+    pub clock: Clock,
 }
 
 /// Any failure but [`Failure::Expired`](crate::Failure::Expired) is a logged refusal.

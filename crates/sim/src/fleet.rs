@@ -76,6 +76,10 @@ impl Disk {
         self.log.set_latency(latency);
     }
 
+    pub fn set_verified(&self, is_verified: bool) {
+        self.store.set_verified(is_verified);
+    }
+
     pub fn set_full(&self, store: bool, log: bool) {
         let fault = |is_full: bool| is_full.then(|| Error::Io(DISK_FULL.into()));
         self.store.set_fault(fault(store));

@@ -108,6 +108,11 @@ pub trait Store: Reader {
     /// Blocks until every batch written so far would survive a power loss.
     fn flush(&self) -> Result<()>;
 
+    /// Whether all that it held when it was opened has been read since, and found sound.
+    fn is_verified(&self) -> bool {
+        true
+    }
+
     /// Roughly how much room these keys take. Recent writes need not count.
     fn approximate_bytes(&self, ranges: &[KeyRange]) -> u64;
 }

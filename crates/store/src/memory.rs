@@ -25,6 +25,7 @@ struct Disk {
     /// See [`MemoryStore::set_cold`].
     cold_one_in: u64,
     reads: u64,
+    is_unverified: bool,
 }
 
 impl Disk {
@@ -50,6 +51,11 @@ impl MemoryStore {
     /// Makes one read in so many need the disk, or none if it is zero.
     pub fn set_cold(&self, one_in: u64) {
         self.0.lock().cold_one_in = one_in;
+    }
+
+    /// Decides what [`Store::is_verified`] says.
+    pub fn set_verified(&self, is_verified: bool) {
+        self.0.lock().is_unverified = !is_verified;
     }
 
     /// Makes every write and flush fail from now on, or work again.
@@ -107,6 +113,10 @@ impl Store for MemoryStore {
         let map = self.0.lock().live.0.clone();
         let pairs = ranges.iter().flat_map(|it| map.range(it.start.clone()..it.end.clone()));
         pairs.map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    fn is_verified(&self) -> bool {
+        !self.0.lock().is_unverified
     }
 
     fn flush(&self) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use tributary_store::{Batch, Error, KeyRange, RocksStore, Store};
 
@@ -58,4 +59,24 @@ fn a_store_that_has_lost_its_list_of_files_is_corrupt_and_keeps_them() {
         let mut files = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
         assert!(files.any(|path| path.extension() == Some("sst".as_ref())));
     }
+}
+
+/// Opening reads only the first 256 MB.
+#[test]
+fn a_large_store_is_verified_only_once_it_has_all_been_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path(), MEMORY).unwrap();
+    assert!(store.is_verified());
+    for number in 0..280 {
+        let mut batch = Batch::new();
+        batch.put(key(number), vec![0; 1 << 20]);
+        store.write(&batch).unwrap();
+    }
+    store.flush().unwrap();
+    drop(store);
+    let store = RocksStore::open(dir.path(), MEMORY).unwrap();
+    store.verify(Duration::ZERO).unwrap();
+    assert!(!store.is_verified());
+    store.verify(Duration::from_secs(3600)).unwrap();
+    assert!(store.is_verified());
 }

@@ -197,8 +197,8 @@ impl Relay {
         self.pulse.now + self.silence(now).min(CUT_OFF)
     }
 
-    pub fn steady_clock(&self, now: Instant) -> ClusterTime {
-        self.steady.read(now)
+    pub fn steady_clock(&self, now: Instant) -> (u64, ClusterTime) {
+        (self.steady.term, self.steady.read(now))
     }
 
     pub fn outputs(&mut self) -> impl Iterator<Item = Output> {

@@ -28,7 +28,7 @@ impl Reading {
 }
 
 pub(super) struct SteadyClock {
-    term: u64,
+    pub term: u64,
     /// When the current window began.
     since: Instant,
     /// The promptest pulses of that and of the one before.

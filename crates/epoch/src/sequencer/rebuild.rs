@@ -187,6 +187,10 @@ fn next_catalog(basis: &State, evidence: &Evidence) -> Result<Catalog, String> {
     }
     catalog.version += SPARE_VERSIONS;
     catalog.last_id += SPARE_IDS;
+    // The new cut hides how far a shard has gone back, so its leader may never learn of that.
+    if evidence.accepts_loss {
+        return Ok(catalog.after_loss());
+    }
     // A shard with a newer catalog may have dropped any source.
     let is_lost = |source: &SourceId| {
         newest.is_some()

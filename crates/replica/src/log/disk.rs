@@ -97,16 +97,13 @@ impl DiskLog {
         self.mark.sync()
     }
 
-    /// The engine has checked its index, but not the entries that it points to.
+    /// The engine has checked its index, but not the entries that it points to. Logs are truncated, so
+    /// all of them can be read.
     fn verify(&self) -> Result<()> {
-        let mut inspection = corruption::Inspection::at_opening();
         for group in self.engine.raft_groups() {
             let held = self.engine.first_index(group).zip(self.engine.last_index(group));
             for index in held.into_iter().flat_map(|(first, last)| first..=last) {
-                let entry = self.checked(self.engine.get_entry::<Entries>(group, index))?;
-                if !inspection.goes_on_after(entry.map_or(0, |entry| entry.data.len())) {
-                    return Ok(());
-                }
+                self.checked(self.engine.get_entry::<Entries>(group, index))?;
             }
         }
         Ok(())

@@ -7,7 +7,10 @@
 //!
 //! Voters leave by way of a learner's seat, so that entry was committed by a majority without us,
 //! and they hold all that comes before it. Whatever else our log holds is of no later term, so it
-//! will never be committed. Both stay true however old the release is, and any replica can give one.
+//! will never be committed. Both stay true however old the release is, and any member can give one.
+//!
+//! No replica releases itself, or is released by another that has left. If the members have all lost
+//! their disks since, those that left have the only copies.
 //!
 //! Invariant: a released replica acknowledges nothing more. If a leader with an old goal seats it
 //! again, it is only a member that is away.
@@ -27,9 +30,6 @@ impl Replica {
         if !self.group.is_spare() {
             return;
         }
-        if let Some(entry) = self.release_for(self.address()) {
-            self.take_release(entry, &BTreeSet::new());
-        }
         let mut others = self.holders().unwrap_or_default();
         others.extend(self.recovery.newest.seats.keys().cloned());
         others.remove(self.address());
@@ -42,14 +42,15 @@ impl Replica {
         }
     }
 
-    /// The last entry that we know to be committed, if `node` has no seat as of then.
+    /// The last entry that we know to be committed, if `node` has no seat as of then and we have.
     fn release_for(&self, node: &Address) -> Option<EntryId> {
         let membership = &self.applied.membership;
         // A snapshot's membership takes effect before its entry does.
         let entry = self.applied.entry.max(membership.entry);
         let knows_births = self.group.written.load(Acquire) >= membership.entry.index;
         let is_out = membership.is_logged() && !membership.seats.contains_key(node);
-        (is_out && knows_births).then_some(entry)
+        let is_member = membership.seats.contains_key(self.address());
+        (is_out && is_member && knows_births).then_some(entry)
     }
 
     pub(super) fn take_release(&mut self, entry: EntryId, births: &BTreeSet<EntryId>) {

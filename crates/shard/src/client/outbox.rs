@@ -20,7 +20,7 @@ use tributary_epoch::{ClusterTime, Revocations, ShardId};
 use super::route::{Leaders, Miss, Route};
 use super::write::{Moved, REVOKED, Routed};
 use super::{Commit, WriteError, Written};
-use crate::messages::{Results, Submit, encoded_size};
+use crate::messages::{Clock, Results, Submit, encoded_size};
 use crate::{Failure, Op, Request, RequestId};
 
 /// One request can travel while another is being logged. More would only make each smaller.
@@ -230,7 +230,7 @@ impl Delivery {
         while let Some(first_deadline) = self.deadlines().min() {
             // Early enough for the caller to be told for certain.
             let last_call = self.started + first_deadline.duration_since(self.started) * 4 / 5;
-            let outcome = route.call(self.message(last_call)).await;
+            let outcome = route.call(self.message(last_call, route.time())).await;
             // On a busy machine an election can take seconds, though nothing has failed.
             let is_electing = matches!(outcome, Err(Miss::NoLeader)) && route.are_all_up();
             let reason = match outcome {
@@ -242,6 +242,7 @@ impl Delivery {
                     self.exposed = true;
                     continue;
                 }
+                Err(Miss::OtherClock) => continue,
                 Err(_) if self.exposed => continue,
                 Err(Miss::Stalled) => {
                     return WriteError::Refused("a shard cannot reach the sequencer");
@@ -263,7 +264,7 @@ impl Delivery {
         listening.map(|(deadline, _)| *deadline)
     }
 
-    fn message(&mut self, last_call: Instant) -> Submit {
+    fn message(&mut self, last_call: Instant, (clock, time): (Clock, ClusterTime)) -> Submit {
         let left = last_call.saturating_duration_since(Instant::now());
         self.request.last_try |= left.is_zero();
         self.request.low_water = self.outbox.lock().open_sequences.first().copied().unwrap_or(0);
@@ -273,17 +274,18 @@ impl Delivery {
             request: self.request.clone(),
             locked: self.locked,
             patience: left.min(PATIENCE),
-            cutoffs: self.cutoffs(),
+            cutoffs: self.cutoffs(time),
+            clock,
         }
     }
 
     /// A little before each deadline, since the leader's idea of the time may lag.
-    fn cutoffs(&self) -> Vec<ClusterTime> {
-        let (clock, now) = (self.outboxes.leaders.cluster.steady_now(), Instant::now());
+    fn cutoffs(&self, time: ClusterTime) -> Vec<ClusterTime> {
+        let now = Instant::now();
         let cutoff = |waiting: &Option<(Instant, _)>| {
             let (deadline, _) = waiting.as_ref()?;
             let margin = (deadline.duration_since(self.started) / 10).min(MAX_CUTOFF_MARGIN);
-            Some(clock + deadline.checked_duration_since(now + margin)?)
+            Some(time + deadline.checked_duration_since(now + margin)?)
         };
         self.waiting.iter().map(|it| cutoff(it).unwrap_or(ClusterTime(0))).collect()
     }

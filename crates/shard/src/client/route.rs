@@ -7,12 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
-use tributary_epoch::{Cluster, NodeId, NodeState, ShardId};
+use tokio::time::{Instant, sleep};
+use tributary_epoch::{Cluster, ClusterTime, NodeId, NodeState, ShardId};
 use tributary_host::{Address, CallError, Host};
 
 use super::{Health, ReadClass, WriteError};
-use crate::messages::{Declined, ForLeader, Read, Relayed};
+use crate::messages::{Clock, Declined, ForLeader, Read, Relayed};
 use crate::service::Service;
 
 /// Doubles whenever it passes, so that a leader that is only slow is not buried in repeats.
@@ -43,6 +43,8 @@ pub(super) enum Miss {
     Busy,
     /// The call had no effect, and another soon would have none.
     Stalled,
+    /// The call had no effect, and the next has to go by the route's new [time](Route::time).
+    OtherClock,
     /// The call may have had its effect, or may yet.
     Unknown,
 }
@@ -90,6 +92,8 @@ pub(super) struct Route<'a> {
     misses: usize,
     timeout: Duration,
     first_timeout: Duration,
+    /// What a leader said of its own clock, and when that arrived.
+    reading: Option<(Clock, ClusterTime, Instant)>,
 }
 
 impl<'a> Route<'a> {
@@ -103,7 +107,17 @@ impl<'a> Route<'a> {
             misses: 0,
             timeout,
             first_timeout: timeout,
+            reading: None,
         }
+    }
+
+    /// The clock for the next call's cutoffs, and the earliest that it can be on that.
+    pub fn time(&self) -> (Clock, ClusterTime) {
+        if let Some((clock, time, heard)) = self.reading {
+            return (clock, time + heard.elapsed());
+        }
+        let (term, time) = self.leaders.cluster.steady_now();
+        (Clock::Sequencer(term), time)
     }
 
     /// Makes one call, at the likeliest node.
@@ -131,6 +145,11 @@ impl<'a> Route<'a> {
                 Miss::Busy
             }
             Ok(Err(Declined::Stalled)) => Miss::Stalled,
+            Ok(Err(Declined::OtherClock(clock, time))) => {
+                (self.hint, self.misses) = (Some(target), 0);
+                self.reading = Some((clock, time, Instant::now()));
+                Miss::OtherClock
+            }
             Err(CallError::NotDelivered) => Miss::NoLeader,
             Err(CallError::Lost) => Miss::Unknown,
             // That explains the silence. A longer timeout would only be waited out after the cut.

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
-use tributary_epoch::{Epoch, Gone, Outcome, Pending, ShardId, Transaction};
+use tributary_epoch::{ClusterTime, Epoch, Gone, Outcome, Pending, ShardId, Transaction};
 use tributary_host::Counter;
 
 use super::route::{Leaders, Miss, Route, time_for};
@@ -231,6 +231,7 @@ impl Spanning<'_> {
         let mut route = Route::new(self.leaders, part.shard, part.ops.len(), part.bytes);
         loop {
             let (transaction, ops) = (transaction.clone(), part.ops.clone());
+            let (left, (clock, time)) = (self.time_left(), route.time());
             let canvass = Canvass {
                 shard: part.shard,
                 catalog: self.catalog,
@@ -238,6 +239,8 @@ impl Spanning<'_> {
                 locks: part.locks.clone(),
                 patient,
                 prepare: Prepare { transaction, last_try: false, ops },
+                cutoff: if left.is_zero() { ClusterTime(0) } else { time + left },
+                clock,
             };
             match route.call(canvass).await {
                 Ok(ballot) => {

@@ -49,9 +49,11 @@ impl Reader {
                         AsOf::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
                     (Shape::Stored(known), replica, progress.label)
                 }
-                (SourceKind::Table | SourceKind::Summary, Some(moment)) => {
-                    (shape_at(source, moment.position, status)?, self.as_of(moment)?, moment.epoch)
-                }
+                (SourceKind::Table | SourceKind::Summary, Some(moment)) => (
+                    shape_at(source, moment.position, status)?,
+                    self.as_of(moment, status)?,
+                    moment.epoch,
+                ),
                 _ => return Err(nonsense("a source cannot be mirrored")),
             };
             if replica.loses(source) {

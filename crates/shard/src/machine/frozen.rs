@@ -33,6 +33,7 @@ impl Reader {
     pub fn freeze(&self, moment: &Moment, tables: &[TableId]) -> Answer<Frozen> {
         self.serve(moment.position, |status| {
             check_whole(moment, status)?;
+            self.check_sound(moment, status)?;
             let snapshot = self.0.store.snapshot();
             let mut corrections = Images::new();
             let prepares = self.prepares(&moment.committed)?;

@@ -58,6 +58,7 @@ pub(crate) use self::layout::BucketId;
 use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
 pub(crate) use self::lookup::Sheet;
+pub(crate) use self::loss::KnownLosses;
 pub use self::ops::{check_constraints, duplicate};
 use self::progress::Patches;
 pub use self::reader::Reader;

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tributary_epoch::{Epoch, Moment, Naming, Position, Report, Span, Transaction, TransactionId};
@@ -21,6 +22,7 @@ use tributary_value::{SqlError, SqlState, key};
 use super::layout::{Layout, Private, decode};
 use super::log::{Record, Tail};
 use super::lookup::{AsOf, Sheet};
+use super::loss::KnownLosses;
 use super::report::ReportMaker;
 use super::shape::Shape;
 use super::status::{Stage, Status};
@@ -52,6 +54,9 @@ pub(super) struct Shared {
     pub published: Notify,
     /// Told when that has a source that has newly lapsed.
     pub lapses: Notify,
+    /// See [`Reader::suspect_loss_before`].
+    pub suspect_before: AtomicU64,
+    pub known_losses: Mutex<KnownLosses>,
     /// Odd while the store may disagree with `status` in ways that undo does not cover.
     generation: AtomicU64,
 }
@@ -69,6 +74,8 @@ impl Shared {
             recovering: AtomicBool::new(false),
             published: Notify::new(),
             lapses: Notify::new(),
+            suspect_before: AtomicU64::new(0),
+            known_losses: Mutex::default(),
             generation: AtomicU64::new(1),
         }
     }
@@ -165,7 +172,7 @@ impl Reader {
             if shape.is_shard_wide() {
                 check_whole(moment, status)?;
             }
-            let replica = self.as_of(moment)?;
+            let replica = self.as_of(moment, status)?;
             if matches!(target, Target::Source(id) if replica.loses(*id)) {
                 return Err(ReadFailure::Behind);
             }
@@ -185,7 +192,7 @@ impl Reader {
             let shape = Shape::table(definition, &status.catalog)?;
             check_whole(moment, status)?;
             let Window { entries, boundary } =
-                self.as_of(moment)?.page(&shape, from.map(Blob::from).as_ref(), limit)?;
+                self.as_of(moment, status)?.page(&shape, from.map(Blob::from).as_ref(), limit)?;
             let rows = entries.into_iter().map(|entry| entry.row.into()).collect();
             Ok(Page { rows, next: boundary.map(Bytes::from) })
         })
@@ -382,7 +389,8 @@ impl Reader {
         answer
     }
 
-    pub(super) fn as_of(&self, moment: &Moment) -> Answer<AsOf<'_>> {
+    pub(super) fn as_of(&self, moment: &Moment, status: &Status) -> Answer<AsOf<'_>> {
+        self.check_sound(moment, status)?;
         Ok(AsOf::new(&self.0, &self.0.undo, moment.position, self.prepares(&moment.committed)?))
     }
 

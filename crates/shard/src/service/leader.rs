@@ -16,20 +16,19 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tributary_epoch::{
-    ClusterTime, Ingestion, Load, Membership, Position, Reporter, ShardId, ShardInfo, Split,
-};
+use tributary_epoch::{ClusterTime, Ingestion, Load, Position, Reporter, ShardId, Split};
 use tributary_host::watch;
 use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
 
 use super::ingest::Ingester;
+use super::loss::{lost_split, make_known};
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
 use super::{Context, Task};
-use crate::messages::{Ballot, Declined, Results};
-use crate::{Applied, Command, ReadFailure, Status};
+use crate::messages::{Ballot, Clock, Declined, Results};
+use crate::{Applied, Command, ReadFailure};
 
 /// Calls that are proposed or queued on locks. More are declined.
 const MAX_JOBS: usize = 8192;
@@ -87,6 +86,10 @@ pub(super) struct Leader<'a> {
     splitting: bool,
     /// For each child of a lost split, whether it has survived.
     searches: BTreeMap<ShardId, (Arc<OnceLock<bool>>, Task)>,
+    /// See [`make_known`].
+    telling: Option<Task>,
+    /// The zero of its [own clock](Clock::Leader).
+    started: Instant,
     /// Since the last report of the load.
     ops: u64,
     /// Whether a duty has failed, and is to be tried again at the next tick.
@@ -113,6 +116,8 @@ impl<'a> Leader<'a> {
             order: None,
             splitting: false,
             searches: BTreeMap::new(),
+            telling: None,
+            started: now,
             ops: 0,
             remiss: false,
         }
@@ -177,10 +182,20 @@ impl<'a> Leader<'a> {
         let cut = cluster.steering().reached(shard.id).unwrap_or_default();
         if *accepts_loss && reader.status().visible.0 < cut.index {
             self.propose(&Command::WriteOff(self.reporter.unresolved()), Purpose::WriteOff);
+        } else {
+            self.tell_of_loss();
         }
     }
 
-    fn admit(&mut self, job: Job) {
+    fn tell_of_loss(&mut self) {
+        if self.context.reader.status().lost_through > Position(0) {
+            self.telling = Some(Task(self.context.host.spawn(make_known(self.context.clone()))));
+        }
+    }
+
+    fn admit(&mut self, mut job: Job) {
+        let watch = job.watch();
+        watch.reading = self.latest_on(watch.clock).map(|time| (time, Instant::now()));
         if job.catalog() > self.catalog.version {
             self.install_catalog();
         }
@@ -188,9 +203,10 @@ impl<'a> Leader<'a> {
             job.decline(Declined::Stalled);
         } else if job.catalog() > self.catalog.version
             || self.proposals.len() + self.queue.len() > MAX_JOBS
-            || self.context.cluster.doubtful_times().is_some_and(|it| job.has_cutoff_in(&it))
         {
             job.decline(Declined::Busy);
+        } else if job.watch().reading.is_none() {
+            job.decline(Declined::OtherClock(Clock::Leader(self.term), self.own_time()));
         } else {
             let Context { group, fetcher, .. } = self.context;
             group.set_overloaded(fetcher.service.admission.is_overloaded());
@@ -198,6 +214,18 @@ impl<'a> Leader<'a> {
             self.ops += job.ops() as u64;
             self.propose_job(job, false);
         }
+    }
+
+    /// The latest that it can be on a caller's clock, if this leader can tell.
+    fn latest_on(&self, clock: Clock) -> Option<ClusterTime> {
+        match clock {
+            Clock::Sequencer(term) => self.context.cluster.latest_in(term),
+            Clock::Leader(term) => (term == self.term).then(|| self.own_time()),
+        }
+    }
+
+    fn own_time(&self) -> ClusterTime {
+        ClusterTime(0) + self.started.elapsed()
     }
 
     /// A prepare shares the beat with other writes, unless its rows are fought over: locks pass from
@@ -216,8 +244,7 @@ impl<'a> Leader<'a> {
                 }
             }
             Job::Write(mut write) => {
-                let cluster = &self.context.cluster;
-                write.refuse_late(cluster.latest_now(), cluster.revocations());
+                write.refuse_late(self.context.cluster.revocations());
                 Job::Write(write)
             }
         };
@@ -231,10 +258,12 @@ impl<'a> Leader<'a> {
     }
 
     /// Whether a prepare could only hold its locks until it is aborted.
-    fn is_doomed(&self, Candidate { transaction, catalog, .. }: &Candidate) -> bool {
+    fn is_doomed(&self, candidate: &Candidate) -> bool {
+        let Candidate { transaction, catalog, .. } = candidate;
         let (cluster, mut shards) = (&self.context.cluster, transaction.participants.iter());
         let membership = cluster.membership();
         cluster.now() > transaction.deadline
+            || candidate.is_late()
             || cluster.revocations().refuses(*catalog)
             || !shards.all(|shard| membership.is_available(*shard))
     }
@@ -261,7 +290,10 @@ impl<'a> Leader<'a> {
                 self.take_order();
             }
             // Outcomes may have come meanwhile.
-            Purpose::WriteOff => self.remiss = true,
+            Purpose::WriteOff => {
+                self.remiss = true;
+                self.tell_of_loss();
+            }
             Purpose::Trim => {}
         }
         self.remiss |= reply.is_err();
@@ -485,16 +517,6 @@ impl<'a> Leader<'a> {
         }
         false
     }
-}
-
-/// The earliest split that the membership has, and that went with the entries which the shard lost.
-fn lost_split(membership: &Membership, shard: &ShardInfo, status: &Status) -> Option<Split> {
-    if status.lost_through == Position(0) {
-        return None;
-    }
-    let heirs = membership.shards().filter(|it| it.first_end == status.extent.last);
-    let child = heirs.filter(|it| shard.is_ancestor_of(it)).min_by_key(|it| it.hashes.start())?;
-    Some(Split { child: child.id, at: *child.hashes.start() })
 }
 
 /// Waits for the oldest proposal, and takes with it those behind it that are also done.

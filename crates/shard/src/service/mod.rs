@@ -8,6 +8,7 @@ mod audit;
 mod courtesy;
 mod ingest;
 mod leader;
+mod loss;
 mod queue;
 mod reads;
 mod renew;
@@ -194,6 +195,10 @@ impl ShardHost for Hosting {
         let hashes = *shard.hashes.start()..=how.last_hash;
         let machine = ShardMachine::new(shard.id.group(), hashes, self.store.clone());
         let reader = machine.reader();
+        if self.replicas.accepts_loss() {
+            let cut = cluster.steering().reached(shard.id).unwrap_or_default();
+            reader.suspect_loss_before(Position(cut.index));
+        }
         let group = self.replicas.open_from(shard.id.group(), &how.founders, how.floor.0, machine);
         let context = Context {
             host: host.clone(),
@@ -237,6 +242,7 @@ impl Hosting {
 /// Leads whenever the replica does, and otherwise points callers to the leader.
 async fn supervise(context: Context, mut jobs: mpsc::Receiver<Job>) {
     let mut status = context.group.watch();
+    let _following = Task(context.host.spawn(loss::follow_notes(context.clone())));
     loop {
         let Status { leading, term, leader, .. } = status.borrow_and_update().clone();
         let alive = if leading {

@@ -13,13 +13,12 @@
 //! - A write that keeps finding one of its keys locked shuts out all prepares until it is through.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use tokio::time::Instant;
 use tributary_epoch::{ClusterTime, Position, Revocations, ShardId, Transaction, TransactionId};
 use tributary_host::Responder;
 
-use crate::messages::{Age, Ballot, Canvass, Declined, Results, Submit};
+use crate::messages::{Age, Ballot, Canvass, Clock, Declined, Results, Submit};
 use crate::{Command, Expect, Failure, Locks, Status};
 
 /// A write that has met locks this often is starving.
@@ -38,6 +37,7 @@ pub(super) struct Write {
     locked: usize,
     until: Instant,
     cutoffs: Vec<ClusterTime>,
+    watch: Watch,
     setbacks: u32,
     responder: Responder<Submit>,
 }
@@ -50,26 +50,62 @@ pub(super) struct Candidate {
     age: Age,
     locks: Locks,
     patient: bool,
+    cutoff: ClusterTime,
+    watch: Watch,
     responder: Responder<Canvass>,
+}
+
+/// Tells the time on a call's clock, which the leader need only know when it admits the call.
+pub(super) struct Watch {
+    pub clock: Clock,
+    /// The latest that it can have been, and when.
+    pub reading: Option<(ClusterTime, Instant)>,
+}
+
+impl Watch {
+    fn has_passed(&self, cutoff: ClusterTime) -> bool {
+        self.reading.is_none_or(|(time, at)| time + at.elapsed() >= cutoff)
+    }
 }
 
 impl Job {
     pub fn write(submit: Submit, responder: Responder<Submit>) -> (ShardId, Job) {
-        let Submit { shard, catalog, request, locked, patience, cutoffs } = submit;
+        let Submit { shard, catalog, request, locked, patience, cutoffs, clock } = submit;
+        let watch = Watch { clock, reading: None };
         let now = Instant::now();
         let (last_try, until) = (request.last_try, now.checked_add(patience).unwrap_or(now));
         let command = Command::Write(vec![request]);
-        let write =
-            Write { command, catalog, last_try, locked, until, cutoffs, setbacks: 0, responder };
+        let write = Write {
+            command,
+            catalog,
+            last_try,
+            locked,
+            until,
+            cutoffs,
+            watch,
+            setbacks: 0,
+            responder,
+        };
         (shard, Job::Write(write))
     }
 
     pub fn vote(canvass: Canvass, responder: Responder<Canvass>) -> (ShardId, Job) {
-        let Canvass { shard, catalog, age, locks, patient, prepare } = canvass;
+        let Canvass { shard, catalog, age, locks, patient, prepare, cutoff, clock } = canvass;
+        let watch = Watch { clock, reading: None };
         let (transaction, command) = (prepare.transaction.clone(), Command::Prepare(prepare));
         (
             shard,
-            Job::Vote(Candidate { command, transaction, catalog, age, locks, patient, responder }),
+            Job::Vote(Candidate {
+                command,
+                transaction,
+                catalog,
+                age,
+                locks,
+                patient,
+                cutoff,
+                watch,
+                responder,
+            }),
         )
     }
 
@@ -93,8 +129,9 @@ impl Job {
         }
     }
 
-    pub fn has_cutoff_in(&self, times: &RangeInclusive<ClusterTime>) -> bool {
-        matches!(self, Job::Write(write) if write.cutoffs.iter().any(|it| times.contains(it)))
+    pub fn watch(&mut self) -> &mut Watch {
+        let (Job::Write(Write { watch, .. }) | Job::Vote(Candidate { watch, .. })) = self;
+        watch
     }
 
     pub fn decline(self, why: Declined) {
@@ -108,16 +145,21 @@ impl Job {
 impl Write {
     /// Has the log refuse those of its writes that are past their cutoffs, unless they have run before.
     /// So too all that were sent in ignorance of a role's having lost rights.
-    pub fn refuse_late(&mut self, now: ClusterTime, revocations: &Revocations) {
+    pub fn refuse_late(&mut self, revocations: &Revocations) {
         let is_revoked = revocations.refuses(self.catalog);
         let Command::Write(requests) = &mut self.command else { return };
         let writes = requests.iter_mut().flat_map(|it| &mut it.writes).zip(&self.cutoffs);
-        let late = writes.filter(|(_, cutoff)| is_revoked || now >= **cutoff);
+        let late = writes.filter(|(_, cutoff)| is_revoked || self.watch.has_passed(**cutoff));
         late.filter_map(|(ops, _)| ops.first_mut()).for_each(|op| op.expect = Some(Expect::Late));
     }
 }
 
 impl Candidate {
+    /// Whether its caller may have given up, and written again by way of another node.
+    pub fn is_late(&self) -> bool {
+        self.watch.has_passed(self.cutoff)
+    }
+
     /// The log answers a refusal with the earlier vote, if there is one.
     pub fn give_up(&mut self) {
         self.command = Command::Refuse(self.transaction.clone());
@@ -294,6 +336,8 @@ mod tests {
                 locks: Locks::All,
                 patient: true,
                 prepare: Prepare { transaction: transaction.clone(), last_try: false, ops },
+                cutoff: ClusterTime(u64::MAX),
+                clock: Clock::Sequencer(node.cluster.steady_now().0),
             };
             let host = node.host.clone();
             async move {

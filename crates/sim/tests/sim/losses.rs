@@ -206,14 +206,14 @@ async fn a_lost_split_does_not_replace_a_shard_that_has_survived() {
     stage.expect("SELECT sum(score) FROM threads", "600").await;
 }
 
-fn holders(stage: &Stage, shard: ShardId) -> Vec<usize> {
+pub fn holders(stage: &Stage, shard: ShardId) -> Vec<usize> {
     let membership = stage.fleet.membership().unwrap();
     let replicas = &membership.shard(shard).unwrap().replication.replicas;
     replicas.iter().map(|id| stage.fleet.machine_of(*id).unwrap()).collect()
 }
 
 /// Restarts every node, and again any drained one that stops on being retired.
-async fn restart_all(stage: &mut Stage, accepts_loss: bool) {
+pub async fn restart_all(stage: &mut Stage, accepts_loss: bool) {
     stage.fleet.layout.config.replicas.accepts_loss = accepts_loss;
     let fleet = &stage.fleet;
     fleet.members().into_iter().for_each(|node| fleet.kill(node));

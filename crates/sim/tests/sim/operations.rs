@@ -1,9 +1,12 @@
 //! What `status` and `drain` tell an operator is true, and stays so.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tributary_epoch::NodeId;
+use tributary_epoch::{NodeId, ShardId};
+use tributary_node::Node;
 use tributary_sim::{Fleet, Layout};
 
 use crate::stage::Stage;
@@ -175,5 +178,80 @@ async fn a_node_that_lost_its_disk_during_a_move_is_up_only_once_it_has_that_rep
     sleep(Duration::from_secs(10)).await;
     assert!(fleet.node(newcomer).is_some() && !fleet.is_up(newcomer));
     fleet.network.heal();
+    timeout(LONG, fleet.until_healthy()).await.unwrap();
+}
+
+/// The shard has split, and the sequencer does not hear so. A node with an empty disk lacks the new
+/// shard, although it has every replica that the membership shows.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lost_its_disk_is_not_up_before_a_split_has_been_reported() {
+    let stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+    insert(&stage, 0).await;
+    let membership = fleet.membership().unwrap();
+    let shard = &membership.shard(ShardId(1)).unwrap().replication;
+    let machine = |id: NodeId| fleet.machine_of(id).unwrap();
+    let root = machine(membership.sequencer().leader.unwrap());
+    let leader = machine(shard.leader.unwrap());
+    let mut followers = shard.replicas.iter().map(|id| machine(*id)).filter(|it| *it != leader);
+    let [emptied, follower] = [(); 2].map(|()| followers.next().unwrap());
+    assert!(![leader, emptied, follower].contains(&root));
+    fleet.empty_disk(emptied);
+    sleep(Duration::from_secs(3)).await;
+
+    let is_muted = Arc::new(AtomicBool::new(false));
+    let screen = |node: &Node| {
+        let (is_muted, mutes) = (is_muted.clone(), [leader, follower].map(|it| fleet.address(it)));
+        node.host.screen(move |from, name| {
+            !(is_muted.load(Relaxed) && name == "epoch.up" && mutes.contains(from))
+        });
+    };
+    fleet.nodes().iter().for_each(screen);
+    let mut memberships = fleet.node(leader).unwrap().cluster.watch_membership();
+    let peer = fleet.address(root);
+    tokio::select! {
+        biased;
+        _ = memberships.wait_for(|it| it.shards().any(|it| it.splitting.is_some())) => {}
+        _ = tributary_fleet::split(&operator, &peer, ShardId(1)) => panic!("it was not ordered"),
+    }
+    is_muted.store(true, Relaxed);
+    sleep(Duration::from_secs(3)).await;
+    fleet.boot(emptied);
+    while fleet.node(emptied).is_none() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    screen(&fleet.node(emptied).unwrap());
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(fleet.membership().unwrap().shards().len(), 1);
+    assert!(!fleet.is_up(emptied));
+    is_muted.store(false, Relaxed);
+    timeout(LONG, fleet.until_healthy()).await.unwrap();
+    stage.expect("SELECT count(*) FROM users", "20").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_counts_only_once_it_has_read_its_disk_and_serves_meanwhile() {
+    let stage = Stage::new().await;
+    let fleet = &stage.fleet;
+    insert(&stage, 0).await;
+    let restart = |node| {
+        let disk = fleet.copy_disk(node);
+        disk.set_verified(false);
+        fleet.swap_disk(node, disk.clone());
+        fleet.boot(node);
+        disk
+    };
+    let mut disks = vec![restart(0)];
+    sleep(LONG).await;
+    assert!(!fleet.is_up(0));
+    let safe = fleet.node(1).unwrap().cluster.status().safe_to_stop();
+    assert!(safe.into_iter().all(|id| fleet.machine_of(id) == Some(0)));
+
+    disks.extend([1, 2].map(restart));
+    sleep(LONG).await;
+    stage.run("CREATE CACHE names AS SELECT name FROM users WHERE id = $1").await;
+    stage.run("UPDATE users SET name = 'read'").await;
+    stage.expect("SELECT name FROM users WHERE id = 1", "read").await;
+    disks.iter().for_each(|disk| disk.set_verified(true));
     timeout(LONG, fleet.until_healthy()).await.unwrap();
 }

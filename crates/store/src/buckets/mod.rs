@@ -205,6 +205,10 @@ impl Store for BucketCache {
         self.0.store.approximate_bytes(ranges)
     }
 
+    fn is_verified(&self) -> bool {
+        self.0.store.is_verified()
+    }
+
     fn flush(&self) -> Result<()> {
         self.0.store.flush()
     }

@@ -48,6 +48,10 @@ pub struct RocksStore {
     shared: Arc<Shared>,
     saver: Option<JoinHandle<()>>,
     reclaimer: Option<JoinHandle<()>>,
+    /// Where [`RocksStore::verify`] goes on.
+    unverified: Mutex<Vec<u8>>,
+    /// Whether that has reached the last key.
+    is_verified: AtomicBool,
 }
 
 struct Shared {
@@ -79,7 +83,8 @@ impl RocksStore {
     pub fn open(dir: &Path, memory: usize) -> Result<Self> {
         let (hurry, buffer_bytes) = (Hurry::default(), (memory / 4).min(MAX_BUFFER_BYTES));
         let disk = Disk::open(dir, memory - buffer_bytes, &hurry)?;
-        disk.verify(&[], Inspection::at_opening())?;
+        let unverified = disk.verify(&[], Inspection::at_opening())?;
+        let (is_verified, unverified) = (unverified.is_empty().into(), Mutex::new(unverified));
         let shared = Arc::new(Shared {
             disk,
             layers: RwLock::default(),
@@ -96,13 +101,15 @@ impl RocksStore {
         };
         let saver = start("saver", Shared::run_saver)?;
         let reclaimer = start("reclaimer", Shared::run_reclaimer)?;
-        Ok(Self { shared, saver, reclaimer })
+        Ok(Self { shared, saver, reclaimer, unverified, is_verified })
     }
 
-    /// Reads from `start` on for about `time`, only to check checksums. Returns where to go on,
-    /// which after the last key is the beginning.
-    pub fn verify(&self, start: &[u8], time: Duration) -> Result<Vec<u8>> {
-        self.shared.disk.verify(start, Inspection::lasting(time))
+    /// Reads on for about `time`, only to check checksums. After the last key it starts again.
+    pub fn verify(&self, time: Duration) -> Result<()> {
+        let mut next = self.unverified.lock();
+        *next = self.shared.disk.verify(&next, Inspection::lasting(time))?;
+        self.is_verified.fetch_or(next.is_empty(), SeqCst);
+        Ok(())
     }
 }
 
@@ -288,6 +295,10 @@ impl Store for RocksStore {
 
     fn approximate_bytes(&self, ranges: &[KeyRange]) -> u64 {
         self.shared.disk.approximate_bytes(ranges)
+    }
+
+    fn is_verified(&self) -> bool {
+        self.is_verified.load(SeqCst)
     }
 
     fn flush(&self) -> Result<()> {

@@ -46,6 +46,8 @@ const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
 /// The scrub takes 0.2% of a core, in turns too short to hold up a read.
 const SCRUB_TURN: Duration = Duration::from_micros(400);
 const SCRUB_PAUSE: Duration = Duration::from_millis(250);
+/// A turn keeps the files that it reads from being deleted.
+const FIRST_SCRUB_TURN: Duration = Duration::from_millis(100);
 /// A power cut forgets that the log's writes of this long before it were synced.
 const MARK_PERIOD: Duration = Duration::from_millis(250);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
@@ -224,14 +226,19 @@ async fn stop(process: &Process, store: Arc<RocksStore>) {
 }
 
 /// Reads the store round and round, so that damage is found while the other copies are still good.
+/// The node is not `up` before the first round has ended, so that one has no pauses.
 async fn scrub(host: Host, store: Arc<RocksStore>) {
-    let mut next = Vec::new();
+    if !store.is_verified() {
+        tracing::info!("reading the rest of the store for damage; the node is not up until then");
+    }
     loop {
-        tokio::time::sleep(SCRUB_PAUSE).await;
+        let turn = if store.is_verified() { SCRUB_TURN } else { FIRST_SCRUB_TURN };
+        if turn == SCRUB_TURN {
+            tokio::time::sleep(SCRUB_PAUSE).await;
+        }
         let store = store.clone();
-        match host.blocking(move || store.verify(&next, SCRUB_TURN)).await {
-            Ok(following) => next = following,
-            Err(error) => return host.fail(error),
+        if let Err(error) = host.blocking(move || store.verify(turn)).await {
+            return host.fail(error);
         }
     }
 }

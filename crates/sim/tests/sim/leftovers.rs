@@ -1,0 +1,163 @@
+//! After a loss has been accepted, nothing that was derived from the lost writes is left over.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tributary_epoch::ShardId;
+use tributary_sim::Layout;
+use tributary_value::SqlState;
+
+use crate::losses::{holders, restart_all};
+use crate::stage::Stage;
+
+const SECOND: Duration = Duration::from_secs(1);
+const IN_TEAM: &str = "SELECT count(*) FROM people WHERE team =";
+const WITH_EMAIL: &str = "SELECT count(*) FROM people WHERE email =";
+const DISTINCT_EMAILS: &str = "SELECT DISTINCT email FROM people WHERE email =";
+
+/// Runs `script` past a replica of the first shard, and empties the disks of the other two. Returns
+/// a node that has no part in that.
+async fn lose(layout: Layout, splits: usize, script: &str) -> (Stage, usize) {
+    let stage = Stage::with(layout).await;
+    let ddl = format!(
+        "CREATE TABLE people (id int PRIMARY KEY, team int, email int UNIQUE);
+         CREATE TABLE notes (id int PRIMARY KEY, email int REFERENCES people (email));
+         CREATE INDEX ON people (team); CREATE CACHE teams AS {IN_TEAM} $1;
+         CREATE CACHE emails AS {DISTINCT_EMAILS} $1;
+         INSERT INTO people SELECT i, i % 3, i FROM generate_series(0, 59) i"
+    );
+    stage.run(&ddl).await;
+    sleep(SECOND).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+    let [a, b, survivor] = holders(&stage, ShardId(1))[..] else { panic!("there are three") };
+    let client = fleet.members().into_iter().find(|it| ![a, b, survivor].contains(it));
+    fleet.kill(survivor);
+    sleep(2 * SECOND).await;
+    for _ in 0..splits {
+        tributary_fleet::split(&operator, &fleet.address(a), ShardId(1)).await.unwrap();
+    }
+    stage.on(a, script).await;
+    sleep(SECOND).await;
+    [a, b].into_iter().for_each(|node| fleet.empty_disk(node));
+    stage.forget_epoch();
+    (stage, client.unwrap_or(survivor))
+}
+
+fn spread() -> Layout {
+    Layout { nodes: 7, shards: 5, ..Layout::default() }
+}
+
+/// From the first moment at which the table can be scanned, `query` gives what the scan does, or
+/// is refused. In the end it is answered.
+async fn expect_agreement(stage: &mut Stage, node: usize, query: &str, values: &[u32]) {
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    let fleet = &stage.fleet;
+    fleet.members().into_iter().for_each(|node| fleet.kill(node));
+    fleet.members().into_iter().for_each(|node| fleet.boot(node));
+    let (scan, mut agreements) = (query.replace(" =", " + 0 ="), 0);
+    for value in values.iter().cycle().take(5000) {
+        sleep(SECOND / 100).await;
+        if fleet.node(node).is_some()
+            && let Ok(scanned) = stage.try_on(node, &format!("{scan} {value}")).await
+            && let Ok(found) = stage.try_on(node, &format!("{query} {value}")).await
+        {
+            assert_eq!(found, scanned, "{query} {value}");
+            agreements += 1;
+        }
+        if agreements == 300 {
+            return;
+        }
+    }
+    panic!("{query} is hardly answered: {:?} {:?}", fleet.ailment(), fleet.network.failures());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_agrees_with_its_table() {
+    for (layout, splits) in [(spread(), 0), (spread(), 2), (Layout::default(), 0)] {
+        let (mut stage, node) = lose(layout, splits, "UPDATE people SET team = 3").await;
+        expect_agreement(&mut stage, node, IN_TEAM, &[3, 0, 1, 2]).await;
+        restart_all(&mut stage, false).await;
+        stage.run("UPDATE people SET team = 4").await;
+        for (team, count) in [(0, "0"), (3, "0"), (4, "60")] {
+            stage.expect(&format!("{IN_TEAM} {team}"), count).await;
+            stage.expect(&format!("SELECT count(id) FROM people WHERE team = {team}"), count).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_unique_constraint_agrees_with_its_table() {
+    let (mut stage, node) = lose(spread(), 0, "UPDATE people SET email = email + 100").await;
+    let emails = Vec::from_iter((0..60).chain(100..160));
+    expect_agreement(&mut stage, node, WITH_EMAIL, &emails).await;
+    restart_all(&mut stage, false).await;
+    for email in emails {
+        let is_taken = stage.run(&format!("SELECT id FROM people WHERE email + 0 = {email}")).await;
+        let sql = format!("INSERT INTO people VALUES (1000 + {email}, 0, {email})");
+        let error = stage.try_on(0, &sql).await.err().map(|it| it.state);
+        assert_eq!(error, (!is_taken.is_empty()).then_some(SqlState::UNIQUE_VIOLATION), "{sql}");
+    }
+}
+
+/// Rows have gone back to values that rows of other shards have taken since.
+#[tokio::test(start_paused = true)]
+async fn rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in() {
+    let script = "UPDATE people SET email = email + 100; UPDATE people SET email = 159 - email";
+    let (mut stage, node) = lose(spread(), 0, script).await;
+    expect_agreement(&mut stage, node, WITH_EMAIL, &Vec::from_iter(0..60)).await;
+    sleep(10 * SECOND).await;
+    let twice = "SELECT email FROM people GROUP BY email HAVING count(*) > 1";
+    let twice = stage.run(twice).await;
+    assert!(!twice.is_empty());
+    for email in twice.split(' ') {
+        stage.expect(&format!("{DISTINCT_EMAILS} {email}"), email).await;
+        let sql = format!("INSERT INTO people VALUES (1000, 0, {email})");
+        assert!(stage.try_on(0, &sql).await.is_err(), "{sql}");
+    }
+    stage
+        .run("DELETE FROM people WHERE id NOT IN (SELECT min(id) FROM people GROUP BY email)")
+        .await;
+    stage.run("ALTER TABLE people VALIDATE CONSTRAINT people_email_key").await;
+    stage.run("INSERT INTO people VALUES (1000, 0, 1000)").await;
+    for email in twice.split(' ') {
+        stage.run(&format!("INSERT INTO notes VALUES ({email}, {email})")).await;
+        let error = stage.try_on(0, &format!("INSERT INTO people VALUES (1001, 0, {email})")).await;
+        assert_eq!(error.unwrap_err().state, SqlState::UNIQUE_VIOLATION);
+    }
+}
+
+/// The only disk that is left is from when its replica was a learner, or had lost that seat too.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_being_moved_away_is_enough_to_go_on_from() {
+    for ticks in 0..8 {
+        let mut stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+        let leaver = holders(&stage, ShardId(1))[2];
+        let (node, address) = (fleet.node(leaver).unwrap(), fleet.address(leaver));
+        let votes = || {
+            let remains = node.replicas.remains().unwrap();
+            remains.get(&ShardId(1).group()).is_some_and(|it| it.voters.contains(&address))
+        };
+        let copy = async {
+            while votes() {
+                sleep(SECOND / 1000).await;
+            }
+            let mut disk = fleet.copy_disk(leaver);
+            for _ in 0..ticks * 25 {
+                sleep(SECOND / 1000).await;
+                if node.replicas.remains().unwrap().contains_key(&ShardId(1).group()) {
+                    disk = fleet.copy_disk(leaver);
+                }
+            }
+            disk
+        };
+        let drain = tributary_fleet::drain(&operator, &address, node.cluster.node_id());
+        let (disk, drained) = tokio::join!(copy, drain);
+        drained.unwrap();
+        holders(&stage, ShardId(1)).into_iter().for_each(|node| fleet.empty_disk(node));
+        fleet.swap_disk(leaver, disk);
+        restart_all(&mut stage, true).await;
+        assert_eq!(stage.run("SELECT count(*) FROM threads").await, "300", "after {ticks}");
+    }
+}
