@@ -98,8 +98,8 @@ also be safe against an old disk. The options (reasoned):
 
 The first draft of the farewell had two holes, both found by arguing against it. A boot in between could recover through
 another leader, make promises and be rolled back, and a farewell could be delayed past such a boot. The rules that close them
-are in `crates/replica/src/replica/farewell.rs`; two scripted stories lose a write when the first is waived. The second is only
-reasoned. A farewell is for groups of up to three voters, since with five a barrier can be committed without that leader.
+are in `crates/replica/src/replica/farewell.rs`; two scripted stories lose a write when the first is waived. Another does when the second
+is. A farewell is for groups of up to three voters, since with five a barrier can be committed without that leader, as a fourth story shows.
 
 The older way out, an empty node at the missing one's address, needed that address and a promise that the old node would
 never run again. `resume` needs neither.

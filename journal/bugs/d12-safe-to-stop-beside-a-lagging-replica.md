@@ -12,7 +12,7 @@ A boot that has not yet been `up` also waits for the replicas that it is joining
 made it a voter without the sequencer's knowing.
 
 **Test.** `crates/sim/tests/sim/operations.rs`: `a_node_that_was_away_counts_only_once_it_has_caught_up`, `a_node_that_falls_behind_while_it_is_in_touch_stops_counting` and
-`a_node_that_lost_its_disk_during_a_move_is_up_only_once_it_has_that_replica`. The wait for an unreported split has no test.
+`a_node_that_lost_its_disk_during_a_move_is_up_only_once_it_has_that_replica`. For an unreported split, `a_node_that_lost_its_disk_is_not_up_before_a_split_has_been_reported`.
 
 **Cost.** A node is `up` a few tenths of a second later, and after a restart during a move only once that replica is copied. A node that lags is `recovering`,
 so it is given no replicas, and its keys go to others meanwhile. A node's report of its state has one more field.

@@ -7,9 +7,8 @@
 **Fix.** Each node also asks the sequencer's leader for the time, and counts on from when it asked (`epoch/src/ceiling.rs`). That shows how late it is at most, however slow the link,
 and a leader refuses writes by it. From a change of the sequencer's leader until its first answer, one round trip, a node assumes that its pulses are 2 s late. A write with less time than
 that left is turned away as busy, and its caller sends it again. Others go ahead, so a failover takes no longer. A question to the old leader no longer holds up the first to the new one.
-By reading, what is left is a shard's leader that hears everything over 2 s late, still leads, and has had no answer in that term. Lags of 2.3 to 4.5 s did not show it in the simulator.
+That assumption [was wrong too, and is gone](p9-cutoffs-named-no-clock.md).
 
 **Test.** `crates/node/tests/isolation/tokens.rs`: `a_leader_that_has_heard_everything_late_for_minutes_knows_it_too`. For that round trip, `a_leader_that_lags_knows_it_before_a_new_sequencer_has_told_it_the_time`.
 
 **Cost.** One small call from each node every 30 s, and a few more after each election of the sequencer. A leader refuses writes earlier by up to its best round trip and 6 ms.
-Until it has had an answer from the sequencer's leader, it takes no write to one shard that has under 2 s left.

@@ -55,8 +55,8 @@ pub struct Install {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Load {
     pub cluster: u64,
-    /// The version of the catalog that the restore staged.
-    pub catalog: u64,
+    /// The id of the backup that the restore staged. A rebuilt sequencer keeps no version of the catalog.
+    pub backup: u64,
     pub rows: Rows,
 }
 

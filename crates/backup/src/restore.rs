@@ -57,16 +57,17 @@ pub async fn restore<R: Read>(
     let is_loaded = found.catalog.restoring() == building
         && tables.all(|table| found.catalog.tables.contains_key(&table));
     if !is_loaded {
-        let staged = target.stage(&found.catalog, &manifest).await?;
+        target.stage(&found.catalog, &manifest).await?;
         let mut reader = Reader::open(open()?)?;
         ensure!(
             reader.manifest.id == manifest.id,
             "the backup was replaced while it was being read"
         );
-        let loaded = target.load(&mut reader, staged.version, |done| progress(done, totals));
+        let loaded = target.load(&mut reader, manifest.id, |done| progress(done, totals));
         loaded.await.context(UNFINISHED)?;
         let finished = manifest.definitions.catalog()?.with_restoring(building);
-        target.install(&staged, finished, manifest.definitions.drawn()).await?;
+        let is_staged = |it: &Catalog| it.restoring() == Some(Restoring::Loading(manifest.id));
+        target.install(is_staged, finished, manifest.definitions.drawn()).await?;
     }
     target.finish().await.context(UNBUILT)?;
     Ok((manifest, totals))
@@ -126,18 +127,16 @@ impl<'a> Target<'a> {
         Ok(surveyed)
     }
 
-    /// Returns the staged catalog, as the cluster has it.
-    async fn stage(&self, found: &Catalog, manifest: &Manifest) -> Result<Catalog> {
-        let staged = staged(manifest);
+    async fn stage(&self, found: &Catalog, manifest: &Manifest) -> Result<()> {
+        let (staged, loading) = (staged(manifest), Some(Restoring::Loading(manifest.id)));
         // An id is never used twice in a cluster, and the backup's tables come with theirs. An earlier
         // version staged the same tables, and did not note the step.
         ensure!(
-            found.last_id == 0 || is_same(&found.clone().with_restoring(None), &staged),
+            found.last_id == 0 || found.restoring() == loading || is_same(found, &staged),
             "a backup can only be restored into a new cluster, in which nothing has been created"
         );
-        let staged = staged.with_restoring(Some(Restoring::Loading(manifest.id)));
-        let version = self.install(found, staged.clone(), BTreeMap::new()).await?;
-        Ok(Catalog { version, ..staged })
+        let is_found = |it: &Catalog| it.version == found.version;
+        self.install(is_found, staged.with_restoring(loading), BTreeMap::new()).await
     }
 
     /// Waits until all is built, and notes that the restore is over. Clients may be changing the catalog.
@@ -160,26 +159,28 @@ impl<'a> Target<'a> {
         }
     }
 
-    /// Makes `new` the catalog that follows `old`, unless it already is, and returns its version.
+    /// Has `new` replace a catalog that `is_old`, unless the cluster is at its step already. A sequencer
+    /// that is rebuilt meanwhile keeps the step, but skips versions and ids.
     async fn install(
         &self,
-        old: &Catalog,
+        is_old: impl Fn(&Catalog) -> bool,
         new: Catalog,
         drawn: BTreeMap<SequenceId, u64>,
-    ) -> Result<u64> {
-        let request = Install { expected: old.version, catalog: new, drawn };
+    ) -> Result<()> {
+        let mut request = Install { expected: 0, catalog: new, drawn };
         let deadline = Instant::now() + GIVE_UP;
         loop {
             let current = self.survey().await?.catalog;
-            if is_same(&current, &request.catalog) {
-                return Ok(current.version);
-            } else if current.version != old.version {
+            if current.restoring() == request.catalog.restoring() {
+                return Ok(());
+            } else if !is_old(&current) {
                 bail!("another client changed the catalog during the restore");
             }
+            request.expected = current.version;
+            request.catalog.last_id = request.catalog.last_id.max(current.last_id);
             match self.ask_one(request.clone()).await {
-                Ok(()) => return Ok(old.version + 1),
-                Err(error) if Instant::now() >= deadline => return Err(error),
-                Err(_) => sleep(RETRY).await,
+                Err(_) if Instant::now() < deadline => sleep(RETRY).await,
+                answer => return answer,
             }
         }
     }
@@ -187,11 +188,11 @@ impl<'a> Target<'a> {
     async fn load(
         &self,
         reader: &mut Reader<impl Read>,
-        catalog: u64,
+        backup: u64,
         mut progress: impl FnMut(Totals),
     ) -> Result<()> {
         let load = async |rows: Rows| {
-            let load = Load { cluster: self.cluster, catalog, rows };
+            let load = Load { cluster: self.cluster, backup, rows };
             self.insist(|| load.clone()).await.map(|()| load.rows)
         };
         let (mut loads, mut done, mut is_read) =

@@ -9,6 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::{Cluster, ShardId};
 use tributary_host::{Host, Request};
+use tributary_schema::Restoring;
 use tributary_shard::{OnDuplicate, Op, Shards, Verb};
 use tributary_value::key;
 
@@ -101,11 +102,12 @@ impl Service {
         self.cluster.swap_catalog(expected, catalog).await.map(drop).map_err(explain)
     }
 
-    async fn load(self, Load { cluster, catalog: version, rows: page }: Load) -> Reply<()> {
+    async fn load(self, Load { cluster, backup, rows: page }: Load) -> Reply<()> {
         self.belongs_to(cluster)?;
         let (catalog, membership) =
             (self.cluster.catalog(), Arc::clone(&self.cluster.membership()));
-        let table = catalog.tables.get(&page.table).filter(|_| catalog.version == version);
+        let is_staged = catalog.restoring() == Some(Restoring::Loading(backup));
+        let table = catalog.tables.get(&page.table).filter(|_| is_staged);
         let table = table.ok_or("the catalog is not the one that the restore made")?;
         let mut batches = BTreeMap::<ShardId, Vec<Op>>::new();
         for stored in &page.rows {

@@ -299,6 +299,56 @@ async fn a_restore_that_is_interrupted_once_its_tables_show_can_be_run_again() {
     assert_eq!(other.query("SELECT FROM journal LEFT JOIN later ON true").await.len(), 1);
 }
 
+/// Every one of its voters comes back on an empty disk, while the rows load.
+#[tokio::test(start_paused = true)]
+async fn a_restore_outlives_a_rebuild_of_the_sequencer() {
+    let file = World::bank(3).await.backup(None).await.unwrap();
+    for is_interrupted in [false, true] {
+        let mut other = World::start(3, 12, 1).await;
+        let witness = other.nodes[0].clone();
+        let membership = loop {
+            let membership = witness.cluster.membership().clone();
+            let holders = &membership.shards().next().unwrap().replication.replicas;
+            let mut shared = holders.iter().filter(|id| membership.sequencer().involves(**id));
+            // Until the voters are a minority of the shard.
+            let Some(id) = shared.nth(1) else { break membership };
+            tributary_fleet::drain(&other.operator, witness.host.address(), *id).await.unwrap();
+        };
+        let voters = &membership.sequencer().replicas;
+        let is_witness = |it: &&Node| {
+            membership.node(it.cluster.node_id()).is_some_and(|it| !voters.contains(&it.id))
+        };
+        let witness = other.nodes.iter().rfind(is_witness).unwrap().clone();
+        let mut schema = witness.cluster.watch_schema();
+        let mut restoring = Box::pin(other.restore(&file, || {}));
+        tokio::select! {
+            biased;
+            _ = schema.wait_for(|it| it.catalog.is_half_restored()) => {}
+            _ = &mut restoring => panic!("it was to be interrupted"),
+        }
+        let staged = witness.cluster.catalog_version();
+        for voter in voters {
+            let host = other.network.start(membership.address(*voter).unwrap().clone());
+            let mut config = Config::default();
+            config.cluster.join = vec![witness.host.address().clone()];
+            let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
+            host.clone().spawn(async move { _ = Node::start(host, store, log, config).await });
+        }
+        let rebuilt = schema.wait_for(|it| it.catalog.version > staged);
+        assert!(timeout(Duration::from_secs(60), rebuilt).await.is_ok());
+        sleep(Duration::from_secs(5)).await;
+        if is_interrupted {
+            drop(restoring);
+            other.restore(&file, || {}).await.unwrap();
+        } else {
+            restoring.await.unwrap();
+        }
+        other.nodes = vec![witness];
+        other.audit().await;
+        assert_eq!(other.number("SELECT count(*) FROM accounts").await, ACCOUNTS);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_that_is_run_again_does_not_claim_a_table_that_has_been_dropped() {
     let file = World::bank(3).await.backup(None).await.unwrap();

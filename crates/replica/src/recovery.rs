@@ -44,6 +44,8 @@ pub enum Rule {
     SupportOnlyTheBestLog,
     ForgetEarlierBoots,
     VouchOnlyForTheNextBoot,
+    FarewellsEchoTheLatestMeeting,
+    FarewellsAreForSmallGroups,
 }
 
 impl Rule {

@@ -67,7 +67,7 @@ impl Replica {
         if self.has_departed || *self.group.departure.borrow() != Departure::Asked {
             return;
         }
-        let is_small = self.applied.membership.with(Seat::Voter).count() <= MOST_VOTERS;
+        let is_small = self.is_small();
         let follows = !self.is_leader() && self.leader().is_some();
         if is_small && follows && !self.recovery.is_surveying() {
             self.has_departed = true;
@@ -77,14 +77,20 @@ impl Replica {
         }
     }
 
+    fn is_small(&self) -> bool {
+        self.applied.membership.with(Seat::Voter).count() <= MOST_VOTERS
+            || !Rule::FarewellsAreForSmallGroups.holds()
+    }
+
     fn say_farewell(&self, leader: u64, meeting: u64, turn: &mut Turn) {
         self.send(leader, Body::Farewell { term: self.raft.raft.term, meeting }, turn);
     }
 
     pub(super) fn take_farewell(&mut self, id: u64, term: u64, meeting: u64, turn: &mut Turn) {
-        let is_small = self.applied.membership.with(Seat::Voter).count() <= MOST_VOTERS;
+        let is_small = self.is_small();
         let (peer, may_take) = (&self.peers[&id], self.is_leader() && term == self.raft.raft.term);
-        if is_small && may_take && meeting != peer.meeting {
+        let may_be_old = meeting != peer.meeting && Rule::FarewellsEchoTheLatestMeeting.holds();
+        if is_small && may_take && may_be_old {
             return self.send(id, Body::Echo(Some(peer.meeting)), turn);
         }
         if is_small && may_take {

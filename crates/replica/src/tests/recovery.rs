@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 use std::sync::Arc;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tributary_host::memory::Conditions;
 
 use super::WAIVED;
@@ -401,6 +401,74 @@ fn a_farewell_does_not_outlive_a_boot_that_only_another_leader_met() {
                 .partition(&cluster.addresses(&[witness]), &cluster.addresses(&[forgetful]));
             cluster.start(forgetful);
             forget_after_farewell(cluster, roles).await;
+        });
+    });
+}
+
+#[test]
+fn a_farewell_that_a_later_boot_has_overtaken_is_not_taken() {
+    holds_only_with(Rule::FarewellsEchoTheLatestMeeting, |seed| {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            let roles @ [witness, forgetful, _] = cluster.roles();
+            let set_link = |cluster: &Cluster, conditions| {
+                let (from, to) = (cluster.address(forgetful), cluster.address(witness));
+                cluster.network.set_link_conditions(from, to, conditions);
+            };
+            let arrival = Instant::now() + 3 * SECOND;
+            set_link(&cluster, Conditions { jitter: MS, delay: 3 * SECOND, ..HEALTHY });
+            cluster.stop(forgetful).await;
+            set_link(&cluster, Conditions { jitter: MS, ..HEALTHY });
+            cluster.start(forgetful);
+            sleep_until(arrival - 50 * MS).await;
+            assert!(!cluster.recovering(forgetful));
+            // The farewell is the last that the leader hears of either boot.
+            set_link(&cluster, Conditions { loss: 1.0, ..HEALTHY });
+            sleep_until(arrival + 250 * MS).await;
+            set_link(&cluster, HEALTHY);
+            forget_after_farewell(cluster, roles).await;
+        });
+    });
+}
+
+/// Three of five commit writes, and one of them forgets those while the other two are down.
+async fn forget_among_five(
+    mut cluster: Cluster,
+    [first, second, forgetful, keepers @ ..]: [usize; 5],
+) {
+    let old = cluster.nodes[forgetful].disk.image();
+    [first, second].into_iter().for_each(|node| cluster.network.isolate(cluster.address(node)));
+    cluster.write(5).await;
+    keepers.into_iter().for_each(|node| cluster.crash(node));
+    cluster.restart_on(forgetful, old);
+    cluster.network.heal();
+    assert!(!cluster.write_within(0, 5 * SECOND).await);
+    keepers.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle().await;
+}
+
+#[test]
+fn a_forgetful_replica_of_five_makes_no_majority_with_two_that_never_knew() {
+    holds_only_with(Rule::NoVoteWhileSurveying, |seed| {
+        simulate(async {
+            let cluster = Cluster::settled(seed, 5).await;
+            let roles = cluster.roles();
+            forget_among_five(cluster, roles).await;
+        });
+    });
+}
+
+#[test]
+fn a_farewell_is_not_for_five_who_can_go_on_without_its_leader() {
+    holds_only_with(Rule::FarewellsAreForSmallGroups, |seed| {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 5).await;
+            let roles @ [witness, _, forgetful, ..] = cluster.roles::<5>();
+            cluster.stop(forgetful).await;
+            cluster.network.isolate(cluster.address(witness));
+            cluster.start(forgetful);
+            cluster.until("recovery", |cluster| !cluster.recovering(forgetful)).await;
+            forget_among_five(cluster, roles).await;
         });
     });
 }

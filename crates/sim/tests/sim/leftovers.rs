@@ -161,3 +161,37 @@ async fn a_replica_that_was_being_moved_away_is_enough_to_go_on_from() {
         assert_eq!(stage.run("SELECT count(*) FROM threads").await, "300", "after {ticks}");
     }
 }
+
+/// The parent's only disk is from before the split. One of its new replicas is on a node that has the
+/// child, whose rows a snapshot from before the split is made again would overwrite.
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_has_lost_a_split_sends_no_snapshot_over_its_child() {
+    let mut stage = Stage::with(Layout { nodes: 4, shards: 1, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("operator"));
+    stage.run("CREATE INDEX ON threads (score)").await;
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+    sleep(SECOND).await;
+    let first = holders(&stage, ShardId(1));
+    let old = Vec::from_iter(first.iter().map(|it| (*it, fleet.copy_disk(*it))));
+    let child = tributary_fleet::split(&operator, &fleet.address(0), ShardId(1)).await.unwrap();
+    sleep(30 * SECOND).await;
+    stage.run("UPDATE threads SET score = 1").await;
+    sleep(SECOND).await;
+    let parents = holders(&stage, ShardId(1));
+    let newcomer = holders(&stage, child).into_iter().find(|it| !parents.contains(it)).unwrap();
+    let (survivor, before_split) = old.into_iter().find(|(it, _)| parents.contains(it)).unwrap();
+    let leaver = *parents.iter().find(|it| **it != survivor).unwrap();
+    let (before_move, id) =
+        (fleet.copy_disk(newcomer), fleet.node(leaver).unwrap().cluster.node_id());
+    tributary_fleet::drain(&operator, &fleet.address(newcomer), id).await.unwrap();
+    sleep(3 * SECOND).await;
+    parents.iter().for_each(|node| fleet.empty_disk(*node));
+    fleet.swap_disk(survivor, before_split);
+    fleet.swap_disk(newcomer, before_move);
+    restart_all(&mut stage, true).await;
+    stage.expect("SELECT count(*), max(score) FROM threads", "300,1").await;
+    let kept = stage.run("SELECT count(*) FROM threads WHERE score + 0 = 1").await;
+    stage.expect("SELECT count(*) FROM threads WHERE score = 1", &kept).await;
+    let lost = 300 - kept.parse::<u32>().unwrap();
+    stage.expect("SELECT count(*) FROM threads WHERE score = 0", &lost.to_string()).await;
+}

@@ -1,0 +1,17 @@
+# After `--accept-data-loss`, an index disagreed with its table
+
+**How it showed.** A shard went back to before an `UPDATE`. A count through an index gave 0 where a scan gave 4, for good. So did a cache. A `UNIQUE` hid rows from
+lookups, refused values that no row had, and let in values that one had.
+
+**Cause.** Indexes and claims are stored on other shards than their rows, and those shards had not gone back.
+
+**Fix.** Once a shard has written its loss off and made its lost splits again, its leader has every source filled again, every `UNIQUE` marked as not valid, and the caches planned
+without them (`schema/src/loss.rs`, `shard/src/service/loss.rs`). The shard answers only at epochs from then on. A sequencer that is rebuilt under the flag does the same.
+One node then deletes the claims that no row makes, writes the missing ones, and marks each constraint as valid again (`gateway/src/claims.rs`). If rows of different times
+now share a value, the constraint stays not valid, and goes on binding new writes. Foreign keys are not checked again: no read relies on one.
+
+**Test.** `crates/sim/tests/sim/leftovers.rs`: `an_index_agrees_with_its_table`, `a_unique_constraint_agrees_with_its_table` and
+`rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`.
+
+**Cost.** After a loss, all caches and indexes are built again, and `ON CONFLICT` cannot name a `UNIQUE` until that is valid. Until then, too, a write can meet a stale claim
+or miss a lost one. A cluster that accepted a loss under an earlier version goes through this once when it starts. The notes are entries of an existing map, so no format changes.
