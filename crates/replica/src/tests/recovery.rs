@@ -416,10 +416,15 @@ fn a_farewell_that_a_later_boot_has_overtaken_is_not_taken() {
                 cluster.network.set_link_conditions(from, to, conditions);
             };
             let arrival = Instant::now() + 3 * SECOND;
-            set_link(&cluster, Conditions { jitter: MS, delay: 3 * SECOND, ..HEALTHY });
+            set_link(&cluster, Conditions { delay: 3 * SECOND, ..HEALTHY });
+            // The leader would otherwise find the connection closed, and drop what is still in it.
+            cluster.network.cut_one_way(cluster.address(witness), cluster.address(forgetful));
             cluster.stop(forgetful).await;
-            set_link(&cluster, Conditions { jitter: MS, ..HEALTHY });
+            sleep(10 * MS).await;
+            set_link(&cluster, HEALTHY);
             cluster.start(forgetful);
+            sleep(200 * MS).await;
+            cluster.network.heal();
             sleep_until(arrival - 50 * MS).await;
             assert!(!cluster.recovering(forgetful));
             // The farewell is the last that the leader hears of either boot.

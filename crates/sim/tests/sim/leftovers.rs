@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use tributary_epoch::ShardId;
 use tributary_sim::Layout;
@@ -15,9 +16,8 @@ const IN_TEAM: &str = "SELECT count(*) FROM people WHERE team =";
 const WITH_EMAIL: &str = "SELECT count(*) FROM people WHERE email =";
 const DISTINCT_EMAILS: &str = "SELECT DISTINCT email FROM people WHERE email =";
 
-/// Runs `script` past a replica of the first shard, and empties the disks of the other two. Returns
-/// a node that has no part in that.
-async fn lose(layout: Layout, splits: usize, script: &str) -> (Stage, usize) {
+/// Also returns the replicas of the first shard, and a node that has none of it, or else the last of them.
+async fn populate(layout: Layout) -> (Stage, [usize; 3], usize) {
     let stage = Stage::with(layout).await;
     let ddl = format!(
         "CREATE TABLE people (id int PRIMARY KEY, team int, email int UNIQUE);
@@ -28,9 +28,16 @@ async fn lose(layout: Layout, splits: usize, script: &str) -> (Stage, usize) {
     );
     stage.run(&ddl).await;
     sleep(SECOND).await;
+    let [a, b, c] = holders(&stage, ShardId(1))[..] else { panic!("there are three") };
+    let client = stage.fleet.members().into_iter().find(|it| ![a, b, c].contains(it));
+    (stage, [a, b, c], client.unwrap_or(c))
+}
+
+/// Runs `script` past a replica of the first shard, and empties the disks of the other two. Returns
+/// a node that has kept its disk.
+async fn lose(layout: Layout, splits: usize, script: &str) -> (Stage, usize) {
+    let (stage, [a, b, survivor], client) = populate(layout).await;
     let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
-    let [a, b, survivor] = holders(&stage, ShardId(1))[..] else { panic!("there are three") };
-    let client = fleet.members().into_iter().find(|it| ![a, b, survivor].contains(it));
     fleet.kill(survivor);
     sleep(2 * SECOND).await;
     for _ in 0..splits {
@@ -40,7 +47,7 @@ async fn lose(layout: Layout, splits: usize, script: &str) -> (Stage, usize) {
     sleep(SECOND).await;
     [a, b].into_iter().for_each(|node| fleet.empty_disk(node));
     stage.forget_epoch();
-    (stage, client.unwrap_or(survivor))
+    (stage, client)
 }
 
 fn spread() -> Layout {
@@ -60,8 +67,10 @@ async fn expect_agreement(stage: &mut Stage, node: usize, query: &str, values: &
         if fleet.node(node).is_some()
             && let Ok(scanned) = stage.try_on(node, &format!("{scan} {value}")).await
             && let Ok(found) = stage.try_on(node, &format!("{query} {value}")).await
+            && let Ok(again) = stage.try_on(node, &format!("{scan} {value}")).await
         {
-            assert_eq!(found, scanned, "{query} {value}");
+            // A write that was in flight at the restart may show between the two scans.
+            assert!(found == scanned || found == again, "{query} {value}: {found} for {scanned}");
             agreements += 1;
         }
         if agreements == 300 {
@@ -91,6 +100,11 @@ async fn a_unique_constraint_agrees_with_its_table() {
     let emails = Vec::from_iter((0..60).chain(100..160));
     expect_agreement(&mut stage, node, WITH_EMAIL, &emails).await;
     restart_all(&mut stage, false).await;
+    expect_claims_of(&stage, emails).await;
+}
+
+/// Just those of these values are refused that some row has.
+async fn expect_claims_of(stage: &Stage, emails: impl IntoIterator<Item = u32>) {
     for email in emails {
         let is_taken = stage.run(&format!("SELECT id FROM people WHERE email + 0 = {email}")).await;
         let sql = format!("INSERT INTO people VALUES (1000 + {email}, 0, {email})");
@@ -194,4 +208,43 @@ async fn a_parent_that_has_lost_a_split_sends_no_snapshot_over_its_child() {
     stage.expect("SELECT count(*) FROM threads WHERE score = 1", &kept).await;
     let lost = 300 - kept.parse::<u32>().unwrap();
     stage.expect("SELECT count(*) FROM threads WHERE score = 0", &lost.to_string()).await;
+}
+
+/// Writes across shards are in flight when the survivor stops, and when the others lose their disks.
+/// In the smaller clusters the sequencer loses most of its disks too.
+#[tokio::test(start_paused = true)]
+async fn everything_agrees_with_the_tables_after_a_loss_under_load() {
+    for (round, nodes) in (0..10).zip([3, 4, 5, 7, 9].into_iter().cycle()) {
+        let (mut stage, [a, b, survivor], _) = populate(Layout { nodes, ..spread() }).await;
+        let write = async |first: usize| {
+            for n in (first..).step_by(6) {
+                let (id, team, email) = (n * 7 % 70, n % 4, n * 11 % 100);
+                let sql = match n % 5 {
+                    0 => format!("DELETE FROM people WHERE id = {id}"),
+                    1 => format!("INSERT INTO people VALUES ({id}, {team}, {email})"),
+                    _ => {
+                        format!("UPDATE people SET team = {team}, email = {email} WHERE id = {id}")
+                    }
+                };
+                _ = stage.try_on(a, &sql).await;
+                sleep(SECOND / 1000).await;
+            }
+        };
+        let fail = async {
+            sleep(Duration::from_millis(100 + round)).await;
+            stage.fleet.kill(survivor);
+            sleep(Duration::from_millis(3000 + round)).await;
+        };
+        tokio::select! {
+            biased;
+            () = fail => {}
+            _ = join_all((0..6).map(write)) => {}
+        }
+        [a, b].into_iter().for_each(|node| stage.fleet.empty_disk(node));
+        stage.forget_epoch();
+        expect_agreement(&mut stage, survivor, IN_TEAM, &[0, 1, 2, 3]).await;
+        expect_agreement(&mut stage, survivor, WITH_EMAIL, &Vec::from_iter(0..100)).await;
+        restart_all(&mut stage, false).await;
+        expect_claims_of(&stage, 0..100).await;
+    }
 }
