@@ -14,6 +14,6 @@ deleted the last copy of a child whose own disks were gone. For the same reason 
 
 **Test.** `crates/sim/tests/sim/losses.rs`: `tables_can_be_copied_out_after_losing_writes_across_shards`, `tables_can_be_copied_out_after_losing_splits`,
 `a_lost_split_does_not_replace_a_shard_that_has_survived` and `a_lost_split_keeps_the_rows_of_a_shard_that_has_not_survived`.
-For the snapshot, `a_parent_that_has_lost_a_split_sends_no_snapshot_over_its_child` in `leftovers.rs`.
+The third also fails if a node that has the child takes its parent's snapshot too early.
 
 **Cost.** Two more kinds of entry in a shard's log, and one more key in its state. They are written only after a loss has been accepted.

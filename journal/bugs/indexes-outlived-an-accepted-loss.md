@@ -11,7 +11,8 @@ One node then deletes the claims that no row makes, writes the missing ones, and
 now share a value, the constraint stays not valid, and goes on binding new writes. Foreign keys are not checked again: no read relies on one.
 
 **Test.** `crates/sim/tests/sim/leftovers.rs`: `an_index_agrees_with_its_table`, `a_unique_constraint_agrees_with_its_table` and
-`rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`.
+`rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`. Also `an_index_has_none_of_the_rows_that_a_parent_gives_up` and
+`everything_agrees_with_the_tables_after_a_loss_under_load`.
 
 **Cost.** After a loss, all caches and indexes are built again, and `ON CONFLICT` cannot name a `UNIQUE` until that is valid. Until then, too, a write can meet a stale claim
 or miss a lost one. A cluster that accepted a loss under an earlier version goes through this once when it starts. The notes are entries of an existing map, so no format changes.

@@ -176,10 +176,10 @@ async fn a_replica_that_was_being_moved_away_is_enough_to_go_on_from() {
     }
 }
 
-/// The parent's only disk is from before the split. One of its new replicas is on a node that has the
-/// child, whose rows a snapshot from before the split is made again would overwrite.
+/// The parent's only disk is from before the split, and has old rows of the child, which has survived.
+/// They must not get into the new index.
 #[tokio::test(start_paused = true)]
-async fn a_parent_that_has_lost_a_split_sends_no_snapshot_over_its_child() {
+async fn an_index_has_none_of_the_rows_that_a_parent_gives_up() {
     let mut stage = Stage::with(Layout { nodes: 4, shards: 1, ..Layout::default() }).await;
     let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("operator"));
     stage.run("CREATE INDEX ON threads (score)").await;
