@@ -410,7 +410,11 @@ fn a_farewell_that_a_later_boot_has_overtaken_is_not_taken() {
     holds_only_with(Rule::FarewellsEchoTheLatestMeeting, |seed| {
         simulate(async {
             let mut cluster = Cluster::settled(seed, 3).await;
-            let roles @ [witness, forgetful, _] = cluster.roles();
+            // Only a connection from a lower address replaces one that the leader has dialled.
+            let roles @ [witness, forgetful, _] = [2, 0, 1];
+            cluster.steer(&[0, 1, 2], Some(witness));
+            cluster.until("the hand-over", |cluster| cluster.leader(0) == Some(witness)).await;
+            sleep(SECOND).await;
             let set_link = |cluster: &Cluster, conditions| {
                 let (from, to) = (cluster.address(forgetful), cluster.address(witness));
                 cluster.network.set_link_conditions(from, to, conditions);
