@@ -48,6 +48,7 @@ const MAX_LOG_BYTES: u64 = 2 << 30;
 const VOTE_MEMORY_MILLIS: u64 = 30_000;
 
 /// Why a command was proposed.
+#[expect(clippy::large_enum_variant, reason = "nearly every proposal is of a job")]
 enum Purpose {
     Job(Job),
     Resolve(Vec<Position>),
