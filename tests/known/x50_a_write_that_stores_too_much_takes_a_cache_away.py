@@ -2,7 +2,7 @@
 
 One node, and a cache that sorts by eighty expressions of a text. Another author's row of 8 MB arrives. The cache is thrown away and built
 again, and here it is never ready until that row changes. One write whose rows, times the caches over them, come to several million on a shard
-does the same, and so does an index that lags past what is kept (`an_index_that_lagged_for_long_keeps_its_caches_keys` in the simulator's tests).
+does the same.
 
 The other keys should stay resident: "Reads of cached keys are never blocked by eviction or rebuilds."
 

@@ -183,11 +183,12 @@ impl Catalog {
         self.rewritten.get(&table).is_some_and(|at| revision < *at)
     }
 
-    /// Removes the sources that no cache or index reads, directly or through another source.
+    /// Removes the sources that no cache or index reads, directly or through another source, but for spares.
     pub fn drop_unused_sources(&mut self) {
         let cached = self.caches.values().flat_map(|cache| cache.sources.iter().copied());
         let indexes = self.tables.values().flat_map(|table| &table.indexes);
         let mut pending: Vec<SourceId> = cached.chain(indexes.map(|index| index.source)).collect();
+        pending.extend(self.spares().into_iter().map(|(_, spare)| spare));
         let mut used = BTreeSet::new();
         while let Some(id) = pending.pop() {
             let Some(source) = self.sources.get(&id).filter(|_| used.insert(id)) else { continue };

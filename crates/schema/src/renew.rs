@@ -3,10 +3,16 @@
 //! A source is filled once, when it enters the catalog. To have it filled again, it leaves and an
 //! equal one enters. The caches that read it get new ids too, so that nothing derived from the old
 //! one is kept, and they are out of use until the new one is published.
+//!
+//! An index that has only lost its stored entries keeps its id, and its caches keep their results. An
+//! equal index that no cache reads is its *spare*, which is filled for it to copy from.
 
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use crate::{Cache, CacheId, Catalog, Definition, Input, Operator, Scan, Source, SourceId};
+use crate::{
+    Cache, CacheId, Catalog, Definition, Input, Operator, Scan, Source, SourceId, SourceKind,
+};
 
 impl Catalog {
     /// This catalog with new ids for these sources and those that read them, if it has any of them.
@@ -14,6 +20,47 @@ impl Catalog {
         let mut catalog = self.clone();
         old.iter().for_each(|old| catalog.renew(*old));
         (catalog.last_id != self.last_id).then_some(catalog)
+    }
+
+    /// Whether a cache's plan scans this source.
+    pub fn is_cached(&self, source: SourceId) -> bool {
+        self.caches.values().any(|cache| cache.sources.contains(&source))
+    }
+
+    /// Each index that has a spare, with that.
+    pub fn spares(&self) -> Vec<(SourceId, SourceId)> {
+        let cached: BTreeSet<_> = self.caches.values().flat_map(|cache| &cache.sources).collect();
+        let indexes = self.sources.values().filter(|it| it.definition.kind == SourceKind::Index);
+        let (cached, others): (Vec<_>, Vec<_>) = indexes.partition(|it| cached.contains(&it.id));
+        let others: HashMap<_, _> = others.into_iter().map(|it| (&it.definition, it.id)).collect();
+        cached.into_iter().filter_map(|it| Some((it.id, *others.get(&it.definition)?))).collect()
+    }
+
+    pub fn spare_of(&self, index: SourceId) -> Option<SourceId> {
+        let definition = &self.sources.get(&index)?.definition;
+        let mut others = self.sources.values().filter(|it| it.id != index);
+        let has_equal = others.any(|it| it.definition == *definition);
+        let (_, spare) = has_equal.then(|| self.spares())?.into_iter().find(|it| it.0 == index)?;
+        Some(spare)
+    }
+
+    /// This catalog with a spare for `index`, if it has that. Uncached statements keep nothing, so they
+    /// turn to the spare, and do without until it is published.
+    pub fn with_spare_for(&self, index: SourceId) -> Option<Catalog> {
+        let (definition, mut catalog) =
+            (self.sources.get(&index)?.definition.clone(), self.clone());
+        let id = SourceId(catalog.next_id());
+        catalog.sources.insert(id, Arc::new(Source { id, definition }));
+        catalog.redirect_indexes(index, id);
+        Some(catalog)
+    }
+
+    /// The reverse, for one of [`spares`](Self::spares).
+    pub fn without_spare(&self, index: SourceId, spare: SourceId) -> Catalog {
+        let mut catalog = self.clone();
+        catalog.sources.remove(&spare);
+        catalog.redirect_indexes(spare, index);
+        catalog
     }
 
     fn renew(&mut self, old: SourceId) {

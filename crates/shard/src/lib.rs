@@ -17,8 +17,8 @@ pub mod testing;
 
 pub use client::*;
 pub use machine::{
-    Division, Extent, Frozen, Locks, Pending, Progress, Reader, ShardMachine, Stage, Status,
-    check_constraints, duplicate,
+    Division, Extent, Frozen, Locks, Mending, Pending, Progress, Reader, ShardMachine, Stage,
+    Status, check_constraints, duplicate,
 };
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};

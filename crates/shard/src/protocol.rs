@@ -299,6 +299,25 @@ pub struct Debt {
     pub keys: Option<Vec<KeyHash>>,
 }
 
+impl Debt {
+    /// Stands for all that an index lacks while it is being mended. No shard has this id.
+    pub fn unpayable() -> Debt {
+        let (after, through) = (Position(0), Position(0));
+        let span = Span { shard: ShardId(0), after, through, prepares: Vec::new() };
+        Debt { epoch: Epoch(1), span, keys: None }
+    }
+}
+
+/// One step of replacing a shard's entries of an index with those of an equal one. From the first step to
+/// the last, the index is neither read nor fed there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mend {
+    pub index: SourceId,
+    pub spare: SourceId,
+    /// The epoch that covers the spare's backfill, once there is one.
+    pub built: Option<Epoch>,
+}
+
 /// What a shard's log holds. An entry may have several, but a prepare or a split has one to itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -334,6 +353,7 @@ pub enum Command {
     WriteOff(Vec<Unresolved>),
     /// Makes a lost split again without its child, which lives on elsewhere. Its rows here are deleted.
     Cede(Split),
+    Mend(Mend),
 }
 
 /// The result of a [`Command`].

@@ -15,7 +15,7 @@ use tributary_host::Bug;
 use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{Work, Worth};
 use tributary_value::wire::Format;
-use tributary_value::{Row, Scope, SqlResult, SqlState, Value};
+use tributary_value::{Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
 pub use self::unfillable::Unfillable;
@@ -187,7 +187,9 @@ impl Reader<'_> {
         self.shared.metrics.slow_reads.observe(started.elapsed());
         let served = match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
-            Err(error) if may_be_the_plans_own(error.state) => {
+            Err(error)
+                if may_be_the_plans_own(error.state) || self.lacks_index(&cached, &error) =>
+            {
                 Box::pin(self.select_unfillable(call, query, locks, &cached)).await?
             }
             served => served?,
@@ -202,13 +204,21 @@ impl Reader<'_> {
         Ok(self.served(served))
     }
 
+    /// Whether the fill may have been refused because an index of its cache is being mended.
+    fn lacks_index(&self, cached: &CachedRead, error: &SqlError) -> bool {
+        let (catalog, mut sources) =
+            (self.shared.cluster.catalog(), cached.definition.sources.iter());
+        error.state == SqlState::REFUSED && sources.any(|it| catalog.spare_of(*it).is_some())
+    }
+
     async fn select_uncached(
         &mut self,
         call: Call<'_>,
         query: &Query,
         locks: bool,
     ) -> SqlResult<u64> {
-        let ((_, rows), start) = (self.rows_uncached(call, query, locks).await?, self.out.0.len());
+        let ((_, rows), start) =
+            (self.rows_uncached(call, query, locks, None).await?, self.out.0.len());
         self.out.rows(&rows, &query.columns, call.formats)?;
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
         Ok(rows.len() as u64)
@@ -219,10 +229,11 @@ impl Reader<'_> {
         call: Call<'_>,
         query: &Query,
         locks: bool,
+        snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
         let started = Instant::now();
         let (shards, reads_tables) = (&self.shared.shards, reads_tables(&query.rel));
-        let rows = self.evaluate_dated(query, call.params, locks, &call.prepared.catalog);
+        let rows = self.evaluate_dated(query, call.params, locks, &call.prepared.catalog, snapshot);
         // What asks only about the cluster itself is most needed when that is overloaded.
         let rows = if reads_tables {
             shards.admission().run(Work::Read(Worth::OneRead), rows).await?
@@ -248,16 +259,18 @@ impl Reader<'_> {
         locks: bool,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Vec<Row>> {
-        Ok(self.evaluate_dated(query, params, locks, catalog).await?.1)
+        Ok(self.evaluate_dated(query, params, locks, catalog, None).await?.1)
     }
 
-    /// The same, with the epoch that it reads at unless its transaction has a snapshot.
+    /// The same, with the epoch that it reads at unless its transaction has a snapshot. A statement that has
+    /// settled on that `snapshot` already says so, and the session then rises no further.
     async fn evaluate_dated(
         &mut self,
         query: &Query,
         params: &[Value],
         locks: bool,
         catalog: &Arc<Catalog>,
+        snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
         self.blocks.start_query(self.caller.settings());
         if locks {
@@ -268,8 +281,11 @@ impl Reader<'_> {
         }
         let mut reports = Reports { shared: self.shared, caller: self.caller };
         let query = &*reports.with_caches_listed(query, catalog).await?;
-        let (epoch, deadline) =
-            (epoch_for(self.caller, self.blocks, catalog).await?, self.caller.locals.deadline);
+        let epoch = match snapshot {
+            Some(snapshot) => snapshot,
+            None => epoch_for(self.caller, self.blocks, catalog).await?,
+        };
+        let deadline = self.caller.locals.deadline;
         let mut context = self.caller.locals.context(catalog, epoch);
         let rows = async {
             match &mut self.blocks.open {

@@ -90,7 +90,7 @@ impl Fetcher {
     }
 
     /// One answer for each question. Ready at once if local replicas can give them all.
-    pub(super) async fn fetch(
+    pub(crate) async fn fetch(
         &self,
         questions: impl IntoIterator<Item = (ShardId, Question)>,
         class: ReadClass,

@@ -99,6 +99,7 @@ impl<'a> Applier<'a> {
             Command::Amend { after, delta } => self.amend(after, &delta),
             Command::Backfill { rows } => self.backfill(rows),
             Command::Ingest(ingests) => ingests.into_iter().try_for_each(|it| self.ingest(it)),
+            Command::Mend(mend) => self.mend(mend),
             Command::Trim { log, votes } => {
                 self.trim_votes(votes);
                 self.trim_log(log)
@@ -208,8 +209,9 @@ impl<'a> Applier<'a> {
         let Some(source) = source.filter(|it| it.definition.kind == SourceKind::Index) else {
             return Ok(());
         };
-        let Progress { label, debts, .. } = &status.sources[&source.id];
-        if *label != ingest.after
+        let progress @ Progress { label, debts, .. } = &status.sources[&source.id];
+        if progress.is_broken()
+            || *label != ingest.after
             || ingest.through < ingest.after
             || !ingest.repaid.iter().all(|span| debts.iter().any(|debt| debt.span == *span))
             || debts.len() + ingest.owed.len() > MAX_DEBTS + ingest.repaid.len()
@@ -222,6 +224,7 @@ impl<'a> Applier<'a> {
                 derive::store(source, changes, &self.shared.layout, &mut edits)?;
             }
             let edits = edits.finish();
+            self.repeat_for_mending(ingest.source, &edits)?;
             self.keep(edits, Some(&self.shared.index_undo));
         }
         let progress =

@@ -93,6 +93,7 @@ impl Applier<'_> {
                 Some(source) => self.add_source(source),
                 None => {
                     self.sources_mut(*id).remove(id);
+                    self.stop_mending(*id);
                     Arc::make_mut(&mut self.state.status.unready).remove(id);
                 }
             }

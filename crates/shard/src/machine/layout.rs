@@ -60,6 +60,7 @@ pub(super) enum Private {
     Extent,
     Division,
     Loss,
+    Mending,
     Gateway(u64),
     /// By deadline first, so that old votes form one range.
     Vote(ClusterTime, TransactionId),
@@ -105,6 +106,7 @@ impl Layout {
             Private::Extent => b"e".to_vec(),
             Private::Division => b"d".to_vec(),
             Private::Loss => b"l".to_vec(),
+            Private::Mending => b"m".to_vec(),
             Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
             Private::Vote(deadline, id) => {
                 [&b"v"[..], &deadline.0.to_be_bytes(), &id.0.to_be_bytes()].concat()

@@ -25,6 +25,7 @@ mod layout;
 mod log;
 mod lookup;
 mod loss;
+mod mend;
 mod ops;
 mod progress;
 mod read_ahead;
@@ -59,6 +60,7 @@ use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
 pub(crate) use self::lookup::Sheet;
 pub(crate) use self::loss::KnownLosses;
+pub use self::mend::Mending;
 pub use self::ops::{check_constraints, duplicate};
 use self::progress::Patches;
 pub use self::reader::Reader;
@@ -244,6 +246,7 @@ impl State {
             extent: Arc::new(extent),
             division: layout.load(store, Private::Division)?,
             lost_through: layout.load(store, Private::Loss)?.unwrap_or_default(),
+            mending: layout.load(store, Private::Mending)?.unwrap_or_default(),
         };
         Ok(Self {
             derivers: Derivers::new(&status.catalog, layout),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction};
 use tributary_schema::{Catalog, Map, SourceId};
 
+use super::mend::Mending;
 use crate::Debt;
 
 /// What readers and the leader need to know of a replica, apart from its rows.
@@ -38,6 +39,8 @@ pub struct Status {
     pub division: Option<Arc<Division>>,
     /// Entries up to here may have been lost, with an operator's consent. Usually 0.
     pub lost_through: Position,
+    /// The indexes that are being mended, which is seldom any.
+    pub mending: Arc<BTreeMap<SourceId, Mending>>,
 }
 
 /// What splits have left of a shard.
@@ -109,6 +112,13 @@ impl Status {
     pub fn holder(&self, hash: Option<u32>) -> Option<Position> {
         let mut pending = self.pending.iter();
         pending.find(|(_, pending)| pending.locks.include(hash)).map(|(position, _)| *position)
+    }
+}
+
+impl Progress {
+    /// Whether it is an index whose entries here are of no use until it has been mended.
+    pub fn is_broken(&self) -> bool {
+        self.debts.first() == Some(&Debt::unpayable())
     }
 }
 

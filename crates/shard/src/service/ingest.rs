@@ -23,7 +23,7 @@ use tributary_epoch::{
 use tributary_host::watch;
 use tributary_schema::{KeyHash, SourceId, SourceKind};
 
-use super::Context;
+use super::{Context, spares};
 use crate::client::{Trail, changes};
 use crate::messages::encoded_size;
 use crate::{Command, Debt, Ingest, KeyChanges, Progress, ReadError, Selection};
@@ -216,12 +216,17 @@ impl Ingester {
     /// Logs one batch, and says how long to wait before the next.
     async fn ingest(&self, indexes: &[Ingesting], settled: Epoch) -> Pauses {
         let mut groups = BTreeMap::<Epoch, Vec<&Ingesting>>::new();
-        indexes.iter().for_each(|index| groups.entry(index.start).or_default().push(index));
+        let (broken, whole): (Vec<_>, Vec<_>) =
+            indexes.iter().partition(|index| index.progress.is_broken());
+        whole.into_iter().for_each(|index| groups.entry(index.start).or_default().push(index));
         let batches = join_all(groups.values().map(|group| self.batches(group, settled))).await;
         let (mut ingests, mut pauses) = (Vec::new(), Pauses::QUIET);
-        for (index, batch) in groups.values().flatten().zip(batches.into_iter().flatten()) {
+        let batches = groups.values().flatten().zip(batches.into_iter().flatten());
+        for (index, batch) in batches.chain(broken.iter().map(|it| (it, Err(PastRetention)))) {
             let Ok(ingest) = batch else {
-                self.rebuild(index).await;
+                if spares::restore(&self.context, self.term, index.source, &index.progress).await {
+                    pauses.published = pauses.published.min(EAGER_PAUSE);
+                }
                 continue;
             };
             let moved = ingest.through > index.start || !ingest.repaid.is_empty();
@@ -421,20 +426,6 @@ impl Ingester {
             }
         }
         Ok(left.map_or(Pulled::Nothing, Pulled::Part))
-    }
-
-    /// Has the index built afresh from its tables, under a new id.
-    async fn rebuild(&self, index: &Ingesting) {
-        // A leader that was deposed while it was paused has an old label, but the shard does not.
-        if !self.log(Vec::new()).await {
-            return;
-        }
-        let catalog = self.context.cluster.catalog();
-        let Some(renewed) = catalog.with_sources_renewed(&[index.source]) else { return };
-        let (source, shard) = (index.source.0, self.context.shard.id.0);
-        tracing::warn!(source, shard, "an index fell too far behind, and will be rebuilt");
-        // If this fails, the next batch finds the index as it was.
-        _ = self.context.cluster.swap_catalog(catalog.version, renewed).await;
     }
 }
 

@@ -26,6 +26,7 @@ use super::loss::{lost_split, make_known};
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
+use super::spares::drop_spares;
 use super::{Context, Task};
 use crate::messages::{Ballot, Clock, Declined, Results};
 use crate::{Applied, Command, ReadFailure};
@@ -141,6 +142,7 @@ impl<'a> Leader<'a> {
         let ingester = Ingester { context: self.context.clone(), term: self.term, labels };
         let _ingesting = Task(self.context.host.spawn(ingester.run()));
         let _renewing = Task(self.context.host.spawn(renew_lapsed(self.context.clone())));
+        let _tidying = Task(self.context.host.spawn(drop_spares(self.context.clone())));
         let mut schema = self.context.cluster.watch_schema();
         let mut membership = self.context.cluster.watch_membership();
         self.write_off();

@@ -13,6 +13,7 @@ mod queue;
 mod reads;
 mod renew;
 mod rewrites;
+mod spares;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -80,7 +80,8 @@ async fn an_index_that_falls_past_retention_rebuilds_itself_and_its_cache() {
     let stage = Stage::with(layout).await;
     stage.run("CREATE CACHE c AS SELECT count(*) FROM votes WHERE voter = $1").await;
     let sources = || Vec::from_iter(stage.fleet.node(0).unwrap().cluster.catalog().sources.clone());
-    let (before, mut counts) = (sources(), [0; 20]);
+    let last_id = || stage.fleet.node(0).unwrap().cluster.catalog().last_id;
+    let (before, first_id, mut counts) = (sources(), last_id(), [0; 20]);
     stage.fleet.kill(3);
     sleep(Duration::from_secs(2)).await;
     for thread in 0..600 {
@@ -93,7 +94,8 @@ async fn an_index_that_falls_past_retention_rebuilds_itself_and_its_cache() {
     }
     stage.fleet.boot(3);
     sleep(Duration::from_secs(10)).await;
-    assert_ne!(sources(), before);
+    assert!(last_id() > first_id, "no spare was built");
+    assert_eq!(sources(), before);
     for (voter, count) in counts.iter().enumerate() {
         let sql = format!("SELECT count(*) FROM votes WHERE voter = {voter}");
         stage.run(&sql).await;

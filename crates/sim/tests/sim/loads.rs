@@ -166,9 +166,7 @@ async fn a_load_sends_a_shard_no_batch_until_the_last_one_shows() {
     assert!((1..5000).contains(&most), "{most} rows came at once");
 }
 
-/// A known issue: the index is built again under another name, and its cache with it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an index that lagged took resident keys with it")]
 async fn an_index_that_lagged_for_long_keeps_its_caches_keys() {
     let mut layout = spread_out();
     layout.config.cluster.epochs.retained_bytes = 1;

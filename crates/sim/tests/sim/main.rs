@@ -29,6 +29,7 @@ mod sameness;
 mod seeds;
 mod slices;
 mod snapshots;
+mod spares;
 mod stage;
 mod stragglers;
 mod sweeps;

@@ -45,7 +45,7 @@ impl Reader<'_> {
                     }
                 }
             };
-            let reading = Box::pin(self.rows_uncached(call, query, locks));
+            let reading = Box::pin(self.rows_uncached(call, query, locks, snapshot));
             let answer = match aside_if_costly(COSTLY, reading).await {
                 Ok((epoch, rows)) => (snapshot.unwrap_or(epoch), Ok(Arc::new(rows))),
                 // The rows are to blame, so it would fail for the others too. A timeout need not.

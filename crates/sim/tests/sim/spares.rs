@@ -1,0 +1,164 @@
+//! An index that has fallen past what is kept is mended from a spare, while its caches' keys stay.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tributary_sim::Layout;
+
+use crate::stage::{EVICTIONS, Stage};
+
+const MS: Duration = Duration::from_millis(1);
+const AUTHORS: usize = 24;
+const QUERIES: [&str; 2] = [
+    "SELECT id FROM threads WHERE author = $1 ORDER BY id DESC LIMIT 3",
+    "SELECT count(*) FROM threads WHERE author = $1",
+];
+
+/// The threads, with their authors.
+struct Forum {
+    stage: Stage,
+    threads: BTreeMap<usize, usize>,
+    writes: usize,
+}
+
+impl Forum {
+    /// Each node has two of the shards. A spare has more entries on each than one step copies.
+    async fn new() -> Forum {
+        let mut layout = Layout { nodes: 3, replicas: 1, shards: 6, ..Layout::default() };
+        layout.config.lookup_memory = 0;
+        layout.config.cluster.epochs.retained_bytes = 1;
+        layout.config.cluster.epochs.timeline_bytes = 64 << 10;
+        let stage = Stage::with(layout).await;
+        let threads = format!("SELECT n, n % {AUTHORS}, 0 FROM generate_series(0, 39999) n");
+        stage.run(&format!("INSERT INTO threads {threads}")).await;
+        stage.run("CREATE INDEX ON threads (author, id DESC)").await;
+        for (n, query) in QUERIES.iter().enumerate() {
+            stage.run(&format!("CREATE CACHE c{n} AS {query}")).await;
+        }
+        Forum { stage, threads: (0..40_000).map(|id| (id, id % AUTHORS)).collect(), writes: 0 }
+    }
+
+    /// Adds a thread, and deletes an old one, unless their shards are missing.
+    async fn write(&mut self) {
+        self.writes += 1;
+        let (new, old) = (40_000 + self.writes, self.writes * 37 % 30_000);
+        let insert = format!("INSERT INTO threads VALUES ({new}, {}, 0)", new % AUTHORS);
+        if self.stage.try_on(0, &insert).await.is_ok() {
+            self.threads.insert(new, new % AUTHORS);
+        }
+        if self.stage.try_on(0, &format!("DELETE FROM threads WHERE id = {old}")).await.is_ok() {
+            self.threads.remove(&old);
+        }
+    }
+
+    /// Returns whether both queries were answered. They must be right if so.
+    async fn read(&self, author: usize) -> bool {
+        let ids = self.threads.iter().rev().filter(|it| *it.1 == author).map(|it| it.0);
+        let newest = Vec::from_iter(ids.clone().take(3).map(ToString::to_string)).join(" ");
+        let mut is_answered = true;
+        for (query, expected) in QUERIES.iter().zip([newest, ids.count().to_string()]) {
+            match self.stage.try_on(0, &query.replace("$1", &author.to_string())).await {
+                Ok(shown) => assert_eq!(shown, expected, "{query} of {author}"),
+                Err(_) => is_answered = false,
+            }
+        }
+        is_answered
+    }
+
+    /// The even authors are resident on the first node, and the last node is back from a long absence.
+    async fn after_outage() -> Forum {
+        let mut forum = Forum::new().await;
+        for author in (0..AUTHORS).step_by(2).flat_map(|author| [author; 30]) {
+            assert!(forum.read(author).await);
+            sleep(MS).await;
+        }
+        forum.stage.fleet.kill(2);
+        sleep(2000 * MS).await;
+        for _ in 0..300 {
+            forum.write().await;
+            sleep(50 * MS).await;
+        }
+        forum.stage.fleet.boot(2);
+        forum
+    }
+
+    fn spares(&self) -> usize {
+        self.stage.fleet.node(0).unwrap().cluster.catalog().spares().len()
+    }
+
+    /// What the shards store of the indexes is right, and the table's index is the cache's again.
+    async fn expect_mended(&self) {
+        let catalog = self.stage.fleet.node(0).unwrap().cluster.catalog();
+        assert_eq!(self.spares(), 0);
+        let mut indexes = catalog.tables.values().flat_map(|table| &table.indexes);
+        assert!(indexes.all(|index| catalog.sources.contains_key(&index.source)));
+        self.stage.run("EVICT CACHE c0; EVICT CACHE c1").await;
+        for author in 0..AUTHORS {
+            assert!(self.read(author).await);
+            let ids = self.threads.iter().rev().filter(|it| *it.1 == author).map(|it| it.0);
+            let all = QUERIES[0].replace("$1", &author.to_string()).replace("LIMIT 3", "");
+            let expected = Vec::from_iter(ids.map(ToString::to_string)).join(" ");
+            assert!(self.stage.run(&all).await == expected, "the threads of {author}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resident_keys_follow_writes_while_their_index_is_mended() {
+    let mut forum = Forum::after_outage().await;
+    let (evictions, mut has_had_spare) = (forum.stage.total(EVICTIONS), false);
+    for turn in 0..1000 {
+        sleep(10 * MS).await;
+        has_had_spare |= forum.spares() > 0;
+        if forum.stage.fleet.ailment().is_none() || has_had_spare {
+            forum.write().await;
+        }
+        let author = turn % AUTHORS;
+        assert!(forum.read(author).await || author % 2 == 1, "{author} was refused");
+    }
+    assert!(has_had_spare);
+    assert_eq!(forum.stage.total(EVICTIONS), evictions);
+    forum.expect_mended().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_keys_are_read_uncached_while_their_index_is_mended() {
+    let forum = Forum::after_outage().await;
+    let is_mending = || {
+        let Some(node) = forum.stage.fleet.node(2) else { return false };
+        let catalog = node.cluster.catalog();
+        catalog.spares().iter().any(|(_, it)| node.cluster.schema().published(&[*it]).is_none())
+    };
+    timeout(20_000 * MS, async {
+        while !is_mending() || forum.stage.fleet.ailment().is_some() {
+            sleep(MS).await;
+        }
+    })
+    .await
+    .unwrap();
+    for author in (1..AUTHORS).step_by(2) {
+        assert!(forum.read(author).await, "{author} was refused");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn mending_outlasts_ddl_and_a_restart_at_any_point() {
+    for millis in [0, 40, 150, 400] {
+        let mut forum = Forum::after_outage().await;
+        while forum.spares() == 0 {
+            sleep(MS).await;
+        }
+        forum.stage.run("CREATE TABLE passing (id int PRIMARY KEY); DROP TABLE passing").await;
+        sleep(millis * MS).await;
+        forum.stage.fleet.kill(2);
+        sleep(3000 * MS).await;
+        forum.stage.fleet.boot(2);
+        sleep(3000 * MS).await;
+        for _ in 0..100 {
+            forum.write().await;
+            sleep(100 * MS).await;
+        }
+        forum.expect_mended().await;
+    }
+}
