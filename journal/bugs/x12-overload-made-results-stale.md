@@ -17,8 +17,10 @@ A pipeline gives way after every 16 statements (`gateway/src/wire/mod.rs`).
 It learnt of a lag a whole lag late, and forgot it once the node had caught up. The writers that it had held were then let go together, and came back together. Now the root goes by
 its own clock, and the pace lasts for 10 s more. Those three lag 0.53, 0.39 and 0.39 s. Of 58 workloads (125 to 1,000 writers, of both kinds), 57 stay under 0.7 s.
 
-**Still open.** With 375 ordinary writers the lag is 2.06 s. They fall into step, until one batch keeps the node silent for two seconds, and it is taken to have stalled. Which
-counts do that is chance: the 300 ms was chosen on these workloads, and with 400 or 500 ms others did. A fix has to bound a batch by what the slowest node can take, or wait for dead nodes
-longer. `writes_wait_for_a_node_that_takes_seconds_over_one_batch` is the expected failure.
+**The last workload.** With 375 ordinary writers the lag was 2.06 s. They fell into step, until one batch kept the node from hearing anything for two seconds. It answered no warning,
+and was taken to have stalled. Now a node that hears nothing while the pace is set *calls out* to the root, which no dead or paused node does, and the one that sets the pace is waited for
+while it calls. That workload lags 0.38 s, and all 72 (125 to 1,000 writers in steps of 25, of both kinds) stay under 0.7 s.
+The tests are `writes_wait_for_a_node_that_takes_seconds_over_one_batch` and `writes_soon_go_on_without_a_node_that_fails_while_it_sets_the_pace`.
 
 **Cost.** One overloaded node that is not marked slow now slows all writes, and so does one that is 300 ms away. If it dies meanwhile, they wait until it is marked down. The pulse has a new field. A long pipeline of hits pays for a look at the sockets every 16 statements.
+If the links *to* the node that sets the pace fail, and not those from it, ten writes take 4.3 s where they took 1.8. A kill, a pause and a full cut cost what they did. There is a new message.

@@ -6,6 +6,9 @@
 //! It goes on doing so for a while after it has caught up. Otherwise the writers that were held back
 //! would be let go together, come back together, and bury it deeper each time.
 //!
+//! One batch of writes may keep it from hearing anything for seconds, and it is then marked down. It
+//! *calls out* to the root meanwhile, as no dead or paused node does, and so is still waited for.
+//!
 //! Invariant: a node that catches up as soon as it wakes from a stall sets no pace.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +17,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::messages::Account;
-use super::{CUT_OFF, HEARTBEAT};
+use super::{CUT_OFF, HEARTBEAT, SILENCE};
 use crate::{Epoch, Membership, NodeId};
 
 /// Well within the second in which a write must show: what has settled by then still has to be taken.
@@ -23,12 +26,17 @@ const LONGEST_LAG: Duration = Duration::from_millis(300);
 const LATE: Duration = HEARTBEAT.saturating_mul(2);
 /// How long a node sets the pace after it was last late.
 const PROBATION: Duration = Duration::from_secs(10);
+/// A node that calls out for longer than this is taken to be cut off, in one direction. The writes that
+/// waited for it are then still answered within a statement's default timeout.
+pub(super) const LONGEST_BATCH: Duration = Duration::from_secs(4);
 /// Warnings are a heartbeat apart, so this is seconds of them.
 const MOST_TIMED: usize = 64;
 
 struct Lag {
     /// Its newest epoch, and when that was news.
     reached: (Epoch, Instant),
+    /// When it last showed that it runs.
+    spoke: Instant,
     /// The epochs that it is being timed to reach, and since when.
     timed: VecDeque<(Epoch, Instant)>,
     late_since: Option<Instant>,
@@ -42,6 +50,7 @@ impl Lag {
 
     fn note(&mut self, newest: Epoch, now: Instant) {
         let is_late = self.age(now) >= LATE;
+        self.spoke = now;
         self.timed.retain(|(epoch, _)| *epoch > newest);
         if newest > self.reached.0 {
             self.reached = (newest, now);
@@ -63,6 +72,15 @@ impl Lag {
     fn sets_pace(&self, now: Instant) -> bool {
         self.sets_pace_until.is_some_and(|until| now < until)
     }
+
+    fn is_speaking(&self, now: Instant) -> bool {
+        now < self.spoke + SILENCE
+    }
+
+    fn holds_up_writes(&self, now: Instant) -> bool {
+        let patience = if self.is_speaking(now) { LONGEST_BATCH } else { CUT_OFF };
+        self.sets_pace(now) && now < self.reached.1 + patience
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +91,7 @@ impl Laggards {
     pub fn time(&mut self, node: NodeId, done: Epoch, now: Instant) {
         let lag = self.0.entry(node).or_insert_with(|| Lag {
             reached: (Epoch(0), now),
+            spoke: now,
             timed: VecDeque::new(),
             late_since: None,
             sets_pace_until: None,
@@ -88,24 +107,30 @@ impl Laggards {
         }
     }
 
+    pub fn note_call(&mut self, node: NodeId, now: Instant) {
+        self.0.entry(node).and_modify(|lag| lag.spoke = now);
+    }
+
     pub fn is_pace_set(&self, now: Instant) -> bool {
         self.0.values().any(|lag| lag.sets_pace(now))
     }
 
-    /// The newest epoch of `account` that all have who set the pace. A node that is marked down or
-    /// slow, or has stopped getting anywhere, holds up nobody.
+    /// The newest epoch of `account` that all have who set the pace. A node that is marked slow, or
+    /// is down and silent, or has stopped getting anywhere, holds up nobody.
     pub fn paced(&mut self, account: &Account, membership: &Membership, now: Instant) -> Epoch {
         self.0.retain(|node, lag| {
             let is_covered = account.covers.contains(*node);
             if is_covered {
                 (lag.reached, lag.late_since) = ((lag.reached.0.max(account.done), now), None);
                 lag.timed.retain(|(epoch, _)| *epoch > account.done);
+                lag.spoke = now;
             }
             lag.review(now);
-            let counts = membership.is_live(*node) && !membership.is_slow(*node);
+            let runs = membership.is_live(*node) || lag.sets_pace(now) && lag.is_speaking(now);
+            let counts = runs && !membership.is_slow(*node);
             counts && (!is_covered || lag.sets_pace(now))
         });
-        let pacers = self.0.values().filter(|it| it.sets_pace(now) && now < it.reached.1 + CUT_OFF);
+        let pacers = self.0.values().filter(|it| it.holds_up_writes(now));
         pacers.map(|lag| lag.reached.0).fold(account.done, Epoch::min)
     }
 }

@@ -69,6 +69,8 @@ pub(crate) enum Up {
     Leave(NodeId),
     /// Goes straight to the root.
     Pledge(Pledge),
+    /// So does this, from a node that hears nothing while [the pace is set](super::laggards).
+    Call(NodeId),
 }
 
 /// The root tells a node that epochs are settling without it. It may come by way of a third.

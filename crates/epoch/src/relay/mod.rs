@@ -353,6 +353,7 @@ impl Relay {
             Up::Probe => self.reply(address, now),
             Up::Leave(child) => self.children.remove(child),
             Up::Pledge(pledge) => self.take_pledge(pledge, now),
+            Up::Call(node) => self.laggards.note_call(node, now),
             Up::News(mut news) => {
                 if self.children.hear(address, &mut news, now) {
                     self.reply(address, now);
@@ -386,6 +387,7 @@ impl Relay {
                 self.send_down(Bundle::default(), now);
             }
             self.mend(now);
+            self.call_out(now);
         }
         self.pass_up(heartbeat, now);
         heartbeat

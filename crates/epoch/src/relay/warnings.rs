@@ -6,9 +6,10 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use super::absences::Waits;
+use super::laggards::LONGEST_BATCH;
 use super::messages::{Account, Pledge, Up, Warning};
 use super::pace::{self, NOISE};
-use super::{Bundle, Output, Relay};
+use super::{Bundle, HEARTBEAT, Output, Relay};
 use crate::NodeId;
 
 /// Why a node trails although it is not slow.
@@ -37,7 +38,8 @@ impl Relay {
             }
         }
         let paced = self.laggards.paced(account, &self.membership, now);
-        (self.pulse.is_paced, self.reviewed) = (self.laggards.is_pace_set(now), now);
+        let is_paced = self.laggards.is_pace_set(now);
+        (self.pulse.is_paced, self.reviewed) = (is_paced, now);
         if self.absences.is_anyone_awaited(now) {
             return;
         }
@@ -69,6 +71,15 @@ impl Relay {
             let left = pledge.until.since(self.children.stamp(now));
             self.absences.take_pledge(pledge.from, now + left, now);
             self.laggards.note_progress(pledge.from, pledge.newest, now);
+        }
+    }
+
+    /// Tells the root that this node still runs, in case it is the one that [sets the pace](super::laggards).
+    pub(super) fn call_out(&mut self, now: Instant) {
+        let is_held_up = (2 * HEARTBEAT..LONGEST_BATCH).contains(&self.silence(now));
+        if self.pulse.is_paced && is_held_up && !self.leading {
+            let root = self.membership.address(self.pulse.root);
+            self.outputs.extend(root.map(|root| Output::Up(root.clone(), Up::Call(self.me))));
         }
     }
 

@@ -471,13 +471,48 @@ async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
     }
 }
 
-/// An open bug, in the README's known issues. The writers fall into step, until one batch of theirs keeps
-/// the node silent for two seconds. It is then taken to have stalled.
+/// The writers fall into step, until one batch of theirs keeps the node from hearing anything for two seconds.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write reached the node after")]
 async fn writes_wait_for_a_node_that_takes_seconds_over_one_batch() {
     let longest = longest_lag("on", 375).await;
     assert!(longest < 1000 * MS, "a write reached the node after {longest:?}");
+}
+
+/// Only a node that is still heard from is waited for after it has been marked down.
+#[tokio::test(start_paused = true)]
+async fn writes_soon_go_on_without_a_node_that_fails_while_it_sets_the_pace() {
+    for (fault, millis) in [("kill", 1200), ("pause", 1200), ("cut", 1200), ("deafen", 4500)] {
+        let stage = stage(3).await;
+        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        let membership = fleet.membership().unwrap();
+        let leaders =
+            Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+        let late = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+        let write = async || {
+            let started = Instant::now();
+            stage.on(root, WRITE).await;
+            started.elapsed()
+        };
+        for turn in 1.. {
+            delay_links(fleet, late, (10 * turn).min(200) * MS);
+            if write().await >= 300 * MS {
+                break;
+            }
+            assert!(turn < 1000, "it sets no pace");
+        }
+        let (own, others) = (fleet.address(late), [1, 2].map(|it| fleet.address((late + it) % 3)));
+        match fault {
+            "kill" => fleet.kill(late),
+            "pause" => fleet.pause(late),
+            "cut" => fleet.network.isolate(&own),
+            _ => others.iter().for_each(|other| fleet.network.cut_one_way(other, &own)),
+        }
+        let mut waited = Duration::ZERO;
+        for _ in 0..10 {
+            waited += write().await;
+        }
+        assert!(waited < (millis + 500) * MS, "{waited:?} after {fault}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
