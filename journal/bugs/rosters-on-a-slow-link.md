@@ -9,7 +9,7 @@ same way for ever. A shard's report was sent again after 100 ms, on the connecti
 **Fix.** A node whose fetch has failed asks for the same frames without their rosters, and then asks the shards which keys changed (`epoch/src/fetch.rs`). Old frames, which
 indexes fetch, never have them. A report's repeats are put off by 100 ms for each 64 KiB in flight, up to 800 ms (`epoch/src/reporter.rs`).
 
-Frames still go down the tree whole, and a heartbeat waits behind one: 12 MiB for each of eight children is about 0.8 s of a gigabit link.
+Frames still go down the tree whole, but [no heartbeat waits behind one](a-large-write-caused-elections.md).
 
 **Test.** `crates/sim/tests/sim/loads.rs`: `a_node_that_missed_a_large_write_catches_up_over_a_slow_link`.
 `crates/epoch/src/reporter.rs`: `a_large_report_is_repeated_later_but_before_its_shard_stalls`.

@@ -147,6 +147,8 @@ pub(crate) async fn fill_gaps(node: Arc<Node>) {
         };
         match fetched {
             Ok(page) => node.fill(page),
+            // Those who have the frames may only have been slow to send their rosters.
+            Err(FetchError::Gone) if request.wants_rosters => failed_after = Some(after),
             Err(FetchError::Gone) if node.newest.get() == after => {
                 match state(&node.host, &peers, gap.through).await {
                     Some(state) => node.resume(state),

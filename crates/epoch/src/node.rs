@@ -408,7 +408,9 @@ impl Node {
             }
             let fresh = core.relay.hear(&down, now);
             self.receive(core, down.frames, fresh, now);
-            self.note_gap(core, from, down.newest, now);
+            if !core.relay.expects(self.newest.get().next(), down.from, &down.in_transit) {
+                self.note_gap(core, from, down.newest, now);
+            }
         });
     }
 

@@ -81,7 +81,7 @@ impl Outbox {
         (self.waiting_since, self.next_repeat) = (now, now + REPEAT_AFTER);
     }
 
-    /// Heartbeats share the link, and would queue behind every copy of a large write's rosters.
+    /// Other writes share the link, and would queue behind every copy of a large write's rosters.
     fn repeat_at(&self) -> Instant {
         let passage = REPEAT_AFTER * (self.weight / WEIGHT_TO_A_REPEAT) as u32;
         self.next_repeat + passage.min(LONGEST_REPEAT)

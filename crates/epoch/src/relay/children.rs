@@ -6,12 +6,16 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Address;
 
+use super::HEARTBEAT;
+use super::burdens::Respite;
 use super::messages::{Account, Attendance, News, Stamp};
 use super::pace::{Median, Strikes};
 use crate::{Epoch, Membership, NodeId};
 
 /// That of a thousand nodes on a few hosts.
 const MAX_HEIGHT: u8 = 5;
+/// A child that is busy may be late with one heartbeat.
+const ATTENTION: Duration = HEARTBEAT.saturating_mul(2);
 
 struct Child {
     address: Address,
@@ -24,12 +28,22 @@ struct Child {
     strikes: Strikes,
 }
 
+impl Child {
+    /// Only one that both speaks and hears is excused, so one that has failed gains little from a respite.
+    fn excused_until(&self, respite: Option<Respite>) -> Option<Instant> {
+        self.attendance.as_ref().filter(|it| it.count() > 0)?;
+        Some(respite?.excuses_until(self.account.done)?.min(self.heard + ATTENTION))
+    }
+}
+
 pub(super) struct Children {
     by_id: BTreeMap<NodeId, Child>,
     /// When each epoch after `overdue` arrived, by the last of each batch.
     arrivals: VecDeque<(Epoch, Instant)>,
     /// Whoever is not done with this epoch has been waited for long enough.
     overdue: Epoch,
+    respite: Option<Respite>,
+    excused_until: Option<Instant>,
     has_new_roll: bool,
     /// What stamps count from.
     started: Instant,
@@ -41,6 +55,8 @@ impl Children {
             by_id: BTreeMap::new(),
             arrivals: VecDeque::new(),
             overdue: epoch,
+            respite: None,
+            excused_until: None,
             has_new_roll: false,
             started: now,
         }
@@ -48,6 +64,10 @@ impl Children {
 
     pub fn is_empty(&self) -> bool {
         self.by_id.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_id.len()
     }
 
     pub fn addresses(&self) -> Vec<Address> {
@@ -106,6 +126,15 @@ impl Children {
         self.arrivals.push_back((epoch, now));
     }
 
+    pub fn grant_respite(&mut self, burden: Epoch, now: Instant) {
+        self.respite = Some(Respite::grant(self.respite, (self.overdue, burden), now));
+    }
+
+    /// When the first excuse ends, of those that the last account went by.
+    pub fn excused_until(&self) -> Option<Instant> {
+        self.excused_until
+    }
+
     fn awaited(&self) -> impl Iterator<Item = &Child> {
         self.by_id.values().filter(|child| !child.is_trailing)
     }
@@ -131,10 +160,14 @@ impl Children {
             self.overdue = epoch;
         }
         let mut account = Account { done: own, ..Account::default() };
+        self.excused_until = None;
         for (id, child) in &self.by_id {
+            let is_late = child.account.done < self.overdue;
+            let excuse = child.excused_until(self.respite).filter(|until| is_late && now < *until);
+            self.excused_until = self.excused_until.into_iter().chain(excuse).min();
             if child.is_trailing {
                 account.covers.insert(*id);
-            } else if child.account.done < self.overdue {
+            } else if is_late && excuse.is_none() {
                 account.silent.insert(*id);
             } else {
                 account.done = account.done.min(child.account.done);
@@ -143,6 +176,7 @@ impl Children {
                 account.silent.merge(&child.account.silent);
             }
         }
+        self.respite.iter_mut().for_each(|it| it.note_done(account.done, now + patience));
         account
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::{Lane, Message};
 
 use super::Bundle;
+use super::burdens::are_heavy;
 use super::pace::Standard;
 use crate::sequencer::command::ShardReport;
 use crate::{ClusterTime, Epoch, Group, Ingestion, Load, NodeId, NodeState, ShardId, Transaction};
@@ -26,7 +27,8 @@ pub(crate) struct Pulse {
     pub everywhere: Epoch,
     /// The nodes' usual [lateness](super::pace), in microseconds.
     pub lateness: u32,
-    /// Whether some node [sets the pace](super::laggards), so that every write must wait to settle.
+    /// Whether some node [sets the pace](super::laggards), or [a burden](super::burdens) has yet to settle, so that
+    /// every write must wait to settle.
     pub is_paced: bool,
 }
 
@@ -57,6 +59,8 @@ pub(crate) struct Down {
     /// That epoch's [mark](crate::history).
     pub history: u64,
     pub sent: Stamp,
+    /// Frames that may still be on [their way](super::burdens), so that to lack one is no gap.
+    pub in_transit: Vec<Epoch>,
     pub frames: Bundle,
 }
 
@@ -71,6 +75,8 @@ pub(crate) enum Up {
     Pledge(Pledge),
     /// So does this, from a node that hears nothing while [the pace is set](super::laggards).
     Call(NodeId),
+    /// A large report, which travels by itself.
+    Heavy(Hops, Parcel),
 }
 
 /// The root tells a node that epochs are settling without it. It may come by way of a third.
@@ -216,9 +222,17 @@ impl Message for Warning {
 impl Message for Down {
     const NAME: &str = "epoch.down";
     const LANE: Lane = Lane::Control;
+
+    fn lane(&self) -> Lane {
+        if are_heavy(self.frames.frames()) { Lane::Data } else { Self::LANE }
+    }
 }
 
 impl Message for Up {
     const NAME: &str = "epoch.up";
     const LANE: Lane = Lane::Control;
+
+    fn lane(&self) -> Lane {
+        if matches!(self, Up::Heavy(..)) { Lane::Data } else { Self::LANE }
+    }
 }

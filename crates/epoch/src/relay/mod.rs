@@ -9,6 +9,7 @@
 //! Invariant: `pulse.settled`, `pulse.unanimous` and `pulse.everywhere` never fall.
 
 mod absences;
+mod burdens;
 mod children;
 mod compressed;
 mod laggards;
@@ -26,6 +27,7 @@ use tributary_host::Address;
 
 use self::absences::Absences;
 pub use self::absences::LONGEST_DISSENT;
+use self::burdens::{HEAVY_BYTES, InTransit, is_burden};
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
 use self::laggards::Laggards;
@@ -100,6 +102,9 @@ pub(crate) struct Relay {
     /// Whom it would have as its parent under the present root, best first.
     choices: Vec<NodeId>,
     children: Children,
+    in_transit: InTransit,
+    /// The last epoch that was [one](burdens).
+    burden: Epoch,
     pace: Pace,
     warned: Option<Warned>,
     absences: Absences,
@@ -138,6 +143,8 @@ impl Relay {
             tree: Tree::of(&state.membership),
             choices: Vec::new(),
             children: Children::new(state.epoch, now),
+            in_transit: InTransit::default(),
+            burden: Epoch(0),
             pace: Pace::default(),
             warned: None,
             absences: Absences::default(),
@@ -210,7 +217,8 @@ impl Relay {
         let held = self.hold_parcels_until.filter(|_| !self.parcels.is_empty());
         let deadline = self.children.awaited_since(self.told.0).map(|it| it + self.patience());
         let absences = self.absences.next_due(self.reviewed).filter(|_| self.leading);
-        let due = [held, deadline, absences, self.pace.next_due(self.grace())];
+        let excuse = self.children.excused_until();
+        let due = [held, deadline, excuse, absences, self.pace.next_due(self.grace())];
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
@@ -261,6 +269,7 @@ impl Relay {
         if let Some(parent) = self.parent.as_mut().filter(|parent| parent.id == down.from) {
             (parent.heard, parent.stamp) = (Some(now), Some(down.sent));
         }
+        self.in_transit.note_received(down.frames.frames());
         let (was_in_touch, old) = (self.in_touch(now), self.pulse);
         let fresh = (down.pulse.term, down.pulse.beat) > (old.term, old.beat);
         if fresh {
@@ -289,11 +298,24 @@ impl Relay {
         fresh
     }
 
+    /// Whether the frame of `epoch` may yet come from a relay that has those `in_transit`. Only the parent
+    /// has sent them here.
+    pub fn expects(&self, epoch: Epoch, from: NodeId, in_transit: &[Epoch]) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.id == from)
+            && self.in_transit.expects(epoch, in_transit)
+    }
+
     /// The node is now at `state`. Passes on the pulse, with whatever `frames` children may lack.
     pub fn advance(&mut self, state: &State, frames: Bundle, now: Instant) {
         if state.epoch > self.newest {
             self.children.arrived(state.epoch, now);
             self.pace.arrived(state.epoch, now);
+            if frames.frames().iter().any(|frame| is_burden(frame, &state.schema)) {
+                self.children.grant_respite(state.epoch, now);
+                self.pace.grant_respite(state.epoch, now);
+                self.burden = state.epoch;
+                self.pulse.is_paced |= self.leading;
+            }
             (self.newest, self.schema) = (state.epoch, state.schema.epoch);
             self.history = state.postmark().history;
             self.hold_parcels_until = None;
@@ -329,7 +351,7 @@ impl Relay {
     }
 
     pub fn report_done(&mut self, epoch: Epoch, now: Instant) {
-        self.pace.finished(epoch, now);
+        self.pace.finished(epoch, self.grace(), now);
         self.pass_up(false, now);
     }
 
@@ -354,8 +376,10 @@ impl Relay {
             Up::Leave(child) => self.children.remove(child),
             Up::Pledge(pledge) => self.take_pledge(pledge, now),
             Up::Call(node) => self.laggards.note_call(node, now),
+            Up::Heavy(hops, parcel) => self.carry(hops.saturating_add(1), parcel, now),
             Up::News(mut news) => {
                 if self.children.hear(address, &mut news, now) {
+                    self.in_transit.forget_sent();
                     self.reply(address, now);
                 }
                 for (hops, parcel) in news.parcels {
@@ -461,6 +485,7 @@ impl Relay {
             newest,
             history: self.history,
             sent: self.children.stamp(now),
+            in_transit: self.in_transit.epochs(now),
             frames,
         }
     }
@@ -477,6 +502,7 @@ impl Relay {
             self.beat(now);
         }
         if !self.children.is_empty() {
+            self.in_transit.note_sent(frames.frames(), self.children.len(), now);
             self.outputs.push(Output::Down(self.children.addresses(), self.down(frames, now)));
         }
     }
@@ -484,8 +510,16 @@ impl Relay {
     fn carry(&mut self, hops: Hops, parcel: Parcel, now: Instant) {
         if self.leading {
             self.outputs.push(Output::Parcel(parcel));
-        } else if hops < MAX_HOPS && self.in_touch(now) && self.parent.is_some() {
-            self.parcels.push((hops, parcel));
+        } else if let Some(parent) = &self.parent
+            && hops < MAX_HOPS
+            && self.in_touch(now)
+        {
+            match &parcel {
+                Parcel::Report(it) if it.report.weight() >= HEAVY_BYTES => {
+                    self.outputs.push(Output::Up(parent.address.clone(), Up::Heavy(hops, parcel)));
+                }
+                _ => self.parcels.push((hops, parcel)),
+            }
         }
     }
 

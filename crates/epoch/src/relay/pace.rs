@@ -9,6 +9,8 @@
 //! | is late for seconds on end | the sequencer calls it *slow*, and it asks not to be waited for | first ask the root what has settled |
 //! | says nothing for a little longer than the grace | its parent goes on without it, and the root [warns](super::absences) it and all below it | ask too, once the warning is heard, and may miss a write until then |
 //!
+//! All get longer for [a very large write](super::burdens).
+//!
 //! A node's *lateness* is how long its timers overrun plus how long its views take over an epoch.
 //! The standard is the geometric mean over all nodes, which one very slow node hardly moves.
 
@@ -18,6 +20,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::burdens::Respite;
 use crate::{Config, Epoch};
 
 /// Lateness is a moving average over about this many samples, of which there are ten a second.
@@ -133,6 +136,7 @@ pub(super) struct Pace {
     floor: Epoch,
     /// When the epochs after `done` arrived, by the last of each batch.
     undone: VecDeque<(Epoch, Instant)>,
+    respite: Option<Respite>,
     /// How long the views took since the last sample, and over how many batches.
     took: (Duration, u32),
     lateness: Duration,
@@ -158,7 +162,18 @@ impl Pace {
         }
     }
 
-    pub fn finished(&mut self, epoch: Epoch, now: Instant) {
+    pub fn grant_respite(&mut self, burden: Epoch, now: Instant) {
+        self.respite = Some(Respite::grant(self.respite, (self.floor, burden), now));
+    }
+
+    /// When the views must be done with an epoch that `arrived` then.
+    fn due(&self, arrived: Instant, grace: Duration) -> Instant {
+        let excused = self.respite.zip(self.done).and_then(|(it, done)| it.excuses_until(done));
+        excused.map_or(arrived + grace, |until| until.max(arrived + grace))
+    }
+
+    pub fn finished(&mut self, epoch: Epoch, grace: Duration, now: Instant) {
+        self.respite.iter_mut().for_each(|it| it.note_done(epoch, now + grace));
         self.done = self.done.max(Some(epoch));
         while let Some((_, arrived)) = self.undone.pop_front_if(|(it, _)| *it <= epoch) {
             self.took = (self.took.0 + (now - arrived), self.took.1 + 1);
@@ -167,11 +182,15 @@ impl Pace {
 
     /// When the floor must next rise, unless the views get there first.
     pub fn next_due(&self, grace: Duration) -> Option<Instant> {
-        self.undone.iter().find(|(epoch, _)| *epoch > self.floor).map(|(_, at)| *at + grace)
+        self.undone
+            .iter()
+            .find(|(epoch, _)| *epoch > self.floor)
+            .map(|(_, at)| self.due(*at, grace))
     }
 
     pub fn raise_floor(&mut self, grace: Duration, now: Instant) {
-        let overdue = self.undone.iter().take_while(|(_, arrived)| *arrived + grace <= now);
+        let overdue =
+            self.undone.iter().take_while(|(_, arrived)| self.due(*arrived, grace) <= now);
         self.floor = overdue.fold(self.floor, |floor, (epoch, _)| floor.max(*epoch));
     }
 

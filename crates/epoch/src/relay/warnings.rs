@@ -38,7 +38,7 @@ impl Relay {
             }
         }
         let paced = self.laggards.paced(account, &self.membership, now);
-        let is_paced = self.laggards.is_pace_set(now);
+        let is_paced = self.laggards.is_pace_set(now) || self.burden > old.settled;
         (self.pulse.is_paced, self.reviewed) = (is_paced, now);
         if self.absences.is_anyone_awaited(now) {
             return;

@@ -56,6 +56,7 @@ struct State {
     nodes: BTreeMap<Address, (Host, Arc<Process>)>,
     stalls: Stalls,
     byte_time: Duration,
+    narrow: BTreeMap<(Address, Address), Duration>,
     conditions: Conditions,
     link_conditions: BTreeMap<(Address, Address), Conditions>,
     cut: BTreeSet<(Address, Address)>,
@@ -73,6 +74,7 @@ impl Network {
             nodes: BTreeMap::new(),
             stalls: Stalls::default(),
             byte_time: Duration::ZERO,
+            narrow: BTreeMap::new(),
             conditions: Conditions::default(),
             link_conditions: BTreeMap::new(),
             cut: BTreeSet::new(),
@@ -174,6 +176,11 @@ impl Network {
     /// Every message is delayed by this much more for each of its bytes. It holds up no other.
     pub fn set_byte_time(&self, time: Duration) {
         self.0.lock().byte_time = time;
+    }
+
+    /// Each connection in that direction takes this long over a byte, and a message waits for those before it.
+    pub fn narrow_link(&self, from: &Address, to: &Address, byte_time: Duration) {
+        self.0.lock().narrow.insert((from.clone(), to.clone()), byte_time);
     }
 
     /// Applies to the tasks of every node.

@@ -107,7 +107,8 @@ impl End {
 
     /// Returns when the peer turns out to be gone.
     async fn transmit(&self) {
-        let mut queue = Vec::new();
+        let (mut queue, mut busy_until) = (Vec::new(), Instant::now());
+        let ends = (self.host.address().clone(), self.link.peer.clone());
         loop {
             self.link.queued().await;
             self.link.take_queue(&mut queue);
@@ -129,10 +130,13 @@ impl End {
                     1 + u8::from(twice && !matches!(packet.kind, Kind::Request | Kind::Onward))
                 };
                 let passage = self.network.0.lock().byte_time * packet.body.len() as u32;
+                let byte_time = self.network.0.lock().narrow.get(&ends).copied();
+                busy_until = busy_until.max(Instant::now())
+                    + byte_time.unwrap_or_default() * packet.body.len() as u32;
                 for _ in 0..copies {
                     let delay =
                         conditions.delay + conditions.jitter.mul_f64(self.network.fraction());
-                    remote.post(Instant::now() + delay + passage, Some(packet.clone()));
+                    remote.post(busy_until + delay + passage, Some(packet.clone()));
                 }
             }
         }

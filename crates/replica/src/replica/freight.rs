@@ -1,15 +1,16 @@
 //! Keeping large entries out of the way of heartbeats.
 //!
-//! An entry of tens of megabytes takes longer to send than a lease lasts, so it travels on the bulk
-//! lane. Heartbeats then overtake it, and Raft answers each with another append. Those follow it on
-//! that lane until it is acknowledged, or the follower would reject them and be sent it again.
+//! On a slow link, entries of some megabytes take longer to send than a lease lasts, so a large one
+//! travels on the bulk lane. Heartbeats then overtake it, and Raft answers each with another append. Those
+//! follow it on that lane until it is acknowledged, or the follower would reject them and be sent it again.
 //!
 //! Invariant: this only delays, reorders or drops messages, which Raft allows of any network.
 
 use raft::eraftpb::{Message, MessageType};
 
-/// An append of fewer bytes holds up a heartbeat for only a few hundredths of a second.
-const LARGE_BYTES: usize = 4 << 20;
+/// Only an append of one entry is larger than this. A write across shards makes such an entry in each
+/// of many groups at once, and their heartbeats would wait behind them all.
+const LARGE_BYTES: usize = super::MAX_MESSAGE_BYTES;
 /// A large append is not repeated until it has had time to arrive at this rate.
 const BYTES_PER_TICK: usize = 2 << 20;
 

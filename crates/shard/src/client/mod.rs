@@ -181,7 +181,7 @@ impl Shards {
         changes::of_advance(&self.0.fetcher, advance, wanted)
     }
 
-    /// Asks which keys of `source` differ across `span`.
+    /// Asks which keys of `source` may differ across `span`. Some may be named twice.
     pub fn changed_keys(
         &self,
         span: &Span,

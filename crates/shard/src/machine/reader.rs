@@ -240,6 +240,43 @@ impl Reader {
     /// What `span` changed of the selected keys: each key once, with at most one change for each
     /// place. `Gone` if one is of a source that has since been dropped, which its caller may not know.
     pub fn changes(&self, span: &Span, selection: &Selection) -> Answer<Vec<KeyChanges>> {
+        self.read_span(span, selection, |status, entries| {
+            let selected = matcher(selection);
+            let mut keys = BTreeMap::<_, Vec<&Change>>::new();
+            for it in entries.iter().copied().flatten().filter(|it| selected(it.source, &it.key)) {
+                keys.entry((it.source, &it.key)).or_default().extend(&it.changes);
+            }
+            let mut net = Vec::with_capacity(keys.len());
+            for ((source, key), changes) in keys {
+                let known = status.catalog.sources.get(&source).ok_or(ReadFailure::Gone)?;
+                let changes = known.definition.coalesce(changes);
+                if !changes.is_empty() {
+                    net.push(KeyChanges { source, key: key.clone(), changes });
+                }
+            }
+            Ok(net)
+        })
+    }
+
+    /// The keys of `source` that `span` changed, even if it changed them back. They may be millions, and
+    /// every node waits for them, so nothing is netted.
+    pub(crate) fn changed_keys(&self, span: &Span, source: SourceId) -> Answer<Vec<KeyHash>> {
+        let all = Selection::Named { hashes: Vec::new(), sources: vec![source] };
+        self.read_span(span, &all, |status, entries| {
+            let changed = entries.iter().copied().flatten().filter(|it| it.source == source);
+            let hashes: Vec<_> = changed.map(|it| KeyHash::of(source, &it.key)).collect();
+            let is_gone = !hashes.is_empty() && !status.catalog.sources.contains_key(&source);
+            if is_gone { Err(ReadFailure::Gone) } else { Ok(hashes) }
+        })
+    }
+
+    /// Hands `read` what each entry of `span` changed, in order, unless a selected source lapsed in it.
+    fn read_span<T>(
+        &self,
+        span: &Span,
+        selection: &Selection,
+        read: impl FnOnce(&Status, &[&[KeyChanges]]) -> Answer<T>,
+    ) -> Answer<T> {
         let needed = span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare));
         self.serve(needed, |status| {
             let prepares = self.prepares(&span.prepares)?;
@@ -261,21 +298,7 @@ impl Reader {
             let mut entries: Vec<_> =
                 plain.iter().map(|it| (it.position, &it.changes)).chain(prepared).collect();
             entries.sort_by_key(|(position, _)| *position);
-            let all = entries.into_iter().flat_map(|(_, changes)| changes);
-            let selected = matcher(selection);
-            let mut keys = BTreeMap::<_, Vec<&Change>>::new();
-            for it in all.filter(|it| selected(it.source, &it.key)) {
-                keys.entry((it.source, &it.key)).or_default().extend(&it.changes);
-            }
-            let mut net = Vec::with_capacity(keys.len());
-            for ((source, key), changes) in keys {
-                let known = status.catalog.sources.get(&source).ok_or(ReadFailure::Gone)?;
-                let changes = known.definition.coalesce(changes);
-                if !changes.is_empty() {
-                    net.push(KeyChanges { source, key: key.clone(), changes });
-                }
-            }
-            Ok(net)
+            read(status, &Vec::from_iter(entries.into_iter().map(|(_, changes)| &changes[..])))
         })
     }
 

@@ -14,13 +14,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::ShardId;
 use tributary_host::{Counter, Metrics, Responder};
-use tributary_schema::KeyHash;
 use tributary_store::without_waiting;
 use tributary_value::SqlState;
 
 use super::{LocalReplica, Service, Work, Worth};
 use crate::messages::{Answer, Question, Read, Unanswered};
-use crate::{ReadClass, ReadFailure, Reader, Selection, Status};
+use crate::{ReadClass, ReadFailure, Reader, Status};
 
 /// How long a call waits for a replica that is just behind.
 const CATCH_UP: Duration = Duration::from_millis(25);
@@ -268,11 +267,7 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
             (bytes, ..) if bytes > *room => Ok(Answer::Oversized(bytes)),
             (_, first, rest) => Ok(Answer::Portion(reader.changes(&first, selection)?, rest)),
         },
-        Question::Keys { span, source } => {
-            let all = Selection::Named { hashes: Vec::new(), sources: vec![*source] };
-            let changes = reader.changes(span, &all)?.into_iter();
-            Ok(Answer::Keys(changes.map(|it| KeyHash::of(it.source, &it.key)).collect()))
-        }
+        Question::Keys { span, source } => reader.changed_keys(span, *source).map(Answer::Keys),
         Question::Fence { catalog, through } => {
             let Status { applied, visible, catalog: known, pending, .. } = &*reader.status();
             let resolved = applied >= through && pending.range(..=through).next().is_none();

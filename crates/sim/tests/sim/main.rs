@@ -2,6 +2,7 @@
 
 mod answers;
 mod budgets;
+mod burdens;
 mod cells;
 mod collisions;
 mod costs;

@@ -1,0 +1,19 @@
+# Beside a write of millions of keys, hits on other keys waited
+
+**How it showed.** On four nodes, an `INSERT` changed two million keys of ten caches. Reads of a resident key that it did not touch missed 300 to 900 times, and took up to 0.14 s, or 0.6 s in another run. Now none misses,
+and the longest takes 17 ms. (Three writes for each build, side by side on a busy machine.)
+
+**Cause.** A frame lists at most 1.5 million keys. Beyond that, each node asks the shards which keys changed, and a shard netted every key's changes only to name it. Meanwhile the node's
+grace of about 0.1 s ran out, so the epoch settled without its results, and no read could be answered from them.
+
+**Fix.** Such a frame, or one that is slow to send, is a *burden*. Every node that is still heard from gets up to 3 s for it, so the epoch does not settle and hits go on at the one before
+(`epoch/src/relay/burdens.rs`). It is the writes that wait, `local` ones too, which would otherwise take that long to show. A shard now only hashes the keys (`Reader::changed_keys`).
+
+**Still open.** On a network so slow that a node needs more than those 3 s to learn the keys, its hits wait as before, and after 4 s it evicts the source's results. Writes cannot wait
+longer within their default timeout. A fix has the node send the keys that it holds, if those are fewer. `hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys` is the expected failure.
+
+**Test.** `crates/sim/tests/sim/burdens.rs`: `hits_go_on_while_a_node_asks_which_keys_a_write_changed`, `a_local_commit_shows_within_a_second_beside_a_write_whose_keys_are_asked_for` and
+`a_large_write_does_not_wait_long_for_a_node_that_has_failed`.
+
+**Cost.** All writes wait for up to 3 s behind a very large one. If a node fails just then, they wait longer than the usual 160 ms: 184 ms for a pause in the test, and never over
+200 ms after its last word, but 530 ms for a node that speaks and cannot hear.
