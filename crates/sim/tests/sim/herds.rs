@@ -139,6 +139,29 @@ async fn sorted_lists_that_differ_share_it_too() {
     }
 }
 
+/// Each list is a key of its own. Its other elements take a lookup each, and the one in common 401.
+#[tokio::test(start_paused = true)]
+async fn lists_that_cannot_be_split_read_the_key_that_they_have_in_common_once() {
+    let limited = format!("{MANY} ORDER BY v.thread LIMIT 1");
+    let together = ONE.replace("$1", "ANY($1)");
+    let shapes = [(&limited[..], 1, "1,ann"), (&together, 1, "ann"), (MANY, 101, "1,ann")];
+    for (query, others, expected) in shapes {
+        for begin in ["BEGIN", SNAPSHOT] {
+            let stage = &with_cache(spread_out(), query).await;
+            herd(async |reader| {
+                let others = (0..others).map(|n| format!(",{}", 2000 + reader * others + n));
+                let list = format!("'{{1{}}}'", others.collect::<String>());
+                let script = format!("{begin}; {}", query.replace("$1", &list));
+                assert_eq!(stage.on(reader % 3, &script).await, expected);
+            })
+            .await;
+            let nodes = stage.fleet.nodes().len() as u64;
+            let (all, own) = (stage.total(UPQUERIES), stage.total(FILLS) * others as u64);
+            assert!(all <= own + 401 * nodes, "{all} lookups, beside {own}, for {begin}; {query}");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_herd_shares_the_fill_of_a_result_that_is_too_large_to_keep() {
     let mut layout = alone();

@@ -22,6 +22,7 @@ use tributary_shard::{Calls, KeyRange, Loan, ReadClass, Shards, Work, Worth};
 use tributary_value::{SqlError, SqlResult, Value, meter};
 
 use super::budget::{FillBudget, is_want_of_room};
+use super::commons::Commons;
 use super::together::{Part, Together};
 use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
 use crate::policy::{Saving, timed};
@@ -45,6 +46,8 @@ struct Upqueries<'a> {
     cache: &'a CacheHandle,
     epoch: Epoch,
     class: ReadClass,
+    /// If other fills are likely to make the same lookups.
+    commons: Option<&'a Commons>,
     lookups: AtomicUsize,
     bytes: AtomicUsize,
     /// To other nodes, as may be expected.
@@ -58,6 +61,18 @@ impl Upqueries<'_> {
         }
     }
 
+    async fn ask_shards(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+        let windows = self.shards.lookup(source, self.epoch, ranges, self.class).await?;
+        self.count_upqueries(source, ranges.len());
+        Ok(windows)
+    }
+
+    async fn ask(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+        let Some(commons) = self.commons else { return self.ask_shards(source, ranges).await };
+        let own = |own: Vec<KeyRange>| async move { self.ask_shards(source, &own).await };
+        Box::pin(commons.share((source.id, self.epoch), ranges, own)).await
+    }
+
     /// Local lookups never wait, so without turns a wide fill would hold up every hit behind it.
     async fn in_turns(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let is_wide = self.lookups.load(Relaxed) + ranges.len() >= TURN_LOOKUPS;
@@ -65,7 +80,7 @@ impl Upqueries<'_> {
         let turn = if is_wide && is_local() { TURN_LOOKUPS } else { MOST_RANGES };
         let mut windows = Vec::new();
         for part in ranges.chunks(turn) {
-            let found = self.shards.lookup(source, self.epoch, part, self.class).await?;
+            let found = self.ask(source, part).await?;
             let read = count_read(&found)?;
             if windows.is_empty() {
                 windows = found
@@ -89,9 +104,7 @@ impl Sources for Upqueries<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         *self.calls.lock() += self.shards.calls_for(source.id, ranges.len());
         self.cache.fill_cost.expect_calls(*self.calls.lock());
-        let windows = self.in_turns(source, ranges).await?;
-        self.count_upqueries(source, ranges.len());
-        Ok(windows)
+        self.in_turns(source, ranges).await
     }
 
     fn lend<T>(
@@ -138,6 +151,14 @@ pub struct Order<'a> {
     pub is_owed: bool,
 }
 
+impl Order<'_> {
+    /// Whether it fills a list of several elements as one key. A resident key waits for no miss.
+    fn shares_lookups(&self) -> bool {
+        let is_list = |arg: &Value| arg.as_array().is_some_and(|elements| elements.len() > 1);
+        !self.is_owed && self.pieces.iter().flat_map(|piece| piece.args).any(is_list)
+    }
+}
+
 type Opened = (Option<Circuit>, Page);
 
 impl Piece<'_> {
@@ -158,11 +179,12 @@ impl Piece<'_> {
 pub struct Evaluator {
     keeping: Arc<Keeping>,
     budget: FillBudget,
+    commons: Commons,
 }
 
 impl Evaluator {
     pub fn new(keeping: Arc<Keeping>) -> Self {
-        Self { keeping, budget: FillBudget::default() }
+        Self { commons: Commons::new(keeping.host.clone()), keeping, budget: FillBudget::default() }
     }
 
     /// One for each piece.
@@ -201,7 +223,8 @@ impl Evaluator {
         // Other nodes, too, must neither refuse it nor put it behind their misses.
         let class = if order.is_owed { ReadClass::Maintenance } else { ReadClass::Fill };
         let (lookups, bytes, calls) = Default::default();
-        let upqueries = Upqueries { shards, cache, epoch, class, lookups, bytes, calls };
+        let commons = order.shares_lookups().then_some(&self.commons);
+        let upqueries = Upqueries { shards, cache, epoch, class, commons, lookups, bytes, calls };
         let together = Together::new(&upqueries);
         let parts: Vec<_> = pieces.iter().map(|_| together.part()).collect();
         let opening = match pieces {

@@ -4,6 +4,7 @@
 //! that disagree about who owns one, or an owner that does not answer, cost time and nothing else.
 
 mod budget;
+mod commons;
 mod fill;
 mod filler;
 mod forward;
