@@ -289,3 +289,77 @@ async fn an_old_snapshot_does_not_cost_others_the_keys_that_they_share_with_it()
         assert_eq!(stage.total(EVICTIONS), evictions, "{last} keys were written");
     }
 }
+
+/// It reads the threads' votes first, and then takes seconds over other tables.
+fn slow_query() -> String {
+    let join = |n| format!(" JOIN threads t{n} ON t{n}.id = t{}.author", n - 1);
+    let joins: String = (2..=14).map(join).collect();
+    format!(
+        "SELECT v.thread, t14.score, (SELECT count(*) FROM votes WHERE thread = v.thread) \
+        FROM follows f JOIN votes v ON v.thread = f.followee JOIN threads t1 ON t1.id = v.thread{joins} \
+        WHERE f.follower = $1 ORDER BY t14.score, v.thread, v.voter"
+    )
+}
+
+/// Rows change during a fill, and their shard is lost just as that ends. The others' results were
+/// there to take the change, or came after it.
+#[tokio::test(start_paused = true)]
+async fn a_slow_fill_does_not_cost_others_the_keys_that_they_share_with_it() {
+    for (rides, came_after) in [(false, false), (false, true), (true, true)] {
+        let mut layout = spread_out();
+        layout.config.cluster.epochs.inline_bytes *= usize::from(rides);
+        let (stage, all) =
+            (with_slow_links(layout).await, format!("generate_series(1, {THREADS}) n"));
+        stage.run(&format!("INSERT INTO threads SELECT n, n % {THREADS} + 1, 0 FROM {all}")).await;
+        stage.run(&format!("INSERT INTO follows SELECT 1, n FROM {all}")).await;
+        stage.run(&format!("CREATE CACHE slow AS {}", slow_query())).await;
+        if came_after {
+            stage.run("EVICT CACHE c; EVICT CACHE d").await;
+        }
+        let fill = async {
+            stage.run(&of(&slow_query(), 1)).await;
+            stage.fleet.kill(2);
+            stage.total(EVICTIONS)
+        };
+        let write = async {
+            sleep(Duration::from_millis(300)).await;
+            stage.run(&format!("INSERT INTO votes SELECT n, 1 FROM {all}")).await;
+            let read = async |sql: String| assert_eq!(stage.run(&sql).await, "2");
+            join_all((1..=THREADS).flat_map(|it| [of(VOTES, it), of(VOTERS, it)]).map(read)).await;
+        };
+        let (evictions, ()) = tokio::join!(fill, write);
+        sleep(Duration::from_secs(10)).await;
+        let evicted = stage.total(EVICTIONS) - evictions;
+        assert!(evicted <= 2, "{evicted} went, of which the fill has at most one on each node");
+    }
+}
+
+/// The same fill is kept, and is right, if its arrears are only late.
+#[tokio::test(start_paused = true)]
+async fn a_slow_fill_waits_in_memory_for_what_it_has_missed() {
+    for has_company in [false, true] {
+        let mut layout = spread_out();
+        layout.config.cluster.epochs.inline_bytes = 0;
+        let (stage, all) =
+            (with_slow_links(layout).await, format!("generate_series(1, {THREADS}) n"));
+        stage.run(&format!("INSERT INTO threads SELECT n, n % {THREADS} + 1, 0 FROM {all}")).await;
+        stage.run(&format!("INSERT INTO follows SELECT 1, n FROM {all}")).await;
+        stage.run(&format!("CREATE CACHE slow AS {}", slow_query())).await;
+        if !has_company {
+            stage.run("EVICT CACHE c; EVICT CACHE d").await;
+        }
+        let (slow, evictions) = (of(&slow_query(), 1), stage.total(EVICTIONS));
+        let write = async {
+            sleep(Duration::from_millis(300)).await;
+            stage.run("DELETE FROM votes WHERE thread > 10").await;
+            stage.run("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 10) n").await;
+        };
+        tokio::join!(stage.run(&slow), write);
+        let rows: Vec<_> = (1..=10).flat_map(|it| [it; 2]).map(|it| format!("{it},0,2")).collect();
+        for _ in 0..3 {
+            assert_eq!(stage.run(&slow).await, rows.join(" "));
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(stage.total(EVICTIONS), evictions);
+    }
+}

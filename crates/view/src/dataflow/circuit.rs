@@ -12,7 +12,7 @@ use futures::future::FutureExt;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Plan, Scan, SourceId};
-use tributary_value::{SqlError, SqlResult, SqlState, Value, meter};
+use tributary_value::{SqlError, SqlResult, SqlState, Value, meter, row};
 
 use super::computed::{Computer, is_computed};
 use super::decorations::{Found, find_all};
@@ -139,6 +139,21 @@ impl Page {
     pub fn cells(&self, plan: &Plan) -> impl Iterator<Item = (SourceId, KeyHash)> {
         let sources = plan.decorations.iter().map(|scan| scan.source.id);
         sources.cycle().zip(self.slots.iter().copied())
+    }
+
+    /// The whole key of each slot that has this source and hash.
+    pub fn keys_of(
+        &self,
+        id: (SourceId, KeyHash),
+        plan: &Plan,
+        args: &[Value],
+    ) -> SqlResult<Vec<Option<Blob>>> {
+        let (rows, width) = (self.split(plan)?, plan.decorations.len());
+        let slots = self.cells(plan).enumerate().filter(|(_, shown)| *shown == id);
+        let key = |(slot, _): (usize, _)| {
+            key_of(&plan.decorations[slot % width], &row::decode(&rows[slot / width].0)?, args)
+        };
+        slots.map(key).collect()
     }
 
     /// Whether each reader has to work out some output, because that was too much to store.

@@ -46,6 +46,26 @@ impl Changes {
         }
     }
 
+    /// Puts before these the changes of earlier epochs, but for keys that have lost some of theirs.
+    pub fn put_after(&mut self, earlier: Changes) {
+        let Changes { by_hash, lost_keys, lost_sources } = earlier;
+        for (hash, mut all) in by_hash {
+            all.retain(|(_, it)| {
+                !lost_keys.contains(&(it.source, hash)) && !lost_sources.contains(&it.source)
+            });
+            self.by_hash.entry(hash).or_default().insert_many(0, all);
+        }
+    }
+
+    /// The source and the hash of each change.
+    pub fn names(&self) -> impl Iterator<Item = (SourceId, KeyHash)> {
+        self.by_hash.iter().flat_map(|(hash, all)| all.iter().map(|(_, it)| (it.source, *hash)))
+    }
+
+    pub fn has(&self, (source, hash): (SourceId, KeyHash)) -> bool {
+        self.by_hash.get(&hash).into_iter().flatten().any(|(_, it)| it.source == source)
+    }
+
     pub fn since(&self, hash: KeyHash, after: Epoch) -> impl Iterator<Item = &Dated> {
         self.by_hash.get(&hash).into_iter().flatten().filter(move |(epoch, _)| *epoch > after)
     }

@@ -17,16 +17,24 @@ use tributary_schema::KeyHash;
 use super::Maintainer;
 use super::changes::{Backlog, Changes};
 use super::gather::Late;
-use super::inventory::{Slot, distinct};
-use super::step::{Arrival, Arrivals, Work};
+use super::inventory::Slot;
+use super::step::{Arrivals, Work};
 use crate::cells::CellId;
 use crate::history::Step;
 use crate::resident::Resident;
 
 pub struct Debts {
     sender: mpsc::UnboundedSender<Payment>,
-    /// Bounded, since a step starts at most one pull, and each ends within seconds.
+    /// Bounded, since a step starts at most two pulls, and each ends within seconds.
     payments: mpsc::UnboundedReceiver<Payment>,
+}
+
+/// Who is owed some late changes.
+pub struct Debt {
+    /// Each result and key, and the epoch through which the one has heard of the other.
+    readers: BTreeMap<(Slot, KeyHash), Epoch>,
+    cells: Vec<CellId>,
+    late: Late,
 }
 
 struct Payment {
@@ -53,53 +61,59 @@ impl Default for Debts {
 }
 
 impl Maintainer {
-    /// Notes who is owed the `late` changes, and lets their pull go on in the background.
-    pub(super) fn borrow(
-        &mut self,
-        Late { names, changes }: Late,
-        step: Step,
-        arrivals: &Arrivals,
-        work: &mut BTreeMap<Slot, Work>,
-    ) {
-        let (hashes, mut claims) = (names.iter().map(|(_, hash)| *hash).collect(), Vec::new());
-        for ((slot, hash), after) in self.readers_since(&hashes, step, arrivals) {
-            work.entry(slot).or_insert_with(|| Work::new(step.start));
-            *self.inventory.claims_mut(slot) += 1;
-            let resident = self.inventory.results()[slot].resident.clone();
-            claims.push(Claim { slot, resident, hash, after });
-        }
-        let cells: Vec<_> = names.into_iter().filter(|id| self.inventory.is_watched(*id)).collect();
-        cells.iter().for_each(|id| self.late_cells.owe(*id, &self.inventory, step));
-        let (sender, inbox) = (self.debts.sender.clone(), self.keeping.inbox.clone());
-        self.keeping.host.spawn(async move {
-            _ = sender.send(Payment { claims, cells, start: step.start, changes: changes.await });
-            inbox.is_wanted.notify_one();
-        });
-    }
-
-    /// Each result that reads one of these keys, and the epoch through which it has heard of that.
-    /// None of them has a crowd, so every reader has a route.
-    fn readers_since(
-        &self,
-        hashes: &FxHashSet<KeyHash>,
-        step: Step,
-        arrivals: &Arrivals,
-    ) -> BTreeMap<(Slot, KeyHash), Epoch> {
+    /// Notes who is owed the step's own `late` changes. None of those keys has a crowd, so every
+    /// reader has a route.
+    pub(super) fn debt_of_step(&self, late: Late, step: Step, arrivals: &Arrivals) -> Debt {
         let mut readers = BTreeMap::new();
-        for hash in hashes {
+        for (_, hash) in &late.names {
             for slot in self.inventory.routes.readers(*hash) {
                 let exact_at = arrivals.results.get(&slot).map_or(step.start, |it| it.exact_at);
                 readers.insert((slot, *hash), exact_at.max(step.start));
             }
         }
-        for (slot, Arrival { exact_at, unheard }) in &arrivals.results {
+        let cells = late.names.iter().copied().filter(|id| self.inventory.is_watched(*id));
+        Debt { readers, cells: cells.collect(), late }
+    }
+
+    /// The same for [arrears](super::arrears), for which only these `cells` wait.
+    pub(super) fn debt_of_arrears(
+        &self,
+        (late, cells): (Late, Vec<CellId>),
+        step: Step,
+        arrivals: &Arrivals,
+    ) -> Debt {
+        let hashes: FxHashSet<_> = late.names.iter().map(|(_, hash)| *hash).collect();
+        let mut readers = BTreeMap::new();
+        for (slot, arrival) in arrivals.results.iter().filter(|(_, it)| it.exact_at < step.start) {
             let Some(held) = self.inventory.results().get(*slot) else { continue };
-            let all = distinct(held.keys()).take_while(|_| unheard.is_none());
-            let keys = all.chain(unheard.iter().flatten().copied());
-            readers
-                .extend(keys.filter(|it| hashes.contains(it)).map(|it| ((*slot, it), *exact_at)));
+            let keys = arrival.unheard(held).filter(|hash| hashes.contains(hash));
+            readers.extend(keys.map(|hash| ((*slot, hash), arrival.exact_at)));
         }
-        readers
+        Debt { readers, cells, late }
+    }
+
+    /// Lets a pull go on in the background, and the step without it, on what it has `gathered`.
+    pub(super) fn borrow(
+        &mut self,
+        Debt { readers, cells, late }: Debt,
+        gathered: &Changes,
+        step: Step,
+        work: &mut BTreeMap<Slot, Work>,
+    ) {
+        let mut claims = Vec::new();
+        for ((slot, hash), after) in readers {
+            work.entry(slot).or_insert_with(|| Work::new(step.start));
+            *self.inventory.claims_mut(slot) += 1;
+            let resident = self.inventory.results()[slot].resident.clone();
+            claims.push(Claim { slot, resident, hash, after });
+        }
+        cells.iter().for_each(|id| self.late_cells.owe(*id, gathered, &self.inventory, step));
+        let (sender, inbox) = (self.debts.sender.clone(), self.keeping.inbox.clone());
+        self.keeping.host.spawn(async move {
+            let changes = late.changes.await;
+            _ = sender.send(Payment { claims, cells, start: step.start, changes });
+            inbox.is_wanted.notify_one();
+        });
     }
 
     /// Hands over what has come since the last step. Returns the results that are now owed nothing.
@@ -109,8 +123,7 @@ impl Maintainer {
             cells.into_iter().for_each(|id| self.late_cells.repay(id, &changes, start));
             let lost: FxHashSet<_> = changes.lost_keys.iter().map(|(_, hash)| *hash).collect();
             for Claim { slot, resident, hash, after } in claims {
-                let held = self.inventory.results().get(slot);
-                if !held.is_some_and(|held| Arc::ptr_eq(&held.resident, &resident)) {
+                if !self.inventory.holds(slot, &resident) {
                     continue;
                 }
                 if lost.contains(&hash) {

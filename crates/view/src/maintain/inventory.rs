@@ -295,6 +295,11 @@ impl Inventory {
         &self.results
     }
 
+    /// Whether a result is still in the slot that it had.
+    pub fn holds(&self, slot: Slot, resident: &Arc<Resident>) -> bool {
+        self.results.get(slot).is_some_and(|held| Arc::ptr_eq(&held.resident, resident))
+    }
+
     pub fn guests(&self) -> &Guests {
         &self.guests
     }
@@ -375,6 +380,11 @@ impl Inventory {
 
     pub fn is_watched(&self, id: CellId) -> bool {
         self.watched.get(&id).is_some() && !self.is_lost(id.0) && !self.lost_cells.contains(&id)
+    }
+
+    /// How many slots of readable pages show a key.
+    pub fn showings(&self, id: CellId) -> usize {
+        self.watched.get(&id).map_or(0, |count| *count as usize)
     }
 
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which

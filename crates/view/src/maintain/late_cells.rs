@@ -123,9 +123,15 @@ impl LateCells {
         }
     }
 
-    /// The cell's changes in `step` are still being pulled.
-    pub fn owe(&mut self, id: CellId, inventory: &Inventory, step: Step) {
-        self.cells.entry(id).or_default().waits += 1;
+    /// Some of the cell's changes are still being pulled, in `step` or before. It may have others
+    /// among those that were `gathered`.
+    pub fn owe(&mut self, id: CellId, gathered: &Changes, inventory: &Inventory, step: Step) {
+        let new = || {
+            let mut cell = LateCell::default();
+            cell.hear(id, gathered, step.start);
+            cell
+        };
+        self.cells.entry(id).or_insert_with(new).waits += 1;
         inventory.cells().mark(id, step.end);
     }
 

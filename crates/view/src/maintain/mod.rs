@@ -5,6 +5,7 @@
 //! Since nothing else writes, it needs no locks, and since
 //! readers only follow atomic pointers, it blocks none of them.
 
+mod arrears;
 mod cell_steps;
 mod changes;
 mod cohorts;
@@ -351,7 +352,7 @@ impl Maintainer {
     }
 
     /// Drops the fills from before a write whose keys no frame names. Its shard would have to be asked
-    /// for those again, while all hits wait, and at the risk of every result of the source.
+    /// for those again, while all hits wait.
     fn decline_outrun(&self, candidates: &mut Vec<Candidate>, done: Epoch) {
         let earliest = candidates.iter().map(|it| it.epoch).fold(done, Epoch::min);
         for frame in self.frames(earliest, done).unwrap_or_default() {
@@ -368,7 +369,7 @@ impl Maintainer {
     }
 
     /// Drops a snapshot's fill if it lacks a change that would be pulled again, to a key that resident
-    /// results read. They would be parked while that pull was late, and evicted if it failed.
+    /// results read. Every write would wait for that pull, and an old snapshot seldom repays that.
     fn decline_repeated_pulls(&self, candidates: &mut Vec<Candidate>) {
         let shared = |it: &Candidate| -> Vec<KeyHash> {
             let routed = it.keys.iter().copied().filter(|it| self.inventory.routes.is_read(*it));

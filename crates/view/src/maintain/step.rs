@@ -17,10 +17,11 @@ use tributary_host::Bug;
 use tributary_schema::{Catalog, KeyHash, SourceId};
 
 use super::Maintainer;
+use super::arrears::Behind;
 use super::cell_steps::CellSteps;
 use super::changes::{Backlog, Changes, Dated, Upqueries};
 use super::gather::{Interest, gather};
-use super::inventory::{Inventory, Slot, distinct};
+use super::inventory::{Held, Inventory, Slot, distinct};
 use super::routes::raise;
 use crate::history::Step;
 use crate::resident::Resident;
@@ -31,7 +32,7 @@ pub struct Arrivals {
     /// New ones, and those that are back from a job in the background.
     pub results: BTreeMap<Slot, Arrival>,
     /// The keys whose earlier changes those need, and since when.
-    keys: FxHashMap<KeyHash, Epoch>,
+    pub keys: FxHashMap<KeyHash, Epoch>,
     /// The hashes of parked results that have been asked for.
     pub wanted: BTreeSet<u64>,
     pub unparked: Vec<Arc<Resident>>,
@@ -41,6 +42,14 @@ pub struct Arrival {
     pub exact_at: Epoch,
     /// The keys whose changes since then have not been kept for it. None for all, as it is new.
     pub unheard: Option<Vec<KeyHash>>,
+}
+
+impl Arrival {
+    /// The keys that it reads, and whose changes since it was exact have to be gathered for it.
+    pub fn unheard(&self, held: &Held) -> impl Iterator<Item = KeyHash> {
+        let all = distinct(held.keys()).take_while(|_| self.unheard.is_none());
+        all.chain(self.unheard.iter().flatten().copied())
+    }
 }
 
 impl Arrivals {
@@ -78,27 +87,17 @@ impl Work {
     }
 }
 
-struct Wanted<'a> {
-    inventory: &'a Inventory,
-    arrivals: &'a Arrivals,
-    start: Epoch,
-}
-
-impl Interest for Wanted<'_> {
-    fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool {
-        if epoch <= self.start {
-            return self.arrivals.keys.get(&hash).is_some_and(|filled| epoch > *filled);
-        }
-        self.inventory.is_watched((source, hash))
-            || self.inventory.routes.is_read(hash) && !self.inventory.is_lost(source)
+impl Interest for Inventory {
+    fn wants_key(&self, source: SourceId, hash: KeyHash, _: Epoch) -> bool {
+        self.is_watched((source, hash)) || self.routes.is_read(hash) && !self.is_lost(source)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
-        self.inventory.uses(source)
+        self.uses(source)
     }
 
     fn has_crowd(&self, hash: KeyHash) -> bool {
-        self.inventory.routes.has_crowd(hash)
+        self.routes.has_crowd(hash)
     }
 }
 
@@ -112,17 +111,23 @@ impl Maintainer {
         arrivals: &mut Arrivals,
         catalog: &Catalog,
     ) -> bool {
-        let wanted = Wanted { inventory: &self.inventory, arrivals, start: step.start };
-        let shards = self.keeping.shards.clone();
-        let thresholds = self.config.thresholds;
-        let (mut changes, late) = gather(&shards, frames, &wanted, thresholds).await;
+        let (shards, thresholds) = (self.keeping.shards.clone(), self.config.thresholds);
+        let (passed, frames) = frames.split_at(frames.partition_point(|it| it.epoch <= step.start));
+        let behind = Behind::new(arrivals, &self.inventory, step);
+        let ((mut changes, late), (arrears, overdue)) = futures::join!(
+            gather(&shards, frames, &self.inventory, thresholds),
+            gather(&shards, passed, &behind, thresholds),
+        );
+        let mut optional_cells = self.optional_cells(&behind, &arrears, &changes);
+        let waiting_cells = self.turn_away(&behind, &arrears, overdue.as_ref());
+        changes.put_after(arrears);
         self.late_cells.hear(&self.inventory, step, &changes);
         let repaid = self.repay(step);
         if self.keeping.host.has_bug(Bug::DeltaAppliedTwice) {
             repeat_rises(&mut changes, catalog);
         }
         let mut lost = changes.lost_keys.clone();
-        self.bereft(&lost, arrivals).into_iter().for_each(|slot| self.evict(slot));
+        self.bereft(&lost).into_iter().for_each(|slot| self.evict(slot));
         let signals = self.inventory.routes.log(&changes, step.start, step.end);
         if !changes.lost_sources.is_empty() {
             self.lose_sources(|source| changes.lost_sources.contains(&source));
@@ -130,7 +135,11 @@ impl Maintainer {
 
         let upqueries = Arc::new(Upqueries::new(shards, step.end));
         let mut work = self.work_for(step, &changes, arrivals);
-        late.into_iter().for_each(|late| self.borrow(late, step, arrivals, &mut work));
+        let debts = [
+            late.map(|late| self.debt_of_step(late, step, arrivals)),
+            overdue.map(|late| self.debt_of_arrears((late, waiting_cells), step, arrivals)),
+        ];
+        debts.into_iter().flatten().for_each(|debt| self.borrow(debt, &changes, step, &mut work));
         self.hold_back(&mut work, &repaid, step);
         let (kept, membership) =
             ((&self.inventory, &self.late_cells), self.keeping.cluster.membership().clone());
@@ -140,9 +149,10 @@ impl Maintainer {
         let (answers, ()) =
             futures::join!(asking, self.schedule(work, step.end, &upqueries, arrivals));
         for (id, key, first) in answers {
-            match first {
-                Some(first) => known.push((id, Some((key, first)))),
-                None => self.late_cells.miss((id, key), &self.inventory, step),
+            match (first, optional_cells.remove(&id)) {
+                (Some(first), _) => known.push((id, Some((key, first)))),
+                (None, Some(stragglers)) => self.evict_stragglers(stragglers),
+                (None, None) => self.late_cells.miss((id, key), &self.inventory, step),
             }
         }
         for (id, update) in known {
@@ -158,27 +168,18 @@ impl Maintainer {
         has_lost_cells || !lost.is_empty() || !changes.lost_sources.is_empty()
     }
 
-    /// The results that lack a change to a `lost` key. A crowd tells its own members, but only of
-    /// epochs after the step's start, and an arrival may have needed an earlier one.
-    fn bereft(&self, lost: &FxHashSet<(SourceId, KeyHash)>, arrivals: &Arrivals) -> BTreeSet<Slot> {
-        let lost: FxHashSet<_> = lost.iter().map(|(_, hash)| *hash).collect();
-        let reads_lost = |slot: &Slot| {
-            let held = self.inventory.results().get(*slot).filter(|_| !lost.is_empty());
-            held.is_some_and(|held| held.keys().any(|hash| lost.contains(hash)))
-        };
-        let routed = lost.iter().flat_map(|hash| self.inventory.routes.readers(*hash));
-        routed.chain(arrivals.results.keys().copied().filter(reads_lost)).collect()
+    /// The results that lack a change to a `lost` key. A crowd tells its own members.
+    fn bereft(&self, lost: &FxHashSet<(SourceId, KeyHash)>) -> BTreeSet<Slot> {
+        lost.iter().flat_map(|(_, hash)| self.inventory.routes.readers(*hash)).collect()
     }
 
     /// What each result has to apply, beside what it has put off and what its crowds have logged.
     fn work_for(&self, step: Step, changes: &Changes, arrivals: &Arrivals) -> BTreeMap<Slot, Work> {
         let mut work = BTreeMap::<Slot, Work>::new();
-        for (slot, Arrival { exact_at, unheard }) in &arrivals.results {
+        for (slot, arrival @ Arrival { exact_at, .. }) in &arrivals.results {
             let Some(held) = self.inventory.results().get(*slot) else { continue };
             let work = work.entry(*slot).or_insert(Work::new(*exact_at));
-            let all = distinct(held.keys()).take_while(|_| unheard.is_none());
-            let keys = all.chain(unheard.iter().flatten().copied());
-            for hash in keys.take_while(|_| *exact_at < step.start) {
+            for hash in arrival.unheard(held).take_while(|_| *exact_at < step.start) {
                 let earlier = changes.since(hash, *exact_at).filter(|it| it.0 <= step.start);
                 earlier.for_each(|dated| work.add(hash, dated, step));
             }
