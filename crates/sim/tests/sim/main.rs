@@ -24,6 +24,7 @@ mod operations;
 mod orphans;
 mod outages;
 mod panics;
+mod parking;
 mod pools;
 mod rolls;
 mod sameness;

@@ -12,13 +12,16 @@ use smallvec::SmallVec;
 use tributary_epoch::Epoch;
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Shards};
-use tributary_value::{SqlResult, meter};
+use tributary_value::{SqlError, SqlResult, meter};
 
 use crate::dataflow::{Sources, count_read};
 
 /// What a row that was looked up may keep alive beside itself.
 const LOOKUP_BUFFER: usize = 2048;
-/// How long a job waits for lookups that it can do without. It is well within its own patience.
+/// A result is evicted if one of its job's lookups takes longer. The job as a whole has no deadline,
+/// since it may spend any time waiting for its thread.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a job waits for lookups that it can do without.
 const ATTEMPT_PATIENCE: Duration = Duration::from_millis(250);
 
 pub type Dated = (Epoch, Arc<KeyChanges>);
@@ -194,7 +197,8 @@ impl<'a> Since<'a> {
 
 impl Sources for Since<'_> {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        let windows = self.upqueries.lookup(source, ranges).await?;
+        let windows = tokio::time::timeout(LOOKUP_PATIENCE, self.upqueries.lookup(source, ranges));
+        let windows = windows.await.map_err(|_| SqlError::refused("a shard does not answer"))??;
         count_read(&windows)?;
         meter::make(LOOKUP_BUFFER)?;
         if meter::is_turn_over() {

@@ -317,6 +317,11 @@ impl Inventory {
         self.results[slot].state.take()
     }
 
+    /// It must be as it was taken.
+    pub fn put_state_back(&mut self, slot: Slot, state: Resting) {
+        self.results[slot].state = Some(state);
+    }
+
     pub fn claims_mut(&mut self, slot: Slot) -> &mut u32 {
         &mut self.results[slot].claims
     }

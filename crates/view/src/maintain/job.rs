@@ -4,10 +4,9 @@
 //! Invariant: a job changes nothing that a reader or the maintainer can see. It only has an outcome.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
-use tributary_value::{Meter, SqlError, SqlResult, row};
+use tributary_value::{Meter, SqlResult, row};
 
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
@@ -17,9 +16,7 @@ use crate::history::Step;
 use crate::policy::{Price, timed};
 use crate::resident::Resident;
 
-/// A result whose upqueries take longer than this is evicted.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// So is one whose changes take more of the meter's steps than these.
+/// A result whose changes take more of the meter's steps than these is evicted.
 const MOST_STEPS_IF_AWAITED: u64 = 1 << 25;
 /// For a job in the background: about a quarter of a second.
 const MOST_STEPS: u64 = 1 << 28;
@@ -68,16 +65,8 @@ impl Job {
     pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
         let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
-        let in_time = tokio::time::timeout(PATIENCE, self.update());
-        let (update, took) = timed(in_time).await;
-        let update = update.unwrap_or_else(|_| Err(SqlError::refused("a shard does not answer")));
+        let (update, took) = timed(self.update()).await;
         JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
-    }
-
-    pub fn give_up(self) -> JobResult {
-        let (slot, resident, step) = (self.slot, self.resident, self.step);
-        let update = Err(SqlError::refused("too many results are catching up"));
-        JobResult { slot, resident, step, rows: 0, price: Price(0.0), is_typical: false, update }
     }
 
     async fn update(self) -> SqlResult<Update> {

@@ -183,6 +183,11 @@ impl Inbox {
         }
     }
 
+    /// Changes after every step.
+    pub fn steps(&self) -> watch::Receiver<Epoch> {
+        self.done.subscribe()
+    }
+
     pub async fn wait_done(&self, epoch: Epoch) {
         _ = self.done.subscribe().wait_for(|done| *done >= epoch).await;
     }

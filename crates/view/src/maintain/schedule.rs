@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_host::workers::{aside_if_costly, go_last};
 use tributary_host::{Bug, Host};
@@ -42,13 +42,14 @@ const FILLS_WAITED: f32 = 16.0;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Background jobs at once, for each thread. A second can run while the first waits for a shard.
 const LANES: usize = 2;
-/// A result whose job has not begun after this long is evicted.
-const LONGEST_QUEUE: Duration = Duration::from_secs(2);
+/// A reader's job gives up its lane if it is found waiting for another node after this long.
+const LANE_PATIENCE: Duration = Duration::from_millis(5);
 
 /// Jobs that run elsewhere than in the maintainer's task.
 pub struct Elsewhere {
+    /// Nothing queues for these, or a reader who came later would find its job behind others'.
     lanes: Arc<Semaphore>,
-    /// For the jobs that readers are waiting for, so that they queue behind no others.
+    /// For the jobs that readers are waiting for.
     wanted_lanes: Arc<Semaphore>,
     sender: mpsc::UnboundedSender<JobResult>,
     /// Bounded, since a result has at most one job.
@@ -69,23 +70,43 @@ impl Elsewhere {
         host.spawn(outcomes.for_each(move |outcome| std::future::ready(_ = sender.send(outcome))));
     }
 
-    /// A job that `is_wanted` by a reader goes before misses: it neither goes last as they do, nor
-    /// aside while they would take the core from it.
-    fn run_in_background(&self, keeping: &Keeping, job: Job, price: Price, is_wanted: bool) {
-        let lanes = if is_wanted { &self.wanted_lanes } else { &self.lanes };
-        let (lanes, sender, shards) = (lanes.clone(), self.sender.clone(), keeping.shards.clone());
+    /// Runs a job that nobody is waiting for, after all else.
+    fn run_unwanted(&self, host: &Host, job: Job, price: Price, lane: OwnedSemaphorePermit) {
+        let sender = self.sender.clone();
+        host.spawn(async move {
+            go_last().await;
+            _ = sender.send(aside_if_costly(price.time(), Box::pin(job.run())).await);
+            drop(lane);
+        });
+    }
+
+    /// Runs a job for a reader, before misses: it neither goes last as they do, nor aside while they
+    /// would take the core from it. It waits for a lane only while others have work for the threads.
+    fn run_wanted(&self, keeping: &Keeping, job: Job, price: Price) {
+        let (lanes, sender) = (self.wanted_lanes.clone(), self.sender.clone());
+        let (shards, upqueries) = (keeping.shards.clone(), job.upqueries.clone());
         keeping.host.spawn(async move {
-            let lane = timeout(LONGEST_QUEUE, lanes.acquire()).await;
-            if is_wanted {
-                tokio::task::yield_now().await
-            } else {
-                go_last().await
-            }
-            let running = async { if lane.is_ok() { job.run().await } else { job.give_up() } };
-            let running = Box::pin(running);
-            _ = sender.send(match is_wanted && shards.admission().is_contended() {
-                true => running.await,
-                false => aside_if_costly(price.time(), running).await,
+            let lane = lanes.acquire().await;
+            tokio::task::yield_now().await;
+            let running = async {
+                let running = Box::pin(job.run());
+                match shards.admission().is_contended() {
+                    true => running.await,
+                    false => aside_if_costly(price.time(), running).await,
+                }
+            };
+            let making_way = async {
+                sleep(LANE_PATIENCE).await;
+                while !upqueries.are_away() {
+                    sleep(LANE_PATIENCE).await;
+                }
+                drop(lane);
+                std::future::pending().await
+            };
+            _ = sender.send(tokio::select! {
+                biased;
+                outcome = running => outcome,
+                never = making_way => never,
             });
         });
     }
@@ -149,14 +170,27 @@ impl Maintainer {
                         price.0 += own.0;
                         awaited.push(job);
                     } else {
-                        self.leave_behind(slot, end);
-                        self.elsewhere.run_in_background(&self.keeping, job, own, is_wanted);
+                        self.run_in_background(job, own, is_wanted);
                     }
                 }
             }
         }
         let shares = host.threads().min(1 + (price.0 / LEAST_SHARE.0) as usize);
         self.run_awaited(awaited, shares, (end, upqueries), arrivals).await;
+    }
+
+    /// If nobody wants its result and no lane is free, that stays parked.
+    fn run_in_background(&mut self, job: Job, price: Price, is_wanted: bool) {
+        if is_wanted {
+            self.leave_behind(job.slot, job.step.end);
+            self.elsewhere.run_wanted(&self.keeping, job, price);
+        } else if let Ok(lane) = self.elsewhere.lanes.clone().try_acquire_owned() {
+            self.leave_behind(job.slot, job.step.end);
+            self.elsewhere.run_unwanted(&self.keeping.host, job, price, lane);
+        } else {
+            self.inventory.park(job.slot, job.step.start, job.backlog);
+            self.inventory.put_state_back(job.slot, job.state);
+        }
     }
 
     fn most_awaited(&self) -> Price {

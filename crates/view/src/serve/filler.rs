@@ -10,7 +10,8 @@
 //!   They do not wait for a maintainer that is slow to take it.
 //!
 //! A reader whose key is resident is *owed* an answer. If it has to be filled all the same, because
-//! the result is behind, that goes before all misses and is never refused for overload.
+//! the result is behind, that goes before all misses and is never refused for overload. The reader
+//! takes the fill or the result, whichever is ready first.
 //!
 //! Invariant: a flight's page is exact at the flight's epoch, so sharing one changes no answer.
 
@@ -179,29 +180,76 @@ impl Filler {
                 return Ok(Answer { served, was_resident });
             }
             let is_owed = standing.is_owed.load(Relaxed);
-            let filled = match self.turn(request, key, is_owed) {
-                // It has only just been let in.
-                Some(Role::Leader(_)) if !is_owed && self.keeping.residents.contains(key) => None,
-                Some(Role::Passenger(passenger)) if !request.is_exact() => {
-                    // A result that is only waiting to be let in is as good as resident.
-                    was_resident &= passenger.is_answered();
-                    match follow(passenger, fresh).await {
-                        Ok(filled) => filled,
-                        Err(Stuck) => {
-                            was_resident = false;
-                            Box::pin(self.share(request, key, fresh, None, standing)).await
-                        }
-                    }
+            let catching_up =
+                async { Box::pin(self.catch_up(request, key, (epoch, fresh), out)).await };
+            let filled = tokio::select! {
+                biased;
+                served = catching_up, if is_owed && !request.is_exact() => {
+                    return Ok(Answer { served: served?, was_resident: true });
                 }
-                role => {
-                    was_resident = false;
-                    self.share(request, key, fresh, role.and_then(Role::lead), standing).await
-                }
+                filled = self.fill_or_follow(request, key, fresh, standing, &mut was_resident) => filled,
             };
             if let Some(filled) = filled.filter(|it| !(is_owed && it.was_refused_as_a_miss())) {
                 return Ok(Answer { served: filled.write(request, out)?.0, was_resident });
             }
         }
+    }
+
+    /// None if the key has to be looked for again.
+    async fn fill_or_follow(
+        &self,
+        request: &Request<'_>,
+        key: &Key,
+        fresh: Epoch,
+        standing: &Standing,
+        was_resident: &mut bool,
+    ) -> Option<Filled> {
+        let is_owed = standing.is_owed.load(Relaxed);
+        match self.turn(request, key, is_owed) {
+            // It has only just been let in.
+            Some(Role::Leader(_)) if !is_owed && self.keeping.residents.contains(key) => None,
+            Some(Role::Passenger(passenger)) if !request.is_exact() => {
+                // A result that is only waiting to be let in is as good as resident.
+                *was_resident &= passenger.is_answered();
+                match follow(passenger, fresh).await {
+                    Ok(filled) => filled,
+                    Err(Stuck) => {
+                        *was_resident = false;
+                        Box::pin(self.share(request, key, fresh, None, standing)).await
+                    }
+                }
+            }
+            role => {
+                *was_resident = false;
+                self.share(request, key, fresh, role.and_then(Role::lead), standing).await
+            }
+        }
+    }
+
+    /// Answers from a resident result whenever that has caught up, which may be never. Its fill goes on
+    /// meanwhile, but needs shards that the result may not.
+    async fn catch_up(
+        &self,
+        request: &Request<'_>,
+        key: &Key,
+        (epoch, fresh): (Epoch, Epoch),
+        out: &mut BytesMut,
+    ) -> SqlResult<Served> {
+        let Keeping { residents, inbox, .. } = &*self.keeping;
+        let mut steps = inbox.steps();
+        while let Some(resident) = residents.find(key) {
+            if let Some((at, page)) = resident.parking.handed_out(fresh) {
+                return write(request, at, &page, out);
+            }
+            if let Some(served) = residents.read(request, key, epoch, out) {
+                return Ok(served);
+            }
+            resident.parking.is_parked().then(|| inbox.want(&resident));
+            if steps.changed().await.is_err() {
+                break;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Answers from a resident result, once that has caught up. A page that is handed out on the
