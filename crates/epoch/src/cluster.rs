@@ -460,6 +460,12 @@ impl Cluster {
         self.node().timeline.read().frame(epoch)
     }
 
+    /// The frames of `(after, through]`, from this node's memory. Those that have not been
+    /// [reported done](Self::report_done) are kept for longer than [`oldest`](Self::oldest) says.
+    pub fn frames_for_views(&self, after: Epoch, through: Epoch) -> Result<Vec<Arc<Frame>>, Gone> {
+        self.node().timeline.read().for_views(after, through)
+    }
+
     /// Waits for the frame that follows `after`. `Gone` means that the caller or this node fell too
     /// far behind: drop everything derived, and start again from [`newest`](Self::newest).
     pub async fn next_frame(&self, after: Epoch) -> Result<Arc<Frame>, Gone> {

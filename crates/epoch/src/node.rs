@@ -486,7 +486,7 @@ impl Node {
         let mut timeline = self.timeline.write();
         timeline.push(indexed);
         self.sequencer.witness.note(timeline.state());
-        timeline.trim(self.settled.get(), self.config.timeline_bytes);
+        timeline.trim(self.settled.get(), core.relay.done(), self.config.timeline_bytes);
         drop(timeline);
         if frame.is_memorable() {
             self.memorable.notify_one();
@@ -579,6 +579,9 @@ impl Node {
                 self.late_views.add((first <= self.floor()).into());
             }
             core.relay.report_done(epoch, now);
+            if self.timeline.read().has_spared() {
+                self.timeline.write().release(epoch);
+            }
         });
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Invariants: the frames are contiguous and end at the state's epoch, and every shard has a
 //! [`Moment`] at each epoch from `oldest` on. Frames fetched later may reach further back.
+//! Frames that leave it before this node's views have taken them are [spared](Timeline::for_views).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,6 +13,9 @@ use tributary_schema::{KeyHash, SourceId};
 use crate::membership::mix;
 use crate::state::State;
 use crate::{Advance, Epoch, Frame, Gone, Moment, ShardId};
+
+/// Views that fall behind by more than so many timelines' worth of frames start again.
+const SPARED_BUDGETS: usize = 4;
 
 /// An advance with a notice that may name some key.
 #[derive(Clone, Debug)]
@@ -79,6 +83,9 @@ pub(crate) struct Timeline {
     oldest: Epoch,
     /// For each shard, its moment at every epoch that changed it, and the last before `oldest`.
     moments: BTreeMap<ShardId, VecDeque<Moment>>,
+    /// Dropped frames that the views have yet to take, and what those weigh.
+    spared: BTreeMap<Epoch, (Arc<Frame>, usize)>,
+    spared_weight: usize,
 }
 
 impl Timeline {
@@ -90,6 +97,8 @@ impl Timeline {
             weight: 0,
             oldest,
             moments: BTreeMap::new(),
+            spared: BTreeMap::new(),
+            spared_weight: 0,
         };
         shards.into_iter().for_each(|shard| timeline.record_moment(shard));
         timeline
@@ -136,8 +145,8 @@ impl Timeline {
     }
 
     /// Drops the frames that the horizon has passed, and the oldest while over budget. Those after
-    /// `settled` stay, since reads are being answered there.
-    pub fn trim(&mut self, settled: Epoch, budget: usize) {
+    /// `settled` stay, since reads are being answered there. Those after `done` are spared.
+    pub fn trim(&mut self, settled: Epoch, done: Epoch, budget: usize) {
         while self.start() < settled && (self.start() < self.state.horizon || self.weight > budget)
         {
             let Some(Indexed { frame, weight, .. }) = self.frames.pop_front() else { return };
@@ -149,7 +158,31 @@ impl Timeline {
                     moments.pop_front();
                 }
             }
+            if frame.epoch > done && self.spared.insert(frame.epoch, (frame, weight)).is_none() {
+                self.spared_weight += weight;
+            }
         }
+        if self.spared_weight > budget.saturating_mul(SPARED_BUDGETS) {
+            self.release(self.state.epoch);
+        }
+    }
+
+    pub fn has_spared(&self) -> bool {
+        !self.spared.is_empty()
+    }
+
+    /// Drops the frames that were spared, through `done`.
+    pub fn release(&mut self, done: Epoch) {
+        let released = self.spared.extract_if(..=done, |_, _| true);
+        self.spared_weight -= released.map(|(_, (_, weight))| weight).sum::<usize>();
+    }
+
+    /// The frames of `(after, through]`. Views that have fallen behind need even those that the horizon
+    /// has passed: nothing can be read there any more, but they still say which keys did not change.
+    pub fn for_views(&self, after: Epoch, through: Epoch) -> Result<Vec<Arc<Frame>>, Gone> {
+        let spared = |epoch| self.spared.get(&epoch).map(|(frame, _)| frame.clone()).ok_or(Gone);
+        let epochs = (after.0 + 1..=through.0).map(Epoch);
+        epochs.map(|epoch| self.frame(epoch).or_else(|Gone| spared(epoch))).collect()
     }
 
     fn range(&self, after: Epoch, through: Epoch) -> Result<impl Iterator<Item = &Indexed>, Gone> {

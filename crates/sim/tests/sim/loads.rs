@@ -363,3 +363,30 @@ async fn a_slow_fill_waits_in_memory_for_what_it_has_missed() {
         assert_eq!(stage.total(EVICTIONS), evictions);
     }
 }
+
+/// Each step begins only once its first epochs are older than anything that can be read.
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_that_is_slow_keeps_the_keys_that_no_write_touches() {
+    const HELD: Duration = Duration::from_secs(30);
+    let mut layout = spread_out();
+    layout.config.thresholds.before_steps = HELD;
+    let stage = Stage::with(layout).await;
+    stage
+        .run(&format!("INSERT INTO votes VALUES (1, 0), (2, 0); CREATE CACHE d AS {VOTERS}"))
+        .await;
+    for _ in 0..3 {
+        sleep(3 * HELD).await;
+        stage.expect(&of(VOTERS, 1), "1").await;
+        stage.expect(&of(VOTERS, 2), "1").await;
+    }
+    sleep(3 * HELD).await;
+    stage.expect_resident(&of(VOTERS, 1), "1").await;
+    stage.run("INSERT INTO votes VALUES (2, 1)").await;
+    for thread in 1000..1100 {
+        stage.run(&format!("INSERT INTO votes VALUES ({thread}, 0)")).await;
+        sleep(Duration::from_millis(500)).await;
+    }
+    sleep(3 * HELD).await;
+    stage.expect_resident(&of(VOTERS, 1), "1").await;
+    stage.expect(&of(VOTERS, 2), "2").await;
+}

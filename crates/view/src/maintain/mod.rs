@@ -304,19 +304,19 @@ impl Maintainer {
         let step = Step { start: residents.done(), end: cluster.newest() };
         self.follow_schema();
         let has_left_offers = candidates.len() == MOST_NEWCOMERS || self.chores.is_over_budget();
-        let oldest = cluster.oldest().max(Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND)));
+        let oldest = Epoch(step.start.0.saturating_sub(MOST_EPOCHS_BEHIND));
+        let oldest = oldest.max(cluster.oldest().min(step.start));
         candidates.retain(|candidate| candidate.epoch >= oldest && self.is_welcome(candidate));
         self.decline_outrun(&mut candidates, step.start);
         self.decline_repeated_pulls(&mut candidates);
-        let late = self.late_outcomes(oldest);
-        let exact = candidates.iter().map(|it| it.epoch).chain(late.iter().map(|it| it.step.end));
-        let after = exact.fold(step.start, Epoch::min);
+        let mut late = self.late_outcomes();
+        let frames = self.frames_of_step(step, oldest, &mut candidates, &mut late);
         let flights: Vec<_> =
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
         let mut arrivals = Arrivals::default();
         arrivals.wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
         let mut announced = Vec::new();
-        let has_lost_changes = match self.frames(after, step.end) {
+        let has_lost_changes = match frames {
             Ok(frames) => {
                 announced =
                     evictions(&frames[frames.partition_point(|it| it.epoch <= step.start)..]);
@@ -399,17 +399,35 @@ impl Maintainer {
         self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(offers) })));
     }
 
-    /// Those whose results are still here. One from before `oldest` cannot be rolled forward.
-    fn late_outcomes(&mut self, oldest: Epoch) -> Vec<job::JobResult> {
+    /// Those whose results are still here.
+    fn late_outcomes(&mut self) -> Vec<job::JobResult> {
         let mut late = std::mem::take(&mut self.elsewhere.late);
         late.extend(std::iter::from_fn(|| self.elsewhere.outcomes.try_recv().ok()));
         late.retain(|outcome| !outcome.resident.parking.is_evicted());
-        late.extract_if(.., |it| it.step.end < oldest).for_each(|outcome| self.evict(outcome.slot));
         late
     }
 
+    /// From the earliest arrival on. One from before `oldest` cannot be rolled forward, and goes. So do
+    /// all that are behind if their frames have just been dropped, which must cost no other result.
+    fn frames_of_step(
+        &mut self,
+        step: Step,
+        oldest: Epoch,
+        candidates: &mut Vec<Candidate>,
+        late: &mut Vec<job::JobResult>,
+    ) -> Result<Vec<Arc<Frame>>, Gone> {
+        let mut frames_from = |oldest| {
+            candidates.retain(|candidate| candidate.epoch >= oldest);
+            late.extract_if(.., |it| it.step.end < oldest).for_each(|it| self.evict(it.slot));
+            let exact = candidates.iter().map(|it| it.epoch);
+            let exact = exact.chain(late.iter().map(|it| it.step.end));
+            self.frames(exact.fold(step.start, Epoch::min), step.end)
+        };
+        frames_from(oldest).or_else(|Gone| frames_from(step.start))
+    }
+
     fn frames(&self, after: Epoch, through: Epoch) -> Result<Vec<Arc<Frame>>, Gone> {
-        (after.0 + 1..=through.0).map(|epoch| self.keeping.cluster.frame(Epoch(epoch))).collect()
+        self.keeping.cluster.frames_for_views(after, through)
     }
 
     fn is_welcome(&self, candidate: &Candidate) -> bool {

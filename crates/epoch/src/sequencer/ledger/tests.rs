@@ -201,7 +201,7 @@ impl Model {
             }
             self.touched.note(&frame, Instant::now());
             self.timeline.push(Indexed::new(frame.clone(), Instant::now()));
-            self.timeline.trim(frame.epoch, usize::MAX);
+            self.timeline.trim(frame.epoch, frame.epoch, usize::MAX);
             self.frames.push(frame);
         }
         applied.answers
