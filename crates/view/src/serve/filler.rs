@@ -44,6 +44,8 @@ const LINGER: Duration = Duration::from_millis(500);
 const LINGERING_SHARE: usize = 16;
 /// Readers wait this long for a fill to be let in, and as long again as the fill took.
 const OFFER_PATIENCE: Duration = Duration::from_millis(100);
+/// If a resident key cannot be filled, its reader waits this much longer for its result to catch up.
+const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// A fill for an older snapshot is not kept. Every write would wait while it was rolled forward.
 const MOST_EPOCHS_OLD: u64 = 256;
 
@@ -70,7 +72,11 @@ impl Filled {
     }
 
     fn was_refused_as_a_miss(&self) -> bool {
-        !self.was_owed && self.page.as_ref().is_err_and(|error| error.state == SqlState::REFUSED)
+        !self.was_owed && self.was_refused()
+    }
+
+    fn was_refused(&self) -> bool {
+        self.page.as_ref().is_err_and(|error| error.state == SqlState::REFUSED)
     }
 }
 
@@ -180,18 +186,26 @@ impl Filler {
                 return Ok(Answer { served, was_resident });
             }
             let is_owed = standing.is_owed.load(Relaxed);
+            let may_catch_up = is_owed && !request.is_exact();
             let catching_up =
                 async { Box::pin(self.catch_up(request, key, (epoch, fresh), out)).await };
             let filled = tokio::select! {
                 biased;
-                served = catching_up, if is_owed && !request.is_exact() => {
+                Some(served) = catching_up, if may_catch_up => {
                     return Ok(Answer { served: served?, was_resident: true });
                 }
                 filled = self.fill_or_follow(request, key, fresh, standing, &mut was_resident) => filled,
             };
-            if let Some(filled) = filled.filter(|it| !(is_owed && it.was_refused_as_a_miss())) {
-                return Ok(Answer { served: filled.write(request, out)?.0, was_resident });
+            let Some(filled) = filled.filter(|it| !(is_owed && it.was_refused_as_a_miss())) else {
+                continue;
+            };
+            if may_catch_up && filled.was_refused() {
+                let catching_up = self.catch_up(request, key, (epoch, fresh), out);
+                if let Ok(Some(served)) = Box::pin(timeout(LAST_PATIENCE, catching_up)).await {
+                    return Ok(Answer { served: served?, was_resident: true });
+                }
             }
+            return Ok(Answer { served: filled.write(request, out)?.0, was_resident });
         }
     }
 
@@ -226,30 +240,28 @@ impl Filler {
         }
     }
 
-    /// Answers from a resident result whenever that has caught up, which may be never. Its fill goes on
-    /// meanwhile, but needs shards that the result may not.
+    /// Answers from a resident result whenever that has caught up, or gives up once it is evicted.
+    /// Its fill needs shards that the result may not.
     async fn catch_up(
         &self,
         request: &Request<'_>,
         key: &Key,
         (epoch, fresh): (Epoch, Epoch),
         out: &mut BytesMut,
-    ) -> SqlResult<Served> {
+    ) -> Option<SqlResult<Served>> {
         let Keeping { residents, inbox, .. } = &*self.keeping;
         let mut steps = inbox.steps();
         while let Some(resident) = residents.find(key) {
             if let Some((at, page)) = resident.parking.handed_out(fresh) {
-                return write(request, at, &page, out);
+                return Some(write(request, at, &page, out));
             }
             if let Some(served) = residents.read(request, key, epoch, out) {
-                return Ok(served);
+                return Some(Ok(served));
             }
             resident.parking.is_parked().then(|| inbox.want(&resident));
-            if steps.changed().await.is_err() {
-                break;
-            }
+            steps.changed().await.ok()?;
         }
-        std::future::pending().await
+        None
     }
 
     /// Answers from a resident result, once that has caught up. A page that is handed out on the
