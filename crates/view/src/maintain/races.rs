@@ -6,9 +6,9 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Barrier};
 
 use bytes::BytesMut;
 use tributary_epoch::Epoch;
@@ -166,15 +166,16 @@ fn read(
     Some(served.epoch)
 }
 
-/// Returns how many reads were hits.
-fn read_until(is_over: &AtomicBool, cache: &CacheHandle, residents: &Residents) -> u64 {
-    let (mut floor, mut hits) = (Epoch(1), 0);
+/// The writer starts only once every reader has had a hit, so no outcome depends on who gets a core.
+fn read_until(is_over: &AtomicBool, start: &Barrier, cache: &CacheHandle, residents: &Residents) {
+    let first = read(cache, residents, At::Earliest, Epoch(1));
+    start.wait();
+    let (mut floor, mut hits) = (first.expect("nothing has been written yet"), 1_u64);
     while !is_over.load(Relaxed) {
         let at = if hits % 4 == 0 { At::Earliest } else { At::Latest };
         let Some(epoch) = read(cache, residents, at, floor) else { continue };
         (floor, hits) = (epoch, hits + 1);
     }
-    hits
 }
 
 thread_local! {
@@ -242,10 +243,12 @@ fn a_source_is_heard_while_any_version_of_a_page_may_be_read() {
 fn a_hit_that_maintenance_overtakes_is_still_exact_at_its_label() {
     let mut writer = Writer::new(cache());
     let (cache, residents) = (writer.cache.clone(), writer.residents.clone());
-    let is_over = AtomicBool::new(false);
+    let (is_over, start) = (AtomicBool::new(false), Barrier::new(READERS + 1));
     std::thread::scope(|scope| {
-        let read = || scope.spawn(|| read_until(&is_over, &cache, &residents));
-        let readers: Vec<_> = std::iter::repeat_with(read).take(READERS).collect();
+        for _ in 0..READERS {
+            scope.spawn(|| read_until(&is_over, &start, &cache, &residents));
+        }
+        start.wait();
         let written = scope.spawn(|| (MOVES..WRITES * MOVES).for_each(|_| writer.go_on()));
         let written = written.join();
         is_over.store(true, Relaxed);
