@@ -3,6 +3,7 @@
 //! Each seed takes only some of the faults and queries, and so spends longer on how those combine.
 //! Seeds from [`UPHEAVALS`] on all go where the rarest bugs were: moves, splits and lost disks at once.
 //! Those from [`CRAMPED`] on make a few results take the paths that otherwise need very many.
+//! From [`STRAINED`] on, ordinary changes are also too much work, so that results are computed afresh.
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use crate::tables::Scale;
 
 const UPHEAVALS: u64 = 1_000_000_000;
 const CRAMPED: u64 = 2_000_000_000;
+const STRAINED: u64 = 3_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -53,6 +55,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            STRAINED.. => scenario.into_cramped(dice).with_few_named(seed).into_strained(dice),
             CRAMPED.. => scenario.into_cramped(dice).with_few_named(seed),
             UPHEAVALS.. => scenario.into_upheaval(dice),
             _ if seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 => scenario.into_large(dice),
@@ -126,6 +129,11 @@ impl Scenario {
             (self.duration, self.clients) = (dice.millis(1000..3000), 8 + dice.below(12));
             (self.rest_millis, self.write_share) = (dice.pick(&[2, 10]), 0.1);
         }
+        self
+    }
+
+    fn into_strained(mut self, dice: &mut Dice) -> Scenario {
+        self.layout.config.thresholds.most_steps = dice.pick(&[1, 100, 1000, 10_000]);
         self
     }
 

@@ -13,7 +13,7 @@
 //! can be read, and the `Maintainer` is a task of its own.
 //!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
-//! might not be is evicted, never repaired.
+//! might not be is evicted or computed afresh, never repaired.
 
 mod barrier;
 mod caches;
@@ -78,6 +78,9 @@ pub struct Thresholds {
     pub pull_patience: Duration,
     /// If it has not come after this much longer, the results that need it are evicted.
     pub longest_debt: Duration,
+    /// A result whose changes take more of the meter's steps than these while a write waits for
+    /// them, or eight times as many otherwise, is computed afresh.
+    pub most_steps: u64,
     /// A test holds the maintainer still for so long before each step.
     pub before_steps: Duration,
 }
@@ -93,6 +96,7 @@ impl Default for Thresholds {
             between_slices: Duration::ZERO,
             pull_patience: Duration::from_millis(40),
             longest_debt: Duration::from_secs(4),
+            most_steps: 1 << 25,
             before_steps: Duration::ZERO,
         }
     }
@@ -279,7 +283,8 @@ impl Views {
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);
         stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
-        host.spawn(Maintainer::new(keeping, caches.clone(), config, offers).run());
+        let refiller = misses.refiller(budget);
+        host.spawn(Maintainer::new(keeping, caches.clone(), config, offers, refiller).run());
         Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses }))
     }
 

@@ -73,3 +73,32 @@ async fn a_parked_result_is_answered_when_its_fill_needs_a_shard_that_is_lost() 
     }
     assert!((1..12).contains(&writes), "{writes} of the users are on the other shards");
 }
+
+/// Each name is over a megabyte once it has been repeated.
+const DIGEST: &str = "SELECT count(*), max(length(repeat(u.name, 1000000))) \
+    FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
+
+#[tokio::test(start_paused = true)]
+async fn a_result_whose_changes_are_too_much_work_is_computed_afresh_in_its_place() {
+    for (eager_results, voters) in [(24, 20), (0, 100)] {
+        let mut layout = Layout { nodes: 1, replicas: 1, ..Layout::default() };
+        layout.config.eager_results = eager_results;
+        let (stage, digest) = (Stage::with(layout).await, DIGEST.replace("$1", "1"));
+        stage.run("INSERT INTO users SELECT n, 'a' FROM generate_series(0, 100) n").await;
+        stage.run(&format!("INSERT INTO votes VALUES (1, 0); CREATE CACHE c AS {DIGEST}")).await;
+        for _ in 0..30 {
+            stage.expect(&digest, "1,1000000").await;
+            sleep(5 * MS).await;
+        }
+        stage
+            .run(&format!("INSERT INTO votes SELECT 1, n FROM generate_series(1, {voters}) n"))
+            .await;
+        stage.expect_resident(&digest, &format!("{},1000000", voters + 1)).await;
+        // It hears of the keys that it has taken up, and of those that it had.
+        stage
+            .run("UPDATE users SET name = 'ab' WHERE id = 7; DELETE FROM users WHERE id = 0")
+            .await;
+        stage.expect_resident(&digest, &format!("{voters},2000000")).await;
+        assert_eq!(stage.total(EVICTIONS), 0);
+    }
+}

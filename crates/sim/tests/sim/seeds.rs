@@ -27,6 +27,13 @@ fn low_thresholds_and_colliding_hashes_change_no_answer() {
 }
 
 #[test]
+fn results_that_are_computed_afresh_change_no_answer() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(3_000_000_000..3_000_000_030, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     for seed in 1000..1012 {
         assert_eq!(run(seed, None), run(seed, None));

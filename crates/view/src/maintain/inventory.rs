@@ -449,7 +449,14 @@ impl Inventory {
             self.superseding.push_back(Superseding::Page(resident.cache.clone(), version));
             self.newly_superseding += 1;
         }
-        let new = self.reroute(slot, update.reroutes);
+        let mut reroutes = update.reroutes;
+        if let Some((keys, saving)) = update.afresh {
+            let held = &mut self.results[slot];
+            reroutes.extend(held.keys().map(|hash| (*hash, -1)));
+            reroutes.extend(keys.iter().map(|hash| (*hash, 1)));
+            held.saving = saving;
+        }
+        let new = self.reroute(slot, reroutes);
         let held = &mut self.results[slot];
         let page = &resident.history.latest().value.page;
         let size = size_of_result(&resident.key, &update.state, held.keys.len(), page);

@@ -1,25 +1,26 @@
 //! One result taking its changes. A job owns all that it needs, so it can run on any thread and
-//! outlast the step that began it.
+//! outlast the step that began it. If the changes turn out to be too much work, it has the result
+//! [computed afresh](Refiller) instead.
 //!
 //! Invariant: a job changes nothing that a reader or the maintainer can see. It only has an outcome.
 
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt};
-use tributary_value::{Meter, SqlResult, row};
+use tributary_schema::KeyHash;
+use tributary_value::{Meter, SqlResult, SqlState, row};
 
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
 use super::inventory::Slot;
 use crate::dataflow::{Page, Reroutes, Sources};
 use crate::history::Step;
-use crate::policy::{Price, timed};
+use crate::policy::{Price, Saving, timed};
 use crate::resident::Resident;
+use crate::serve::{Refilled, Refiller};
 
-/// A result whose changes take more of the meter's steps than these is evicted.
-const MOST_STEPS_IF_AWAITED: u64 = 1 << 25;
-/// For a job in the background: about a quarter of a second.
-const MOST_STEPS: u64 = 1 << 28;
+/// A job in the background may take so many times the steps of one that is awaited.
+const LEEWAY: u64 = 8;
 /// How many of one thread's jobs may be waiting for upqueries at once.
 const MOST_AT_ONCE: usize = 256;
 /// Other tasks get to run after this many jobs.
@@ -38,7 +39,10 @@ pub struct Job {
     pub is_busy: bool,
     /// Whether the maintainer waits for it.
     pub is_awaited: bool,
+    /// Of the meter, if it is awaited.
+    pub most_steps: u64,
     pub upqueries: Arc<Upqueries>,
+    pub refiller: Arc<Refiller>,
 }
 
 pub struct JobResult {
@@ -59,13 +63,26 @@ pub struct Update {
     pub page: Option<Arc<Page>>,
     /// Whether that page is exact at the job's end without the cells.
     pub stands_alone: bool,
+    /// If it was computed afresh: all the keys that it now reads, and what its fill cost.
+    pub afresh: Option<(Box<[KeyHash]>, Saving)>,
+}
+
+impl From<Refilled> for Update {
+    fn from(Refilled { state, keys, page, saving }: Refilled) -> Self {
+        let (reroutes, afresh) = (Reroutes::new(), Some((keys, saving)));
+        Self { state, reroutes, page: Some(page), stands_alone: true, afresh }
+    }
 }
 
 impl Job {
     pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
         let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
-        let (update, took) = timed(self.update()).await;
+        let refiller = self.refiller.clone();
+        let (mut update, took) = timed(self.update()).await;
+        if update.as_ref().is_err_and(|error| error.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
+            update = refiller.refill(resident.clone(), step.end).await.map(Update::from);
+        }
         JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
@@ -91,7 +108,7 @@ impl Job {
             }
             Ok((stepped, stands_alone))
         };
-        let meter = Meter::new(if self.is_awaited { MOST_STEPS_IF_AWAITED } else { MOST_STEPS });
+        let meter = Meter::new(self.most_steps * if self.is_awaited { 1 } else { LEEWAY });
         let (stepped, took) = timed(meter.supervise(|_| Ok(()), stepping)).await;
         let (stepped, stands_alone) = stepped?;
         Ok(Update {
@@ -101,6 +118,7 @@ impl Job {
             // the same, which moves a read inside the step up to its end.
             page: stepped.page.map(Arc::new).or(self.is_blurred.then_some(old)),
             stands_alone,
+            afresh: None,
         })
     }
 }

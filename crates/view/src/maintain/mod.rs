@@ -39,7 +39,8 @@ use tributary_host::{Counter, Gauge};
 use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 
 use self::debts::Debts;
-use self::inventory::{Inventory, Slot, size_of_result};
+pub use self::inventory::size_of_result;
+use self::inventory::{Inventory, Slot};
 use self::late_cells::LateCells;
 pub use self::resting::Resting;
 use self::routes::Routes;
@@ -53,11 +54,13 @@ use crate::history::Step;
 use crate::parking::CaughtUp;
 use crate::policy::{Rank, Saving};
 use crate::resident::{Key, Resident};
-use crate::serve::{FillFlight, Home};
+use crate::serve::{FillFlight, Home, Refiller};
 use crate::{CacheHandle, Config, Keeping, Thresholds};
 
 /// What any result costs: its entries in three tables, its key, a version and a page.
 pub const RESULT_OVERHEAD: usize = 512;
+/// No result is kept that takes more than this share of the budget.
+pub const LARGEST_SHARE: usize = 4;
 /// One step lets in no more results than these.
 const MOST_NEWCOMERS: usize = 1024;
 /// While nothing happens, old versions are dropped this long after the last step.
@@ -140,7 +143,7 @@ pub struct Offers(mpsc::UnboundedReceiver<(Candidate, OwnedSemaphorePermit)>);
 impl Inbox {
     pub fn new(budget: usize, done: Epoch) -> (Self, Offers) {
         let (candidates, offers) = mpsc::unbounded_channel();
-        let room = Arc::new(Semaphore::new(budget / 4 / 1024));
+        let room = Arc::new(Semaphore::new(budget / LARGEST_SHARE / 1024));
         let (wanted, is_wanted) = Default::default();
         (
             Self { candidates, room, wanted, is_wanted, done: watch::Sender::new(done) },
@@ -201,6 +204,7 @@ pub struct Maintainer {
     offers: Offers,
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
+    refiller: Arc<Refiller>,
     chores: Chores,
     debts: Debts,
     late_cells: LateCells,
@@ -212,7 +216,13 @@ pub struct Maintainer {
 }
 
 impl Maintainer {
-    pub fn new(keeping: Arc<Keeping>, caches: Arc<Caches>, config: Config, offers: Offers) -> Self {
+    pub fn new(
+        keeping: Arc<Keeping>,
+        caches: Arc<Caches>,
+        config: Config,
+        offers: Offers,
+        refiller: Refiller,
+    ) -> Self {
         let (host, cluster) = (&keeping.host, &keeping.cluster);
         let Thresholds { routes_per_eager, longest_log, .. } = config.thresholds;
         Self {
@@ -224,6 +234,7 @@ impl Maintainer {
             offers,
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
+            refiller: Arc::new(refiller),
             chores: Chores::default(),
             debts: Debts::default(),
             late_cells: LateCells::default(),

@@ -257,7 +257,9 @@ impl Maintainer {
             is_blurred,
             is_busy,
             is_awaited,
+            most_steps: self.config.thresholds.most_steps,
             upqueries,
+            refiller: self.refiller.clone(),
         })
     }
 

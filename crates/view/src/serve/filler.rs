@@ -418,6 +418,25 @@ impl Filler {
         });
     }
 
+    /// Fills a resident key, with its state. Its readers who want that epoch meanwhile share the page.
+    pub async fn fill_for_upkeep(
+        &self,
+        cache: &CacheHandle,
+        (key, args): (&Key, &[Value]),
+        epoch: Epoch,
+    ) -> SqlResult<Evaluated> {
+        let flight = self.answers.join(&(key.clone(), epoch)).lead();
+        let (pieces, worth) = (&[Piece { key, args, has_state: true }], Worth::OneRead);
+        let order = Order { cache, whole: key, pieces, epoch, worth, is_owed: true };
+        let evaluated = self.evaluator.evaluate(&order).await?.pop().expect("it had one piece");
+        if let Some(flight) = flight {
+            let page = Ok((evaluated.page.clone(), evaluated.cost));
+            flight.answer(Filled { epoch, page, was_owed: true, let_in_by: Instant::now() });
+            self.linger(vec![(Arc::new(flight), least_size(&evaluated.page) + key.heap_size())]);
+        }
+        Ok(evaluated)
+    }
+
     /// Fills what has been claimed for a read of `whole`, and returns what came of each.
     async fn fill(
         &self,

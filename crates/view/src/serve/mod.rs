@@ -12,6 +12,7 @@ mod guests;
 mod list;
 mod oversized;
 mod owners;
+mod refill;
 mod together;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use self::guests::Absences;
 pub use self::list::List;
 pub use self::oversized::Oversized;
 pub use self::owners::{Home, start_of};
+pub use self::refill::{Refilled, Refiller};
 use crate::caches::Caches;
 use crate::resident::Key;
 use crate::{Keeping, Request, Served};
@@ -51,6 +53,10 @@ impl Misses {
         keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
         Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
         Self { forwarder: Forwarder::start(keeping.clone(), filler.clone()), keeping, filler }
+    }
+
+    pub fn refiller(&self, budget: usize) -> Refiller {
+        Refiller::new(self.keeping.clone(), self.filler.clone(), budget)
     }
 
     pub async fn read(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Served> {
