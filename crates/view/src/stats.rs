@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tributary_epoch::Cluster;
+use tributary_epoch::{Cluster, NodeId};
 use tributary_host::{Host, Lane, Message, Request};
 use tributary_schema::CacheId;
 
 use crate::caches::Caches;
 
-/// The figures are for people, who would rather miss a node's than wait for it.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// Without a busy node's figures, its keys would seem to have been evicted. So it is waited for until
+/// it is marked down, but not for as long as a statement may take.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A read counts on the node that the client asked, and a key on each node that holds it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -42,8 +43,16 @@ impl Request for Ask {
 /// Summed over the nodes that answer.
 pub async fn gather(host: &Host, cluster: &Cluster) -> BTreeMap<CacheId, CacheStats> {
     let membership = cluster.membership().clone();
-    let nodes = membership.live_nodes().iter().filter_map(|node| membership.address(*node));
-    let calls: Vec<_> = nodes.map(|node| host.call(node, Ask, PATIENCE)).collect();
+    let ask = async |node: NodeId| {
+        let mut changes = cluster.watch_membership();
+        let is_down = async { changes.wait_for(|it| !it.is_live(node)).await.is_ok() };
+        tokio::select! {
+            biased;
+            figures = host.call(membership.address(node)?, Ask, PATIENCE) => figures.ok(),
+            _ = is_down => None,
+        }
+    };
+    let calls: Vec<_> = membership.live_nodes().iter().copied().map(ask).collect();
     let mut totals = BTreeMap::<CacheId, CacheStats>::new();
     for (cache, stats) in join_all(calls).await.into_iter().flatten().flatten() {
         let total = totals.entry(cache).or_default();

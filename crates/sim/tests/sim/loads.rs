@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use tributary_host::memory::Conditions;
 use tributary_sim::{Connection, Layout};
 
-use crate::stage::{EVICTIONS, Stage};
+use crate::stage::{EVICTIONS, Stage, Statistic};
 
 const PULLS: &str = "tributary_pulls_total";
 const FILLS: &str = "tributary_cache_fills_total";
@@ -389,4 +389,22 @@ async fn a_maintainer_that_is_slow_keeps_the_keys_that_no_write_touches() {
     sleep(3 * HELD).await;
     stage.expect_resident(&of(VOTERS, 1), "1").await;
     stage.expect(&of(VOTERS, 2), "2").await;
+}
+
+/// Their answers are late, as those of nodes that are short of CPU are, but none is marked down.
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_slow_node_are_counted() {
+    let stage = Stage::with(spread_out()).await;
+    stage.run(&format!("CREATE CACHE d AS {VOTERS}")).await;
+    for thread in (1..=30).flat_map(|thread| [thread; 3]) {
+        stage.run(&of(VOTERS, thread)).await;
+    }
+    let keys = stage.statistic(Statistic::Keys).await;
+    assert!(keys >= 30);
+    (1..3).for_each(|node| stage.fleet.pause(node));
+    let resuming = async {
+        sleep(Duration::from_millis(650)).await;
+        (1..3).for_each(|node| stage.fleet.resume(node));
+    };
+    assert_eq!(tokio::join!(stage.statistic(Statistic::Keys), resuming).0, keys);
 }
