@@ -24,10 +24,11 @@ fn name(thread: i32) -> String {
     NAME.replace("$1", &thread.to_string())
 }
 
-/// Each result has to look up a voter of its own, and together they wait for seconds.
+/// Each result has to look up a voter of its own, and together they wait for seconds. Their owners'
+/// answers are late too, and the reader's node has room for only half as many fills.
 #[tokio::test(start_paused = true)]
 async fn results_that_catch_up_at_once_do_not_cost_each_other_their_places() {
-    const THREADS: i32 = 300;
+    const THREADS: i32 = 1200;
     let (stage, all) =
         (&Stage::with(always_parked()).await, format!("generate_series(1, {THREADS}) n"));
     stage.run(&format!("INSERT INTO users SELECT n, 'u' || n FROM {all}")).await;

@@ -3,7 +3,8 @@
 //! A slow key must not be filled by every gateway that wants it, and a slow node must not hold up
 //! anyone. So when an answer is late, the owner is pinged, and is waited for only if it is alert.
 //!
-//! Invariant: a reader that an owner fails, by silence or refusal, fills the key itself.
+//! Invariant: a reader that an owner fails, by silence or refusal, fills the key itself. But a key may
+//! be resident at a silent owner, so that is asked once more before its reader is refused for overload.
 
 use std::future::pending;
 use std::pin::pin;
@@ -30,6 +31,8 @@ use crate::{At, Formats, Keeping, Request, Served};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// Unless its own node has no time for that fill either.
+const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// The owner carries on with a read for this long, or to the end if its fill may be kept.
 const LONGEST_FILL: Duration = Duration::from_secs(2);
 /// A larger result is not sent to another node, which fills the key itself.
@@ -65,6 +68,10 @@ impl tributary_host::Request for Ask {
 /// `None` tells the caller to fill the key itself. So does a refusal, which adds that it is resident.
 type Response = Option<SqlResult<Reply>>;
 
+/// The owner was not waited for, so it may well have the key.
+#[derive(Clone)]
+pub(super) struct Unheard;
+
 fn is_declined(response: &Response) -> bool {
     response
         .as_ref()
@@ -77,7 +84,7 @@ pub(super) struct Forwarder {
     /// For a key that turns out to be worth a copy here.
     filler: Arc<Filler>,
     /// By key, and for snapshots by epoch.
-    flights: Flights<(Key, Option<Epoch>), (Formats, Response)>,
+    flights: Flights<(Key, Option<Epoch>), (Formats, Result<Response, Unheard>)>,
     handover: Arc<Handover>,
     unanswered: Counter,
 }
@@ -101,14 +108,38 @@ impl Forwarder {
         epoch: Epoch,
         reads: u8,
         out: &mut BytesMut,
-    ) -> Option<SqlResult<Answer>> {
+    ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         if request.cache.fill_cost.is_below_a_hop() || request.formats.has_ranks {
-            return None;
+            return Ok(None);
         }
-        let reply = match self.share_call(request, key, epoch, reads).await? {
-            Ok(reply) => reply,
-            Err(error) => return Some(Err(error)),
-        };
+        let response = self.share_call(request, key, epoch, reads).await?;
+        Ok(response.map(|reply| Ok(self.accept(request, key, reply?, reads, out))))
+    }
+
+    /// The same of an owner that was [`Unheard`], however slow it is known to be.
+    pub(super) async fn insist(
+        &self,
+        request: &Request<'_>,
+        key: &Key,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<SqlResult<Answer>> {
+        let (owner, ask) = (self.other_owner(request, key)?, self.question(request, key, epoch));
+        let response = self.keeping.host.call(&owner, ask, LAST_PATIENCE).await.ok()?;
+        let reads = self.keeping.policy.estimate(key.hash);
+        let reply = on_epoch(response, request, epoch)?;
+        Some(reply.map(|reply| self.accept(request, key, reply, reads, out)))
+    }
+
+    /// Appends the rows, and starts to keep the key here too if that is worth it.
+    fn accept(
+        &self,
+        request: &Request,
+        key: &Key,
+        reply: Reply,
+        reads: u8,
+        out: &mut BytesMut,
+    ) -> Answer {
         let (policy, cost) = (&self.keeping.policy, &request.cache.fill_cost);
         if reply.was_resident
             && let Some(saving) = policy.saving_of_copy(cost, reads, reply.rows.len())
@@ -116,7 +147,7 @@ impl Forwarder {
             self.filler.adopt(request, key, saving, reply.rows.len());
         }
         out.extend_from_slice(&reply.rows);
-        Some(Ok(Answer { served: reply.served, was_resident: reply.was_resident }))
+        Answer { served: reply.served, was_resident: reply.was_resident }
     }
 
     /// Readers of a popular key share one request. For other keys that is not worth a lock.
@@ -126,18 +157,19 @@ impl Forwarder {
         key: &Key,
         epoch: Epoch,
         reads: u8,
-    ) -> Option<SqlResult<Reply>> {
+    ) -> Result<Response, Unheard> {
         let fresh = request.earliest_shared(epoch, &self.keeping.residents);
-        let suits = |(formats, response): &(Formats, Response)| match response {
-            Some(Ok(reply)) => {
+        let suits = |(formats, response): &(Formats, Result<Response, Unheard>)| match response {
+            Ok(Some(Ok(reply))) => {
                 *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
             }
-            _ => is_declined(response),
+            Ok(response) => is_declined(response),
+            Err(Unheard) => true,
         };
         let flown = || (key.clone(), request.is_exact().then_some(epoch));
         // The first flight may have left before this read began, but the second cannot have.
         for _ in 0..if reads >= POPULAR { 2 } else { 0 } {
-            let owner = self.other_owner(request, key)?;
+            let Some(owner) = self.prompt_owner(request, key)? else { return Ok(None) };
             match self.flights.join(&flown()) {
                 Role::Passenger(passenger) => {
                     if let Some((_, response)) = passenger.wait(suits).await {
@@ -151,16 +183,33 @@ impl Forwarder {
                 }
             }
         }
-        self.call(&self.other_owner(request, key)?, request, key, epoch).await
+        let Some(owner) = self.prompt_owner(request, key)? else { return Ok(None) };
+        self.call(&owner, request, key, epoch).await
     }
 
-    /// The key's owner, if that is another node and is answering.
+    fn prompt_owner(&self, request: &Request, key: &Key) -> Result<Option<Address>, Unheard> {
+        match self.other_owner(request, key) {
+            Some(owner) if self.keeping.shards.health().is_suspect(&owner) => Err(Unheard),
+            owner => Ok(owner),
+        }
+    }
+
+    /// The key's owner, if that is another node.
     fn other_owner(&self, request: &Request, key: &Key) -> Option<Address> {
         let membership = self.keeping.cluster.membership();
         let owner = self.handover.owner(&membership, Home::of(request.cache, request.args, key))?;
-        let address =
-            membership.address(owner).filter(|_| owner != self.keeping.cluster.node_id())?;
-        (!self.keeping.shards.health().is_suspect(address)).then(|| address.clone())
+        membership.address(owner).filter(|_| owner != self.keeping.cluster.node_id()).cloned()
+    }
+
+    fn question(&self, request: &Request, key: &Key, epoch: Epoch) -> Ask {
+        let (cache, formats) = (request.cache.definition.id, request.formats);
+        let floor = epoch.max(self.keeping.cluster.settled());
+        let at = match request.at {
+            At::Latest(_) => At::Latest(floor),
+            At::Earliest(_) => At::Earliest(floor),
+            At::Exactly(_) => request.at,
+        };
+        Ask { cache, args: key.args.to_vec(), formats, at }
     }
 
     async fn call(
@@ -169,15 +218,8 @@ impl Forwarder {
         request: &Request<'_>,
         key: &Key,
         epoch: Epoch,
-    ) -> Option<SqlResult<Reply>> {
-        let (cache, formats) = (request.cache.definition.id, request.formats);
-        let floor = epoch.max(self.keeping.cluster.settled());
-        let at = match request.at {
-            At::Latest(_) => At::Latest(floor),
-            At::Earliest(_) => At::Earliest(floor),
-            At::Exactly(_) => request.at,
-        };
-        let ask = Ask { cache, args: key.args.to_vec(), formats, at };
+    ) -> Result<Response, Unheard> {
+        let ask = self.question(request, key, epoch);
         let (health, sent) = (self.keeping.shards.health(), Instant::now());
         let stalled = async {
             sleep(health.patience()).await;
@@ -188,19 +230,23 @@ impl Forwarder {
         let reply = tokio::select! {
             biased;
             reply = self.keeping.host.call(owner, ask, PATIENCE) => {
-                reply.inspect_err(|_| health.failed(owner)).ok().flatten()
+                reply.inspect_err(|_| health.failed(owner)).map_err(|_| Unheard)
             }
-            () = stalled => None,
+            () = stalled => Err(Unheard),
         };
-        // An owner of an earlier release takes a snapshot's epoch for a lower bound.
-        let is_off = |reply: &Reply| request.is_exact() && reply.served.epoch != epoch;
-        let reply = reply.filter(|reply| !reply.as_ref().is_ok_and(is_off));
-        if let Some(Ok(Reply { was_resident: true, .. })) = reply {
+        let reply = reply.map(|response| on_epoch(response, request, epoch));
+        if let Ok(Some(Ok(Reply { was_resident: true, .. }))) = reply {
             health.answered(sent.elapsed());
         }
-        self.unanswered.add(u64::from(is_declined(&reply)));
+        self.unanswered.add(u64::from(reply.as_ref().map_or(true, is_declined)));
         reply
     }
+}
+
+/// An owner of an earlier release takes a snapshot's epoch for a lower bound.
+fn on_epoch(response: Response, request: &Request, epoch: Epoch) -> Response {
+    let is_off = |reply: &Reply| request.is_exact() && reply.served.epoch != epoch;
+    response.filter(|reply| !reply.as_ref().is_ok_and(is_off))
 }
 
 /// Answers the reads that other nodes forward to this one.

@@ -16,14 +16,17 @@ mod refill;
 mod together;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
 use tributary_epoch::Epoch;
-use tributary_value::{SqlResult, SqlState};
+use tributary_shard::ReadError;
+use tributary_value::{SqlError, SqlResult, SqlState};
 
+use self::budget::is_want_of_room;
 pub use self::filler::FillFlight;
 use self::filler::{Filler, Standing};
-use self::forward::{Forwarder, Owner};
+use self::forward::{Forwarder, Owner, Unheard};
 pub use self::guests::Absences;
 pub use self::list::List;
 pub use self::oversized::Oversized;
@@ -80,17 +83,34 @@ impl Misses {
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        let (key, mut standing) = (Key::new(request.cache, request.args), Standing::default());
+        let (key, standing) = (Key::new(request.cache, request.args), Standing::default());
+        let mut asked = Ok(None);
         if !(self.keeping.residents.contains(&key) && self.filler.is_done_soon(epoch).await) {
             let reads = self.keeping.policy.record(key.hash);
-            match self.forwarder.ask_owner(request, &key, epoch, reads, out).await {
-                Some(Err(error)) if error.state == SqlState::REFUSED => {
-                    standing.is_owed = true.into()
+            asked = self.forwarder.ask_owner(request, &key, epoch, reads, out).await;
+        }
+        let response = match asked {
+            Ok(response) => response,
+            Err(Unheard) => match self.filler.read_here(request, &key, epoch, &standing, out).await
+            {
+                Err(error) if is_overload(&error) => {
+                    let insisting = self.forwarder.insist(request, &key, epoch, out);
+                    Some(Box::pin(insisting).await.ok_or(error)?)
                 }
-                Some(answer) => return answer,
-                None => {}
+                answer => return answer,
+            },
+        };
+        match response {
+            Some(Err(error)) if error.state == SqlState::REFUSED => {
+                standing.is_owed.store(true, Relaxed)
             }
+            Some(answer) => return answer,
+            None => {}
         }
         self.filler.read_here(request, &key, epoch, &standing, out).await
     }
+}
+
+fn is_overload(error: &SqlError) -> bool {
+    is_want_of_room(error) || error.message == SqlError::from(ReadError::Overloaded).message
 }
