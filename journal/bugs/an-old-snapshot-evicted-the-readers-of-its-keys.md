@@ -7,8 +7,8 @@ The resident results that read those rows lacked no change, but 37 of them were 
 evicts them, even if only the newcomer needs its epoch.
 
 **Fix.** A snapshot's fill is not kept if, when it began, it already lacked a change that has to be pulled, to a key that a resident result reads
-(`decline_repeated_pulls` in `view/src/maintain/mod.rs`). Its readers still get their answer. A change that comes *during* a fill, of any kind, is still
-pulled again at that risk, as it always was (`tests/known/x70_*`).
+(`decline_repeated_pulls` in `view/src/maintain/mod.rs`). Its readers still get their answer. A change that comes *during* a fill, of any kind, has
+[a fix of its own](x70-a-slow-fill-evicted-other-readers.md).
 
 **Test.** `crates/sim/tests/sim/loads.rs`, `an_old_snapshot_does_not_cost_others_the_keys_that_they_share_with_it`.
 

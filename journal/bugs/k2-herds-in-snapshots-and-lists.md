@@ -17,4 +17,4 @@ own, and make their lookups in common (`together.rs`). The planner splits a list
 
 **Cost.** Each miss takes a second lock and a few allocations, and each missing part of a list a small fill of its own. Lingering answers take up to a
 sixteenth of the budget beside it. The planner's number rises to 2, so a cache with a grouped list is renewed once at the upgrade.
-A list whose rows are limited or counted together is still one key (`tests/known/k20_*`). Sorted ones have [a fix of their own](k20-herd-in-sorted-lists.md).
+A list whose rows are limited or counted together is still one key, but [shares its lookups](k20-herd-in-lists-that-cannot-be-split.md). Sorted ones have [a fix of their own](k20-herd-in-sorted-lists.md).

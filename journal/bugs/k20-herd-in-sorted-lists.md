@@ -12,5 +12,5 @@ are merged by those (`view/src/render.rs`). So its parts are shared, kept and ev
 **Cost.** A read from parts sorts its rows, and never asks another node for a part. A list of cheap parts is kept whole after its second read, by a
 fill of its own, where its first fill used to be kept. Such a cache is renewed once at the upgrade.
 
-**Still open** (`tests/known/k20_*`). A list with a `LIMIT` is one key: split, each of a hundred elements would fill and decorate a whole page where the list needs one.
+**Other lists** [share their lookups](k20-herd-in-lists-that-cannot-be-split.md) instead. A list with a `LIMIT` is one key: split, each of a hundred elements would fill and decorate a whole page where the list needs one.
 So is one of over a hundred elements, or one whose rows are counted together, whose parts would have to be merged by their aggregates.

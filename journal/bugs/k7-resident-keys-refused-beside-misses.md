@@ -14,4 +14,4 @@ A job that a reader wants has lanes of its own, and stays at full priority while
 
 **Cost.** While costly results are catching up beside a flood, fewer misses are answered, and other hits wait some milliseconds longer.
 An owner that cannot give a resident result in time now answers with a refusal, where it gave nothing. An older node would pass that on to its client.
-A write still parks or drops the results that it touches (`tests/known/k21_*`).
+A write still parks the results that it touches (`tests/known/k21_*`).

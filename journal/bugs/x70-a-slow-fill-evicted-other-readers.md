@@ -1,0 +1,13 @@
+# A slow fill evicted other readers of its keys
+
+**How it showed.** Rows changed while a long list was being filled, and their shard was lost just as the fill ended. Seven resident results were evicted, though they lacked no change.
+
+**Cause.** To roll the fill forward, the changes since it began were pulled again, together with the step's own. A pull that was late or failed
+counted as that for every reader of its keys.
+
+**Fix.** A newcomer's *arrears* are gathered apart (`view/src/maintain/arrears.rs`), and if they are late or lost, only the results that are behind wait or go.
+A cell waits for them only if no other page shows it. Otherwise a newcomer that needs it is not kept.
+
+**Test.** `crates/sim/tests/sim/loads.rs`, `a_slow_fill_does_not_cost_others_the_keys_that_they_share_with_it`. `a_slow_fill_waits_in_memory_for_what_it_has_missed` checks that such a fill is still kept and right.
+
+**Cost.** A fill whose arrears are over 40 ms late, for a cell that other pages show, is answered and not kept.
