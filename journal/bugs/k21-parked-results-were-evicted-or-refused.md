@@ -1,6 +1,6 @@
 # Parked results were evicted, or their readers refused
 
-**How it showed.** A write touched 1,200 resident results, which were then all read at once over a slow network. Readers got `40001`, and results were evicted.
+**How it showed.** A write touched 1,200 resident results, which were then all read at once over a slow network. Readers got `40001`, and 1,123 of the results were evicted.
 Beside a lost shard, the reader of a parked result was refused although its changes were at hand.
 
 **Causes.** There were three.

@@ -31,12 +31,12 @@ async fn results_that_catch_up_at_once_do_not_cost_each_other_their_places() {
     const THREADS: i32 = 1200;
     let (stage, all) =
         (&Stage::with(always_parked()).await, format!("generate_series(1, {THREADS}) n"));
-    stage.run(&format!("INSERT INTO users SELECT n, 'u' || n FROM {all}")).await;
+    stage.run(&format!("INSERT INTO users SELECT n + 1, 'u' || n FROM {all}")).await;
     stage.run(&format!("CREATE CACHE c AS {NAME}")).await;
     for thread in (1..=THREADS).flat_map(|thread| [thread; 3]) {
         assert_eq!(stage.run(&name(thread)).await, "null");
     }
-    stage.run(&format!("INSERT INTO votes SELECT n, n FROM {all}")).await;
+    stage.run(&format!("INSERT INTO votes SELECT n, n + 1 FROM {all}")).await;
     sleep(1000 * MS).await;
     stage.fleet.network.set_conditions(Conditions { delay: 120 * MS, ..Conditions::default() });
     let read = async |thread| assert_eq!(stage.run(&name(thread)).await, format!("u{thread}"));
