@@ -324,8 +324,8 @@ impl Maintainer {
         let frames = self.frames_of_step(step, oldest, &mut candidates, &mut late);
         let flights: Vec<_> =
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
-        let mut arrivals = Arrivals::default();
-        arrivals.wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
+        let wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
+        let mut arrivals = Arrivals { wanted, ..Arrivals::default() };
         let mut announced = Vec::new();
         let has_lost_changes = match frames {
             Ok(frames) => {

@@ -72,6 +72,8 @@ type Response = Option<SqlResult<Reply>>;
 #[derive(Clone)]
 pub(super) struct Unheard;
 
+type Heard = Result<Response, Unheard>;
+
 fn is_declined(response: &Response) -> bool {
     response
         .as_ref()
@@ -84,7 +86,7 @@ pub(super) struct Forwarder {
     /// For a key that turns out to be worth a copy here.
     filler: Arc<Filler>,
     /// By key, and for snapshots by epoch.
-    flights: Flights<(Key, Option<Epoch>), (Formats, Result<Response, Unheard>)>,
+    flights: Flights<(Key, Option<Epoch>), (Formats, Heard)>,
     handover: Arc<Handover>,
     unanswered: Counter,
 }
@@ -151,15 +153,9 @@ impl Forwarder {
     }
 
     /// Readers of a popular key share one request. For other keys that is not worth a lock.
-    async fn share_call(
-        &self,
-        request: &Request<'_>,
-        key: &Key,
-        epoch: Epoch,
-        reads: u8,
-    ) -> Result<Response, Unheard> {
+    async fn share_call(&self, request: &Request<'_>, key: &Key, epoch: Epoch, reads: u8) -> Heard {
         let fresh = request.earliest_shared(epoch, &self.keeping.residents);
-        let suits = |(formats, response): &(Formats, Result<Response, Unheard>)| match response {
+        let suits = |(formats, response): &(Formats, Heard)| match response {
             Ok(Some(Ok(reply))) => {
                 *formats == request.formats && reply.served.epoch >= epoch && reply.as_of >= fresh
             }
@@ -212,13 +208,7 @@ impl Forwarder {
         Ask { cache, args: key.args.to_vec(), formats, at }
     }
 
-    async fn call(
-        &self,
-        owner: &Address,
-        request: &Request<'_>,
-        key: &Key,
-        epoch: Epoch,
-    ) -> Result<Response, Unheard> {
+    async fn call(&self, owner: &Address, request: &Request<'_>, key: &Key, epoch: Epoch) -> Heard {
         let ask = self.question(request, key, epoch);
         let (health, sent) = (self.keeping.shards.health(), Instant::now());
         let stalled = async {
