@@ -19,7 +19,7 @@ The first design was the one that we expected to build. The second also gave the
 - **Notifications.** A listener that is told of a commit has heard from PostgreSQL, so its next read shows that commit.
 
 The lease conflicts with serving while PostgreSQL is down. So a late node pings PostgreSQL, and serves old answers only if that fails and
-no session has had a reply for a second.
+[every node agrees](bugs/x40-caches-lacked-acknowledged-commits.md).
 
 **The aim of a barrier** is where the log ended. The flushed position would be cheaper, but a commit with `synchronous_commit = off` is visible
 before it is flushed. The inserted position is right, but the stream may never reach it, so after a millisecond the follower commits an empty message.
@@ -62,6 +62,7 @@ Our first version let a read go after a second, room or not. That collapsed in t
 - A write does not wait once its node is 1.5 s behind, because then all leases should have ended. But the lag was read once, before the wait, and a node asked for one renewal at a time,
   so with a follower that was slow and not dead, nodes could be 0.9 s apart. Renewals now overlap, the lag is read again, and a node whose lease has ended stays out for 0.4 s after its next one.
   With the stream stopped again and again for up to 2.2 s, 1,755 reads through a pool then all showed the write before them, 158 of them from a cache.
+  That still failed for a node that alone was behind, so [a register of leases](bugs/x40-caches-lacked-acknowledged-commits.md) has replaced both the 1.5 s and the 0.4 s.
 
 ## Definitions
 

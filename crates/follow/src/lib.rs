@@ -36,7 +36,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 pub use admin::{follow, status, unfollow};
 pub use caches::{Candidate, tables_of};
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
-pub use freshness::{Freshness, LocalTime, Standing};
+pub use freshness::{Freshness, LocalTime, Standing, Withheld};
 pub use messages::{Progress, Status, TableStatus};
 
 /// When there is no follower, it falls to the node that owns this key.

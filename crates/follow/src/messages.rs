@@ -1,9 +1,10 @@
-//! What nodes ask of the follower, and operators of any node.
+//! What nodes ask of the follower and of each other, and operators of any node.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tributary_epoch::Epoch;
+use tributary_epoch::{Epoch, NodeId};
 use tributary_host::requests;
 use tributary_schema::Server;
 use tributary_value::SqlResult;
@@ -14,7 +15,9 @@ requests! {
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
     AskStatus("follow.status", Data) -> Option<Status>;
-    AskReach("follow.reach", Data) -> bool;
+    AskPromise("follow.promise", Control) -> Option<Epoch>;
+    Enter("follow.enter", Control) -> ();
+    AskVacancy("follow.vacancy", Control) -> bool;
 }
 
 /// Asks for an epoch that shows all that PostgreSQL had committed when this was sent. A node that
@@ -28,9 +31,26 @@ pub struct Barrier {
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
 
-/// Whether a node has lately had a sign that PostgreSQL is running.
+/// Asks a node that has no sign of PostgreSQL for an epoch that shows every commit which it has
+/// acknowledged, or will within a lease's time.
 #[derive(Serialize, Deserialize)]
-pub struct AskReach;
+pub struct AskPromise {
+    /// All who are asked.
+    pub members: Vec<NodeId>,
+}
+
+/// Tells a voter of a lease.
+#[derive(Serialize, Deserialize)]
+pub struct Enter {
+    pub lasts: Duration,
+}
+
+/// Whether all the leases that a voter has been told of have ended.
+#[derive(Serialize, Deserialize)]
+pub struct AskVacancy {
+    /// All who are asked.
+    pub voters: Vec<NodeId>,
+}
 
 /// What only the follower knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

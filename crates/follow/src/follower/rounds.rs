@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
 use tributary_schema::{Catalog, Followed, TableId, Upstream};
@@ -28,6 +28,7 @@ use super::stream::{Stream, Transaction};
 use super::superseded;
 use super::tables::Tables;
 use crate::catalog;
+use crate::freshness::LEASE;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
@@ -279,6 +280,10 @@ impl Follower {
         }
         // Also if it is as we found it: a barrier's epoch has to hold this catalog.
         self.epoch = self.epoch.max(self.node.cluster.newest());
+        if old.caches.is_empty() && !next.caches.is_empty() {
+            // A node that knows of no cache holds no commit's reply, unless it is out of touch.
+            _ = timeout(2 * LEASE, self.node.cluster.wait_unanimous(self.epoch)).await;
+        }
         self.reconciled = Some(next.version);
         let next = Arc::new(next);
         self.tables.adopt(&self.node, upstream_of(old)?, &next, probe)?;

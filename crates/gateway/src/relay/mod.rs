@@ -33,7 +33,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_follow::{Follow, Freshness, LocalTime};
+use tributary_follow::{Follow, Freshness, LocalTime, Withheld};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
@@ -177,7 +177,7 @@ async fn admit(
         seen: LocalTime::default(),
         epoch: Epoch::default(),
         script: VecDeque::new(),
-        owed: None,
+        is_owed: false,
         spill: None,
         put_off: Vec::new(),
         last_put_off: 0,
@@ -293,8 +293,8 @@ struct RelayedSession<'a, C> {
     epoch: Epoch,
     /// The pieces of a simple query that have yet to run, each as a message.
     script: VecDeque<Bytes>,
-    /// Whether the output acknowledges a commit, and whether that may have changed privileges.
-    owed: Option<bool>,
+    /// Whether the output acknowledges a commit.
+    is_owed: bool,
     /// Held while PostgreSQL answers a read that a cache should have.
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
@@ -322,12 +322,24 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         !self.shared().cluster.schema().catalog.caches.is_empty()
     }
 
+    /// Whether a cache on any node could lack a commit.
+    fn may_hide_commits(&self) -> bool {
+        self.has_caches() || self.freshness().is_out_of_touch()
+    }
+
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
         loop {
-            self.take_replies()?;
-            if let Some(be_certain) = self.owed.take() {
-                Box::pin(self.freshness().await_everywhere(be_certain)).await;
+            let (start, is_between_messages) = (self.out.0.len(), self.replies.passing == 0);
+            let taken = self.take_replies();
+            if std::mem::take(&mut self.is_owed)
+                && let Err(Withheld) = Box::pin(self.freshness().await_everywhere()).await
+            {
+                self.out.take_back(start);
+                self.last_words = None;
+                self.lost = is_between_messages.then(|| self.freshness().now());
+                return Err(Ended);
             }
+            taken?;
             if let Some(has_failed) = self.committing.take() {
                 Box::pin(self.make_put_off()).await?;
                 self.ready(has_failed);
@@ -455,9 +467,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     fn owe(&mut self, committed: Effects) {
         // Roles are shared by all databases.
         let matters = committed.defines || (committed.writes && self.following.is_some());
-        if matters && self.has_caches() {
-            self.owed = Some(committed.defines || self.owed == Some(true));
-        }
+        self.is_owed |= matters && self.may_hide_commits();
     }
 
     fn finish(&mut self, finished: Finished) {
@@ -634,7 +644,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seek_agreement(name);
         }
         if matches!(tag, b'Q' | b'S') {
-            self.talk.calls_witnesses = self.following.is_some() && self.has_caches();
+            self.talk.calls_witnesses = self.following.is_some() && self.may_hide_commits();
         }
         self.reader.close_portal();
         self.note_sent(message.len());

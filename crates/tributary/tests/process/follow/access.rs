@@ -379,3 +379,21 @@ async fn a_right_ends_in_an_open_transaction_too() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn most_nodes_do_not_decide_that_postgresql_is_gone_while_one_is_silent() {
+    let pair = Pair::start(3).await;
+    let client = pair.through(0, "app").await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)";
+    run(&client, &format!("{table}; CREATE CACHE c AS {READ}")).await;
+    // For all that they know, it goes on with PostgreSQL, and acknowledges commits.
+    pair.cluster.signal(2, Signal::STOP);
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    pair.expect_cached(&client, READ, "7").await;
+    pair.postgres.stop();
+    // Beyond the documented bound, which holds however slow the machine is.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let late = answer(&client, READ).await;
+    pair.cluster.signal(2, Signal::CONT);
+    assert_ne!(late, "7");
+}

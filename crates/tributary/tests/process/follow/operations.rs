@@ -186,3 +186,109 @@ async fn a_commit_waits_out_the_lease_of_a_node_that_has_stalled() {
         assert_eq!(tokio::join!(biased; answer(&reader, READ), wake).0, n.to_string());
     }
 }
+
+/// Its lag is then long, as it would be if every node's lease had ended.
+#[tokio::test]
+async fn a_node_that_alone_is_late_waits_out_the_leases_of_the_others() {
+    let pair = Pair::start(3).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&reader, TABLE).await;
+    let writer = pair.through(2, "app").await;
+    run(&writer, "UPDATE t SET n = 1").await;
+    pair.cluster.signal(2, Signal::STOP);
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    pair.expect_cached(&reader, READ, "1").await;
+    // The follower's probe now waits, so no barrier passes.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    pair.cluster.signal(2, Signal::CONT);
+    run(&writer, "UPDATE t SET n = 2").await;
+    assert_eq!(answer(&reader, READ).await, "2");
+}
+
+#[tokio::test]
+async fn commits_do_not_wait_out_leases_that_nobody_holds() {
+    let pair = Pair::start(3).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    pair.cluster.kill(2);
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    // A write is tried until one is quick, so a busy machine only makes this take longer.
+    until("a commit that does not wait for a lease", async || {
+        let began = std::time::Instant::now();
+        run(&client, "UPDATE t SET n = n + 1").await;
+        began.elapsed().as_millis() < 900
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_outage_does_not_hide_a_commit_that_was_acknowledged_before_it() {
+    let pair = Pair::start(1).await;
+    let (reader, writer) = (pair.through(0, "app").await, pair.through(0, "app").await);
+    run(&writer, TABLE).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    let admin = pair.direct("postgres").await;
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&writer, "UPDATE t SET n = 1").await;
+    pair.postgres.stop();
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_ne!(answer(&reader, READ).await, "0");
+}
+
+#[tokio::test]
+async fn a_node_that_has_acknowledged_nothing_does_not_stop_reads_in_an_outage() {
+    let pair = Pair::prepare(3, "").await;
+    pair.cluster.up();
+    // So it is never told how far the caches have come.
+    pair.cluster.signal(2, Signal::STOP);
+    let (url, peer) = (pair.upstream_url("follower"), pair.cluster.describe(0, "peer"));
+    let follow = format!("follow {url} --peer {peer}");
+    until("following", async || tributary(&follow).output().unwrap().status.success()).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let mut readers = Vec::new();
+    for _ in 0..30 {
+        readers.push(pair.through(0, "app").await);
+        pair.expect_cached(&readers[readers.len() - 1], READ, "0").await;
+    }
+    pair.postgres.stop();
+    pair.cluster.signal(2, Signal::CONT);
+    let second = std::time::Duration::from_secs(1);
+    tokio::time::sleep(second).await;
+    // One that reads before the nodes have agreed loses its session.
+    while answer(&readers.pop().expect("one should be served"), READ).await != "0" {
+        tokio::time::sleep(second).await;
+    }
+}
+
+#[tokio::test]
+async fn only_a_session_that_asks_may_go_back_and_never_behind_its_own_write() {
+    let pair = Pair::start(1).await;
+    let (strict, lax) = (pair.through(0, "app").await, pair.through(0, "app").await);
+    let (admin, direct) = (pair.direct("postgres").await, pair.direct("app").await);
+    run(&strict, TABLE).await;
+    run(&lax, "SET tributary.monotonic_reads = off").await;
+    let requests = [
+        "SELECT 1",
+        "SET tributary.monotonic_reads = off; RESET ALL",
+        "BEGIN; SET LOCAL tributary.monotonic_reads = off; COMMIT",
+        "SET tributary.monotonic_reads = 'perhaps'",
+    ];
+    for (n, request) in requests.into_iter().enumerate() {
+        run(&strict, request).await;
+        for client in [&lax, &strict] {
+            until("the last write", async || answer(client, READ).await == n.to_string()).await;
+            pair.expect_cached(client, READ, &n.to_string()).await;
+        }
+        // The caches now stand still, with most of their lease left.
+        run(&admin, "BEGIN; LOCK pg_enum").await;
+        run(&direct, "UPDATE t SET n = n + 1").await;
+        for sql in ["SELECT max(n) FROM t", READ] {
+            assert_eq!(answer(&strict, sql).await, (n + 1).to_string(), "{request}");
+        }
+        run(&admin, "COMMIT").await;
+    }
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&lax, "UPDATE t SET n = 9").await;
+    assert_eq!(answer(&lax, READ).await, "9");
+}

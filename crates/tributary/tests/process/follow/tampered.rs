@@ -250,3 +250,37 @@ async fn a_cancellation_through_another_node_ends_a_read_that_has_yet_to_be_rela
     assert_eq!(tokio::join!(answer(&client, READ), cancel).0, "57014");
     assert_eq!(answer(&client, READ).await, "0");
 }
+
+/// Whether it is of a login, of the stream or of a simple query. So once these are cut, the nodes'
+/// own work is, while open sessions go on in the extended protocol.
+fn is_nodes_own(tag: u8) -> bool {
+    matches!(tag, 0 | b'd' | b'Q')
+}
+
+#[tokio::test]
+async fn a_commit_through_the_one_link_that_is_left_ends_reads_without_a_lease() {
+    static IS_CUT: AtomicBool = AtomicBool::new(false);
+    let pair = start_nodes(3, |tag, _| !(IS_CUT.load(SeqCst) && is_nodes_own(tag)), &[]).await;
+    let (reader, writer) = (pair.through(0, "app").await, pair.through(2, "app").await);
+    run(&writer, &format!("{TABLE}; {CACHE}")).await;
+    let update = writer.prepare("UPDATE t SET n = 1").await.unwrap();
+    pair.expect_cached(&reader, READ, "0").await;
+    IS_CUT.store(true, SeqCst);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    writer.execute(&update, &[]).await.unwrap();
+    assert_ne!(answer(&reader, READ).await, "0");
+}
+
+#[tokio::test]
+async fn a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged() {
+    static IS_CUT: AtomicBool = AtomicBool::new(false);
+    let pair = start_nodes(3, |tag, _| !(IS_CUT.load(SeqCst) && is_nodes_own(tag)), &[]).await;
+    let (reader, writer) = (pair.through(0, "app").await, pair.through(2, "app").await);
+    run(&writer, &format!("{TABLE}; {CACHE}")).await;
+    let update = writer.prepare("UPDATE t SET n = 1").await.unwrap();
+    pair.expect_cached(&reader, READ, "0").await;
+    IS_CUT.store(true, SeqCst);
+    let is_acknowledged = writer.execute(&update, &[]).await.is_ok();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(answer(&reader, READ).await != "0" || !is_acknowledged);
+}

@@ -1,0 +1,226 @@
+//! How far behind PostgreSQL this node's caches may be.
+//!
+//! Each barrier that passes is a lease: the caches may be read for one second from when it was
+//! *asked*. So whatever PostgreSQL commits, be it a row or a `REVOKE`, binds every node a second
+//! later, even if the follower is dead. A node that is late sends its reads upstream. The one
+//! exception is a PostgreSQL that no node can reach, when old answers are better than none ([`outage`]).
+//!
+//! A commit's reply waits for a barrier that no node is left out of, or for every lease to end. That
+//! takes a second, unless the [`register`] shows that none is held. A node's own lag shows nothing,
+//! since it may be the only one that is late.
+//!
+//! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
+
+mod outage;
+mod register;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tributary_epoch::{Cluster, Epoch, LONGEST_DISSENT};
+use tributary_host::Host;
+
+use self::outage::Outage;
+pub use self::outage::Withheld;
+use self::register::Register;
+use crate::messages::Barrier;
+
+/// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
+pub(crate) const LEASE: Duration = Duration::from_secs(1);
+const _: () = assert!(LEASE.as_millis() <= LONGEST_DISSENT.as_millis());
+/// Several renewals fit in a lease, so that one may be lost.
+const RENEWAL: Duration = Duration::from_millis(200);
+/// A read would rather go upstream than wait longer for a barrier.
+const SHORT_WAIT: Duration = Duration::from_millis(100);
+/// While readers are waiting for a barrier that has failed.
+const RETRY: Duration = Duration::from_millis(20);
+
+/// A time on this node's clock. The default is before any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LocalTime(u64);
+
+impl LocalTime {
+    fn plus(self, time: Duration) -> LocalTime {
+        LocalTime(self.0 + time.as_nanos() as u64)
+    }
+
+    /// Zero if `earlier` is not.
+    fn since(self, earlier: LocalTime) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Who may answer this node's reads for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Current,
+    /// The caches are behind, and PostgreSQL has to answer.
+    Late,
+    /// The caches are behind, but PostgreSQL cannot answer.
+    Alone,
+}
+
+/// What a node knows of how far its caches are behind PostgreSQL. Clones are cheap.
+#[derive(Clone)]
+pub struct Freshness(Arc<Inner>);
+
+struct Inner {
+    host: Host,
+    cluster: Cluster,
+    started: Instant,
+    /// A [`LocalTime`].
+    covered: AtomicU64,
+    epoch: AtomicU64,
+    register: Register,
+    outage: Outage,
+}
+
+impl Freshness {
+    pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
+        let (covered, epoch, register, outage) = Default::default();
+        let started = Instant::now();
+        Freshness(Arc::new(Inner { host, cluster, started, covered, epoch, register, outage }))
+    }
+
+    /// For noting when a session last heard from PostgreSQL.
+    pub fn now(&self) -> LocalTime {
+        LocalTime(1 + self.0.started.elapsed().as_nanos() as u64)
+    }
+
+    fn covered(&self) -> LocalTime {
+        LocalTime(self.0.covered.load(Acquire))
+    }
+
+    /// Whether what PostgreSQL said at `moment` is now older than anything may be that a read relies on.
+    pub fn has_lapsed(&self, moment: LocalTime) -> bool {
+        self.now().since(moment) >= LEASE
+    }
+
+    /// The caches show every commit that is older than this.
+    pub fn lag(&self) -> Duration {
+        self.now().since(self.covered())
+    }
+
+    /// Whether the caches may answer now.
+    pub fn standing(&self) -> Standing {
+        if self.is_leased() {
+            Standing::Current
+        } else if self.is_alone() {
+            Standing::Alone
+        } else {
+            Standing::Late
+        }
+    }
+
+    /// Whether other nodes may be reading caches that this one has not heard of. The first caches are
+    /// not read until every node has heard of them, or has been missed for as long as a lease lasts.
+    pub fn is_out_of_touch(&self) -> bool {
+        !self.is_leased() && self.0.cluster.lag() > LEASE / 2
+    }
+
+    /// Returns once PostgreSQL is known to be out of reach, which may be never.
+    pub async fn until_alone(&self) {
+        while self.standing() != Standing::Alone {
+            sleep(RETRY).await;
+        }
+    }
+
+    /// An epoch that shows all that was committed by `moment`, if one is known.
+    pub fn epoch_after(&self, moment: LocalTime) -> Option<Epoch> {
+        (self.covered() > moment).then(|| Epoch(self.0.epoch.load(Acquire)))
+    }
+
+    /// The same, with a short wait for a barrier if need be.
+    pub async fn catch_up(&self, moment: LocalTime) -> Option<Epoch> {
+        if self.epoch_after(moment).is_none() && self.standing() == Standing::Current {
+            _ = timeout(SHORT_WAIT, self.barrier()).await;
+        }
+        self.epoch_after(moment)
+    }
+
+    /// Returns once no node's caches can hide what has been committed: because they show it, or
+    /// because they have stopped being read. If it fails, the commit must not be acknowledged.
+    pub async fn await_everywhere(&self) -> Result<(), Withheld> {
+        self.note_reply();
+        let committed = self.now();
+        // Settling leaves behind a node that has stalled or is cut off, whose lease may still run.
+        let shown_by_all = async {
+            self.barrier().await;
+            self.0.cluster.wait_unanimous(Epoch(self.0.epoch.load(Acquire))).await;
+        };
+        tokio::select! {
+            biased;
+            _ = timeout(LEASE, shown_by_all) => {}
+            () = self.until_no_lease_is_held() => {}
+        }
+        self.keep_promises(committed).await
+    }
+
+    /// Returns once the caches show all that has been committed by now, which may be never.
+    pub async fn barrier(&self) {
+        while !self.pass(true).await {
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Whether a barrier passes in time, which shows that PostgreSQL is running.
+    pub async fn is_flowing(&self, patience: Duration) -> bool {
+        timeout(patience, self.barrier()).await.is_ok()
+    }
+
+    /// Asks for one barrier, and returns whether it passed.
+    async fn pass(&self, is_urgent: bool) -> bool {
+        let Inner { host, cluster, .. } = &*self.0;
+        let (asked, follower) = (self.now(), crate::follower_of(cluster));
+        let address = follower.and_then(|id| cluster.membership().address(id).cloned());
+        let ask = async { host.call(&address?, Barrier { is_urgent }, LEASE).await.ok() };
+        // A follower that is paused neither answers nor hangs up.
+        let mut membership = cluster.watch_membership();
+        let answer = tokio::select! {
+            biased;
+            answer = ask => answer,
+            _ = membership.wait_for(|_| crate::follower_of(cluster) != follower) => None,
+        };
+        let Some(epoch) = answer else { return false };
+        cluster.wait_settled(epoch).await;
+        self.0.epoch.fetch_max(epoch.0, Release);
+        self.0.covered.fetch_max(asked.0, Release);
+        self.extend_lease();
+        true
+    }
+
+    pub(crate) fn answer_peers(&self) {
+        self.keep_register();
+        self.make_promises();
+    }
+
+    /// Renews the lease, and finds out why if that fails. It never ends.
+    pub(crate) async fn keep(&self) {
+        let renew = async {
+            let (mut ticks, mut asked) = (interval(RENEWAL), FuturesUnordered::new());
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(_) = asked.next() => {}
+                    _ = ticks.tick() => asked.push(timeout(2 * LEASE, self.renew())),
+                }
+            }
+        };
+        tokio::join!(renew, self.watch_for_outages());
+    }
+
+    async fn renew(&self) {
+        // Until there is a cache, an entry holds up no commit. Made ahead, it spares the first a wait.
+        if self.0.cluster.catalog().upstream.iter().all(|it| it.caches.is_empty()) {
+            tokio::join!(self.enter(self.now().plus(LEASE)), self.pass(false));
+        } else if self.pass(false).await {
+            self.enter(self.covered().plus(LEASE)).await;
+        }
+    }
+}

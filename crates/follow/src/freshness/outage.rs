@@ -1,0 +1,208 @@
+//! Reading without a lease, while no node can reach PostgreSQL.
+//!
+//! Such a read may lack what is written straight to PostgreSQL, since nothing tells a server that has
+//! stopped from one that is cut off. It must not lack a commit that a node has acknowledged. So it
+//! needs a *promise* from every member, this one included: an epoch that shows all that the member has
+//! acknowledged, and all that it will within a lease's time. Most members would not do. One that is
+//! silent may be cut off from the rest, and acknowledging commits.
+//!
+//! Invariant: a commit is acknowledged only once every promise whose epoch lacks it has run out.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tributary_epoch::{Epoch, NodeId};
+use tributary_schema::Server;
+use tributary_upstream::{Connection, is_listening};
+use tributary_value::{SqlResult, SqlState};
+
+use super::{Freshness, Inner, LEASE, LocalTime, RETRY};
+use crate::messages::AskPromise;
+
+/// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
+const SUSPICIOUS: Duration = Duration::from_millis(400);
+/// What is left of the lease after that, less a margin.
+const PING_PATIENCE: Duration = Duration::from_millis(450);
+/// Between pings, so that a PostgreSQL that is struggling gets few from each node.
+const PING_PAUSE: Duration = Duration::from_millis(100);
+
+/// PostgreSQL was lost before the caches had a commit, and they are being read without it.
+#[derive(Debug)]
+pub struct Withheld;
+
+/// Its times are [`LocalTime`]s.
+#[derive(Default)]
+pub struct Outage {
+    /// Whether the node is behind and its last ping succeeded, and whether that failed.
+    is_reached: AtomicBool,
+    is_lost: AtomicBool,
+    /// Until when the promises of all members hold.
+    agreed_until: AtomicU64,
+    /// Until when PostgreSQL counts as there, because a session has heard from it although pings fail.
+    heard_until: AtomicU64,
+    promises: Mutex<Promises>,
+}
+
+/// Those that this node has made.
+#[derive(Default)]
+struct Promises {
+    /// When it heard of the last commit that it has acknowledged, or is about to. It does not remember
+    /// those from before it started. So its start counts as one, if the cluster was following by then.
+    last_commit: Option<LocalTime>,
+    /// When it made the last. Its start counts as one: those from before are forgotten, and other
+    /// nodes may be counting on all members' promises without having heard of a new member.
+    last_made: LocalTime,
+}
+
+impl Freshness {
+    pub(super) fn is_alone(&self) -> bool {
+        let (outage, now) = (&self.0.outage, self.now().0);
+        (outage.heard_until.load(Acquire)..outage.agreed_until.load(Acquire)).contains(&now)
+    }
+
+    /// A PostgreSQL that is too busy for a ping is still there.
+    pub fn note_reply(&self) {
+        if self.0.outage.is_lost.load(Relaxed) {
+            // It outlasts the wait of a commit that is in this reply.
+            self.0.outage.heard_until.store(self.now().plus(2 * LEASE).0, Release);
+        }
+    }
+
+    /// Returns once no promise stands in the way of acknowledging what was `committed` by then.
+    ///
+    /// An outage that begins under load always catches some commit on its way to the caches. To
+    /// acknowledge that would stop all reads. Its session has lost PostgreSQL anyway, so it is ended.
+    pub(super) async fn keep_promises(&self, committed: LocalTime) -> Result<(), Withheld> {
+        let Outage { is_reached, is_lost, promises, .. } = &self.0.outage;
+        let is_shown = || self.covered() > committed;
+        let verdict = async {
+            while !(is_shown() || is_reached.load(Acquire) || is_lost.load(Acquire)) {
+                sleep(RETRY).await;
+            }
+        };
+        _ = timeout(PING_PATIENCE, verdict).await;
+        if !is_shown() && self.is_alone() {
+            return Err(Withheld);
+        }
+        let last_made = {
+            let mut promises = promises.lock();
+            promises.last_commit = promises.last_commit.max(Some(committed));
+            promises.last_made
+        };
+        let left = last_made.plus(LEASE).since(self.now());
+        if !left.is_zero() {
+            sleep(left).await;
+        }
+        Ok(())
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        self.0.cluster.membership().nodes().map(|member| member.id).collect()
+    }
+
+    pub(super) fn make_promises(&self) {
+        let was_following = self.0.cluster.catalog().upstream.is_some();
+        self.0.outage.promises.lock().last_commit = was_following.then(LocalTime::default);
+        let this = self.clone();
+        self.0.host.on_request(move |_, AskPromise { members }, responder| {
+            // A node that has not heard of every member would not ask them all.
+            responder.reply((members == this.members()).then(|| this.promise()).flatten());
+        });
+    }
+
+    /// None is made while there is a sign of PostgreSQL.
+    fn promise(&self) -> Option<Epoch> {
+        let Outage { is_reached, heard_until, promises, .. } = &self.0.outage;
+        let is_heard = self.now().0 < heard_until.load(Acquire);
+        if self.lag() <= SUSPICIOUS || is_reached.load(Acquire) || is_heard {
+            return None;
+        }
+        let mut promises = promises.lock();
+        let epoch = promises.last_commit.map_or(Some(Epoch(0)), |last| self.epoch_after(last))?;
+        promises.last_made = self.now();
+        Some(epoch)
+    }
+
+    /// Asks every member for a promise, and takes in their epochs.
+    async fn seek_agreement(&self) {
+        let Inner { host, cluster, outage, .. } = &*self.0;
+        let (asked, members) = (self.now(), self.members());
+        let ask = async |id: &NodeId| {
+            let address = cluster.membership().address(*id).cloned().ok_or(())?;
+            let question = AskPromise { members: members.clone() };
+            let epoch = host.call(&address, question, LEASE).await.ok().flatten().ok_or(())?;
+            cluster.wait_settled(epoch).await;
+            self.0.epoch.fetch_max(epoch.0, Release);
+            Ok::<(), ()>(())
+        };
+        let answers: FuturesUnordered<_> = members.iter().map(ask).collect();
+        match timeout(PING_PATIENCE, answers.try_collect()).await {
+            Ok(Ok(())) => outage.agreed_until.store(asked.plus(LEASE).0, Release),
+            Ok(Err(())) => outage.agreed_until.store(0, Release),
+            // A member may only be slow, and its last promise holds.
+            Err(_) => {}
+        }
+    }
+
+    /// Pings PostgreSQL whenever this node is behind. It never ends.
+    pub(super) async fn watch_for_outages(&self) {
+        let Inner { host, cluster, outage, .. } = &*self.0;
+        let help = "The caches show every upstream commit that is older than this.";
+        let lag = host.metrics().gauge("tributary_follow_lag_seconds", help);
+        let mut connection = None;
+        loop {
+            sleep(PING_PAUSE).await;
+            let upstream = cluster.catalog().upstream.clone();
+            lag.set(if upstream.is_some() { self.lag().as_secs_f64() } else { 0.0 });
+            let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
+                Some(upstream) => Some(is_there(&upstream.server, &mut connection).await),
+                None => {
+                    connection = None;
+                    None
+                }
+            };
+            outage.is_reached.store(is_reached == Some(true), Release);
+            match is_reached {
+                Some(false) => self.seek_agreement().await,
+                _ => outage.agreed_until.store(0, Release),
+            }
+            outage.is_lost.store(is_reached == Some(false), Release);
+        }
+    }
+}
+
+/// A server that turns us away for any reason but being down may well serve the sessions. So may one
+/// that is too busy to answer, whose machine still takes connections.
+async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
+    let ping = async {
+        if let Some(mut connection) = kept.take()
+            && connection.query("").await.is_ok()
+        {
+            return Ok(connection);
+        }
+        Connection::open(server).await
+    };
+    let knock = async {
+        sleep(PING_PATIENCE / 3).await;
+        if !is_listening(server).await {
+            std::future::pending().await
+        }
+    };
+    let reply: Result<SqlResult<_>, _> = tokio::select! {
+        biased;
+        reply = timeout(PING_PATIENCE, ping) => reply,
+        () = knock => return true,
+    };
+    match reply {
+        Ok(Ok(connection)) => kept.replace(connection).is_none(),
+        Ok(Err(error)) => {
+            !matches!(error.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
+        }
+        Err(_) => false,
+    }
+}

@@ -1,0 +1,29 @@
+# In front of a PostgreSQL, caches lacked commits that another node had acknowledged
+
+**How it showed.** A commit through a node that was cut off from the others was answered at once, and a healthy node then lacked it. And while
+most nodes could not reach PostgreSQL, they served old rows although the rest went on taking commits. With a writer and two readers on each of
+three nodes, through 18 partitions, pauses, kills and outages, 12,571 of 129,957 reads lacked a commit that had been acknowledged before they began.
+
+**Cause.** Two guesses. A node that was 1.5 s behind took it that every lease had ended, though it might be the only one that was late.
+And a majority decided that PostgreSQL was gone, without asking what had been acknowledged meanwhile, or just before.
+
+**Fix.** A lease counts only while most of the sequencer's voters have it in a register. A commit waits out the second unless most of them say that
+none is held. A read without a lease needs a promise from every member: an epoch that shows all that it has acknowledged, and will for a
+second. A commit that an outage catches ends its session unacknowledged, since to acknowledge it would stop all such reads.
+A node that is out of touch holds its commits even if it knows of no cache, and the first cache is not read until every node has heard of it or is out of touch.
+The same run then had no such read in 118,021, and all its readers were served through each of the six outages in which no node was harmed.
+
+**What is left.** A PostgreSQL that is cut off from every node looks to them just like one that has crashed. So any rule that serves caches through a crash
+serves them through such a cut, without what is written straight to PostgreSQL. That stays a known issue.
+
+`tributary.monotonic_reads = off` has nothing to fix. An uncached read may show any commit so far, so a cached one after it must wait for the stream
+or risk being older, and skipping that wait is all that the setting does. It is off only for those who ask, and their own writes still show.
+
+**Test.** In `crates/tributary/tests/process/follow/`: `a_node_that_alone_is_late_waits_out_the_leases_of_the_others`,
+`an_outage_does_not_hide_a_commit_that_was_acknowledged_before_it`, `most_nodes_do_not_decide_that_postgresql_is_gone_while_one_is_silent`,
+`a_commit_through_the_one_link_that_is_left_ends_reads_without_a_lease` and `a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged`.
+`only_a_session_that_asks_may_go_back_and_never_behind_its_own_write` holds the setting to its limits.
+
+**Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.
+Caches are not served through an outage if a node is down, is cut off or restarts too, or if they were already lacking an acknowledged commit.
+Each node sends each voter five small messages a second. `follow.enter`, `follow.vacancy` and `follow.promise` replace the request `follow.reach`.
