@@ -6,6 +6,6 @@ with "UnsupportedCertVersion".
 **Cause.** Any certificate was accepted, but the library had to read it to check the handshake's signature.
 
 **Fix.** Without `sslrootcert` that signature is not checked: an impostor could sign with a certificate of its own anyway.
-Binding the login to the channel would need it again. With `sslrootcert` such a certificate is still refused (x84).
+A login that is bound to the channel needs it, and so does `sslrootcert`: see [the later fix](x84-old-certificates-were-not-verified.md).
 
 **Test.** `crates/security/src/upstream.rs`, `a_server_must_have_its_key_unless_any_certificate_will_do`.

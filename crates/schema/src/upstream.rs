@@ -20,7 +20,7 @@ pub struct Upstream {
     pub follower: Option<u32>,
     /// Drawn at random by each node that takes over the following.
     pub term: u64,
-    /// Names the server's history and our publication. Copies from another lineage are worthless.
+    /// Names the server's history, our publication and where the stream began. Copies from another lineage are worthless.
     pub lineage: String,
     /// Changes with any definition or privilege that matters to a cache. It begins with the
     /// [incarnation](Upstream::incarnation).
@@ -71,6 +71,19 @@ pub enum Tls {
     Verify(String),
     /// The same, whatever host the certificate names.
     VerifyCa(String),
+    /// Any of the above, with libpq's `channel_binding=require`: a login shows that nobody is in between.
+    Bound(Box<Tls>),
+}
+
+impl Tls {
+    /// Whether or not it is bound.
+    pub fn mode(&self) -> &Tls {
+        if let Tls::Bound(mode) = self { mode.mode() } else { self }
+    }
+
+    pub fn is_bound(&self) -> bool {
+        matches!(self, Tls::Bound(_))
+    }
 }
 
 /// What `CREATE CACHE` asked for.

@@ -6,10 +6,11 @@
 
 pub mod certs;
 mod client;
+mod old_certificates;
 pub mod scram;
 mod tls;
 mod upstream;
 
 pub use client::{connect, https_get};
 pub use tls::{NodeSecrets, PeerClient, TlsServer};
-pub use upstream::{Trust, encrypt_to};
+pub use upstream::{Trust, encrypt_to, end_point};

@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use ring::digest::{SHA256, SHA384, SHA512, digest};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::crypto::{
+    WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature,
+    verify_tls13_signature_with_raw_key,
+};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
@@ -16,15 +20,18 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use x509_cert::Certificate;
-use x509_cert::der::Decode;
 use x509_cert::der::oid::ObjectIdentifier;
+use x509_cert::der::{Any, Decode, Encode, SliceReader};
 use x509_cert::ext::pkix::ExtendedKeyUsage;
+use x509_cert::spki::AlgorithmIdentifierOwned;
 
+use crate::old_certificates::{decode_old, has_signed, verify_chain};
 use crate::tls::provider;
 
 const COMMON_NAME: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.4.3");
 const ALTERNATIVE_NAMES: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.29.17");
 const NAME_CONSTRAINTS: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.5.29.30");
+const RSA_PSS: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.2.840.113549.1.1.10");
 const FOR_SERVERS: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.6.1.5.5.7.3.1");
 
 /// Which servers are accepted. Authorities are in PEM.
@@ -32,6 +39,8 @@ const FOR_SERVERS: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.6.1.5.5.
 pub enum Trust<'a> {
     /// libpq's `sslmode=require`: the traffic is encrypted, but the server is not identified.
     Anyone,
+    /// Any that has its certificate's key. A login that is bound to the certificate then identifies it.
+    KeyHolder,
     /// `verify-ca`: any that these vouch for.
     Authority(&'a str),
     /// `verify-full`: one that these vouch for under the host's name.
@@ -48,6 +57,29 @@ pub async fn encrypt_to<S: AsyncRead + AsyncWrite + Unpin>(
     Ok(connector.connect(ServerName::try_from(host.to_owned())?, stream).await?)
 }
 
+/// What binds a login to a server's certificate: `tls-server-end-point`, of RFC 5929. It is a hash
+/// by the function that the certificate is signed with, so there is none for Ed25519, say.
+pub fn end_point(certificate: &[u8]) -> Option<Vec<u8>> {
+    let signed_with = Certificate::from_der(certificate).ok()?.signature_algorithm;
+    let name = match (signed_with.oid, &signed_with.parameters) {
+        (RSA_PSS, Some(parameters)) => {
+            // They begin with the function, unless that is SHA-1.
+            let first = Any::decode(&mut SliceReader::new(parameters.value()).ok()?).ok()?;
+            AlgorithmIdentifierOwned::from_der(first.value()).ok()?.oid
+        }
+        (name, _) => name,
+    };
+    // By RSA, by ECDSA, and alone. SHA-256 stands in for MD5 and SHA-1.
+    let function = match &*name.to_string() {
+        "1.2.840.113549.1.1.4" | "1.2.840.113549.1.1.5" | "1.2.840.10045.4.1" => &SHA256,
+        "1.2.840.113549.1.1.11" | "1.2.840.10045.4.3.2" | "2.16.840.1.101.3.4.2.1" => &SHA256,
+        "1.2.840.113549.1.1.12" | "1.2.840.10045.4.3.3" | "2.16.840.1.101.3.4.2.2" => &SHA384,
+        "1.2.840.113549.1.1.13" | "1.2.840.10045.4.3.4" | "2.16.840.1.101.3.4.2.3" => &SHA512,
+        _ => return None,
+    };
+    Some(digest(function, certificate).as_ref().to_vec())
+}
+
 pub(crate) fn client_config(trust: Trust) -> Result<ClientConfig> {
     let config =
         ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
@@ -60,36 +92,61 @@ struct Judge {
     algorithms: WebPkiSupportedAlgorithms,
     /// `None` accepts anyone.
     authorities: Option<Vec<CertificateDer<'static>>>,
+    checks_key: bool,
     checks_name: bool,
 }
 
 impl Judge {
     fn new(trust: Trust) -> Result<Judge> {
         let authorities = match trust {
-            Trust::Anyone => None,
+            Trust::Anyone | Trust::KeyHolder => None,
             Trust::Authority(pem) | Trust::Host(pem) => {
                 Some(CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?)
             }
         };
         let algorithms = provider().signature_verification_algorithms;
-        Ok(Judge { algorithms, authorities, checks_name: matches!(trust, Trust::Host(_)) })
+        let checks_key = !matches!(trust, Trust::Anyone);
+        Ok(Judge {
+            algorithms,
+            authorities,
+            checks_key,
+            checks_name: matches!(trust, Trust::Host(_)),
+        })
     }
 
-    /// Where any certificate will do, having its key proves nothing. Checking that would only refuse
-    /// the certificates that the library cannot read, such as those of version 1.
-    fn if_identifying(
+    /// Where any certificate will do, so will one that the library cannot read.
+    fn check_handshake(
         &self,
-        check: impl FnOnce() -> Result<HandshakeSignatureValid, Error>,
+        certificate: &CertificateDer,
+        (message, signed): (&[u8], &DigitallySignedStruct),
+        is_tls13: bool,
     ) -> Result<HandshakeSignatureValid, Error> {
-        if self.authorities.is_some() { check() } else { Ok(HandshakeSignatureValid::assertion()) }
+        let algorithms = &self.algorithms;
+        match (decode_old(certificate), is_tls13) {
+            _ if !self.checks_key => Ok(HandshakeSignatureValid::assertion()),
+            (None, false) => verify_tls12_signature(message, certificate, signed, algorithms),
+            (None, true) => verify_tls13_signature(message, certificate, signed, algorithms),
+            (Some(old), false) => {
+                let mut schemes = algorithms.mapping.iter().filter(|it| it.0 == signed.scheme);
+                let is_valid =
+                    schemes.any(|it| has_signed(&old, (message, signed.signature()), it.1));
+                let invalid = CertificateError::BadSignature.into();
+                is_valid.then(HandshakeSignatureValid::assertion).ok_or(invalid)
+            }
+            (Some(old), true) => {
+                let key = old.tbs_certificate.subject_public_key_info.to_der();
+                let key = key.map_err(|_| CertificateError::BadEncoding)?.into();
+                verify_tls13_signature_with_raw_key(message, &key, signed, algorithms)
+            }
+        }
     }
 }
 
-fn decode(certificate: &CertificateDer) -> Result<Certificate, Error> {
+pub(crate) fn decode(certificate: &CertificateDer) -> Result<Certificate, Error> {
     Certificate::from_der(certificate).map_err(|_| CertificateError::BadEncoding.into())
 }
 
-fn check_dates(certificate: &Certificate, now: UnixTime) -> Result<(), Error> {
+pub(crate) fn check_dates(certificate: &Certificate, now: UnixTime) -> Result<(), Error> {
     let validity = &certificate.tbs_certificate.validity;
     match now.as_secs() {
         now if now < validity.not_before.to_unix_duration().as_secs() => {
@@ -116,7 +173,7 @@ fn stands_alone(certificate: &Certificate) -> bool {
 
 /// A chain's check holds only alternative names to an authority's limits, so under one that has
 /// any, a common name proves nothing.
-fn may_limit_names(authority: &CertificateDer) -> bool {
+pub(crate) fn may_limit_names(authority: &CertificateDer) -> bool {
     decode(authority).ok().is_none_or(|it| has_extension(&it, NAME_CONSTRAINTS))
 }
 
@@ -140,6 +197,12 @@ impl ServerCertVerifier for Judge {
         let Some(authorities) = &self.authorities else {
             return Ok(ServerCertVerified::assertion());
         };
+        if let Some(old) = decode_old(certificate) {
+            verify_chain(&old, intermediates, authorities, self.algorithms.all, now)?;
+            let is_named = !self.checks_name || has_common_name(&old, &host.to_str());
+            let misnamed = CertificateError::NotValidForName.into();
+            return is_named.then(ServerCertVerified::assertion).ok_or(misnamed);
+        }
         let parsed = ParsedCertificate::try_from(certificate)?;
         // One that is its own authority needs no chain. The handshake proves that the server has its key.
         if authorities.contains(certificate) && stands_alone(&decode(certificate)?) {
@@ -171,9 +234,7 @@ impl ServerCertVerifier for Judge {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.if_identifying(|| {
-            verify_tls12_signature(message, certificate, signed, &self.algorithms)
-        })
+        self.check_handshake(certificate, (message, signed), false)
     }
 
     fn verify_tls13_signature(
@@ -182,9 +243,7 @@ impl ServerCertVerifier for Judge {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.if_identifying(|| {
-            verify_tls13_signature(message, certificate, signed, &self.algorithms)
-        })
+        self.check_handshake(certificate, (message, signed), true)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -313,18 +372,74 @@ mod tests {
         })
     }
 
-    #[test]
-    fn a_server_must_have_its_key_unless_any_certificate_will_do() {
-        use x509_cert::der::Encode;
-        let (key, other) = (KeyPair::generate().unwrap(), KeyPair::generate().unwrap());
-        let own = of_common_name("db").self_signed(&key).unwrap();
-        for trust in [Trust::Host(&own.pem()), Trust::Authority(&own.pem())] {
-            assert_eq!(shakes_hands(trust, own.der().to_vec(), &key), [true; 2]);
-            assert_eq!(shakes_hands(trust, own.der().to_vec(), &other), [false; 2]);
-        }
-        let mut old = decode(own.der()).unwrap();
+    /// The same as version 1, signed by `key`.
+    fn aged(certificate: &rcgen::Certificate, key: &KeyPair) -> Vec<u8> {
+        use rcgen::SigningKey;
+        let mut old = decode(certificate.der()).unwrap();
         old.tbs_certificate.version = x509_cert::Version::V1;
         old.tbs_certificate.extensions = None;
-        assert_eq!(shakes_hands(Trust::Anyone, old.to_der().unwrap(), &key), [true; 2]);
+        let signature = key.sign(&old.tbs_certificate.to_der().unwrap()).unwrap();
+        old.signature = x509_cert::der::asn1::BitString::from_bytes(&signature).unwrap();
+        old.to_der().unwrap()
+    }
+
+    #[test]
+    fn a_server_must_have_its_key_unless_any_certificate_will_do() {
+        let (key, other) = (KeyPair::generate().unwrap(), KeyPair::generate().unwrap());
+        let own = of_common_name("db").self_signed(&key).unwrap();
+        for trust in [Trust::Host(&own.pem()), Trust::Authority(&own.pem()), Trust::KeyHolder] {
+            for shown in [own.der().to_vec(), aged(&own, &key)] {
+                assert_eq!(shakes_hands(trust, shown.clone(), &key), [true; 2]);
+                assert_eq!(shakes_hands(trust, shown, &other), [false; 2]);
+            }
+        }
+        assert_eq!(shakes_hands(Trust::Anyone, aged(&own, &key), &key), [true; 2]);
+    }
+
+    #[test]
+    fn a_certificate_of_version_1_needs_a_sound_chain_and_its_name() {
+        let ((root, by_root), now) = (self_signed(&[]), UnixTime::now());
+        let key = KeyPair::generate().unwrap();
+        let passes = |pem: &str, chain: &[Vec<u8>], host: &str, now| {
+            let chain: Vec<_> = chain.iter().cloned().map(CertificateDer::from).collect();
+            let (judge, host) = (Judge::new(Trust::Host(pem)).unwrap(), host.try_into().unwrap());
+            judge.verify_server_cert(&chain[0], &chain[1..], &host, &[], now).is_ok()
+        };
+        let server = of_common_name("x").signed_by(&key, &by_root).unwrap();
+        let chain = [aged(&server, by_root.key())];
+        assert!(passes(&root.pem(), &chain, "x", now));
+        assert!(!passes(&root.pem(), &chain, "y", now));
+        assert!(!passes(&self_signed(&[]).0.pem(), &chain, "x", now));
+        assert!(!passes(&root.pem(), &[aged(&server, &key)], "x", now));
+        assert!(!passes(&root.pem(), &chain, "x", UnixTime::since_unix_epoch(Default::default())));
+
+        type Change = fn(&mut CertificateParams);
+        let changes: [(Change, bool); 6] = [
+            (|_| {}, true),
+            (|it| it.is_ca = IsCa::ExplicitNoCa, false),
+            (|it| it.not_after = rcgen::date_time_ymd(2000, 1, 1), false),
+            (|it| it.key_usages = vec![rcgen::KeyUsagePurpose::DigitalSignature], false),
+            (|it| it.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth], false),
+            (
+                |it| {
+                    let permitted_subtrees = vec![GeneralSubtree::DnsName("y".into())];
+                    it.name_constraints =
+                        Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+                },
+                false,
+            ),
+        ];
+        for (at, (change, is_sound)) in changes.into_iter().enumerate() {
+            let (mut params, its_key) = (of_common_name("between"), KeyPair::generate().unwrap());
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            change(&mut params);
+            let between = params.signed_by(&its_key, &by_root).unwrap();
+            let issuer = Issuer::new(params, its_key);
+            let server = aged(&of_common_name("x").signed_by(&key, &issuer).unwrap(), issuer.key());
+            let chain = [server.clone(), between.der().to_vec()];
+            assert_eq!(passes(&root.pem(), &chain, "x", now), is_sound, "{at}");
+            // One of version 1 does not say that it is an authority.
+            assert!(!passes(&root.pem(), &[server, aged(&between, by_root.key())], "x", now));
+        }
     }
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::authentication::sasl::{
+    ChannelBinding, SCRAM_SHA_256, SCRAM_SHA_256_PLUS, ScramSha256,
+};
 use tokio::time::timeout;
 use tributary_schema::Server;
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -78,10 +80,18 @@ impl Connection {
             let missing = || SqlError::new(SqlState::INVALID_PASSWORD, "a password is needed");
             server.password.as_ref().map(|secret| secret.0.as_bytes()).ok_or_else(missing)
         };
+        let mut must_bind = server.tls.is_bound();
         loop {
             let message = self.0.receive().await?;
             match (message.tag, &message.body[..]) {
                 (b'E', _) => return Err(message.error()),
+                (b'R', [0, 0, 0, 10, offered @ ..]) => {
+                    prove_by_scram(&mut self.0, password()?, offered, server.tls.is_bound())
+                        .await?;
+                    must_bind = false;
+                }
+                // Before the password is given to whoever asks for it.
+                (b'R' | b'Z', _) if must_bind => return Err(unbound()),
                 (b'Z', _) => return Ok(()),
                 (b'R', [0, 0, 0, 0 | 12, ..]) => {}
                 (b'R', [0, 0, 0, 3]) => self.send(b'p', &[password()?, b"\0"]).await?,
@@ -89,11 +99,15 @@ impl Connection {
                     let hash = md5_hash(server.user.as_bytes(), password()?, [a, b, c, d]);
                     self.send(b'p', &[hash.as_bytes(), b"\0"]).await?;
                 }
-                (b'R', [0, 0, 0, 10, ..]) => prove_by_scram(&mut self.0, password()?).await?,
                 (b'R', _) => return Err(SqlError::unsupported("this way of logging in")),
                 _ => {}
             }
         }
+    }
+
+    /// The server's, if the connection is encrypted.
+    pub fn certificate(&self) -> Option<&[u8]> {
+        self.0.certificate.as_deref()
     }
 
     pub(crate) async fn send(&mut self, tag: u8, parts: &[&[u8]]) -> SqlResult<()> {
@@ -168,10 +182,30 @@ impl Connection {
     }
 }
 
-/// Answers a server that has asked for SASL, and checks that it knows the password too.
-pub async fn prove_by_scram(wire: &mut Wire, password: &[u8]) -> SqlResult<()> {
-    let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
-    let mut first = [SCRAM_SHA_256.as_bytes(), b"\0"].concat();
+fn unbound() -> SqlError {
+    let message = "channel binding is required, but PostgreSQL did not bind the login to TLS";
+    SqlError::new(SqlState::INVALID_AUTHORIZATION, message)
+        .with_hint("It needs ssl = on, and scram-sha-256 for this role in pg_hba.conf.")
+}
+
+/// Answers a server that has `offered` these mechanisms of SASL, and checks that it knows the password
+/// too. If the login is bound, so does the one whose certificate was seen.
+pub async fn prove_by_scram(
+    wire: &mut Wire,
+    password: &[u8],
+    offered: &[u8],
+    must_bind: bool,
+) -> SqlResult<()> {
+    let is_offered = offered.split(|byte| *byte == 0).any(|it| it == SCRAM_SHA_256_PLUS.as_bytes());
+    let (mechanism, channel) = if must_bind {
+        let hash = wire.certificate.as_deref().and_then(tributary_security::end_point);
+        let hash = hash.filter(|_| is_offered).ok_or_else(unbound)?;
+        (SCRAM_SHA_256_PLUS, ChannelBinding::tls_server_end_point(hash))
+    } else {
+        (SCRAM_SHA_256, ChannelBinding::unsupported())
+    };
+    let mut scram = ScramSha256::new(password, channel);
+    let mut first = [mechanism.as_bytes(), b"\0"].concat();
     first.put_u32(scram.message().len() as u32);
     first.put_slice(scram.message());
     scram.update(&exchange(wire, &first, 11).await?).map_err(lost)?;

@@ -4,8 +4,8 @@ use tokio_postgres::Config;
 use tokio_postgres::config::{ChannelBinding, Host, SslMode};
 use tributary_schema::{Secret, Server, Tls};
 
-/// Reads a `postgres://` URL, or libpq's `key=value` form. `PGPASSWORD`, `PGSSLMODE` and
-/// `PGSSLROOTCERT` supply what it lacks.
+/// Reads a `postgres://` URL, or libpq's `key=value` form. `PGPASSWORD`, `PGSSLMODE`,
+/// `PGSSLROOTCERT` and `PGCHANNELBINDING` supply what it lacks.
 pub fn parse_url(url: &str) -> Result<Server, String> {
     let (mut mode, mut authority) =
         (std::env::var("PGSSLMODE").ok(), std::env::var("PGSSLROOTCERT").ok());
@@ -13,8 +13,10 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
         (base, query) if base.contains("://") => (format!("{base}?"), query, "&"),
         _ => (String::new(), url, " "),
     };
+    // It goes first, since the last counts.
+    let binding = std::env::var("PGCHANNELBINDING").ok().map(|it| format!("channel_binding={it}"));
+    let mut kept = Vec::from_iter(binding.as_deref());
     // The library knows fewer of these than libpq does.
-    let mut kept = Vec::new();
     for parameter in parameters.split(separator) {
         match parameter.split_once('=') {
             Some(("sslmode", value)) => mode = Some(value.into()),
@@ -26,8 +28,8 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
         "expected a URL such as postgres://user:password@host:5432/database".to_owned()
     })?;
     // The library has read the spellings that are not picked out above, such as `sslmode = require`.
-    let needs_tls = config.get_ssl_mode() == SslMode::Require
-        || config.get_channel_binding() == ChannelBinding::Require;
+    let is_bound = config.get_channel_binding() == ChannelBinding::Require;
+    let needs_tls = is_bound || config.get_ssl_mode() == SslMode::Require;
     if needs_tls && matches!(mode.as_deref(), None | Some("disable" | "allow" | "prefer")) {
         mode = Some("require".into());
     }
@@ -39,13 +41,14 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
     };
     let user = config.get_user().ok_or("the URL names no user")?;
     let password = config.get_password().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
+    let tls = tls(mode.as_deref(), authority)?;
     Ok(Server {
         host,
         port: config.get_ports().first().copied().unwrap_or(5432),
         database: config.get_dbname().unwrap_or(user).into(),
         user: user.into(),
         password: password.or(std::env::var("PGPASSWORD").ok()).map(Secret),
-        tls: tls(mode.as_deref(), authority)?,
+        tls: if is_bound { Tls::Bound(tls.into()) } else { tls },
     })
 }
 
@@ -76,7 +79,10 @@ mod tests {
             "postgres://u@h?ssl%6dode=require",
             "postgres://u@h?channel_binding=require",
         ] {
-            assert!(!matches!(parse_url(url).unwrap().tls, Tls::Disable | Tls::Prefer), "{url}");
+            assert!(
+                !matches!(parse_url(url).unwrap().tls.mode(), Tls::Disable | Tls::Prefer),
+                "{url}"
+            );
         }
     }
 }

@@ -62,7 +62,8 @@ pub struct Wire {
     pub stream: Box<dyn Stream>,
     /// What has been read and not yet taken.
     pub input: BytesMut,
-    pub is_encrypted: bool,
+    /// If it is encrypted: the server's. If logins are to be bound, it has proved to have the key.
+    pub certificate: Option<Vec<u8>>,
 }
 
 pub struct Message {
@@ -85,14 +86,15 @@ impl Wire {
     }
 
     async fn dial(Server { host, port, tls, .. }: &Server) -> SqlResult<Wire> {
-        let wire = |stream, is_encrypted| Wire { stream, input: BytesMut::new(), is_encrypted };
+        let wire = |stream, certificate| Wire { stream, input: BytesMut::new(), certificate };
+        let (is_bound, tls) = (tls.is_bound(), tls.mode());
         if host.starts_with('/') {
             let stream = UnixStream::connect(socket_path(host, *port)).await;
-            return Ok(wire(Box::new(stream.map_err(lost)?), false));
+            return Ok(wire(Box::new(stream.map_err(lost)?), None));
         }
         let mut stream = tcp(host, *port).await.map_err(lost)?;
         if *tls == Tls::Disable {
-            return Ok(wire(stream, false));
+            return Ok(wire(stream, None));
         }
         stream.write_all(&SSL_REQUEST).await.map_err(lost)?;
         match (stream.read_u8().await.map_err(lost)?, tls) {
@@ -100,12 +102,16 @@ impl Wire {
                 let trust = match tls {
                     Tls::Verify(pem) => Trust::Host(pem),
                     Tls::VerifyCa(pem) => Trust::Authority(pem),
-                    Tls::Disable | Tls::Prefer | Tls::Require => Trust::Anyone,
+                    _ if is_bound => Trust::KeyHolder,
+                    _ => Trust::Anyone,
                 };
                 let stream = tributary_security::encrypt_to(stream, host, trust).await;
-                Ok(wire(Box::new(stream.map_err(lost)?), true))
+                let stream = stream.map_err(lost)?;
+                let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+                let certificate = shown.ok_or_else(|| lost("it has no certificate"))?.to_vec();
+                Ok(wire(Box::new(stream), Some(certificate)))
             }
-            (b'N', Tls::Prefer) => Ok(wire(stream, false)),
+            (b'N', Tls::Prefer) => Ok(wire(stream, None)),
             _ => Err(lost("it does not offer TLS")),
         }
     }

@@ -4,13 +4,19 @@
 //! The exception is SCRAM with TLS on both sides, which is designed to fail through a relay. The
 //! client is then asked for its password, inside TLS, and the node does the SCRAM.
 //!
+//! With `channel_binding=require`, a client is relayed only to a server that has the certificate to
+//! which a login of the cluster's own was bound. That holds however the client logs in.
+//!
 //! Invariant: a secure node lets nobody in whom PostgreSQL did not ask for a password. PostgreSQL
 //! sees only the node's address, so a rule that trusts it would trust the world.
 
 use bytes::BytesMut;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tributary_schema::Server;
-use tributary_upstream::{KEEPALIVE_SETTINGS, Message, Wire, prove_by_scram, put_message};
+use tributary_upstream::{
+    Connection, KEEPALIVE_SETTINGS, Message, Wire, prove_by_scram, put_message,
+};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Client;
@@ -30,6 +36,28 @@ pub struct Login {
     pub user: String,
 }
 
+/// The last certificate that PostgreSQL has proved to be its own, with the settings that it was under.
+#[derive(Default)]
+pub struct Proven(Mutex<Option<(Server, Vec<u8>)>>);
+
+impl Proven {
+    /// Fails if binding is required, and the `wire` may lead to someone in between.
+    async fn check(&self, server: &Server, wire: &Wire) -> SqlResult<()> {
+        let is_shown = |(to, proven): &(Server, Vec<u8>)| {
+            to == server && wire.certificate.as_ref() == Some(proven)
+        };
+        if !server.tls.is_bound() || self.0.lock().as_ref().is_some_and(is_shown) {
+            return Ok(());
+        }
+        let bound = Connection::open(server).await?;
+        let proven = bound.certificate().map(|it| (server.clone(), it.to_vec()));
+        let is_same = proven.as_ref().is_some_and(is_shown);
+        *self.0.lock() = proven;
+        let message = "the server has another certificate than the one that PostgreSQL has proved";
+        is_same.then_some(()).ok_or_else(|| SqlError::new(SqlState::CONNECTION_FAILURE, message))
+    }
+}
+
 pub fn packet(code: i32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32 + 8).to_be_bytes(), &code.to_be_bytes(), body].concat()
 }
@@ -43,7 +71,7 @@ fn parameter<'a>(startup: &'a [u8], wanted: &str) -> Option<&'a [u8]> {
 
 pub async fn log_in(
     client: &mut impl Client,
-    server: &Server,
+    (server, proven): (&Server, &Proven),
     (code, startup): (i32, &[u8]),
     is_secure: bool,
 ) -> SqlResult<Login> {
@@ -53,6 +81,7 @@ pub async fn log_in(
         database == Some(server.database.as_bytes()) && parameter(startup, "replication").is_none();
     let user = String::from_utf8_lossy(parameter(startup, "user").unwrap_or_default()).into_owned();
     let wire = Wire::open(server).await?;
+    proven.check(server, &wire).await?;
     let mut login = Login { wire, greeting: BytesMut::new(), key: 0, is_followed, user };
     login.wire.send(&packet(code, &[KEEPALIVE_SETTINGS, startup].concat())).await?;
     let mut was_asked = false;
@@ -64,7 +93,7 @@ pub async fn log_in(
             (b'R', [0, 0, 0, 0]) if is_secure && !was_asked => return Err(trusted()),
             (b'R', [0, 0, 0, 0 | 12, ..]) => put_message(&mut login.greeting, tag, &[body]),
             (b'R', _) => {
-                login.challenge(client, &message, is_secure).await?;
+                login.challenge(client, &message, is_secure, server.tls.is_bound()).await?;
                 was_asked = true;
             }
             _ => put_message(&mut login.greeting, tag, &[body]),
@@ -89,11 +118,13 @@ impl Login {
         client: &mut impl Client,
         message: &Message,
         is_secure: bool,
+        must_bind: bool,
     ) -> SqlResult<()> {
         let is_sasl = message.body.starts_with(&[0, 0, 0, 10]);
-        if is_sasl && is_secure && self.wire.is_encrypted {
+        if is_sasl && is_secure && self.wire.certificate.is_some() {
             let response = self.ask(client, &[0, 0, 0, 3]).await?;
-            return prove_by_scram(&mut self.wire, Body(&response).name()?).await;
+            let (password, offered) = (Body(&response).name()?, &message.body[4..]);
+            return prove_by_scram(&mut self.wire, password, offered, must_bind).await;
         }
         // The client cannot bind to a channel that it does not see.
         let challenge = if is_sasl { b"\0\0\0\x0aSCRAM-SHA-256\0\0" } else { &message.body[..] };

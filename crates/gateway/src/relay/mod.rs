@@ -80,6 +80,7 @@ pub struct Relaying {
     pub follow: Follow,
     routes: routes::Routes,
     zones: zones::Verdicts,
+    proven: login::Proven,
     spillway: Spillway,
     cached_reads: Counter,
     pub relayed_reads: Counter,
@@ -96,6 +97,7 @@ impl Relaying {
             follow,
             routes: Default::default(),
             zones: Default::default(),
+            proven: Default::default(),
             spillway: Spillway::new(),
             cached_reads,
             relayed_reads,
@@ -147,7 +149,8 @@ async fn admit(
     let canceller = Arc::<Canceller>::default();
     _ = hang_up.map(|hang_up| canceller.hang_up.set(hang_up));
     let entry = async {
-        let login = login::log_in(&mut client, server, (code, &startup), shared.secrets.is_some());
+        let way = (server, &shared.relaying.proven);
+        let login = login::log_in(&mut client, way, (code, &startup), shared.secrets.is_some());
         let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
         let login = timeout(LOGIN_PATIENCE, login).await.map_err(slow)??;
         let seat = shared.connections.admit(login.key << 1, canceller.clone()).await?;

@@ -4,6 +4,7 @@
 //! answered repeats the read until one has, and checks each answer on the way.
 
 mod access;
+mod binding;
 mod exactness;
 mod harmless;
 mod history;
