@@ -85,7 +85,7 @@ impl<C: Client> RelayedSession<'_, C> {
              UNION ALL SELECT NULL FROM pg_catalog.pg_database WHERE pg_catalog.nameeq(datname, {database})
                 AND (pg_catalog.pg_has_role(datdba, 'USAGE') OR pg_catalog.pg_has_role({user}, 'MEMBER'))"
         );
-        Ok(Ownership(self.inquire_upstream(&question).await?.into_iter().flatten().collect()))
+        Ok(Ownership(self.inquire_texts(&question).await?.into_iter().collect()))
     }
 
     pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Attempt<()> {
@@ -96,7 +96,7 @@ impl<C: Client> RelayedSession<'_, C> {
         match edit.objection(exists) {
             Some(error) if !edit.may_skip => return Err(error.into()),
             Some(error) => {
-                self.out.notice(&format!("{}, skipping", error.message));
+                self.notice(&format!("{}, skipping", error.message)).await?;
                 let may_wait = exists && !self.talk.in_upstream_block();
                 return if may_wait { self.await_cache(&edit.name).await } else { Ok(()) };
             }
@@ -154,7 +154,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 Err(Stop::Failed(error)) => {
                     let message =
                         format!("{} {} failed at commit: {}", edit.tag(), edit.name, error.message);
-                    self.out.warning(error.state, &message);
+                    self.warn(error.state, &message).await?;
                 }
                 Err(Stop::Ended) => return Err(Ended),
                 _ => {}
@@ -176,7 +176,7 @@ impl<C: Client> RelayedSession<'_, C> {
         match self.follow().create_cache(name, sql, &candidate).await {
             // This node had not heard of it yet.
             Err(error) if *may_skip && error.state == SqlState::DUPLICATE_OBJECT => {
-                self.out.notice(&format!("{}, skipping", error.message));
+                self.notice(&format!("{}, skipping", error.message)).await?;
             }
             created => created?,
         }
@@ -196,7 +196,7 @@ impl<C: Client> RelayedSession<'_, C> {
             && let Err(error) = self.follow().unpublish(tables).await
         {
             let warning = format!("its tables may still be published: {}", error.message);
-            self.out.warning(SqlState::WARNING, &warning);
+            self.warn(SqlState::WARNING, &warning).await?;
         }
         Ok(())
     }
@@ -217,7 +217,11 @@ impl<C: Client> RelayedSession<'_, C> {
             false => ("BEGIN", &["ROLLBACK"]),
         };
         self.ask_upstream(begin).await?;
-        for setting in ["search_path = public, pg_temp", "lock_timeout = '2s'"] {
+        let start = self.out.0.len();
+        let encoding = self.talk.has_other_encoding.then_some("client_encoding = 'UTF8'");
+        for setting in
+            encoding.into_iter().chain(["search_path = public, pg_temp", "lock_timeout = '2s'"])
+        {
             put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
         }
         put_own_description(&mut self.talk.to_send, sql.as_bytes());
@@ -228,6 +232,7 @@ impl<C: Client> RelayedSession<'_, C> {
             // A session that is left inside our transaction cannot go on.
             self.ask_upstream(statement).await.map_err(|_| Stop::Ended)?;
         }
+        self.hide_changes_of_encoding(start);
         Ok(described.and_then(|all| all.last().map_or(Ok(Vec::new()), Message::columns)))
     }
 
@@ -241,14 +246,14 @@ impl<C: Client> RelayedSession<'_, C> {
             // The statement has taken effect either way, so it must not say that it can be retried.
             let Some(wanted) = catalog.upstream.as_ref().and_then(|it| it.caches.get(name)) else {
                 let warning = "it is not ready: it was dropped while it was being built";
-                self.out.warning(SqlState::WARNING, warning);
+                self.warn(SqlState::WARNING, warning).await?;
                 return Ok(());
             };
             if let Some(problem) = &wanted.problem {
                 let warning = format!(
                     "the queries of cache \"{name}\" are sent to PostgreSQL for now: {problem}"
                 );
-                self.out.warning(SqlState::WARNING, &warning);
+                self.warn(SqlState::WARNING, &warning).await?;
                 return Ok(());
             }
             let step = async {
@@ -274,7 +279,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 for table in
                     tables.filter(|it| it.state == "copying" && wanted.tables.contains(&it.name))
                 {
-                    self.out.notice(&format!("copying table {}: {}", table.name, table.detail));
+                    self.notice(&format!("copying table {}: {}", table.name, table.detail)).await?;
                 }
                 if self.send_now().await.is_err() {
                     break;
@@ -282,7 +287,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         }
         // The client has gone. That is no error, since its commit may have more caches to make.
-        self.out.warning(SqlState::WARNING, "it is not ready: it goes on being built");
+        self.warn(SqlState::WARNING, "it is not ready: it goes on being built").await?;
         Ok(())
     }
 

@@ -57,8 +57,9 @@ impl Statement {
         Statement { definition, traits, route: None, agreed: None, predates_settings: false }
     }
 
-    pub fn text(&self) -> Option<&str> {
-        Body(&self.definition).text().ok()
+    /// In the session's encoding.
+    pub fn text(&self) -> Option<&[u8]> {
+        Body(&self.definition).name().ok()
     }
 
     pub fn is_own(&self) -> bool {
@@ -225,9 +226,9 @@ impl Conversation {
     }
 
     /// Whether PostgreSQL, which must be idle, would find the statements in `text` that we do.
-    pub fn reads_alike(&self, text: &str) -> bool {
+    pub fn reads_alike(&self, text: &[u8]) -> bool {
         let is_usual = !self.has_backslash_escapes && !self.has_ascii_trails;
-        is_usual || !Traits::of(text.as_bytes()).is_ambiguous
+        is_usual || !Traits::of(text).is_ambiguous
     }
 
     /// Whether PostgreSQL has answered all that it was sent.

@@ -59,6 +59,8 @@ pub struct Reader {
     is_skipping: bool,
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
+    /// Texts of this batch that are in another encoding, each with what it says.
+    pub decoded: Vec<(Vec<u8>, String)>,
 }
 
 impl Reader {
@@ -115,6 +117,8 @@ pub enum Stop {
     Unvetted,
     /// It has yet to be vetted for these.
     Zones(Vec<Zone>),
+    /// This text has yet to be converted from the session's encoding.
+    Undecoded(Vec<u8>),
     /// The caches are late, or have refused a fill.
     Unready,
     /// While it waited for them.
@@ -266,11 +270,11 @@ impl<C: Client> RelayedSession<'_, C> {
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));
             let name = if tag == b'Q' { Ok(&b""[..]) } else { body.name() };
-            let text = Body(body.0).text().unwrap_or_default();
+            let text = Body(body.0).name().unwrap_or_default();
             let kind = match tag {
-                b'Q' | b'P' => Traits::of(text.as_bytes()).kind,
+                b'Q' | b'P' => Traits::of(text).kind,
                 b'B' if !text.is_empty() => {
-                    self.talk.statement(text.as_bytes()).map_or(Kind::Other, |it| it.traits.kind)
+                    self.talk.statement(text).map_or(Kind::Other, |it| it.traits.kind)
                 }
                 _ => continue,
             };
@@ -279,9 +283,11 @@ impl<C: Client> RelayedSession<'_, C> {
                     return self.following.is_some();
                 }
                 (Kind::Begin(_) | Kind::End(_), _) => continue,
-                (Kind::Select, b'Q') => self.route_query(text).map(|(route, _)| route),
+                (Kind::Select, b'Q') => {
+                    str::from_utf8(text).ok().and_then(|text| Some(self.route_query(text)?.0))
+                }
                 (Kind::Select, b'P') if name == Ok(b"") => self.route(body.0),
-                (Kind::Select, b'B') => self.route_statement(text.as_bytes()),
+                (Kind::Select, b'B') => self.route_statement(text),
                 _ => None,
             };
             if route.as_ref().is_none_or(|route| route.cached.is_none()) {
@@ -347,6 +353,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 require(if is_renewal { self.renew_vetting().await? } else { self.vet().await? })
             }
             Stop::Zones(zones) => Ok(self.vet_zones(zones).await?),
+            Stop::Undecoded(text) => self.decode(text).await,
             Stop::Unready => {
                 let since = *efforts.waiting_since.get_or_insert_with(Instant::now);
                 self.await_caches(Duration::ZERO, since).await
@@ -410,6 +417,7 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Returns false, having sent nothing, if the batch is for PostgreSQL. That must be idle.
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<bool, Ended> {
         self.reader.missed = None;
+        self.reader.decoded.clear();
         if self.following.is_none() {
             return Ok(false);
         }
@@ -449,7 +457,11 @@ impl<C: Client> RelayedSession<'_, C> {
                     }
                 }
             };
+            let (start, must_encode) = (self.out.0.len(), error.is_some());
             self.conclude(batch, draft, error);
+            if must_encode {
+                Box::pin(self.encode_diagnostics(start)).await?;
+            }
             return Ok(true);
         }
     }
@@ -513,17 +525,18 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     async fn query(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
-        let text = body.text().or_relay()?;
+        let text = body.name().or_relay()?;
         require(body.0.is_empty())?;
-        let (action, params) = match Traits::of(text.as_bytes()).kind {
+        let (action, params) = match Traits::of(text).kind {
             Kind::Select => {
+                let text = str::from_utf8(text).ok().or_relay()?;
                 let (route, params) = self.route_query(text).or_relay()?;
                 self.permit(&route)?;
                 (Action::Read(route), params)
             }
             Kind::Script => {
                 require(self.talk.reads_alike(text))?;
-                self.begin_script(text.as_bytes());
+                self.begin_script(text);
                 return Ok(());
             }
             kind => (self.other_action(kind, text, draft)?, Params::new()),
@@ -533,12 +546,20 @@ impl<C: Client> RelayedSession<'_, C> {
         self.execute(portal, 0, draft).await
     }
 
-    fn other_action(&self, kind: Kind, text: &str, draft: &mut Draft) -> Attempt<Action> {
+    fn other_action(&self, kind: Kind, text: &[u8], draft: &mut Draft) -> Attempt<Action> {
         match kind {
-            Kind::Begin(tag) => Ok(Action::Begin(tag, Bytes::copy_from_slice(text.as_bytes()))),
+            Kind::Begin(tag) => Ok(Action::Begin(tag, Bytes::copy_from_slice(text))),
             Kind::End(tag) => Ok(Action::End(tag)),
             Kind::Own | Kind::Explain { .. } => {
                 require(self.talk.reads_alike(text))?;
+                // An `EXPLAIN` is passed on as it came, and no cache serves another encoding.
+                let is_foreign =
+                    kind == Kind::Own && self.talk.has_other_encoding && !text.is_ascii();
+                let text = if is_foreign {
+                    self.decoded(text)?
+                } else {
+                    str::from_utf8(text).ok().or_relay()?
+                };
                 let own = self.understand(kind, text)?;
                 draft.has_own = true;
                 Ok(Action::Own(Box::new(own)))

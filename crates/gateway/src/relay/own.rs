@@ -229,7 +229,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         // A shape may hold literals, so it is shown only to a role that could have sent it.
         let question =
             "SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')";
-        let roles = self.inquire_upstream(question).await?.into_iter().flatten().flatten();
+        let roles = self.inquire_texts(question).await?.into_iter().flatten();
         let mut shapes =
             self.shared().uncached.sent_by(&roles.chain([self.user.clone()]).collect());
         let scratch =

@@ -93,12 +93,17 @@ impl Raw {
     }
 
     fn read(&mut self) -> io::Result<String> {
+        self.read_whole().map(|(tag, body)| summarise(tag, &body))
+    }
+
+    /// A message's tag and its body, as they were sent.
+    pub fn read_whole(&mut self) -> io::Result<(u8, Vec<u8>)> {
         let mut header = [0; 5];
         self.stream.read_exact(&mut header)?;
         let [tag, length @ ..] = header;
         let mut body = vec![0; u32::from_be_bytes(length) as usize - 4];
         self.stream.read_exact(&mut body)?;
-        Ok(summarise(tag, &body))
+        Ok((tag, body))
     }
 
     /// Reads up to a message with this tag, or to the end of the connection.

@@ -349,3 +349,42 @@ async fn statements_of_ours_answer_in_the_sessions_encoding() {
     raw.query("SET client_encoding = KOI8R");
     assert!(raw.query("SHOW CACHES").concat().contains("22P05"));
 }
+
+#[tokio::test]
+async fn statements_of_ours_are_read_in_the_sessions_encoding() {
+    let pair = Pair::start(1).await;
+    let (client, mut raw) = (pair.through(0, "app").await, Raw::start(pair.cluster.port(0), "app"));
+    // It owns a table whose name its encoding lacks, and does not own the database.
+    let setup = "CREATE ROLE cook ROLE app; CREATE TABLE café (id int PRIMARY KEY, thé text);
+        INSERT INTO café VALUES (1, 'é'), (2, 'Ã©'); CREATE TABLE чай ();
+        GRANT CREATE ON SCHEMA public TO cook; ALTER TABLE café OWNER TO cook; ALTER TABLE чай OWNER TO cook";
+    run(&client, setup).await;
+    raw.query("SET ROLE cook; SET client_encoding = LATIN1");
+    let mut say = |messages: &[(u8, &str)]| {
+        for (tag, text) in messages {
+            raw.send(&message(*tag, &Vec::from_iter(text.chars().map(|it| it as u8))));
+        }
+        let replies = std::iter::repeat_with(|| raw.read_whole().unwrap());
+        let replies = replies.take_while(|(tag, _)| *tag != b'Z');
+        let said = String::from_iter(replies.flat_map(|(_, body)| body).map(char::from));
+        assert!(!said.contains("client_encoding"), "{said}");
+        said
+    };
+    let create = "CREATE CACHE crème AS SELECT thé FROM café WHERE id = $1 AND thé = 'é'\0";
+    assert!(say(&[(b'Q', create)]).ends_with("CREATE CACHE\0"));
+    pair.expect_cached(&client, "SELECT thé FROM café WHERE id = 1 AND thé = 'é'", "é").await;
+    assert!(say(&[(b'Q', create)]).contains("cache \"crème\" already exists"));
+    let script = "BEGIN; DROP CACHE IF EXISTS brûlée; DROP CACHE crème; COMMIT\0";
+    assert!(say(&[(b'Q', script)]).contains("cache \"brûlée\" does not exist, skipping"));
+    // These bytes are valid in UTF-8 too.
+    let parse = "\0CREATE CACHE c AS SELECT count(*) FROM cafe WHERE tea = 'Ã©'\0\0\0";
+    run(
+        &client,
+        "CREATE TABLE cafe (id int PRIMARY KEY, tea text); ALTER TABLE cafe OWNER TO cook",
+    )
+    .await;
+    let said = say(&[(b'P', parse), (b'B', "\0\0\0\0\0\0\0\0"), (b'E', "\0\0\0\0\0"), (b'S', "")]);
+    assert!(said.ends_with("CREATE CACHE\0"), "{said}");
+    let caches = answer(&client, "SHOW CACHES").await;
+    assert!(caches.contains("'Ã©'") && !caches.contains("crème"), "{caches}");
+}
