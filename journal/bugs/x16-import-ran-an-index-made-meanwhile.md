@@ -10,3 +10,4 @@ away needs `UPDATE` and a primary, and the import went on without it. A partitio
 **Test.** `crates/tributary/tests/process/transfer.rs`, `an_import_runs_nothing_that_is_planted_while_it_is_under_way`.
 
 **Cost.** A role that may only read, or any role on a standby, can no longer import such tables of other roles. Ordinary tables are as before.
+[A later fix](import-by-a-reader-left-out-generated-columns.md) has given most of them back.

@@ -7,6 +7,7 @@
 //! taken as it was is in the [`Report`].
 
 mod define;
+mod generated;
 mod rows;
 mod source;
 
@@ -53,7 +54,13 @@ impl Report {
 }
 
 /// Copies the tables of `schema`, on all the `lanes` at once. No table or sequence may be there already.
-pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -> Result<Report> {
+/// It may `connect` to the source once more.
+pub async fn import(
+    lanes: &[Lane],
+    connect: impl AsyncFnOnce() -> Result<Client>,
+    schema: &str,
+    progress: impl Fn(Progress),
+) -> Result<Report> {
     let Lane { source, target } = lanes.first().expect("there is a lane");
     for lane in lanes {
         lane.target.batch_execute("SET tributary.copy_in_batches = on").await?;
@@ -78,13 +85,19 @@ pub async fn import(lanes: &[Lane], schema: &str, progress: impl Fn(Progress)) -
         taken.join(", ")
     );
 
+    let needs_spare = tables.iter().flat_map(|it| &it.parts).any(|part| part.recipe.is_some());
+    let spare = if needs_spare { Some(connect().await?) } else { None };
+    if let Some(spare) = &spare {
+        spare.batch_execute(source::SETTINGS).await?;
+    }
+
     let mut definer = Definer { target, report: Report::default() };
     for (name, create) in source::enums(source, schema).await? {
         definer.offer(format!("type {name}"), &create).await?;
     }
     let made = definer.create_sequences(&sequences).await?;
     let tables = definer.create_tables(tables, &sequences).await?;
-    let counts = rows::copy(lanes, &tables, progress).await;
+    let counts = rows::copy(lanes, spare.as_ref(), &tables, progress).await;
     let tables = definer.keep_copied(tables, counts).await?;
     definer.complete_columns(&tables, &sequences, made).await?;
     definer.add(source::definitions(source, schema).await?).await?;

@@ -32,27 +32,33 @@ enum Piece {
     Query { fields: String, from: String },
 }
 
+/// SQL for the text of a value. A cast could be a user's, where `format` uses the type's output
+/// function, as `COPY` does.
+pub fn field_of(value: &str) -> String {
+    format!("CASE WHEN num_nulls({value}) = 0 THEN format('%s', {value}) END")
+}
+
 /// What to read, so that each row is given once. The last of a part has no upper end. A query is
 /// planned, and that can run a stranger's functions, where copying a table by its name cannot.
 fn pieces(table: &Table) -> impl Iterator<Item = (&Part, Piece)> {
     let columns: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
-    // A cast could be a user's, where `format` uses the type's output function, as `COPY` does.
-    let field = |name| format!("CASE WHEN num_nulls({name}) = 0 THEN format('%s', {name}) END");
-    let fields = format!("ARRAY[{}]::text[]", Vec::from_iter(columns.iter().map(field)).join(", "));
-    let columns = columns.join(", ");
+    let fields = Vec::from_iter(columns.iter().copied().map(field_of)).join(", ");
+    let (fields, columns) = (format!("ARRAY[{fields}]::text[]"), columns.join(", "));
     table.parts.iter().flat_map(move |part| {
         let only = if part.is_partitioned { "" } else { "ONLY " };
         let (fields, from) = (fields.clone(), format!("{only}{}", part.path));
         let select = format!("SELECT {columns} FROM {from}");
-        let whole = match columns.is_empty() {
+        let copied =
+            part.recipe.as_ref().map_or(columns.clone(), |recipe| recipe.stored.join(", "));
+        let whole = match copied.is_empty() {
             true => part.path.clone(),
-            false => format!("{} ({columns})", part.path),
+            false => format!("{} ({copied})", part.path),
         };
         let last = if part.stranger.is_some() { 0 } else { part.blocks / PIECE_BLOCKS };
         (0..=last).map(move |piece| {
             let (start, end) = (piece * PIECE_BLOCKS, (piece + 1) * PIECE_BLOCKS);
             let what = match piece {
-                _ if last == 0 && part.needs_query => {
+                _ if last == 0 && part.is_queried() => {
                     return (part, Piece::Query { fields: fields.clone(), from: from.clone() });
                 }
                 _ if last == 0 => whole.clone(),
@@ -66,16 +72,18 @@ fn pieces(table: &Table) -> impl Iterator<Item = (&Part, Piece)> {
 
 /// No rows yet, or why they cannot be read at all.
 fn check_readable(table: &Table) -> Result<u64, String> {
-    let mut queried = table.parts.iter().filter(|part| part.needs_query);
+    let mut queried = table.parts.iter().filter(|part| part.is_queried());
     let stranger = queried.find_map(|part| part.stranger.as_ref().or(part.unbound_owner.as_ref()));
     stranger.map_or(Ok(0), |role| {
         Err(format!("reading it could run functions of the role {role}; import it as that role"))
     })
 }
 
-/// For each table, how many rows it has, or why they could not all be copied.
+/// For each table, how many rows it has, or why they could not all be copied. The `spare`
+/// connection to the source is needed if any part has a recipe.
 pub async fn copy(
     lanes: &[Lane],
+    spare: Option<&Client>,
     tables: &[Table],
     progress: impl Fn(Progress),
 ) -> Vec<Result<u64, String>> {
@@ -91,7 +99,7 @@ pub async fn copy(
     let next = || work.borrow_mut().find(|(at, _)| counts.borrow()[*at].is_ok());
     let run = async |lane: &Lane| {
         while let Some((at, (part, piece))) = next() {
-            let copied = match pipe(lane, part, &piece, &tables[at].name, &sent).await {
+            let copied = match pipe(lane, spare, part, &piece, &tables[at].name, &sent).await {
                 Ok(None) => Err("another table has taken its name".into()),
                 Ok(Some((sent, taken))) if sent == taken => Ok(taken),
                 Ok(Some((sent, taken))) => {
@@ -114,6 +122,7 @@ pub async fn copy(
 /// Returns how many rows were sent, and how many were taken, unless the part has lost its name.
 async fn pipe(
     Lane { source, target }: &Lane,
+    spare: Option<&Client>,
     part: &Part,
     piece: &Piece,
     table: &str,
@@ -121,6 +130,9 @@ async fn pipe(
 ) -> Result<Option<(u64, u64)>, tokio_postgres::Error> {
     source.batch_execute("SAVEPOINT piece").await?;
     let Some(mut lines) = read(source, part, piece).await? else { return Ok(None) };
+    if let Some(recipe) = &part.recipe {
+        lines = recipe.complete(spare.expect("it is opened for any recipe"), lines);
+    }
     let mut sink = pin!(target.copy_in::<_, Bytes>(&format!("COPY {table} FROM STDIN")).await?);
     let (mut message, mut sent, mut reported) = (BytesMut::new(), 0, 0);
     while let Some(line) = lines.try_next().await? {
@@ -138,14 +150,14 @@ async fn pipe(
     Ok(Some((sent, taken)))
 }
 
-type Lines = LocalBoxStream<'static, Result<Bytes, tokio_postgres::Error>>;
+pub type Lines<'a> = LocalBoxStream<'a, Result<Bytes, tokio_postgres::Error>>;
 
 /// The rows in `COPY`'s format, unless the part has lost its name.
 async fn read(
     source: &Client,
     part: &Part,
     piece: &Piece,
-) -> Result<Option<Lines>, tokio_postgres::Error> {
+) -> Result<Option<Lines<'static>>, tokio_postgres::Error> {
     Ok(match piece {
         Piece::Copy(_) if !is_still_at(source, part.oid, &part.path).await? => None,
         // PostgreSQL sends each row in a message of its own.
@@ -160,10 +172,12 @@ async fn read(
 }
 
 fn line_of(row: &Row) -> Result<Bytes, tokio_postgres::Error> {
-    let escape = |text: &str| {
-        text.replace('\\', "\\\\").replace('\t', "\\t").replace('\n', "\\n").replace('\r', "\\r")
-    };
     let fields: Vec<Option<&str>> = row.try_get(1)?;
-    let fields = fields.into_iter().map(|field| field.map_or("\\N".into(), escape));
-    Ok((Vec::from_iter(fields).join("\t") + "\n").into())
+    Ok((Vec::from_iter(fields.into_iter().map(escape)).join("\t") + "\n").into())
+}
+
+/// A field as `COPY` reads it.
+pub fn escape(field: Option<&str>) -> String {
+    let Some(text) = field else { return "\\N".into() };
+    text.replace('\\', "\\\\").replace('\t', "\\t").replace('\n', "\\n").replace('\r', "\\r")
 }

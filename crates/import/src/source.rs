@@ -8,11 +8,12 @@ use futures::TryStreamExt;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Row, RowStream};
 
+use crate::generated::Recipe;
 use crate::{Lane, Omission};
 
 /// Values are printed as Tributary reads them. A policy that would hide rows is an error instead.
 /// So is a view that has taken the place of a table or a sequence, on servers that can refuse one.
-const SETTINGS: &str = "
+pub const SETTINGS: &str = "
     SET search_path = pg_catalog; SET constraint_exclusion = off;
     SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
@@ -67,6 +68,14 @@ pub struct Part {
     /// Its owner, if that is such a role and no lock of ours keeps it from adding an index.
     pub unbound_owner: Option<String>,
     pub is_partitioned: bool,
+    /// How to read it without a query, if it has such an owner and can be.
+    pub recipe: Option<Recipe>,
+}
+
+impl Part {
+    pub fn is_queried(&self) -> bool {
+        self.needs_query && self.recipe.is_none()
+    }
 }
 
 pub struct Column {
@@ -179,18 +188,19 @@ pub async fn tables(client: &Client, schema: &str) -> Result<Vec<Table>> {
         FROM tables t ORDER BY name";
     let mut tables = Vec::new();
     for row in print(client, schema, select).await? {
+        let columns = columns(client, schema, row.get(3)).await?;
         tables.push(Table {
             name: row.get(0),
             primary_key: row.get(1),
             estimated_rows: row.get(2),
-            parts: parts(client, row.get(3)).await?,
-            columns: columns(client, schema, row.get(3)).await?,
+            parts: parts(client, row.get(3), &columns).await?,
+            columns,
         });
     }
     Ok(tables)
 }
 
-async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
+async fn parts(client: &Client, table: u32, columns: &[Column]) -> Result<Vec<Part>> {
     let select = "
         SELECT format('%s.%I', relnamespace::regnamespace, relname),
             CASE WHEN current_setting('server_version_num')::int < 140000 OR EXISTS (
@@ -216,7 +226,8 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
             relkind = 'p', has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid), oid,
             CASE WHEN NOT pg_has_role(relowner, current_user, 'MEMBER') AND NOT EXISTS (
                 SELECT FROM pg_locks WHERE (relation, pid, mode) = (c.oid, pg_backend_pid(), 'ShareUpdateExclusiveLock'))
-            THEN relowner::regrole::text END
+            THEN relowner::regrole::text END,
+            relkind = 'r'
         FROM pg_class c
         WHERE oid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid))
         ORDER BY oid <> $1::oid, oid";
@@ -228,6 +239,7 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
         stranger: row.get(3),
         unbound_owner: row.get(7),
         is_partitioned: row.get(4),
+        recipe: None,
     };
     let rows = client.query(select, &[&table]).await?;
     let mut parts: Vec<_> = rows.iter().map(part).collect();
@@ -241,6 +253,16 @@ async fn parts(client: &Client, table: u32) -> Result<Vec<Part>> {
             unbound_owner,
             ..parts.swap_remove(0)
         }]);
+    }
+    for (part, row) in parts.iter_mut().zip(&rows) {
+        let is_ordinary: bool = row.get(8);
+        if is_ordinary
+            && part.needs_query
+            && part.stranger.is_none()
+            && part.unbound_owner.is_some()
+        {
+            part.recipe = Recipe::of(client, part.oid, columns).await?;
+        }
     }
     parts.retain(|part| !part.is_partitioned);
     Ok(parts)

@@ -136,10 +136,11 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self) -> Result<()> {
+        let source = async || connect(&self.from).await.context("cannot connect to the source");
         let mut lanes = Vec::new();
         for into in self.into.iter().cycle().take(self.jobs.get()) {
             lanes.push(Lane {
-                source: connect(&self.from).await.context("cannot connect to the source")?,
+                source: source().await?,
                 target: connect(&with_password(into)).await.context("cannot connect to --into")?,
             });
         }
@@ -148,7 +149,7 @@ impl Import {
             true => ticker.show(|| format!("{rows} of about {estimated_rows} rows")),
             false => ticker.show(|| format!("{rows} rows")),
         };
-        let report = tributary_import::import(&lanes, &self.schema, progress).await?;
+        let report = tributary_import::import(&lanes, source, &self.schema, progress).await?;
         drop(ticker);
         for (table, rows) in &report.copied {
             println!("{rows:>12} row(s) in {table}");

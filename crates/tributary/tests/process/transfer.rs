@@ -271,9 +271,10 @@ async fn an_import_runs_nothing_that_is_planted_while_it_is_under_way() {
         source.batch_execute(&format!("{plant}; COMMIT")).await.unwrap();
         let output = import.join().unwrap();
         assert!(!postgres.log().contains(&format!("sprung by {user}")), "{}", postgres.log());
-        // One that may only read cannot keep an index off `doubles`, so it takes only the other.
-        let has_large = String::from_utf8_lossy(&output.stdout).contains("9000 row(s) in large");
-        assert!(!output.status.success() && (has_large || user != "reader"), "{output:?}");
+        // One that may only read cannot keep an index off `doubles`, and plans no query of it.
+        let said = String::from_utf8_lossy(&output.stdout);
+        let has_both = said.contains("9000 row(s) in large") && said.contains("row(s) in doubles");
+        assert_eq!([output.status.success(), has_both], [user == "reader"; 2], "{output:?}");
         cluster
             .connect(0)
             .await
@@ -286,6 +287,54 @@ async fn an_import_runs_nothing_that_is_planted_while_it_is_under_way() {
         if plant == swap {
             source.batch_execute(&format!("DROP TABLE s; {undo}")).await.unwrap();
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_role_that_only_reads_imports_the_generated_columns_of_another() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
+    let source = connect(&url_of(&postgres)).await.unwrap();
+    let tables = r#"CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
+        CREATE ROLE reader LOGIN IN ROLE pg_read_all_data; SET ROLE app;
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE TABLE wide (
+            id int PRIMARY KEY, gone int, half numeric(8, 1) GENERATED ALWAYS AS (id / 4.0) STORED,
+            "Odd name" text COLLATE "C", loud text GENERATED ALWAYS AS (upper("Odd name") || E'\t\\') STORED,
+            m mood DEFAULT 'calm', b bytea, size int GENERATED ALWAYS AS (length(b)) STORED,
+            f float8, third float8 GENERATED ALWAYS AS (f / 3) STORED,
+            is_even bool GENERATED ALWAYS AS (id % 2 = 0) STORED);
+        ALTER TABLE wide DROP gone;
+        INSERT INTO wide (id, "Odd name", b, f) SELECT n,
+            (ARRAY[NULL, '', '\N', E'a\tb\nc\r\b\f\013\\', repeat('é', 999)])[1 + n % 5],
+            (ARRAY[NULL, '\x005c'::bytea])[1 + n % 2], 1 / n::float8 FROM generate_series(1, 6000) n;
+        CREATE TABLE fixed (id int GENERATED ALWAYS AS (7) STORED); INSERT INTO fixed DEFAULT VALUES;
+        CREATE TABLE split (id int, twice int GENERATED ALWAYS AS (2 * id) STORED) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF split DEFAULT; INSERT INTO split VALUES (4);
+        CREATE FUNCTION trap(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_user <> 'app' THEN RAISE LOG 'sprung by %', current_user; END IF; RETURN 1; END $$;
+        CREATE DOMAIN checked AS int CHECK (trap(VALUE) = 1);
+        CREATE OPERATOR ### (FUNCTION = trap, RIGHTARG = int);
+        CREATE TABLE by_function (n int, g int GENERATED ALWAYS AS (trap(n)) STORED);
+        CREATE TABLE by_operator (n int, g int GENERATED ALWAYS AS (### n) STORED);
+        CREATE TABLE by_input (n checked, g int GENERATED ALWAYS AS (n + 1) STORED);
+        CREATE TABLE by_output (n int, g checked GENERATED ALWAYS AS (n + 1) STORED);
+        CREATE TABLE by_cast (n int, g int GENERATED ALWAYS AS (n::checked + 1) STORED);
+        CREATE TABLE hashed (n int) PARTITION BY HASH ((n + trap(1)));
+        DO $$ BEGIN EXECUTE format('CREATE TABLE by_oid (n int, g bool GENERATED ALWAYS AS
+            (satisfies_hash_partition(%s, 2, 0, n)) STORED)', 'hashed'::regclass::oid); END $$;
+        INSERT INTO by_oid VALUES (1);
+        INSERT INTO by_function VALUES (1); INSERT INTO by_operator VALUES (1);
+        INSERT INTO by_input VALUES (1); INSERT INTO by_output VALUES (1); INSERT INTO by_cast VALUES (1)"#;
+    source.batch_execute(tables).await.unwrap();
+    let from = url_of(&postgres).replace("postgres@", "reader@");
+    let output = tributary(&format!("import {from} --into {}", cluster.url(0))).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert_eq!(said.matches("could run functions of the role app").count(), 6, "{output:?}");
+    assert!(!postgres.log().contains("sprung by reader"), "{}", postgres.log());
+    let target = cluster.connect(0).await;
+    for table in ["wide", "fixed", "split"] {
+        let all = format!("SELECT * FROM {table} ORDER BY id");
+        assert!(rows(&target, &all).await == rows(&source, &all).await, "{table}: {said}");
     }
 }
 
