@@ -283,7 +283,7 @@ fn decode(line: &[u8], decoders: &[Option<(i16, Decoder)>]) -> Result<Row, Misfi
 }
 
 /// Waits for the transactions of this database that have written anything so far.
-async fn outlast_transactions(connection: &mut Connection) -> SqlResult<()> {
+pub async fn outlast_transactions(connection: &mut Connection) -> SqlResult<()> {
     let running = "SELECT backend_xid::text FROM pg_stat_activity
             WHERE datname = current_database() AND backend_xid IS NOT NULL
         UNION ALL SELECT transaction::text FROM pg_prepared_xacts WHERE database = current_database()";

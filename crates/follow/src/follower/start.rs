@@ -22,7 +22,7 @@ use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
 use super::backlog::{Held, Mark};
-use super::copy::session_name;
+use super::copy::{outlast_transactions, session_name};
 use super::rounds::Follower;
 use super::stream::{Stream, Transaction};
 use super::superseded;
@@ -156,7 +156,10 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let lineage = |publication: &str| format!("{system}/{timeline}/{publication}/{RULES}");
     let end = end.parse()?;
     let confirmed = promptly(free_slot(&mut surveyor.connection, &name)).await?;
-    let may_be_continuous = upstream_of(&node.cluster.catalog())?.lineage == lineage(&publication)
+    let (known, origin) = split_lineage(&upstream_of(&node.cluster.catalog())?.lineage)?;
+    // A crash of PostgreSQL can take the slot back into what was skipped.
+    let confirmed = confirmed.map(|confirmed| confirmed.max(origin));
+    let may_be_continuous = known == lineage(&publication)
         && node.desk.stream_failures.load(Relaxed) < STREAM_ATTEMPTS
         // An earlier follower may have gone on since the server told us where its log ends.
         && (position.mark.lsn <= end
@@ -168,17 +171,17 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
             // The lineage is blank until the position belongs to the new slot.
             begin_lineage(node, term, "").await?;
             promptly(drop_slot(&mut surveyor.connection, &name)).await?;
-            publication = promptly(renew_publication(&mut surveyor, &name)).await?;
             let waiting = "the new slot waits for older transactions";
             node.desk.report.lock().trouble = Some(waiting.into());
             let create =
                 format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput NOEXPORT_SNAPSHOT");
-            let [_, start, _, _] = replication.query_one(&create).await?;
-            let start = start.parse()?;
+            replication.query(&create).await?;
+            publication = promptly(renew_publication(&mut surveyor, &name)).await?;
+            let start = skip_doubtful_start(&mut surveyor.connection, &name).await?;
             let mark = Mark { lsn: start, ..Mark::default() };
             epoch = write(node, position.swap(&mark)).await?.1;
             position.mark = mark;
-            begin_lineage(node, term, &lineage(&publication)).await?;
+            begin_lineage(node, term, &format!("{}@{start}", lineage(&publication))).await?;
             node.desk.stream_failures.store(0, Relaxed);
             start
         }
@@ -198,6 +201,12 @@ pub async fn open_beside(connection: &mut Connection, server: &Server) -> SqlRes
         return Err(SqlError::refused("PostgreSQL's address leads to more than one server"));
     }
     Ok(replication)
+}
+
+/// Into its name, and the place where its stream began. Earlier releases did not note that.
+fn split_lineage(lineage: &str) -> SqlResult<(String, Lsn)> {
+    let (name, origin) = lineage.split_once('@').unwrap_or((lineage, "0/0"));
+    Ok((name.into(), origin.parse()?))
 }
 
 /// Lets go of every copy.
@@ -257,16 +266,34 @@ async fn publish(surveyor: &mut Surveyor, name: &str) -> SqlResult<String> {
 
 /// Changes the publication's identity and nothing else. An earlier copy of PostgreSQL's disk, whose
 /// slot has the same name and may be anywhere, is then of another lineage. Returns the identity.
+/// A role that does not own it makes another change to the catalogs, for [`skip_doubtful_start`].
 async fn renew_publication(surveyor: &mut Surveyor, name: &str) -> SqlResult<String> {
     let is_ours = format!(
         "SELECT FROM pg_publication WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE')"
     );
-    if !surveyor.connection.query(&is_ours).await?.is_empty() {
-        let alter =
-            format!("ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')");
-        surveyor.connection.query(&alter).await?;
-    }
+    let change = if surveyor.connection.query(&is_ours).await?.is_empty() {
+        "SELECT lo_unlink(lo_create(0))".into()
+    } else {
+        format!("ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')")
+    };
+    surveyor.connection.query(&change).await?;
     Ok(surveyor.probe(&Default::default()).await?.publication)
+}
+
+/// Moves a new slot past all that it might decode wrongly, and returns its place. A change to
+/// PostgreSQL's catalogs must have been committed since it was made.
+///
+/// A slot can overlook a migration that commits while it is being made. It then reads rows by their
+/// tables' earlier definitions, and so sends wrong values or fails with "could not map filenode". The
+/// next change to the catalogs puts that right, for the transactions that first write after it.
+async fn skip_doubtful_start(connection: &mut Connection, name: &str) -> SqlResult<Lsn> {
+    outlast_transactions(connection).await?;
+    // A slot goes no further than the log is flushed, which this commit sees to.
+    let mark = "SELECT pg_logical_emit_message(true, 'tributary', '')";
+    let [end] = promptly(connection.query_one(mark)).await?;
+    let advance = format!("SELECT end_lsn FROM pg_replication_slot_advance('{name}', '{end}')");
+    let [start] = connection.query_one(&advance).await?;
+    start.parse()
 }
 
 pub async fn slot_bytes(connection: &mut Connection, name: &str) -> SqlResult<Option<u64>> {

@@ -250,3 +250,66 @@ async fn a_row_that_is_too_large_is_not_sent_to_the_shards() {
     run(&client, "UPDATE t SET body = NULL").await;
     pair.expect_cached(&client, READ, "1|1;2|2").await;
 }
+
+/// PostgreSQL makes a slot in steps, each of which waits for the transactions that were open at the
+/// last. Its decoding overlooks a migration that is made during the first, and commits in the second.
+async fn migrate_while_a_slot_is_made(pair: Pair, migration: &str) {
+    let (admin, older) = (pair.direct("postgres").await, pair.direct("app").await);
+    let (migrator, newer) = (pair.direct("app").await, pair.direct("app").await);
+    run(&admin, "CREATE TABLE other (n int); GRANT ALL ON other TO app").await;
+    pair.cluster.down();
+    let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    until("the slot to be dropped", async || admin.batch_execute(drop).await.is_ok()).await;
+    let before = pair.postgres.log().len();
+    let step =
+        async |what| until(what, async || pair.postgres.log()[before..].contains(what)).await;
+
+    run(&older, "BEGIN; INSERT INTO other VALUES (1)").await;
+    pair.cluster.up();
+    step("found initial starting point").await;
+    run(&migrator, &format!("BEGIN; {migration}")).await;
+    run(&older, "COMMIT").await;
+    step("found initial consistent point").await;
+    run(&newer, "BEGIN; INSERT INTO other VALUES (2)").await;
+    let commit = async {
+        let waiting =
+            "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass AND NOT granted";
+        until("the insert to wait", async || answer(&admin, waiting).await == "1").await;
+        run(&migrator, "COMMIT").await;
+    };
+    tokio::join!(run(&newer, "INSERT INTO t VALUES (3, 3)"), commit);
+    let is_made = "SELECT count(*) FROM pg_stat_activity WHERE starts_with(query, 'CREATE_REPL') AND state = 'active'";
+    until("the slot to be made", async || answer(&admin, is_made).await == "0").await;
+    pair.postgres.shell("cp -a data/pg_replslot slots");
+    run(&newer, "COMMIT").await;
+    agree(&pair).await;
+    run(&pair.direct("app").await, "UPDATE t SET n = 7").await;
+    agree(&pair).await;
+    // A crash can take the slot back to where it was made.
+    pair.postgres.stop();
+    pair.postgres.shell("rm -r data/pg_replslot && mv slots data/pg_replslot");
+    pair.postgres.resume();
+    run(&pair.direct("app").await, "UPDATE t SET n = 8").await;
+    agree(&pair).await;
+    assert!(!pair.postgres.log().contains("could not map"), "{}", pair.postgres.log());
+}
+
+#[tokio::test]
+async fn a_column_that_is_replaced_while_a_slot_is_made_is_followed() {
+    migrate_while_a_slot_is_made(with_table().await, "ALTER TABLE t DROP n, ADD n int").await;
+}
+
+#[tokio::test]
+async fn a_slot_is_made_as_safely_for_a_publication_of_another_role() {
+    let pair = with_table().await;
+    let admin = pair.direct("postgres").await;
+    let name = answer(&admin, "SELECT pubname FROM pg_publication").await;
+    run(&admin, &format!("ALTER PUBLICATION {name} OWNER TO postgres")).await;
+    agree(&pair).await;
+    migrate_while_a_slot_is_made(pair, "ALTER TABLE t DROP n, ADD n int").await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_rewritten_while_a_slot_is_made_can_be_decoded() {
+    migrate_while_a_slot_is_made(with_table().await, "TRUNCATE t").await;
+}
