@@ -2,7 +2,8 @@
 
 What happens: the node adds a call of that function to each relayed read, until the follower notices and takes the caches out of use. Meanwhile the reads get 42501.
 What should: a read that PostgreSQL would answer is answered.
-Cause: gateway/src/relay/conversation.rs, `call_witness`, runs in the client's own batch.
+Cause: gateway/src/relay/conversation.rs, `call_witness`, runs in the client's own batch. Its error undoes whatever the read wrote, so it
+cannot be hidden, and a guard does not help: PostgreSQL checks the right to every function in a statement before it runs any.
 """
 from f_support import *
 
