@@ -37,7 +37,7 @@ use tributary_follow::{Follow, Freshness, LocalTime, Withheld};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
-use tributary_upstream::{Message, Rows, Wire, put_message};
+use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::conversation::{Conversation, Finished, Reply, Timed};
@@ -59,6 +59,8 @@ const BACKLOG_BYTES: usize = 128 << 10;
 const HELD_BYTES: usize = 256 << 10;
 /// PostgreSQL's machine takes this much even while the server reads nothing.
 const SURELY_RECEIVED: usize = 16 << 10;
+/// For this long, a large request may make no progress, and then a new connection go unanswered.
+const STALL: Duration = Duration::from_millis(1200);
 /// PostgreSQL ends all its connections within this long of being told to stop.
 const STOPPING: Duration = Duration::from_millis(50);
 /// After a connection to PostgreSQL is lost, how long to look for signs that PostgreSQL itself is
@@ -351,6 +353,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.check_address()?;
             self.take_requests().await?;
             let has_input = match self.lost {
+                None if self.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
                 None => self.exchange().await?,
                 Some(lost) => Box::pin(self.exchange_alone(lost)).await?,
             };
@@ -399,6 +402,35 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if has_news { Poll::Ready(Ok(true)) } else { Poll::Pending }
         })
         .await
+    }
+
+    /// Silence is not minded once much has been sent, since PostgreSQL may only be slow to read. It is
+    /// again for as long as its machine takes no new connection either. Otherwise a cut of seconds
+    /// would leave TCP backing off for minutes.
+    async fn exchange_much(&mut self) -> Result<bool, Ended> {
+        if let Ok(exchanged) = timeout(STALL, self.exchange()).await {
+            return exchanged;
+        }
+        let server = self.server;
+        let mut knock = pin!(async {
+            while !is_listening(server).await {
+                sleep(STALL).await;
+            }
+        });
+        tokio::select! {
+            biased;
+            exchanged = self.exchange() => return exchanged,
+            () = &mut knock => return self.exchange().await,
+            () = sleep(STALL) => {}
+        }
+        self.upstream.mind_silence(true);
+        let exchanged = tokio::select! {
+            biased;
+            exchanged = self.exchange() => exchanged,
+            () = knock => Ok(true),
+        };
+        self.upstream.mind_silence(false);
+        exchanged
     }
 
     async fn exchange_alone(&mut self, lost: LocalTime) -> Result<bool, Ended> {

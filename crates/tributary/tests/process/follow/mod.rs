@@ -11,6 +11,8 @@ mod history;
 mod migrations;
 mod operations;
 mod relay;
+#[cfg(target_os = "linux")]
+mod silence;
 mod tampered;
 
 use std::io::{Read, Write};
