@@ -486,3 +486,27 @@ Freshness was at most 111 ms at p99, and writes resumed within 1.65 s. Two of th
   [as it may](../docs/transactions.md#differences-from-postgresql). In the other a `DELETE` of two parents ran one key's cascade for both before another key's `SET DEFAULT`, and succeeded.
   PostgreSQL goes row by row, and met the rows in an order that fails.
 - **DDL among open transactions.** Three sessions interleaved 47,000 writes, savepoints and changes of keys (445000). No valid key had an orphan, and no `UNIQUE` a duplicate.
+
+### A review of those fixes, and of the mended checker
+
+By a reader who had written none of them.
+
+**The mended outside checker is as strict as the original.** Its source differs in one place, and the binary that ran is built from that source, byte for byte. It starts the backups after the other
+loads have made their tables, where the original starts them all in a random order. No check, limit, pause or fault differs, and the backups still begin before the first fault.
+The original could demand of a backup a table that did not exist when it was taken, which nothing promises. All that is lost is a backup that happens to race with the set-up;
+the `mig` and `ddl` loads still run DDL beside the others. Neither version fails a run in which no backup succeeds.
+
+**The early abort** of a write that waits for a lost shard was read against a sequencer on old disks, a new term and a split. It takes the path of a gateway's own abort, in the command that decides, and leaves out a write that is held.
+Nothing was found. **The fix of `0A000`** missed an unnamed write that a named statement follows in one pipeline. [That is fixed too](bugs/z3-an-unprepared-statement-was-told-of-a-cached-plan.md).
+
+These scripts ran on `e1dfe1e`, and found no lost write, wrong answer or crash:
+
+| seed | nodes | what |
+| --- | --- | --- |
+| | 1 | 1,392 transactions that owe a deferred check while another session alters either table. In 528 the DDL itself was refused, and those were not judged |
+| 2 | 3 | 69,569 reads of 1,317 caches with lists, groups, and limits over parents and children, on twelve types, alone and in snapshots, against PostgreSQL |
+| 2 | 1 | 6,363 statements with subqueries that draw numbers or change settings under `CASE`, `COALESCE`, `AND`, `OR` and `FILTER`, against PostgreSQL. 1,839 were refused with `0A000`. Only rows were compared |
+| 45003 | 4 | 33,063 rounds of sorted and grouped lists, two fifths of them in snapshots, beside 8,904 transfers, 400 evictions, and 12 pauses or kills |
+
+Three earlier runs had faults of their own. Seed 1 of the lists used a `numeric` `NaN`, which Tributary refuses, so its tables differed from PostgreSQL's. In 45001 and 45002 (with 64 KiB for caches) a query divided by zero
+and ended each snapshot before its reads were compared with each other; all else in those two was right. The relay to a PostgreSQL was only read.
