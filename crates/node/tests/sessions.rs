@@ -300,6 +300,66 @@ async fn a_copy_that_fails_leaves_no_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_copy_ends_at_a_timeout_only_if_its_client_has_chosen_one() {
+    let (_network, nodes) = start(11).await;
+    for (set, outcome, rows) in [("SET statement_timeout = '5s';", "C40001", 0), ("", "COPY 8", 8)]
+    {
+        let mut client = connect(&nodes[2]).await;
+        send(&mut client, b'Q', &format!("{set} COPY votes FROM STDIN\0")).await;
+        assert_eq!(receive(&mut client, b"GE").await.0, b'G');
+        for voter in 0..8 {
+            send(&mut client, b'd', &format!("1\t{voter}\n")).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        send(&mut client, b'c', "").await;
+        let (_, reply) = receive(&mut client, b"CE").await;
+        assert!(reply.contains(outcome), "{reply}");
+        assert_eq!(run(&mut nodes[2].gateway.session(), UNCACHED_COUNT).await, Value::Int(rows));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_copy_to_a_slow_client() {
+    let (_network, nodes) = start(11).await;
+    let copy = "COPY (SELECT repeat('x', 500) || n FROM generate_series(1, 50000) n) TO STDOUT";
+    for (set, outcome) in [("SET statement_timeout = '5s';", "C40001"), ("", "COPY 50000")] {
+        let mut client = connect(&nodes[2]).await;
+        send(&mut client, b'Q', &format!("{set} {copy}\0")).await;
+        assert_eq!(receive(&mut client, b"HE").await.0, b'H');
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        let (_, reply) = receive(&mut client, b"CE").await;
+        assert!(reply.contains(outcome), "{reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_cancelled_between_two_of_its_messages() {
+    let (_network, nodes) = start(11).await;
+    let open = || {
+        let ((client, server), gateway) = (tokio::io::duplex(1 << 16), nodes[2].gateway.clone());
+        nodes[2].host.spawn(async move { gateway.serve(server).await });
+        client
+    };
+    let (mut client, mut canceller, mut key) = (open(), open(), [0; 8]);
+    client.write_all(b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0").await.unwrap();
+    while client.read_u8().await.unwrap() != b'K' {
+        let length = client.read_u32().await.unwrap() as usize;
+        client.read_exact(&mut vec![0; length - 4]).await.unwrap();
+    }
+    client.read_u32().await.unwrap();
+    client.read_exact(&mut key).await.unwrap();
+    send(&mut client, b'Q', "COPY votes FROM STDIN\0").await;
+    assert_eq!(receive(&mut client, b"GE").await.0, b'G');
+    canceller.write_all(&[&b"\0\0\0\x10\x04\xd2\x16\x2e"[..], &key].concat()).await.unwrap();
+    canceller.read_u8().await.unwrap_err();
+    send(&mut client, b'd', "1\t1\n").await;
+    send(&mut client, b'c', "").await;
+    let (_, reply) = receive(&mut client, b"CE").await;
+    assert!(reply.contains("C57014"), "{reply}");
+    assert_eq!(run(&mut nodes[2].gateway.session(), UNCACHED_COUNT).await, Value::Int(0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_has_no_tag_unless_it_has_committed() {
     let extended = [
         (b'P', "\0COPY votes FROM STDIN\0\0\0"),

@@ -33,7 +33,7 @@ pub struct Block {
     pub is_unconfirmed: bool,
     /// Whether it has been given a token that is later than its snapshot.
     pub is_outrun: bool,
-    /// Whether it was begun for a `COPY`, and so has no `statement_timeout` for its commit.
+    /// Whether it was begun for a `COPY`, and so has no default `statement_timeout` for its commit.
     pub is_for_copy: bool,
     explicit: bool,
     failed: bool,

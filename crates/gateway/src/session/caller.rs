@@ -88,11 +88,26 @@ impl Caller {
     /// The same for a statement that has `spent` some of it already.
     pub fn resume_clock(&mut self, spent: Duration) {
         let left = self.locals.settings.timeout().saturating_sub(spent);
-        self.locals.deadline = Instant::now() + left;
+        (self.locals.deadline, self.interrupts.limit) = (Instant::now() + left, None);
     }
 
+    /// Begins DDL or a `COPY`, whose only limit is a timeout that the client has chosen.
+    pub fn begin_long_statement(&mut self) -> Instant {
+        let limit = match self.settings().has_chosen_timeout() {
+            true => self.locals.deadline,
+            false => Instant::now() + NO_TIMEOUT,
+        };
+        *self.interrupts.limit.get_or_insert(limit)
+    }
+
+    /// Leaves only the limit, if there is one.
     pub fn stop_clock(&mut self) {
-        self.locals.deadline = Instant::now() + NO_TIMEOUT;
+        self.allow(NO_TIMEOUT);
+    }
+
+    /// Gives the next step so long, within the limit.
+    pub fn allow(&mut self, patience: Duration) {
+        self.locals.deadline = self.interrupts.within_limit(Instant::now() + patience);
     }
 
     pub fn time_spent(&self) -> Duration {
@@ -125,6 +140,7 @@ impl Caller {
     /// Raises the session past every write that any node has acknowledged as visible. This node cannot
     /// tell that by itself: it may have been cut off a moment ago.
     pub async fn confirm(&mut self, deadline: Instant) -> SqlResult<Epoch> {
+        let deadline = self.interrupts.within_limit(deadline);
         let confirmed = self.interrupts.guard(deadline, Box::pin(self.cluster.confirmed())).await?;
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
         confirmed.map_err(refused).inspect(|epoch| self.progress.raise(*epoch))
@@ -205,6 +221,10 @@ impl Caller {
         if is_free(&self.cluster.schema().catalog) {
             return Ok(());
         }
+        if self.interrupts.limit.is_some() {
+            self.interrupts.canceller().check_is_not_cancelled()?;
+        }
+        let deadline = self.interrupts.within_limit(deadline);
         let mut schema = self.cluster.watch_schema();
         let patience = self.locals.settings.lock_timeout().unwrap_or(2 * NO_TIMEOUT);
         let freed = Box::pin(async {

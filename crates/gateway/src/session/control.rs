@@ -47,7 +47,7 @@ impl Controller<'_> {
 
     pub async fn commit_open(&mut self) -> SqlResult<()> {
         let Some(block) = self.blocks.open.take() else { return Ok(()) };
-        if block.is_for_copy {
+        if block.is_for_copy && !self.caller.settings().has_chosen_timeout() {
             let deadline = &mut self.caller.locals.deadline;
             *deadline = (Instant::now() + COPY_PATIENCE).max(*deadline);
         }

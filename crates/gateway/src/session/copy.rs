@@ -1,4 +1,5 @@
-//! `COPY`, in both directions. Neither has a `statement_timeout` as a whole.
+//! `COPY`, in both directions. Neither has a `statement_timeout` as a whole, unless the client has
+//! chosen one. As in PostgreSQL, a `COPY … FROM` that waits for its client ends at the next message.
 
 use std::io;
 use std::pin::pin;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{CopyIn, CopyOut, Outlet};
 use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field};
@@ -18,6 +20,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::epoch_for;
 use super::ddl::Definer;
+use super::interrupts::check_deadline;
 use super::settings::COPY_IN_BATCHES;
 use super::{Canceller, Done};
 use crate::Shared;
@@ -34,6 +37,7 @@ const PIECE_PATIENCE: Duration = Duration::from_secs(600);
 pub struct Copying {
     copy: CopyIn,
     catalog: Arc<Catalog>,
+    limit: Instant,
 }
 
 /// A `COPY … TO STDOUT` that is ready for [`Copier::copy_to`], which needs the connection.
@@ -70,13 +74,23 @@ impl Copier<'_> {
             }
         }
         epoch_for(self.caller, self.blocks, catalog).await?;
-        let started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;
+        let mut started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;
+        let limit = self.caller.begin_long_statement();
+        started.end_by(limit);
         self.out.start_copy(b'G', copy.fields.len(), copy.options.format == CopyFormat::Binary);
-        Ok(Done::CopyIn(Box::new(Copying { copy: started, catalog: catalog.clone() })))
+        Ok(Done::CopyIn(Box::new(Copying { copy: started, catalog: catalog.clone(), limit })))
+    }
+
+    fn heed_interrupts(&self, copying: &mut Copying) {
+        let wanted = self.caller.interrupts.canceller().check_is_not_cancelled();
+        if let Err(error) = wanted.and(check_deadline(copying.limit)) {
+            copying.copy.interrupt(error);
+        }
     }
 
     /// Returns false if the copy has failed, and is to be ended now.
     pub async fn copy_data(&mut self, copying: &mut Copying, data: &[u8]) -> bool {
+        self.heed_interrupts(copying);
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
         copying
@@ -86,7 +100,8 @@ impl Copier<'_> {
     }
 
     /// `failure` is why the client gave up, if it did.
-    pub async fn end_copy(&mut self, copying: Copying, failure: Option<&str>) -> SqlResult<Tag> {
+    pub async fn end_copy(&mut self, mut copying: Copying, failure: Option<&str>) -> SqlResult<Tag> {
+        self.heed_interrupts(&mut copying);
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
         let mut context = self.caller.locals.context(&copying.catalog, epoch);
@@ -125,7 +140,7 @@ impl Copier<'_> {
             return Ok(Err(error));
         }
         let canceller = self.caller.interrupts.canceller().clone();
-        self.caller.locals.deadline += super::settings::NO_TIMEOUT;
+        self.caller.locals.deadline = self.caller.begin_long_statement();
         let (zone, deadline) =
             (self.caller.settings().zone().cloned(), self.caller.locals.deadline);
         let (mut context, (outlet, rows)) =

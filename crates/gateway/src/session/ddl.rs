@@ -4,7 +4,7 @@
 //! the sequencer, starting over if another got there first. It locks nothing, and a new constraint
 //! is checked while writes go on. If it is cut short meanwhile, it is [taken back](crate::leases).
 //! With other statements, or if it adds a foreign key, it is part of a [migration](super::migration).
-//! Neither has a `statement_timeout`.
+//! Neither has a `statement_timeout`, unless the client has chosen one.
 //!
 //! Invariant: when DDL has committed, every node that is up has the change, and what it built is
 //! readable.
@@ -23,6 +23,7 @@ use tributary_value::{
 
 use super::block::Blocks;
 use super::caller::Caller;
+use super::interrupts::check_deadline;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
@@ -80,7 +81,8 @@ impl Definer<'_> {
             Some(_) => self.migrator().alter(change).await,
             None => {
                 let canceller = self.caller.settings().canceller.clone();
-                let watch = |_| canceller.check();
+                let deadline = self.caller.locals.deadline;
+                let watch = |_| canceller.check().and(check_deadline(deadline));
                 self.alter_now(|catalog| planning::watched(&watch, || change(catalog))).await
             }
         }
@@ -209,6 +211,7 @@ impl Definer<'_> {
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.
     async fn follow_up(&mut self, follow_up: &FollowUp, owner: LeaseId) -> SqlResult<()> {
         let checked = self.run_tasks(&follow_up.tasks).await;
+        self.caller.interrupts.wind_up();
         let conclude = if checked.is_ok() { FollowUp::confirm } else { FollowUp::undo };
         // Earlier epochs may break the constraint, or lack its claims.
         let since = self.caller.progress.epoch().0;
@@ -225,6 +228,7 @@ impl Definer<'_> {
         let catalog = &self.shared.cluster.catalog();
         fence(self.caller, catalog).await?;
         for task in tasks {
+            self.caller.stop_clock();
             self.caller.catch_up().await?;
             let epoch = self.caller.read_epoch();
             let (engine, context) =
@@ -233,7 +237,7 @@ impl Definer<'_> {
                 Task::Validate { violations, error } => {
                     let found = engine.finds_any(violations, context);
                     let found = self.caller.interrupts.cancellable(found).await?;
-                    self.caller.locals.deadline = Instant::now() + PATIENCE;
+                    self.caller.allow(PATIENCE);
                     if self.caller.acknowledge(found).await? {
                         return Err(error.clone());
                     }
@@ -241,13 +245,13 @@ impl Definer<'_> {
                 Task::FindParents { table, name } => {
                     let found = engine.find_parents((*table, name), context);
                     let found = self.caller.interrupts.cancellable(found).await?;
-                    self.caller.locals.deadline = Instant::now() + PATIENCE;
+                    self.caller.allow(PATIENCE);
                     self.caller.acknowledge(found).await?;
                 }
                 Task::BuildClaims { table, claims } => {
                     let built = engine.build_claims(*table, *claims, context);
                     let built = self.caller.interrupts.cancellable(built).await?;
-                    self.caller.locals.deadline = Instant::now() + PATIENCE;
+                    self.caller.allow(PATIENCE);
                     self.caller.acknowledge(built).await?;
                 }
             }

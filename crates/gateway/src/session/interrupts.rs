@@ -19,9 +19,14 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 /// whether it is still there. After this long, it is taken to have gone.
 const UNASKED_PATIENCE: Duration = Duration::from_secs(2);
 
+/// Many times what a change of the catalog takes.
+const WINDING_UP: Duration = Duration::from_secs(1);
+
 pub struct Interrupts {
     timer: Pin<Box<Sleep>>,
     canceller: Arc<Canceller>,
+    /// When the DDL or `COPY` that is under way must end. Its steps have deadlines of their own.
+    pub limit: Option<Instant>,
 }
 
 /// How a statement learns that its client no longer wants it.
@@ -92,7 +97,7 @@ impl Canceller {
 
 impl Interrupts {
     pub fn new(now: Instant, canceller: Arc<Canceller>) -> Interrupts {
-        Interrupts { timer: Box::pin(tokio::time::sleep_until(now)), canceller }
+        Interrupts { timer: Box::pin(tokio::time::sleep_until(now)), canceller, limit: None }
     }
 
     pub fn canceller(&self) -> &Arc<Canceller> {
@@ -120,13 +125,34 @@ impl Interrupts {
         }
     }
 
-    /// For work that has no deadline.
-    pub async fn cancellable<F: Future>(&self, work: F) -> SqlResult<F::Output> {
+    /// For work that has no deadline but the limit. A statement with a limit has many steps, so
+    /// this also heeds a cancellation that came between two.
+    pub async fn cancellable<F: Future>(&mut self, work: F) -> SqlResult<F::Output> {
+        let Interrupts { timer, canceller, limit } = self;
+        let overdue = async {
+            let Some(limit) = *limit else { return std::future::pending().await };
+            canceller.check_is_not_cancelled()?;
+            timer.as_mut().reset(limit);
+            timer.await;
+            Err(timed_out())
+        };
         tokio::select! {
             biased;
             output = work => Ok(output),
-            () = self.canceller.waits.notified() => Err(cancelled()),
+            () = canceller.waits.notified() => Err(cancelled()),
+            error = overdue => error,
         }
+    }
+
+    /// `deadline`, or the limit if that comes first.
+    pub fn within_limit(&self, deadline: Instant) -> Instant {
+        self.limit.map_or(deadline, |limit| limit.min(deadline))
+    }
+
+    /// Leaves a statement a moment to keep or undo what it has done, even if it has been interrupted.
+    pub fn wind_up(&mut self) {
+        self.canceller.clear();
+        self.limit = self.limit.map(|limit| limit.max(Instant::now() + WINDING_UP));
     }
 }
 

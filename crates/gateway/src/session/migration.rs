@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tokio::time::Instant;
 use tributary_query::{Amended, Transaction};
 use tributary_schema::{Catalog, Delta, Lease, Role, Table, TableId};
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
@@ -247,9 +246,12 @@ impl Migration {
         caller: &mut Caller,
         out: &mut Output,
     ) -> SqlResult<()> {
+        if !self.is_only_writes {
+            caller.begin_long_statement();
+        }
         for _ in 0..MAX_ATTEMPTS {
             if !self.is_only_writes {
-                caller.locals.deadline = Instant::now() + PATIENCE;
+                caller.allow(PATIENCE);
             }
             let id = self.tenancy.id;
             let is_taken = |catalog: &Catalog| {

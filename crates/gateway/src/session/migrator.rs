@@ -13,7 +13,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, planning};
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::outdated;
-use super::interrupts::timed_out;
+use super::interrupts::{check_deadline, timed_out};
 use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
 use super::swap::{MAX_ATTEMPTS, PATIENCE, await_finished, contended, fence, swap};
@@ -58,6 +58,7 @@ impl<'a> Migrator<'a> {
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
         let (change, canceller) = (Arc::new(change), self.caller.settings().canceller.clone());
+        let deadline = self.caller.locals.deadline;
         let replay: CatalogEdit = {
             let change = change.clone();
             Arc::new(move |catalog| Ok(change(catalog)?.0))
@@ -66,7 +67,7 @@ impl<'a> Migrator<'a> {
             let migration = self.migrate()?;
             let last_id = migration.private.last_id.max(migration.base.last_id);
             let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
-            let watch = |_| canceller.check();
+            let watch = |_| canceller.check().and(check_deadline(deadline));
             let (new, extra) = match planning::watched(&watch, || change(&old)) {
                 Err(error) if is_being_altered(&error) => {
                     await_finished(self.caller, &old).await?;

@@ -336,6 +336,9 @@ impl Session {
 
     async fn run_other(&mut self, call: Call<'_>) -> SqlResult<Done> {
         self.blocks.open.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
+        if call.prepared.changes_catalog() {
+            self.caller.begin_long_statement();
+        }
         let catalog = &call.prepared.catalog;
         let tag = match &call.prepared.statement {
             Statement::Select { .. } => unreachable!("the caller runs these"),

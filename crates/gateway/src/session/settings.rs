@@ -21,6 +21,9 @@ use crate::codec::Output;
 
 pub const COPY_IN_BATCHES: &str = "tributary.copy_in_batches";
 pub const TOKEN: &str = "tributary.token";
+const STATEMENT_TIMEOUT: &str = "statement_timeout";
+/// What a layer holds for a timeout that has been reset, which is not the same as one of 5 s.
+const UNCHOSEN: &str = "";
 pub const ISOLATION: &str = "transaction_isolation";
 pub const READ_ONLY: &str = "transaction_read_only";
 pub const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
@@ -130,7 +133,7 @@ const DEFINITIONS: &[Definition] = {
         quiet("server_version_num", "150000", Nothing),
         reported("session_authorization", USER, Only(&[USER])),
         reported("standard_conforming_strings", "on", Only(ON)),
-        quiet("statement_timeout", "5s", Time),
+        quiet(STATEMENT_TIMEOUT, "5s", Time),
         quiet("synchronize_seqscans", "on", Boolean),
         quiet("synchronous_commit", "on", CommitLevel),
         reported("TimeZone", "UTC", TimeZone),
@@ -311,13 +314,18 @@ impl Settings {
             (Some(login), "is_superuser") if login.access < Access::Admin => return Some("off"),
             _ => {}
         }
-        let layers = [&*self.overrides.local, &*self.overrides.session, &self.startup];
-        match (layers.into_iter().find_map(|layer| layer.get(name)), name) {
+        match (self.chosen(name), name) {
             (Some(value), _) => Some(value),
             (None, ISOLATION) => self.get(DEFAULT_ISOLATION),
             (None, READ_ONLY) => self.get(DEFAULT_READ_ONLY),
             (None, _) => definition(name).map(|definition| definition.default),
         }
+    }
+
+    fn chosen(&self, name: &str) -> Option<&str> {
+        let layers = [&*self.overrides.local, &*self.overrides.session, &self.startup];
+        let value = layers.into_iter().find_map(|layer| layer.get(name))?;
+        (name != STATEMENT_TIMEOUT || **value != *UNCHOSEN).then_some(value)
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
@@ -330,6 +338,11 @@ impl Settings {
 
     pub fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// Whether the client has asked for a timeout. The default is not meant for DDL and `COPY`.
+    pub fn has_chosen_timeout(&self) -> bool {
+        self.chosen(STATEMENT_TIMEOUT).is_some() && self.timeout != NO_TIMEOUT
     }
 
     pub fn lock_timeout(&self) -> Option<Duration> {
@@ -365,8 +378,10 @@ impl Settings {
     /// Without a value, resets.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> SqlResult<()> {
         let default = definition(name).map_or("", |definition| definition.default);
-        let value = value.or(self.startup.get(name).map(|it| &**it)).unwrap_or(default);
-        let value = normalize(name, value)?;
+        let value = match value.or(self.startup.get(name).map(|it| &**it)) {
+            None if name == STATEMENT_TIMEOUT => UNCHOSEN.to_owned(),
+            value => normalize(name, value.unwrap_or(default))?,
+        };
         check_size(self.overrides.session.len() + self.overrides.local.len(), name, &value)?;
         self.claim.resize(self.overrides.bytes())?;
         let Overrides { session, local: locals, .. } = &mut self.overrides;
@@ -429,7 +444,7 @@ impl Settings {
     }
 
     fn refresh(&mut self) {
-        self.timeout = self.limit("statement_timeout").unwrap_or(NO_TIMEOUT);
+        self.timeout = self.limit(STATEMENT_TIMEOUT).unwrap_or(NO_TIMEOUT);
         self.idle_timeouts = ["idle_session_timeout", "idle_in_transaction_session_timeout"]
             .map(|it| self.limit(it));
         // Even `off` waits for a majority: no setting may lose an acknowledged write.

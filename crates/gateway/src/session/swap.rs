@@ -9,6 +9,7 @@ use tributary_schema::{Catalog, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
+use super::interrupts::check_deadline;
 use super::settings::NO_TIMEOUT;
 use crate::codec::Output;
 
@@ -40,7 +41,16 @@ pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlR
     // This goes by `current` or a later catalog, and with a later one the swap fails.
     caller.settings().check_login()?;
     super::bounds::check_swap(current, &next)?;
-    match caller.cluster.swap_catalog(current.version, next).await {
+    let swapped = caller.cluster.swap_catalog(current.version, next);
+    let swapped = match caller.interrupts.limit {
+        Some(limit) => {
+            check_deadline(limit)?;
+            let swapped = caller.interrupts.time_limit(limit, swapped).await;
+            swapped.unwrap_or(Err(CatalogError::OutcomeUnknown))
+        }
+        None => swapped.await,
+    };
+    match swapped {
         Ok(epoch) => caller.progress.raise(epoch),
         Err(CatalogError::Conflict) => return Ok(false),
         Err(error @ CatalogError::OutcomeUnknown) => {
@@ -91,7 +101,8 @@ pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut O
 
 /// Waits until every node that is up has the change that the session has just committed.
 pub async fn await_everywhere(caller: &mut Caller, epoch: Epoch) -> SqlResult<()> {
-    let known = tokio::time::timeout(PATIENCE, caller.cluster.wait_everywhere(epoch));
+    let deadline = caller.interrupts.within_limit(Instant::now() + PATIENCE);
+    let known = tokio::time::timeout_at(deadline, caller.cluster.wait_everywhere(epoch));
     let message = "the transaction has committed, but not every node has heard of it";
     known.await.map(drop).map_err(|_| SqlError::new(SqlState::OUTCOME_UNKNOWN, message))
 }
@@ -106,8 +117,11 @@ pub async fn await_published(
         return Ok(());
     }
     let published = caller.cluster.wait_published(sources);
-    let published = caller.interrupts.cancellable(published).await.map_err(|cancelled| {
-        cancelled.with_detail("It goes on being built, until it is dropped.")
+    let published = caller.interrupts.cancellable(published).await.map_err(|mut error| {
+        if error.state == SqlState::REFUSED {
+            error.state = SqlState::OUTCOME_UNKNOWN;
+        }
+        error.with_detail("It goes on being built, until it is dropped.")
     })?;
     // The statement has taken effect either way, so it must not say that it can be retried.
     match published {

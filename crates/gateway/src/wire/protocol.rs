@@ -130,7 +130,9 @@ impl Protocol {
     ) -> Result<(), Closed> {
         self.session.renew_login()?;
         self.session.check_not_following()?;
-        self.session.canceller().clear();
+        if !matches!(self.mode, Mode::CopyIn(_)) {
+            self.session.canceller().clear();
+        }
         let spent = std::mem::take(&mut self.spent);
         let spent =
             if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };

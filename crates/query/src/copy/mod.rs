@@ -40,6 +40,7 @@ pub struct CopyIn {
     /// Whether a line's fields are already the table's row.
     verbatim: bool,
     started: Value,
+    limit: Option<Instant>,
     splitter: Splitter,
     loader: Loader,
     /// It takes the rows instead, if they need parents.
@@ -72,6 +73,7 @@ impl Engine {
             engine: self.clone(),
             verbatim: copy.row.iter().cloned().eq((0..copy.fields.len()).map(Expr::Column)),
             started: clock(self.host()),
+            limit: None,
             splitter: Splitter::new(copy.options.clone()),
             checked: target.has_parents().then(CheckedLoader::default),
             loader: Loader::new(self.clone(), catalog.clone(), target),
@@ -85,6 +87,21 @@ impl Engine {
 }
 
 impl CopyIn {
+    /// No read, and no wait for a sequence, goes on past this. Batches that have been sent do.
+    pub fn end_by(&mut self, limit: Instant) {
+        self.limit = Some(limit);
+    }
+
+    /// Makes it fail, unless it already has.
+    pub fn interrupt(&mut self, error: SqlError) {
+        self.fault.get_or_insert(error.into());
+    }
+
+    fn next_deadline(&self) -> Instant {
+        let deadline = Instant::now() + RUN_TIME;
+        self.limit.map_or(deadline, |limit| limit.min(deadline))
+    }
+
     /// Takes one `CopyData` message. An error is kept for [`CopyIn::finish`], and makes this return
     /// false: call that at once then.
     pub async fn feed(
@@ -120,7 +137,8 @@ impl CopyIn {
     ) -> Result<(), Fault> {
         match (transaction, &mut self.checked) {
             (Some(transaction), _) => {
-                context.deadline = context.deadline.max(Instant::now() + RUN_TIME);
+                let deadline = context.deadline.max(Instant::now() + RUN_TIME);
+                context.deadline = self.limit.map_or(deadline, |limit| limit.min(deadline));
                 Ok(transaction.set_constraints(None, context).await?)
             }
             (None, Some(checked)) => checked.send((&self.engine, &self.copy), context).await,
@@ -136,7 +154,7 @@ impl CopyIn {
     /// After `CopyFail`: waits for the batches in flight, and reports `reason` with their count.
     pub async fn fail(mut self, reason: &str, context: &mut Context<'_>) -> Outcome<u64> {
         let message = format!("COPY from stdin failed: {reason}");
-        self.fault.get_or_insert(SqlError::new(SqlState::QUERY_CANCELED, message).into());
+        self.interrupt(SqlError::new(SqlState::QUERY_CANCELED, message));
         self.conclude(context).await
     }
 
@@ -189,7 +207,7 @@ impl CopyIn {
             self.claim.resize(self.splitter.bytes() + self.loader.bytes())?;
             let parse = || Meter::new(u64::MAX).watch(&|_| Ok(()), || self.parse());
             let (mut rows, more) = Account::default().run(parse)??;
-            let deadline = Instant::now() + RUN_TIME;
+            let deadline = self.next_deadline();
             let session = &mut *context.session;
             let Context { epoch, environment, .. } = *context;
             let mut context = Context { catalog: &catalog, epoch, deadline, session, environment };
