@@ -72,7 +72,7 @@ pub async fn first_survey(host: &Host, node: &Address, patience: Duration) -> Re
     let deadline = Instant::now() + START_UP;
     loop {
         match host.call(node, Survey, patience).await {
-            Err(CallError::NotDelivered) if Instant::now() < deadline => {
+            Err(CallError::NotDelivered | CallError::Lost) if Instant::now() < deadline => {
                 sleep(START_UP_PAUSE).await
             }
             reply => return explain(node, reply),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
-use tributary_epoch::{Cluster, ShardId};
+use tributary_epoch::{Census, Cluster, ShardId};
 use tributary_host::{Host, Request};
 use tributary_schema::Restoring;
 use tributary_shard::{OnDuplicate, Op, Shards, Verb};
@@ -60,10 +60,19 @@ impl Service {
         });
     }
 
+    /// Outlasts an election or a short cut. Each try takes time, and [`PATIENCE`] ends them.
+    async fn census(&self) -> Census {
+        loop {
+            if let Ok(census) = self.cluster.census().await {
+                return census;
+            }
+        }
+    }
+
     async fn survey(self) -> Reply<Surveyed> {
         let cluster = &self.cluster;
         // This node may be behind, and only the sequencer knows by how much.
-        cluster.wait_epoch(cluster.census().await.map_err(explain)?.epoch).await;
+        cluster.wait_epoch(self.census().await.epoch).await;
         let (status, schema) = loop {
             let status = cluster.status();
             cluster.wait_epoch(status.newest).await;
@@ -76,7 +85,7 @@ impl Service {
             return Err("the cluster follows a PostgreSQL, which is what to back up".into());
         }
         // Asked again, so that it counts every number that a row of that epoch holds.
-        let mut drawn = cluster.census().await.map_err(explain)?.drawn;
+        let mut drawn = self.census().await.drawn;
         drawn.retain(|sequence, _| schema.catalog.sequences.contains_key(sequence));
         Ok(Surveyed {
             cluster: status.cluster,

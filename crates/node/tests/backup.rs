@@ -1,5 +1,7 @@
 //! Backups, restores and `COPY … TO` on whole nodes in memory, in simulated time, while nodes crash.
 
+use std::cell::RefCell;
+use std::io::{self, Write};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -36,6 +38,35 @@ struct World {
     network: Network,
     operator: Host,
     nodes: Vec<Node>,
+    disks: Vec<Disk>,
+}
+
+struct File<'a>(&'a RefCell<Vec<u8>>);
+
+impl<'a> File<'a> {
+    fn create(bytes: &'a RefCell<Vec<u8>>) -> Self {
+        bytes.take();
+        File(bytes)
+    }
+}
+
+impl Write for File<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Write::write(&mut *self.0.borrow_mut(), bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+type Disk = (Arc<MemoryStore>, Arc<MemoryLog>);
+
+fn boot(network: &Network, node: usize, disk: &Disk) -> impl Future<Output = Node> + use<> {
+    let (host, mut config) = (network.start(format!("n{node}:1")), Config::default());
+    config.cluster.join = vec!["n0:1".into()];
+    let starting = host.run(Node::start(host.clone(), disk.0.clone(), disk.1.clone(), config));
+    async { starting.await.unwrap().unwrap() }
 }
 
 impl World {
@@ -43,21 +74,17 @@ impl World {
         let network = Network::new(seed);
         let jitter = Duration::from_millis(8);
         network.set_conditions(Conditions { jitter, ..Conditions::default() });
-        let start = |node| {
-            let (host, mut config) = (network.start(format!("n{node}:1")), Config::default());
-            config.cluster.join = vec!["n0:1".into()];
-            let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
-            host.run(Node::start(host.clone(), store, log, config))
-        };
-        let starting: Vec<_> = (0..nodes).map(start).collect();
+        let disk = |_| (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
+        let disks = Vec::from_iter((0..nodes).map(disk));
+        let starting = Vec::from_iter((0..nodes).map(|node| boot(&network, node, &disks[node])));
         let (operator, init) =
             (network.start("operator"), Init { nodes, shards: Some(shards), replicas: 3 });
         tributary_fleet::init(&operator, &"n0:1".into(), init, |_| {}).await.unwrap();
         let mut nodes = Vec::new();
         for node in starting {
-            nodes.push(node.await.unwrap().unwrap());
+            nodes.push(node.await);
         }
-        World { network, operator, nodes }
+        World { network, operator, nodes, disks }
     }
 
     async fn bank(seed: u64) -> World {
@@ -88,8 +115,9 @@ impl World {
     }
 
     async fn backup(&self, rate: Option<NonZeroU64>) -> Result<Vec<u8>, String> {
-        let (mut file, peer) = (Vec::new(), "n1:1".into());
-        let taken = take(&self.operator, &peer, &mut file, rate, |_| {}).await;
+        let (file, peer) = (RefCell::default(), "n1:1".into());
+        let taken = take(&self.operator, &peer, || Ok(File::create(&file)), rate, |_| {}).await;
+        let file = file.take();
         assert_eq!(taken.is_ok(), tributary_backup::check(&file[..]).is_ok());
         taken.map(|_| file).map_err(|error| format!("{error:#}"))
     }
@@ -224,6 +252,86 @@ async fn a_backup_that_loses_every_snapshot_fails() {
     let (file, ()) =
         tokio::join!(world.backup(NonZeroU64::new(2000)), world.crash_soon(&[0, 1, 2]));
     assert!(file.unwrap_err().contains("out of reach"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_outlasts_a_restart_of_every_node_in_turn() {
+    let world = World::bank(1).await;
+    world
+        .query("INSERT INTO journal (debit, credit) SELECT 1, 1 FROM generate_series(1, 20000)")
+        .await;
+    for table in ["a", "b", "c"] {
+        world.query(&format!("CREATE TABLE {table} (id int PRIMARY KEY)")).await;
+    }
+    let rolling = async {
+        for node in [2, 1, 0] {
+            world.crash_soon(&[node]).await;
+            let node = boot(&world.network, node, &world.disks[node]).await;
+            let (mut session, insert) = (node.gateway.session(), "INSERT INTO a VALUES (1)");
+            _ = session.execute(insert, &[]).await;
+        }
+    };
+    let (file, ()) = tokio::join!(world.backup(NonZeroU64::new(3000)), rolling);
+    world.network.shut_down();
+    let other = World::start(1, 1, 2).await;
+    other.restore(&file.unwrap(), || {}).await.unwrap();
+    other.audit().await;
+    assert_eq!(other.number("SELECT count(*) FROM journal").await, 20000);
+    assert_eq!(other.number("SELECT count(*) FROM a").await, 1, "it did not begin again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_waits_for_the_node_that_it_asks_to_be_back_in_touch() {
+    let world = World::bank(1).await;
+    world.network.partition(&["n1:1".into()], &["n0:1".into(), "n2:1".into()]);
+    let healing = async {
+        sleep(Duration::from_secs(12)).await;
+        world.network.heal();
+    };
+    tokio::join!(world.backup(None), healing).0.unwrap();
+}
+
+/// Takes backups from 30 ms away, while two statements take turns with `pause` before each.
+async fn back_up_beside(statements: [&str; 2], pause: Duration) {
+    let world = World::bank(4).await;
+    let far = Conditions { delay: Duration::from_millis(30), ..Conditions::default() };
+    for node in &world.nodes {
+        world.network.set_link_conditions(world.operator.address(), node.host.address(), far);
+    }
+    let churning = async {
+        for sql in statements.iter().cycle() {
+            sleep(pause).await;
+            world.query(sql).await;
+        }
+    };
+    let backups = async {
+        for _ in 0..30 {
+            world.backup(None).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = backups => {}
+        () = churning => unreachable!(),
+    }
+}
+
+const EMPTYING: [&str; 2] = ["INSERT INTO journal (debit) VALUES (1)", "TRUNCATE journal"];
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_begins_although_tables_keep_being_dropped() {
+    let statements = ["CREATE TABLE scratch (id int PRIMARY KEY)", "DROP TABLE scratch"];
+    back_up_beside(statements, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_begins_although_a_table_keeps_being_emptied() {
+    back_up_beside(EMPTYING, Duration::from_millis(20)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_begins_although_a_table_is_emptied_without_a_pause() {
+    back_up_beside(EMPTYING, Duration::ZERO).await;
 }
 
 #[tokio::test(start_paused = true)]

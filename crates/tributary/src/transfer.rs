@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{BufReader, BufWriter, IsTerminal};
+use std::io::{BufReader, BufWriter, IsTerminal, Seek};
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -39,7 +39,8 @@ impl Backup {
         let partial = partial.with_context(|| format!("cannot write {name}"))?;
 
         let rate = self.max_rate.and_then(|rate| NonZeroU64::new(rate.0 as u64));
-        let (ticker, out) = (Ticker::new(), BufWriter::new(partial.as_file()));
+        let (ticker, mut file) = (Ticker::new(), partial.as_file());
+        let out = move || file.set_len(0).and(file.rewind()).map(|()| BufWriter::new(file));
         let progress = |done: Totals| ticker.show(|| format!("{} rows", done.rows));
         let mut terminate = signal(SignalKind::terminate())?;
         let (manifest, totals) = tokio::select! {

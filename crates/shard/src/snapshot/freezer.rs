@@ -31,7 +31,7 @@ const PAGE_BYTES: usize = 128 << 10;
 const MOST_EXPORTS: usize = 256;
 /// How many pages a node reads at once. The others wait, and are few: see [`Purpose::limit`].
 const READS: usize = 8;
-const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
+pub(super) const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
 
 struct Freezing {
     purpose: Purpose,

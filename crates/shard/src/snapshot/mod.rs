@@ -17,16 +17,16 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, Membership, NodeId, NodeState, ShardId};
 use tributary_host::{Address, Host, Request, requests};
 use tributary_schema::TableId;
 
 pub(crate) use self::freezer::serve;
-use self::freezer::{CATCH_UP, LEASE};
+use self::freezer::{CATCH_UP, LEASE, NOT_HELD};
 use crate::Page;
 
-/// How many times each replica is asked for a page, before the read fails.
+/// How many times each replica is asked for a page, at least, before the read fails.
 const READ_ROUNDS: usize = 5;
 /// Between passes over the holders of a page, which gives a link time to mend.
 const RETRY: Duration = Duration::from_secs(1);
@@ -104,6 +104,7 @@ where
 pub struct Snapshot {
     host: Host,
     id: u64,
+    purpose: Purpose,
     /// The nodes that may have frozen something.
     asked: BTreeSet<Address>,
     /// For every shard, the nodes that did.
@@ -138,7 +139,7 @@ impl Snapshot {
                 }
             }
         }
-        let snapshot = Self { host: host.clone(), id: request.id, asked, holders };
+        let snapshot = Self { host: host.clone(), id: request.id, purpose, asked, holders };
         let Some((shard, _)) = snapshot.holders.iter().find(|(_, nodes)| nodes.is_empty()) else {
             return Ok(snapshot);
         };
@@ -200,16 +201,21 @@ impl Snapshot {
         pages.boxed()
     }
 
-    /// Starts with one of the shard's replicas, and says which one answered.
+    /// Starts with one of the shard's replicas, and says which one answered. A backup may have taken
+    /// hours, so it goes on asking for as long as a replica can still hold its snapshot.
     async fn read(&self, read: Read, first: usize) -> Reply<(Read, usize, Page)> {
         let (holders, mut replica) = (&self.holders[&read.shard], first);
+        let (began, mut lost) = (Instant::now(), BTreeSet::new());
         loop {
             let holder = &holders[replica % holders.len()];
             let page = ask(&self.host, holder, read.clone(), CALL_TIMEOUT).await;
             let failures = replica - first + 1;
+            lost.extend(page.as_ref().is_err_and(|why| why.ends_with(NOT_HELD)).then_some(holder));
+            let is_patient = !self.purpose.is_export() && began.elapsed() < LEASE;
+            let has_hope = is_patient || failures < READ_ROUNDS * holders.len();
             match page {
                 Ok(page) => return Ok((read, replica, page)),
-                Err(why) if failures == READ_ROUNDS * holders.len() => {
+                Err(why) if lost.len() == holders.len() || !has_hope => {
                     let shard = read.shard.0;
                     return Err(format!("every snapshot of shard {shard} is out of reach: {why}"));
                 }
@@ -218,5 +224,29 @@ impl Snapshot {
             }
             replica += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_host::memory::Network;
+
+    use super::*;
+
+    /// A call fails at once, and not by its timeout, where the network says that there is no route.
+    #[tokio::test(start_paused = true)]
+    async fn a_backup_asks_for_a_page_for_as_long_as_it_may_be_held() {
+        let network = Network::new(1);
+        let (node, host) = (network.start("a:1"), network.start("b:1"));
+        let holders = BTreeMap::from([(ShardId(0), vec![node.address().clone()])]);
+        let snapshot =
+            Snapshot { host, id: 1, purpose: Purpose::Backup, asked: BTreeSet::new(), holders };
+        let mended = Instant::now() + LEASE / 2;
+        node.on_request(move |_, _: Read, responder| {
+            let page = (Instant::now() >= mended).then(|| Page { rows: Vec::new(), next: None });
+            responder.reply(page.ok_or("no route".into()));
+        });
+        let page = snapshot.rows(vec![TableId(1)]).next().await;
+        assert_eq!(page, Some(Ok((TableId(1), Vec::new()))));
     }
 }
