@@ -87,7 +87,37 @@ impl Prepared {
     }
 
     /// `zones` are the session's, and that of literals.
+    ///
+    /// Only binding shows whether a cache serves a statement, so a full node refuses it afterwards,
+    /// for what it would keep. Without its tree, nearly any is too small to be refused.
     fn bind_in(
+        parsed: Option<Parsed>,
+        declared: &[Option<Type>],
+        catalog: Arc<Catalog>,
+        zones: [Option<&Zone>; 2],
+    ) -> SqlResult<Prepared> {
+        let mut bound = heap::in_passing(|| Self::bind_measured(parsed, declared, catalog, zones))?;
+        let is_long =
+            bound.parsed.as_ref().is_some_and(|it| it.text().len() > MAX_SHARED_TEXT_BYTES);
+        let is_crowded = heap::is_crowded();
+        let needs_room = is_crowded && (bound.matches_a_cache() || bound.check_room().is_err());
+        if (is_long || needs_room)
+            && matches!(bound.statement, Statement::Select { .. } | Statement::Mutation(_))
+        {
+            bound.parsed = bound.parsed.map(Parsed::without_tree);
+        }
+        if is_crowded {
+            bound.check_room()?;
+        }
+        Ok(bound)
+    }
+
+    /// Its tree and what it was bound to each have a claim.
+    fn check_room(&self) -> SqlResult<()> {
+        heap::check_reserve(self.parsed.as_ref().map_or(0, Parsed::bytes).max(self.claim.bytes()))
+    }
+
+    fn bind_measured(
         parsed: Option<Parsed>,
         declared: &[Option<Type>],
         catalog: Arc<Catalog>,
@@ -100,11 +130,6 @@ impl Prepared {
         let mut bound = bound?;
         bound.constant_bytes = (meter.used() / meter::STEPS_PER_BYTE) as usize;
         bound.claim = Arc::new(Claim::of(bytes));
-        let is_long =
-            bound.parsed.as_ref().is_some_and(|it| it.text().len() > MAX_SHARED_TEXT_BYTES);
-        if is_long && matches!(bound.statement, Statement::Select { .. } | Statement::Mutation(_)) {
-            bound.parsed = bound.parsed.map(Parsed::without_tree);
-        }
         Ok(bound)
     }
 

@@ -29,7 +29,7 @@ pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
     is_being_altered, restart_sequence,
 };
-pub use parse::{Parsed, parse};
+pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};
 pub use statement::{Control, Modes, Statement};

@@ -44,11 +44,13 @@ struct Heap {
     alarm: Cell<isize>,
     /// Of the running account: the `net` at which it would hold nothing, and what it has claimed.
     account: Cell<Option<(isize, usize)>>,
+    /// Whether the running work is [`in_passing`].
+    is_passing: Cell<bool>,
 }
 
 thread_local! {
     static HEAP: Heap = const {
-        Heap { net: Cell::new(0), alarm: Cell::new(isize::MAX), account: Cell::new(None) }
+        Heap { net: Cell::new(0), alarm: Cell::new(isize::MAX), account: Cell::new(None), is_passing: Cell::new(false) }
     };
 }
 
@@ -113,9 +115,18 @@ pub fn measure<T>(work: impl FnOnce() -> T) -> (T, usize) {
 fn most_for(own: usize) -> usize {
     match own {
         ..SMALL_BYTES => usize::MAX,
+        SMALL_BYTES..LARGE_BYTES if HEAP.with(|heap| heap.is_passing.get()) => usize::MAX,
         SMALL_BYTES..LARGE_BYTES => NODE_BYTES + RESERVE_BYTES,
         _ => NODE_BYTES,
     }
+}
+
+/// Runs `work`, whose claims are refused only if they are large. It cannot suspend, so there is one
+/// such for each thread at most. The caller has to [`check_reserve`] for what it keeps of them.
+pub fn in_passing<T>(work: impl FnOnce() -> T) -> T {
+    let outer = HEAP.with(|heap| heap.is_passing.replace(true));
+    let _restore = Finally(|| HEAP.with(|heap| heap.is_passing.set(outer)));
+    work()
 }
 
 fn no_room() -> SqlError {

@@ -100,7 +100,11 @@ impl Copier<'_> {
     }
 
     /// `failure` is why the client gave up, if it did.
-    pub async fn end_copy(&mut self, mut copying: Copying, failure: Option<&str>) -> SqlResult<Tag> {
+    pub async fn end_copy(
+        &mut self,
+        mut copying: Copying,
+        failure: Option<&str>,
+    ) -> SqlResult<Tag> {
         self.heed_interrupts(&mut copying);
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);

@@ -47,6 +47,8 @@ pub struct Named {
     claim: Claim,
     /// Whether the statement under way has no name, and its text came since the last `ReadyForQuery`.
     pub is_fresh: bool,
+    /// Of the cached reads that it has named since the node became crowded.
+    overdraft: usize,
 }
 
 impl Named {
@@ -72,12 +74,21 @@ impl Named {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         if !name.is_empty() {
-            let check =
-                if prepared.matches_a_cache() { heap::check_reserve } else { heap::check_room };
-            check(self.bytes + prepared.bytes())?;
+            self.check_room_for(&prepared)?;
             self.claim.resize(self.own_bytes + name.len())?;
         }
         self.insert(name, prepared);
+        Ok(())
+    }
+
+    /// A cached read is not refused for what the connection has prepared before.
+    fn check_room_for(&mut self, prepared: &Prepared) -> SqlResult<()> {
+        if !prepared.matches_a_cache() {
+            return heap::check_room(self.bytes + prepared.bytes());
+        }
+        let overdraft = prepared.bytes() + if heap::is_crowded() { self.overdraft } else { 0 };
+        heap::check_reserve(overdraft.min(self.bytes + prepared.bytes()))?;
+        self.overdraft = overdraft;
         Ok(())
     }
 
@@ -204,7 +215,7 @@ impl<'a> Binder<'a> {
 
     pub async fn parse(&mut self, text: &str) -> SqlResult<Vec<Parsed>> {
         if text.len() <= INLINE_PARSE_BYTES {
-            return tributary_sql::parse(text);
+            return tributary_sql::parse_in_passing(text);
         }
         // It may be a script, each of whose statements has a timeout of its own.
         let (text, deadline) = (text.to_owned(), Instant::now() + NO_TIMEOUT);
@@ -252,7 +263,7 @@ impl<'a> Binder<'a> {
         let prepared = match self.common().get(&template.text, &template.declared) {
             Some(prepared) => prepared,
             None => {
-                let parsed = tributary_sql::parse(&template.text).ok()?.pop();
+                let parsed = tributary_sql::parse_in_passing(&template.text).ok()?.pop();
                 self.bind_and_share(&template.text, parsed, &template.declared).await.ok()?
             }
         };

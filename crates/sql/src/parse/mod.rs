@@ -173,6 +173,22 @@ pub fn parse(text: &str) -> SqlResult<Vec<Parsed>> {
     })
 }
 
+/// [`parse`] for a short text, which may be a cached read however full the node is. A lone
+/// statement must be bound or dropped at once. A script keeps what the node has room for.
+pub fn parse_in_passing(text: &str) -> SqlResult<Vec<Parsed>> {
+    let statements = heap::in_passing(|| parse(text))?;
+    if statements.len() < 2 || !heap::is_crowded() {
+        return Ok(statements);
+    }
+    let lighten = |parsed: Parsed| match *parsed.syntax {
+        Syntax::Postgres(N::SelectStmt(_)) => parsed.without_tree(),
+        _ => parsed,
+    };
+    let statements: Vec<_> = statements.into_iter().map(lighten).collect();
+    heap::check_reserve(statements.iter().map(|parsed| parsed.claim.bytes()).sum())?;
+    Ok(statements)
+}
+
 /// The parser is a later PostgreSQL's, for which `E'\v'` is a vertical tab and not the letter.
 fn check_escapes(text: &str, token: &ScanToken) -> SqlResult<()> {
     let written = text.get(token.start as usize..token.end as usize).unwrap_or_default();

@@ -160,3 +160,39 @@ fn a_cache_is_read_however_many_statements_others_have_prepared() {
         assert_eq!(client.read_through("Z"), ["1 ", "Z I"]);
     }
 }
+
+#[test]
+fn a_cache_is_read_when_others_have_taken_the_reserve_too() {
+    let (cluster, mut client) = node();
+    let columns = Vec::from_iter((0..100).map(|i| format!("t.v AS c{i}"))).join(",");
+    let read = format!("SELECT {columns} FROM t WHERE id =");
+    run(&mut client, &format!("CREATE CACHE c AS {read} $1"));
+    let is_kept = |keeper: &mut Raw, name: &str, sql: &str| {
+        keeper.send(&[encode(&format!("Parse {name} | {sql}")), encode("Sync")].concat());
+        keeper.read_through("Z")[0].starts_with('1')
+    };
+    assert!((0..100).all(|i| is_kept(&mut client, &format!("old{i}"), "SELECT 1")));
+    let copied = |bytes: usize, levels| {
+        let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(bytes));
+        format!("{} SELECT 1 FROM c{levels}", doubled(&separator, levels))
+    };
+    let mut keepers = Vec::new();
+    for sql in [copied(1 << 20, 7), copied(1 << 20, 3), copied(1 << 20, 0), copied(30_000, 3)] {
+        // Each has a text of its own, or they would share one statement.
+        let mut texts = (0..500).map(|i| format!("{sql} -- {i}"));
+        assert!(texts.any(|text| !is_kept(keepers.push_mut(start(&cluster)), "", &text)));
+    }
+    // Nothing is refused that is so small, so these leave no room at all.
+    for i in 0..40 {
+        let sql = format!("{} -- {i}", copied(20_000, 0));
+        assert!(is_kept(keepers.push_mut(start(&cluster)), "", &sql));
+    }
+    assert_eq!(error(&mut client, &copied(30_000, 3)), "40001");
+    run(&mut client, &format!("{read} 1"));
+    run(&mut client, &format!("BEGIN; {read} 1; COMMIT"));
+    assert!(is_kept(&mut client, "", &format!("{read} $1 -- unnamed")));
+    assert!(is_kept(&mut client, "new", &format!("{read} $1 -- named")));
+    // It has to be bound again after DDL.
+    run(&mut client, "CREATE TABLE other (id int PRIMARY KEY)");
+    assert!(run(&mut client, "EXECUTE new (1)").contains(&"C SELECT 1.".into()));
+}
