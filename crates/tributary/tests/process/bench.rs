@@ -165,8 +165,12 @@ fn an_interrupted_demo_leaves_nothing_running() {
 
 /// Runs a scenario, which fails on any wrong answer. The `exact` bars do not depend on speed.
 fn play(scenario: &str, exact: &[&str]) {
+    play_with(SMALL, scenario, exact);
+}
+
+fn play_with(setup: &str, scenario: &str, exact: &[&str]) {
     let (ports, out) = (Ports::claim(), tempfile::tempdir().unwrap());
-    let flags = format!("--base-port {} {SMALL} --out {}", ports.base, out.path().display());
+    let flags = format!("--base-port {} {setup} --out {}", ports.base, out.path().display());
     let output = succeed(&mut tributary(&format!("bench {scenario} {flags}")));
     assert!(output.len() <= 1500, "{output}");
     for bar in exact {
@@ -186,7 +190,7 @@ fn fills_that_race_writes_do_not_drift() {
 
 #[test]
 fn a_crash_and_a_lost_shard_give_no_wrong_answer() {
-    play("crash --peak 2000 --warmup 1 --duration 3", &[]);
+    play("crash --peak 2000 --warmup 1 --duration 3", &["reads of resident keys refused"]);
     play("lost-shard --peak 2000 --warmup 1 --duration 4", &["writes accepted without a majority"]);
 }
 
@@ -194,6 +198,31 @@ fn a_crash_and_a_lost_shard_give_no_wrong_answer() {
 fn a_crash_beside_an_archive_gives_no_wrong_answer() {
     let archive = "--archive 50 --archive-page 500 --archive-rate 200 --archive-sample 30 --spread";
     play(&format!("crash --peak 2000 --warmup 1 --duration 2 {archive}"), &[]);
+}
+
+#[test]
+fn writes_and_hits_go_on_without_the_sequencers_leader() {
+    let exact = ["writes acknowledged while it is away", "reads of resident keys refused"];
+    play("lost-sequencer --peak 2000 --warmup 1", &exact);
+}
+
+#[test]
+fn a_flood_takes_no_more_than_the_budget() {
+    play("overload --peak 2000 --flood 10 --warmup 1 --duration 4", &["most view state"]);
+}
+
+/// One thread has to refuse some of so many misses, and has the memory to evict nothing.
+#[test]
+fn a_flood_gets_no_resident_key_refused() {
+    let setup = SMALL.replace("--connections 24", "--connections 400");
+    let setup = format!("{setup} --nodes 1 --cores-per-node 1 --view-memory 256MiB");
+    let scenario = "overload --peak 2000 --flood 20 --warmup 1 --duration 4";
+    play_with(&setup, scenario, &["reads of resident keys refused"]);
+}
+
+#[test]
+fn results_of_ten_times_the_budget_are_served_within_it() {
+    play("memory --view-memory 1MiB", &["results read", "most view state"]);
 }
 
 #[test]

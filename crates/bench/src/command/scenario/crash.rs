@@ -13,6 +13,8 @@ use crate::series::{brief, highest, median};
 
 const SHARE_OF_PEAK: f64 = 0.7;
 const USUAL_SECONDS: usize = 10;
+/// Several elections fit in it.
+const AMPLE_SECONDS: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -86,7 +88,13 @@ impl Options {
         outage.observe(USUAL_SECONDS).await;
         outage.scene.series.mark("kill");
         outage.scene.servers.kill(victim)?;
-        outage.observe(self.duration).await;
+        let written = outage.observe(self.duration).await;
+        if self.duration >= AMPLE_SECONDS {
+            // The first second has some that were acknowledged before the kill.
+            let written = written.iter().skip(1).sum::<u64>() as f64;
+            outage.scene.at_least("writes acknowledged while it is away", written, 1.0);
+            outage.scene.insist();
+        }
         let away = probe(&mut archive, 2).await?;
         outage.scene.series.mark("restart");
         tokio::join!(outage.scene.servers.revive()?, outage.observe(self.duration)).0?;
@@ -104,19 +112,22 @@ impl Options {
         }
         scene.stop(load).await?;
         scene.stop(watch.engine).await?;
-        scene.at_most("reads of resident keys refused", refused as f64, 0.0);
+        Watch::judge(&watch.nodes, &mut scene, refused).await;
         Ok(scene)
     }
 }
 
 impl Outage<'_> {
-    async fn observe(&mut self, seconds: usize) {
+    /// Returns how many writes were acknowledged in each second.
+    async fn observe(&mut self, seconds: usize) -> Vec<u64> {
+        let mut written = Vec::new();
         for _ in 0..seconds {
             self.scene.second().await;
             let all = self.scene.take(&mut self.load);
             let (resident, hits) = self.watch.take(&mut self.scene).await;
             let survivors = self.watch.nodes.counters().await;
             self.refused += resident.retries;
+            written.push(all.writes.count());
             self.scene.record(&[
                 ("resident_p99_ms", p99(&resident)),
                 ("resident_hit_%", hits),
@@ -125,6 +136,7 @@ impl Outage<'_> {
                 ("memory_%", (100.0 * survivors.cache_bytes / survivors.cache_budget).round()),
             ]);
         }
+        written
     }
 }
 

@@ -76,6 +76,7 @@ impl Options {
             TIMES_THE_BUDGET,
         );
         scene.at_most("most view state, times the budget", fullest / start.cache_budget, 1.0);
+        scene.insist();
         scene.at_most(
             "peak growth beyond storage caches, times the budget",
             growth / start.cache_budget,

@@ -1,8 +1,8 @@
 //! Scenarios: each puts a cluster through one hard thing, and states its bars and whether they were
 //! met. docs/scenarios.md describes them.
 //!
-//! Invariant: every answer is judged as in the main benchmark. A wrong one fails the command, while
-//! a bar that is missed is only reported, since most depend on the machine.
+//! Invariant: every answer is judged as in the main benchmark. A wrong one fails the command, and
+//! so does a missed bar that counts what is promised. The others depend on the machine, and are only reported.
 
 mod archive;
 mod costs;

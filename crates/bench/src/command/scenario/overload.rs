@@ -37,6 +37,10 @@ struct Overload<'a> {
     load: Engine,
     flood: Engine,
     watch: Watch,
+    /// Of the watched keys.
+    refused: u64,
+    /// The most view state that was seen, as a share of the budget.
+    fullest: f64,
 }
 
 impl Options {
@@ -51,7 +55,7 @@ impl Options {
         watch.take(&mut scene).await;
         scene.take(&mut load);
 
-        let mut overload = Overload { scene, load, flood, watch };
+        let mut overload = Overload { scene, load, flood, watch, refused: 0, fullest: 0.0 };
         overload.observe(USUAL_SECONDS).await;
         overload.scene.series.mark("flood");
         overload.flood.set_rate(peak * self.flood);
@@ -74,7 +78,9 @@ impl Overload<'_> {
             self.scene.second().await;
             let (load, flood) = (self.scene.take(&mut self.load), self.scene.take(&mut self.flood));
             let (resident, _) = self.watch.take(&mut self.scene).await;
-            let memory = self.scene.servers.counters().await.resident_bytes;
+            let counters = self.scene.servers.counters().await;
+            self.refused += resident.retries;
+            self.fullest = self.fullest.max(counters.cache_bytes / counters.cache_budget);
             let refused = flood.refusals.count() + flood.retries + load.retries + resident.retries;
             self.scene.record(&[
                 ("hit_p99_ms", p99(&resident)),
@@ -82,16 +88,19 @@ impl Overload<'_> {
                 ("flood_served/s", flood.answered() as f64),
                 ("refused/s", refused as f64),
                 ("write_p99_ms", load.writes.millis(0.99)),
-                ("RSS_MiB", memory / f64::from(1 << 20)),
+                ("RSS_MiB", counters.resident_bytes / f64::from(1 << 20)),
             ]);
         }
     }
 
     async fn judge(self, seconds: usize, limit: f64) -> Result<()> {
-        let Overload { mut scene, load, flood, watch } = self;
+        let Overload { mut scene, load, flood, watch, refused, fullest } = self;
         for engine in [flood, load, watch.engine] {
             scene.stop(engine).await?;
         }
+        Watch::judge(&watch.nodes, &mut scene, refused).await;
+        scene.at_most("most view state, times the budget", fullest, 1.0);
+        scene.insist();
         let phases = |name| {
             let (before, rest) = scene.series.column(name).split_at(USUAL_SECONDS);
             [before, &rest[..seconds], &rest[seconds..]].map(<[f64]>::to_vec)

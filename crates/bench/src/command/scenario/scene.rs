@@ -74,6 +74,8 @@ pub struct Scene<'a> {
     /// Conditions and figures that have no bar.
     pub notes: Vec<String>,
     bars: Vec<Bar>,
+    /// The bars that were missed, of those that fail the command.
+    broken: Vec<String>,
     tick: Instant,
 }
 
@@ -87,7 +89,7 @@ impl Common {
         let mut stage = self.setup.start().await?;
         self.setup.load(&mut stage).await?;
         let Stage { servers, model, generator, facts } = stage;
-        let (series, total, notes, bars) = Default::default();
+        let (series, total, notes, bars, broken) = Default::default();
         let (common, tick) = (self, Instant::now());
         Ok(Scene {
             name,
@@ -100,6 +102,7 @@ impl Common {
             total,
             notes,
             bars,
+            broken,
             tick,
         })
     }
@@ -192,6 +195,11 @@ impl Scene<'_> {
         self.bars.push(Bar { what: what.into(), measured, wanted, met: measured >= least });
     }
 
+    /// Makes the last bar fail the command. It must be one that a slow machine meets too.
+    pub fn insist(&mut self) {
+        self.broken.extend(self.bars.last().filter(|bar| !bar.met).map(|bar| bar.what.clone()));
+    }
+
     /// Checks the results against the model, and reports. Every engine must have been stopped.
     pub async fn close(mut self) -> Result<()> {
         eprintln!("checking");
@@ -210,6 +218,7 @@ impl Scene<'_> {
         let verdict = self.verdict();
         println!("{}{verdict}", self.series.compact(LAST_WORDS.saturating_sub(verdict.len() + 1)));
         ensure!(self.total.wrong == 0, "the run is void");
+        ensure!(self.broken.is_empty(), "a promise was broken: {}", self.broken.join("; "));
         Ok(())
     }
 

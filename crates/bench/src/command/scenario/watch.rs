@@ -64,6 +64,14 @@ impl Watch {
         Ok(Watch { engine, nodes, counted: [0.0; 2] })
     }
 
+    /// States the bar on refusals. If memory has been short, those keys may have been evicted first.
+    pub async fn judge(nodes: &Servers, scene: &mut Scene<'_>, refused: u64) {
+        scene.at_most("reads of resident keys refused", refused as f64, 0.0);
+        if nodes.counters().await.evictions == 0.0 {
+            scene.insist();
+        }
+    }
+
     /// What happened since the last call, and the percentage of hits.
     pub async fn take(&mut self, scene: &mut Scene<'_>) -> (Sample, f64) {
         let sample = scene.take(&mut self.engine);
