@@ -25,7 +25,7 @@ use crate::{Context, Engine, Outcome};
 pub(crate) const BATCH_ROWS: usize = 512;
 /// How long one such write may take. Several elections fit in it.
 pub(crate) const BATCH_TIME: Duration = Duration::from_secs(30);
-/// DDL has no timeout, and a year stands for that.
+/// DDL may have no timeout, and a year stands for that.
 const NO_DEADLINE: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl Engine {

@@ -277,7 +277,7 @@ impl Session {
         self.call(Request::Claim { row, claim, handle }, Some(1), run).await
     }
 
-    /// Loads parcels, each a line of `lines`. No timeout applies to `COPY`.
+    /// Loads parcels, each a line of `lines`. A `COPY` is not held to a timeout here.
     pub async fn copy(&mut self, request: Request, lines: String, in_transaction: bool) -> Reply {
         let in_batches = matches!(request, Request::Copy { atomic: false, .. });
         let body = async |this: &mut Self| {

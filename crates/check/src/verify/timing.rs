@@ -125,7 +125,7 @@ fn check_deadlines(history: &History, report: &mut Report) {
     report.measure(Promise::Deadline, format!("worst {:.3} s over", seconds(worst)));
 }
 
-/// A `COPY` has no timeout, so a fault may hold it up. But one that its client has already given up on
+/// A `COPY` may have no timeout, so a fault may hold it up. But one that its client has already given up on
 /// must end as soon as the cluster is healthy.
 fn check_abandoned(history: &History, call: &Call, report: &mut Report) {
     let shared =
