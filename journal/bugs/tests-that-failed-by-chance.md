@@ -16,3 +16,7 @@ Two things crowded an idle machine too. Every benchmark pins itself to the first
 And `crates/check/tests/faults.rs` allowed three cores for a run, even of twelve nodes. It now allows one for each node.
 
 The second and third can still fail on a machine that is overloaded throughout. Having them run again until they pass was tried, and taken out as too lenient.
+Later the first three and [the herd's](herd-test-rounded-its-fills.md) were run beside 6 and then 12 busy loops for each core. All 14 runs passed, so nothing more was changed in them.
+
+**Too little work (`Enough`) in the fault tests.** Beside 6 busy loops for each core, `--fault kill --seed 3 --joins` made 142 forum writes of the 200 needed, and missed `Deadline` too.
+Such a run has too few cores to show anything, and says so. Running the tests at a higher priority hides that. It was tried, and left out, since it would make a run beside other load an easier test.

@@ -1,0 +1,10 @@
+# Suspicions that needed no fix
+
+- **A cached sum of 256 floats or more can differ from an uncached one in its last digits.** The cached one is exact until it is rounded once. The other rounds at each row, as PostgreSQL's does, where
+  the digits depend on the plan too. Making it exact would make it differ from PostgreSQL's. [The page on SQL](../../docs/sql.md) says so.
+- **An `UPDATE` in a transaction once counted 0 rows under partitions, and its commit was refused.** That fits [a lagging node's search](p3-searching-writes-missed-rows.md), which is fixed.
+  It was not reproduced, also by [transactions that were aimed at it](../checks.md#aimed-by-hand-at-0230988).
+- **Statements hung for 7 s when following.** A killed process [took that long to close its sockets](../following.md), on a starved machine. It was not reproduced.
+- **The farewell's second rule, and recovery with five voters, had no test.** They have now, in `crates/replica/src/tests/recovery.rs`, and hold. Each test loses a write if its rule is waived.
+
+Another suspicion, PostgreSQL's "could not map filenode", [was a bug](a-new-slot-overlooked-a-migration.md).
