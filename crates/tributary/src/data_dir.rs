@@ -15,7 +15,7 @@ use tributary_replica::DiskLog;
 use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// Formats from this one on are read too, and then labelled anew, so that the versions which wrote
 /// them keep out.
 const EARLIEST_FORMAT: u32 = 3;
