@@ -201,13 +201,13 @@ mod tests {
 
     #[test]
     fn a_directory_of_an_earlier_format_opens_and_is_labelled_anew() {
-        for format in [3, 4] {
+        for format in [3, 4, 5] {
             let dir = tempfile::tempdir().unwrap();
             let label = dir.path().join(LABEL);
             fs::write(&label, format!(r#"{{"format": {format}, "peer": "127.0.0.1:1"}}"#)).unwrap();
             open(dir.path()).unwrap();
             let label: Nameplate = serde_json::from_slice(&fs::read(label).unwrap()).unwrap();
-            assert!(label.format > 4);
+            assert!(label.format > 5);
         }
     }
 }
