@@ -52,6 +52,7 @@ struct Inner {
     unanswered: Option<(Epoch, Request)>,
     /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
     is_doubtful: AtomicBool,
+    is_admitted: AtomicBool,
     sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
 }
 
@@ -73,7 +74,8 @@ impl Cluster {
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
-        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, sequences: Mutex::default() }))
+        let (is_admitted, sequences) = Default::default();
+        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, is_admitted, sequences }))
     }
 
     /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
@@ -83,6 +85,12 @@ impl Cluster {
         if self.0.is_doubtful.load(Acquire) {
             _ = timeout(DOUBT_PATIENCE, self.outlast(|it| it.is_doubtful)).await;
         }
+        self.0.is_admitted.store(true, Release);
+    }
+
+    /// Whether [that wait](Self::admitted) is over. The sequencer may call the node up before then.
+    pub fn is_admitted(&self) -> bool {
+        self.0.is_admitted.load(Acquire)
     }
 
     /// Waits until the sequencer no longer says that it may lack acknowledged writes, and returns its

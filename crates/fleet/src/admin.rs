@@ -123,7 +123,7 @@ pub async fn inquire(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
 }
 
 /// Has every running node take its disk for current, and go on with a majority of each group.
-/// Returns once all of them are up, or those that are not have stopped making progress.
+/// Returns once all of them are up and take clients, or the others have stopped making progress.
 pub async fn resume(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
     let (mut waiting, mut changed) = (BTreeMap::new(), Instant::now());
     loop {

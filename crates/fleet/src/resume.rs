@@ -42,7 +42,7 @@ impl Message for Inquire {
 }
 
 impl Request for Inquire {
-    /// `None` if the node is up.
+    /// `None` if the node is up, and takes clients.
     type Response = Option<Vec<String>>;
 }
 
@@ -52,13 +52,22 @@ pub(crate) fn serve(boot: &Arc<Boot>) {
         if trusts_disks {
             this.replicas.trust_disk();
         }
-        responder.reply((!is_up(&this)).then(|| reasons(&this)));
+        responder.reply(awaited(&this));
     });
     let this = boot.clone();
     boot.host.on_request(move |_, Resume { trusts_disks }, responder| {
         let boot = this.clone();
         this.host.spawn(async move { responder.reply(canvass(&boot, trusts_disks).await) });
     });
+}
+
+/// What the node waits for before it is up and takes clients, if anything.
+fn awaited(boot: &Boot) -> Option<Vec<String>> {
+    if !is_up(boot) {
+        return Some(reasons(boot));
+    }
+    let is_admitted = boot.entrance.cluster().is_some_and(|cluster| cluster.is_admitted());
+    (!is_admitted).then(|| vec!["it is still starting, and takes no clients yet".into()])
 }
 
 fn is_up(boot: &Boot) -> bool {

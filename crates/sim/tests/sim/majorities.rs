@@ -70,6 +70,32 @@ async fn after_a_power_cut_the_nodes_that_came_back_serve_on_the_operators_word(
     }
 }
 
+/// The sequencer calls a node up once its replicas have caught up, which may be before it takes clients.
+/// `resume` returns as soon as an inquiry finds nobody waiting, so one is made in every millisecond.
+#[tokio::test(start_paused = true)]
+async fn resume_waits_until_every_node_takes_clients() {
+    for (shards, missing) in [1, 2, 6].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let stage = Stage::with(Layout { nodes: 6, shards, ..Layout::default() }).await;
+        let fleet = &stage.fleet;
+        insert(&stage, 0, 0).await;
+        (0..6).for_each(|node| fleet.cut_power(node));
+        (0..6).filter(|node| *node != missing).for_each(|node| fleet.boot(node));
+        sleep(Duration::from_millis(500)).await;
+
+        let (operator, asked) = (fleet.network.start("inquirer"), fleet.address(3));
+        let inquiring = async {
+            while !tributary_fleet::inquire(&operator, &asked).await.unwrap().waiting.is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            fleet.nodes().len()
+        };
+        let both = async { tokio::join!(fleet.resume_service(3), inquiring) };
+        let (outcome, serving) = tokio::time::timeout(LONG, both).await.unwrap();
+        assert!(outcome.unwrap().waiting.is_empty());
+        assert_eq!(serving, 5, "of {shards} shards, and without node {missing}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_operators_word_is_not_taken_for_an_empty_disk() {
     let stage = Stage::new().await;
