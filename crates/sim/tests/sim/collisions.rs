@@ -86,3 +86,34 @@ async fn a_source_that_no_page_shows_gets_no_cell_to_go_stale() {
     stage.run("INSERT INTO notes SELECT 100, n, 2 FROM generate_series(1, 2000) n").await;
     expect_each(&stage, &reads("notes"), "t,2").await;
 }
+
+/// A snapshot's fill is rolled forward past two changes of another source's key with its hash. The
+/// first rides in a frame, the second is in a roster, and the page that shows that key came after both.
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_makes_no_cell_from_some_of_another_sources_changes() {
+    const POST: &str =
+        "SELECT u.name FROM posts p LEFT JOIN users u ON u.id = p.author WHERE p.id = $1";
+    const VOTES: &str = "SELECT voter FROM votes WHERE post = $1 ORDER BY voter";
+    KeyHash::narrow(0);
+    let stage = lone_node().await;
+    stage.run("CREATE TABLE users (id int PRIMARY KEY, name text)").await;
+    stage.run("CREATE TABLE posts (id int PRIMARY KEY, author int)").await;
+    stage.run("CREATE TABLE votes (post int, voter int, PRIMARY KEY (post, voter))").await;
+    stage.run(&format!("CREATE CACHE c AS {POST}; CREATE CACHE d AS {VOTES}")).await;
+    stage.run("INSERT INTO users SELECT n, 'first' FROM generate_series(1, 8000) n").await;
+    stage.run("INSERT INTO posts VALUES (1, 7); INSERT INTO votes VALUES (7, 1)").await;
+    let mut snapshot = stage.session(0).await.unwrap();
+    for sql in ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1 FROM posts"] {
+        snapshot.execute(sql, &[]).await.unwrap();
+    }
+    stage.run("UPDATE users SET name = 'second' WHERE id = 7").await;
+    stage.run("UPDATE users SET name = 'third'").await;
+    let read = [POST.replace("$1", "1")];
+    expect_each(&stage, &read, "third").await;
+    for _ in 0..6 {
+        snapshot.execute(&VOTES.replace("$1", "7"), &[]).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+    }
+    stage.expect_resident(&VOTES.replace("$1", "7"), "1").await;
+    stage.expect_resident(&read[0], "third").await;
+}

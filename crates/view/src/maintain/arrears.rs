@@ -3,8 +3,9 @@
 //! A fill, or a job in the background, ends at an epoch of its own. The changes since then are gathered
 //! again, apart from the step's, and their shard may have been lost meanwhile.
 //!
-//! Invariant: arrears that are late or lost park or evict only the arrivals that are behind. A cell is
-//! made to wait for them only if no other page shows it, or if it is waiting already.
+//! Invariants: of one source's key, all the changes since some epoch are gathered or none is, since a cell
+//! may be made from the last. Arrears that are late or lost park or evict only the arrivals that are behind.
+//! A cell is made to wait for them only if no other page shows it, or if it is waiting already.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use crate::resident::Resident;
 pub struct Behind<'a> {
     arrivals: &'a Arrivals,
     all: Vec<Straggler>,
+    /// Those that any of them reads.
+    sources: FxHashSet<SourceId>,
 }
 
 /// One of them, with the page that it came with.
@@ -48,7 +51,9 @@ impl<'a> Behind<'a> {
             let resident = inventory.results().get(slot)?.resident.clone();
             Some(Straggler { slot, page: resident.history.latest().value.page.clone(), resident })
         };
-        Self { arrivals, all: behind.filter_map(straggler).collect() }
+        let all: Vec<_> = behind.filter_map(straggler).collect();
+        let sources = all.iter().flat_map(|it| &it.resident.cache.definition.sources);
+        Self { arrivals, sources: sources.copied().collect(), all }
     }
 
     fn showing(&self, ids: &FxHashSet<CellId>) -> Showings {
@@ -64,12 +69,14 @@ impl<'a> Behind<'a> {
 }
 
 impl Interest for Behind<'_> {
-    fn wants_key(&self, _: SourceId, hash: KeyHash, epoch: Epoch) -> bool {
+    /// Another source's key may have the same hash, and that source's rosters are not looked at.
+    fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool {
         self.arrivals.keys.get(&hash).is_some_and(|filled| epoch > *filled)
+            && self.wants_source(source)
     }
 
     fn wants_source(&self, source: SourceId) -> bool {
-        !self.arrivals.keys.is_empty() && self.all.iter().any(|it| it.uses(source))
+        !self.arrivals.keys.is_empty() && self.sources.contains(&source)
     }
 
     /// No crowd's log needs any of this.
