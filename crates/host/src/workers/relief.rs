@@ -27,8 +27,9 @@ use super::{Workers, worker};
 /// The overseer looks this often while there are clients, and while it is on alert.
 /// Otherwise it naps, until the next request wakes it.
 const ALERT_PERIOD: Duration = Duration::from_millis(3);
-/// A task that has held up its worker for this long puts the overseer on alert.
-const LONG_STUCK: Duration = Duration::from_millis(30);
+/// A task that has held up its worker for this long puts the overseer on alert. It may be sharing its
+/// core with a relieved thread, so this is twice what a middling statement takes alone.
+const LONG_STUCK: Duration = Duration::from_millis(40);
 /// A statement that has stuck once is likely to be sent again soon.
 const ALERT_FOR: Duration = Duration::from_secs(10);
 /// No more are relieved, however many are stuck.
