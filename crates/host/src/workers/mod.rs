@@ -22,10 +22,8 @@ mod worker;
 use std::cell::Cell;
 use std::io;
 use std::num::NonZeroUsize;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use async_task::{Builder, ScheduleInfo, WithInfo};
@@ -74,30 +72,19 @@ pub struct Workers {
     started: Instant,
     next_home: AtomicUsize,
     is_polling: AtomicBool,
-    overseer: OnceLock<Thread>,
 }
 
 impl Workers {
     /// The threads run until the process ends.
     pub fn start(count: NonZeroUsize, stack_bytes: usize) -> io::Result<&'static Workers> {
-        Self::with_nap(count, stack_bytes, worker::LONG_NAP)
-    }
-
-    /// While there are no clients, the overseer looks at the threads once in each `nap`.
-    fn with_nap(
-        count: NonZeroUsize,
-        stack_bytes: usize,
-        nap: Duration,
-    ) -> io::Result<&'static Workers> {
         let workers: &Workers = Box::leak(Box::new(Workers {
             all: (0..count.get()).map(|_| Worker::new()).collect::<io::Result<_>>()?,
             aside: Aside::new(count.get(), stack_bytes),
             started: Instant::now(),
             next_home: AtomicUsize::new(0),
             is_polling: AtomicBool::new(false),
-            overseer: OnceLock::new(),
         }));
-        _ = workers.overseer.set(relief::start(workers, stack_bytes, nap)?);
+        relief::start(workers, stack_bytes)?;
         Ok(workers)
     }
 

@@ -6,9 +6,6 @@
 //! thread takes over its worker, and then becomes a spare itself. The kernel shares the cores
 //! between them, so requests wait for some milliseconds and not for the task.
 //!
-//! Too many relieved threads get statements refused, which a burst of middling ones does not deserve.
-//! So until some task has held up its worker for long, only as many are relieved as there are workers.
-//!
 //! Invariant: every worker has one thread that is not relieved.
 
 use std::cell::RefCell;
@@ -16,7 +13,6 @@ use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, mpsc};
-use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -24,12 +20,8 @@ use tokio::runtime::Handle;
 
 use super::{Workers, worker};
 
-/// The overseer looks this often while there are clients, and while it is on alert.
-/// Otherwise it naps, until the next request wakes it.
+/// The overseer looks this often for a while after it has relieved a thread, and otherwise naps.
 const ALERT_PERIOD: Duration = Duration::from_millis(3);
-/// A task that has held up its worker for this long puts the overseer on alert. It may be sharing its
-/// core with a relieved thread, so this is twice what a middling statement takes alone.
-const LONG_STUCK: Duration = Duration::from_millis(40);
 /// A statement that has stuck once is likely to be sent again soon.
 const ALERT_FOR: Duration = Duration::from_secs(10);
 /// No more are relieved, however many are stuck.
@@ -106,15 +98,13 @@ struct Crew {
     refusable: AtomicUsize,
 }
 
-/// Returns the overseer.
-pub fn start(workers: &'static Workers, stack_bytes: usize, nap: Duration) -> io::Result<Thread> {
+pub fn start(workers: &'static Workers, stack_bytes: usize) -> io::Result<()> {
     let (runtime, (spares, relieved, refusable)) = (Handle::current(), Default::default());
     let crew = Crew { workers, runtime, stack_bytes, spares, relieved, refusable };
     let crew = &*Box::leak(Box::new(crew));
     let duties =
         (0..workers.count()).map(|worker| crew.staff(worker)).collect::<io::Result<_>>()?;
-    let overseer = std::thread::Builder::new().name("overseer".into());
-    Ok(overseer.spawn(move || crew.oversee(duties, nap))?.thread().clone())
+    std::thread::Builder::new().name("overseer".into()).spawn(|| crew.oversee(duties)).map(drop)
 }
 
 impl Crew {
@@ -150,28 +140,17 @@ impl Crew {
         thread.spawn(serve).map(|_| sender)
     }
 
-    fn oversee(&'static self, mut duties: Vec<Arc<Duty>>, nap: Duration) {
-        let (mut seen, mut alert_until) = (vec![(0, Instant::now()); duties.len()], Instant::now());
+    fn oversee(&'static self, mut duties: Vec<Arc<Duty>>) {
+        let (mut seen, mut alert_until) = (vec![0; duties.len()], Instant::now());
         loop {
-            let is_in_use = worker::are_in_use(self.workers, self.workers.nanos());
-            if !is_in_use && Instant::now() >= alert_until {
-                std::thread::park_timeout(nap);
-            }
-            // Also after a nap, which may have been cut short just after the last look.
-            std::thread::sleep(ALERT_PERIOD);
-            for (duty, (seen, since)) in duties.iter_mut().zip(&mut seen) {
-                let (beat, now) = (duty.beat.load(Relaxed), Instant::now());
-                if std::mem::replace(seen, beat) != beat || beat % 2 == 0 {
-                    *since = now;
-                    continue;
-                }
-                if now < alert_until || now - *since >= LONG_STUCK {
-                    alert_until = now + ALERT_FOR;
-                }
-                let is_due =
-                    now < alert_until || self.relieved.load(Relaxed) < self.workers.count();
-                if is_due && self.relieve(duty) {
-                    *seen = 0;
+            std::thread::sleep(match Instant::now() < alert_until {
+                true => ALERT_PERIOD,
+                false => worker::nap(self.workers, self.workers.nanos()),
+            });
+            for (duty, seen) in duties.iter_mut().zip(&mut seen) {
+                let beat = duty.beat.load(Relaxed);
+                if std::mem::replace(seen, beat) == beat && beat % 2 == 1 && self.relieve(duty) {
+                    (*seen, alert_until) = (0, Instant::now() + ALERT_FOR);
                 }
             }
         }

@@ -211,24 +211,3 @@ async fn costly_work_leaves_its_worker_free_and_never_waits_for_a_thread() {
     let threads = join_all(costly).await;
     assert!(threads.contains(&Some("aside".into())) && threads.contains(&Some("worker".into())));
 }
-
-/// Its nap outlasts the test, so only a request can have woken it.
-#[tokio::test]
-async fn the_overseer_does_not_nap_while_there_are_clients() {
-    let workers = Workers::with_nap(NonZeroUsize::MIN, 1 << 20, Duration::from_secs(3600)).unwrap();
-    // The start counts as a request, and the overseer has to be asleep.
-    tokio::time::sleep(Duration::from_millis(2500)).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut costly = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let ((stream, _), mut client) = (listener.accept().await.unwrap(), echo(workers).await);
-    let ((stuck, is_stuck), (_release, released)) = (oneshot::channel(), mpsc::channel());
-    workers.spawn_client(async move {
-        Socket::adopt(stream).unwrap().read_u64().await.unwrap();
-        stuck.send(()).unwrap();
-        released.recv().unwrap_or(())
-    });
-    ping(&mut client, 1).await;
-    costly.write_u64(1).await.unwrap();
-    in_time(is_stuck).await.unwrap();
-    ping(&mut client, 2).await;
-}

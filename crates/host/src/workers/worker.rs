@@ -33,7 +33,7 @@ const NAP: Duration = Duration::from_millis(20);
 /// Naps are longer once no client has been served for a while, to keep an idle node cheap.
 const QUIET: u64 = 2_000_000_000;
 /// An idle node then wakes five times a second.
-pub const LONG_NAP: Duration = Duration::from_millis(200);
+const LONG_NAP: Duration = Duration::from_millis(200);
 /// The longest that giving way takes when no other thread wants the core.
 const EMPTY_YIELD: u64 = 2_000;
 /// A thread that is given the core for longer than this is one that will always take it.
@@ -88,10 +88,6 @@ impl Worker {
 
     pub fn has_nothing_queued(&self) -> bool {
         self.queue.lock().is_empty()
-    }
-
-    fn is_in_use(&self, now: u64) -> bool {
-        now < self.signs.requested.load(Relaxed) + QUIET
     }
 
     fn lag(&self, now: u64) -> u64 {
@@ -162,13 +158,9 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
     }
 }
 
-fn nap(workers: &Workers, now: u64) -> Duration {
-    if are_in_use(workers, now) { NAP } else { LONG_NAP }
-}
-
-/// Whether a client has been served of late.
-pub fn are_in_use(workers: &Workers, now: u64) -> bool {
-    workers.all.iter().any(|worker| worker.is_in_use(now))
+pub fn nap(workers: &Workers, now: u64) -> Duration {
+    let is_in_use = |worker: &Worker| now < worker.signs.requested.load(Relaxed) + QUIET;
+    if workers.all.iter().any(is_in_use) { NAP } else { LONG_NAP }
 }
 
 impl Thread<'_> {
@@ -187,9 +179,7 @@ impl Thread<'_> {
         }
         let started = self.workers.nanos();
         if has_requests {
-            let was_in_use = worker.is_in_use(started);
             worker.signs.requested.store(started, Relaxed);
-            self.workers.overseer.get().filter(|_| !was_in_use).inspect(|it| it.unpark());
         }
         for _ in 0..in_progress {
             let Some(task) = worker.queue.lock().in_progress.pop_front() else { break };
