@@ -64,3 +64,44 @@ async fn a_snapshot_that_begins_at_a_cache_that_is_too_new_is_of_the_sessions_ep
         assert_eq!(score, Value::Int(written as i64), "at {epoch:?}");
     }
 }
+
+/// The fill fails, and further epochs have settled by the time that the query is run without its cache.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_begins_at_a_key_that_cannot_be_filled_is_of_the_sessions_epoch() {
+    // Only a fill looks up a key that its guard rules out.
+    const GUARDED: &str = "SELECT max(t.score) FROM users u JOIN threads t ON t.id = u.id \
+        WHERE u.name = $1 OR ($1 ~ '^[0-9]+$' AND u.id = $1::int)";
+    let stage = Stage::spread_out().await;
+    let (fleet, is_over) = (&stage.fleet, &Cell::new(false));
+    stage.run("INSERT INTO threads VALUES (1, 1, 0); INSERT INTO users VALUES (1, 'ann')").await;
+    stage.run(&format!("CREATE CACHE c AS {GUARDED}")).await;
+    fleet.network.set_stalls(Stalls { work: 10 * MS, ..Stalls::default() });
+    let write = async |writer: usize| {
+        let (mut connection, mut epochs) = (fleet.connect(writer % 3).unwrap(), Vec::new());
+        while !is_over.get() {
+            let increment = "UPDATE threads SET score = score + 1 WHERE id = 1";
+            connection.execute(increment, &[]).await.unwrap();
+            epochs.push(connection.epoch());
+            sleep(writer as u32 * MS).await;
+        }
+        epochs
+    };
+    let read = async {
+        let mut reads = Vec::new();
+        for turn in 0..60 {
+            let mut connection = stage.session(turn % 3).await.unwrap();
+            let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+            connection.execute(begin, &[]).await.unwrap();
+            let answer = connection.execute(GUARDED, &[Value::text("ann")]).await.unwrap();
+            reads.push((connection.epoch(), answer.rows[0][0].clone()));
+        }
+        is_over.set(true);
+        reads
+    };
+    let (writes, reads) = tokio::join!(biased; join_all((0..9).map(write)), read);
+    let writes = writes.concat();
+    for (epoch, score) in reads {
+        let written = writes.iter().filter(|written| **written <= epoch).count();
+        assert_eq!(score, Value::Int(written as i64), "at {epoch:?}");
+    }
+}

@@ -87,6 +87,21 @@ impl Forum {
         self.stage.fleet.node(0).unwrap().cluster.catalog().spares().len()
     }
 
+    async fn until_spare(&self) {
+        while self.spares() == 0 || self.stage.fleet.ailment().is_some() {
+            sleep(MS).await;
+        }
+    }
+
+    /// Ten seconds of writes and reads.
+    async fn go_on(&mut self) {
+        for turn in 0..100 {
+            self.write().await;
+            self.read(turn % AUTHORS).await;
+            sleep(100 * MS).await;
+        }
+    }
+
     /// What the shards store of the indexes is right, and the table's index is the cache's again.
     async fn expect_mended(&self) {
         let catalog = self.stage.fleet.node(0).unwrap().cluster.catalog();
@@ -161,4 +176,51 @@ async fn mending_outlasts_ddl_and_a_restart_at_any_point() {
         }
         forum.expect_mended().await;
     }
+}
+
+/// Two equal indexes would both be derived from every write, for ever.
+fn has_equal_sources(stage: &Stage) -> bool {
+    let catalog = stage.fleet.node(0).unwrap().cluster.catalog();
+    let definitions = Vec::from_iter(catalog.sources.values().map(|it| &it.definition));
+    definitions.iter().enumerate().any(|(at, it)| definitions[..at].contains(it))
+}
+
+#[tokio::test(start_paused = true)]
+async fn mending_outlasts_ddl_on_its_own_table_and_leaves_no_spare() {
+    let [c0, c1] = [0, 1].map(|n| format!("CREATE CACHE c{n} AS {}", QUERIES[n]));
+    let index = "CREATE INDEX again ON threads (author, id DESC)";
+    for script in [
+        format!("DROP CACHE c0; DROP CACHE c1; {c0}; {c1}"),
+        format!("{index}; DROP CACHE c0; DROP CACHE c1; {c0}; {c1}"),
+        "DROP INDEX threads_author_id_idx".into(),
+        format!("BEGIN; ALTER TABLE threads RENAME score TO s; DROP CACHE c1; {c1}; COMMIT"),
+        format!("TRUNCATE threads; CREATE CACHE c2 AS {} OFFSET 1", QUERIES[0]),
+    ] {
+        let mut forum = Forum::after_outage().await;
+        forum.until_spare().await;
+        forum.stage.run(&script).await;
+        if script.starts_with("TRUNCATE") {
+            forum.threads.clear();
+        }
+        forum.go_on().await;
+        assert!(!has_equal_sources(&forum.stage), "{script}");
+        forum.expect_mended().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_halves_of_a_shard_that_splits_meanwhile_are_mended() {
+    let mut forum = Forum::after_outage().await;
+    forum.until_spare().await;
+    let fleet = &forum.stage.fleet;
+    let (membership, peer) = (fleet.membership().unwrap(), fleet.address(0));
+    let operator = fleet.network.start("splitter:1");
+    for shard in membership.shards() {
+        if fleet.machine_of(shard.replication.replicas[0]) == Some(2) {
+            tributary_fleet::split(&operator, &peer, shard.id).await.unwrap();
+        }
+    }
+    forum.go_on().await;
+    assert_eq!(forum.stage.fleet.membership().unwrap().shards().count(), 8);
+    forum.expect_mended().await;
 }
