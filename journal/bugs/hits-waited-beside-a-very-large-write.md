@@ -9,6 +9,10 @@ grace of about 0.1 s ran out, so the epoch settled without its results, and no r
 **Fix.** Such a frame, or one that is slow to send, is a *burden*. Every node that is still heard from gets up to 3 s for it, so the epoch does not settle and hits go on at the one before
 (`epoch/src/relay/burdens.rs`). It is the writes that wait, `local` ones too, which would otherwise take that long to show. A shard now only hashes the keys (`Reader::changed_keys`).
 
+**A node that never makes it.** At first every burden brought a new respite. With one of five nodes behind a link that took 6 s over each frame, every large write stopped all others for 3 s,
+to no purpose, where that node used to be marked down. Now a child that has outlasted a respite gets no other until it has taken a burden in that time
+(`writes_wait_only_once_for_a_node_that_is_too_slow_for_any_large_one`).
+
 **Still open.** On a network so slow that a node needs more than those 3 s to learn the keys, its hits wait as before, and after 4 s it evicts the source's results. Writes cannot wait
 longer within their default timeout. A fix has the node send the keys that it holds, if those are fewer. `hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys` is the expected failure.
 
@@ -17,3 +21,5 @@ longer within their default timeout. A fix has the node send the keys that it ho
 
 **Cost.** All writes wait for up to 3 s behind a very large one. If a node fails just then, they wait longer than the usual 160 ms: 184 ms for a pause in the test, and never over
 200 ms after its last word, but 530 ms for a node that speaks and cannot hear.
+A node behind a narrow link now goes on hearing heartbeats, so it stays up. Each large write holds up the others for as long as that node needs, if that is under 3 s. At 20 kB/s or less it can also
+come to [set the pace](x12-overload-made-results-stale.md), and writes then wait 3 to 4.5 s again and again while large ones keep coming.

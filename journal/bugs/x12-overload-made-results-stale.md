@@ -23,4 +23,5 @@ while it calls. That workload lags 0.38 s, and all 72 (125 to 1,000 writers in s
 The tests are `writes_wait_for_a_node_that_takes_seconds_over_one_batch` and `writes_soon_go_on_without_a_node_that_fails_while_it_sets_the_pace`.
 
 **Cost.** One overloaded node that is not marked slow now slows all writes, and so does one that is 300 ms away. If it dies meanwhile, they wait until it is marked down. The pulse has a new field. A long pipeline of hits pays for a look at the sockets every 16 statements.
-If the links *to* the node that sets the pace fail, and not those from it, ten writes take 4.3 s where they took 1.8. A kill, a pause and a full cut cost what they did. There is a new message.
+If the links *to* the node that sets the pace fail, and not those from it, ten writes take 4.3 s where they took 1.8. If they keep failing and coming back, writes wait each time until its ten seconds run out
+(`a_node_that_keeps_going_deaf_does_not_hold_up_writes_for_ever`). A kill, a pause and a full cut cost what they did. There is a new message.

@@ -7,6 +7,7 @@
 //! Either way the frame is a *burden*, and no node is at fault for being late with it. If its epoch settled
 //! without them, their hits would wait for it. So all get a *respite*, and it is the writes that wait.
 //! So do `local` ones, which would otherwise be acknowledged long before they showed.
+//! A child that has outlasted one gets no other until it has taken a burden in that time.
 //!
 //! Invariant: a respite only puts off the settling of epochs, and never by more than [`LONGEST_RESPITE`].
 
@@ -77,6 +78,30 @@ impl Respite {
     }
 }
 
+/// Whether a respite is of any use to a child. If it is not, each large write would stop all others for nothing.
+#[derive(Default)]
+pub(super) struct Record {
+    /// The first burden that it is not done with, and when a respite for that ends.
+    trial: Option<(Epoch, Instant)>,
+    has_outlasted_last: bool,
+}
+
+impl Record {
+    pub fn note_burden(&mut self, burden: Epoch, now: Instant) {
+        self.trial.get_or_insert((burden, now + LONGEST_RESPITE));
+    }
+
+    pub fn note_done(&mut self, done: Epoch, now: Instant) {
+        if let Some((_, due)) = self.trial.take_if(|(burden, _)| *burden <= done) {
+            self.has_outlasted_last = now >= due;
+        }
+    }
+
+    pub fn deserves_respite(&self) -> bool {
+        !self.has_outlasted_last
+    }
+}
+
 /// The heavy frames that may be on their way down. Pulses overtake them, and a child must not fetch them too.
 #[derive(Default)]
 pub(super) struct InTransit {
@@ -116,5 +141,23 @@ impl InTransit {
     /// Whether `epoch` may yet come, going by what the parent says that it has `sent`.
     pub fn expects(&self, epoch: Epoch, sent: &[Epoch]) -> bool {
         epoch > self.received && sent.contains(&epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_that_has_outlasted_a_respite_earns_another_by_being_in_time() {
+        let (mut record, mut now) = (Record::default(), Instant::now());
+        for (epoch, seconds, deserves) in [(1, 2, true), (2, 4, false), (3, 4, false), (4, 2, true)]
+        {
+            record.note_burden(Epoch(epoch), now);
+            record.note_done(Epoch(epoch - 1), now);
+            now += Duration::from_secs(seconds);
+            record.note_done(Epoch(epoch), now);
+            assert_eq!(record.deserves_respite(), deserves);
+        }
     }
 }

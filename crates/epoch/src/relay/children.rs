@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use super::HEARTBEAT;
-use super::burdens::Respite;
+use super::burdens::{Record, Respite};
 use super::messages::{Account, Attendance, News, Stamp};
 use super::pace::{Median, Strikes};
 use crate::{Epoch, Membership, NodeId};
@@ -26,12 +26,13 @@ struct Child {
     attendance: Option<Attendance>,
     round_trip: Median,
     strikes: Strikes,
+    record: Record,
 }
 
 impl Child {
     /// Only one that both speaks and hears is excused, so one that has failed gains little from a respite.
     fn excused_until(&self, respite: Option<Respite>) -> Option<Instant> {
-        self.attendance.as_ref().filter(|it| it.count() > 0)?;
+        self.attendance.as_ref().filter(|it| it.count() > 0 && self.record.deserves_respite())?;
         Some(respite?.excuses_until(self.account.done)?.min(self.heard + ATTENTION))
     }
 }
@@ -100,6 +101,7 @@ impl Children {
             attendance: None,
             round_trip: Median::default(),
             strikes: Strikes::default(),
+            record: Record::default(),
         });
         (child.heard, child.height) = (now, news.height);
         if news.account.done > child.account.done {
@@ -108,6 +110,7 @@ impl Children {
             child.account.covers.merge(&news.account.covers);
             child.account.silent = std::mem::take(&mut news.account.silent);
         }
+        child.record.note_done(child.account.done, now);
         (child.is_trailing, child.attendance) =
             (news.is_trailing, news.attendance.take().or(child.attendance.take()));
         news.echo.into_iter().for_each(|echo| child.round_trip.add(stamp.since(echo)));
@@ -128,6 +131,7 @@ impl Children {
 
     pub fn grant_respite(&mut self, burden: Epoch, now: Instant) {
         self.respite = Some(Respite::grant(self.respite, (self.overdue, burden), now));
+        self.by_id.values_mut().for_each(|child| child.record.note_burden(burden, now));
     }
 
     /// When the first excuse ends, of those that the last account went by.

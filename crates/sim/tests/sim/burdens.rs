@@ -143,3 +143,23 @@ async fn a_large_write_does_not_wait_long_for_a_node_that_has_failed() {
         assert!(started.elapsed() < millis * MS, "{:?} after {fault}", started.elapsed());
     }
 }
+
+/// The node would need six seconds for each frame, so the writes would wait for nothing.
+#[tokio::test(start_paused = true)]
+async fn writes_wait_only_once_for_a_node_that_is_too_slow_for_any_large_one() {
+    let stage = stage(Layout { nodes: 5, shards: 1, ..Layout::default() }, 32).await;
+    let (fleet, membership) = (&stage.fleet, stage.fleet.membership().unwrap());
+    let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+    let victim = (0..5).rfind(|node| !leaders.contains(&Some(*node))).unwrap();
+    narrow(&stage, Duration::from_micros(20), |node| node == victim);
+    let mut waits = Vec::new();
+    for first in [2000, 4000, 6000] {
+        let (rows, started) = (format!("generate_series({first}, {first} + 1199)"), Instant::now());
+        stage
+            .on(leaders[0].unwrap(), &format!("INSERT INTO votes SELECT n, 0 FROM {rows} n"))
+            .await;
+        waits.push(started.elapsed());
+        sleep(10_000 * MS).await;
+    }
+    assert!(waits[1..].iter().all(|wait| *wait < 500 * MS), "{waits:?}");
+}

@@ -515,6 +515,47 @@ async fn writes_soon_go_on_without_a_node_that_fails_while_it_sets_the_pace() {
     }
 }
 
+/// It calls out each time, but catches up at once in between, so its turn at setting the pace runs out.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_keeps_going_deaf_does_not_hold_up_writes_for_ever() {
+    let stage = stage(3).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let membership = fleet.membership().unwrap();
+    let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+    let late = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+    let write = async || {
+        let started = Instant::now();
+        stage.on(root, WRITE).await;
+        started.elapsed()
+    };
+    for turn in 1.. {
+        delay_links(fleet, late, (10 * turn).min(200) * MS);
+        if write().await >= 300 * MS {
+            break;
+        }
+        assert!(turn < 1000, "it sets no pace");
+    }
+    delay_links(fleet, late, MS);
+    let (own, others) = (fleet.address(late), [1, 2].map(|it| fleet.address((late + it) % 3)));
+    let flap = async {
+        loop {
+            others.iter().for_each(|other| fleet.network.cut_one_way(other, &own));
+            sleep(3500 * MS).await;
+            fleet.network.heal();
+            sleep(300 * MS).await;
+        }
+    };
+    let go_on = async {
+        let started = Instant::now();
+        while started.elapsed() < 30_000 * MS {
+            let waited = write().await;
+            assert!(waited < 1000 * MS || started.elapsed() < 15_000 * MS, "{waited:?}");
+            sleep(20 * MS).await;
+        }
+    };
+    tokio::select! { biased; () = go_on => {} () = flap => {} }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_pipeline_of_hits_lets_other_connections_have_turns() {
     let stage = stage(3).await;
