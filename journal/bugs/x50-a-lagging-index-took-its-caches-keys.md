@@ -9,7 +9,7 @@ every cache that read the index, although those results were exact.
 built beside it, the shard copies its own part of that in small steps and takes its label, and the spare is dropped (`shard/src/service/spares.rs`, `machine/mend.rs`).
 Meanwhile the index is not read there, and a miss that needs it runs uncached, as all reads did before (`gateway/src/session/read.rs`).
 
-**Test.** `crates/sim/tests/sim/loads.rs`: `an_index_that_lagged_for_long_keeps_its_caches_keys`. `spares.rs` there has writes, misses, DDL, splits and a restart during the mending.
+**Test.** `crates/sim/tests/sim/loads.rs`: `an_index_that_lagged_for_long_keeps_its_caches_keys`. `spares.rs` there has writes, misses, DDL, splits, a lost disk and a restart during the mending.
 Few random seeds let an index lag so far. So seeds were also run on a build whose leaders mended indexes at random, three entries to a step. One of those showed that
 a snapshot's first read raised its session past the snapshot when it went on uncached. Its rows were right, and it now leaves the session where it was. Any fill that fails for the plan's own
 reasons could do that: `snapshots.rs`, `a_snapshot_that_begins_at_a_key_that_cannot_be_filled_is_of_the_sessions_epoch`.

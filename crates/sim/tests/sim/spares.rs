@@ -25,7 +25,10 @@ struct Forum {
 impl Forum {
     /// Each node has two of the shards. A spare has more entries on each than one step copies.
     async fn new() -> Forum {
-        let mut layout = Layout { nodes: 3, replicas: 1, shards: 6, ..Layout::default() };
+        Forum::with(Layout { nodes: 3, replicas: 1, shards: 6, ..Layout::default() }).await
+    }
+
+    async fn with(mut layout: Layout) -> Forum {
         layout.config.lookup_memory = 0;
         layout.config.cluster.epochs.retained_bytes = 1;
         layout.config.cluster.epochs.timeline_bytes = 64 << 10;
@@ -114,7 +117,11 @@ impl Forum {
             let ids = self.threads.iter().rev().filter(|it| *it.1 == author).map(|it| it.0);
             let all = QUERIES[0].replace("$1", &author.to_string()).replace("LIMIT 3", "");
             let expected = Vec::from_iter(ids.map(ToString::to_string)).join(" ");
-            assert!(self.stage.run(&all).await == expected, "the threads of {author}");
+            // Each node asks its own replica, if it has one.
+            for node in self.stage.fleet.members() {
+                let shown = self.stage.on(node, &all).await;
+                assert!(shown == expected, "the threads of {author} on node {node}");
+            }
         }
     }
 }
@@ -222,5 +229,33 @@ async fn both_halves_of_a_shard_that_splits_meanwhile_are_mended() {
     }
     forum.go_on().await;
     assert_eq!(forum.stage.fleet.membership().unwrap().shards().count(), 8);
+    forum.expect_mended().await;
+}
+
+/// A shard is without its majority for long. Its third replica then loses its disk, and is sent a snapshot.
+#[tokio::test(start_paused = true)]
+async fn every_replica_is_mended_alike_although_one_starts_from_a_snapshot() {
+    let mut forum = Forum::with(Layout { nodes: 6, shards: 6, ..Layout::default() }).await;
+    let (fleet, membership) = (&forum.stage.fleet, forum.stage.fleet.membership().unwrap());
+    let machines = |ids: &[_]| Vec::from_iter(ids.iter().map(|id| fleet.machine_of(*id).unwrap()));
+    let voters = machines(&membership.sequencer().replicas);
+    let mut shards = membership.shards().map(|shard| machines(&shard.replication.replicas));
+    let mut held = shards.find(|held| !held.contains(&0) && *held != voters).unwrap();
+    held.sort_by_key(|node| voters.contains(node));
+    held[..2].iter().for_each(|node| fleet.kill(*node));
+    sleep(2000 * MS).await;
+    for _ in 0..300 {
+        forum.write().await;
+        sleep(50 * MS).await;
+    }
+    let fleet = &forum.stage.fleet;
+    held[..2].iter().for_each(|node| fleet.boot(*node));
+    timeout(20_000 * MS, forum.until_spare()).await.unwrap();
+    fleet.kill(held[2]);
+    fleet.empty_disk(held[2]);
+    fleet.boot(held[2]);
+    sleep(3000 * MS).await;
+    forum.go_on().await;
+    forum.stage.fleet.until_healthy().await;
     forum.expect_mended().await;
 }
