@@ -259,3 +259,24 @@ async fn every_replica_is_mended_alike_although_one_starts_from_a_snapshot() {
     forum.stage.fleet.until_healthy().await;
     forum.expect_mended().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_no_cache_reads_is_replaced_instead() {
+    let mut forum = Forum::new().await;
+    forum.stage.run("DROP CACHE c0; DROP CACHE c1").await;
+    let sources = |stage: &Stage| stage.fleet.node(0).unwrap().cluster.catalog().sources.clone();
+    let before = sources(&forum.stage);
+    forum.stage.fleet.kill(2);
+    sleep(2000 * MS).await;
+    for _ in 0..600 {
+        forum.write().await;
+        sleep(50 * MS).await;
+    }
+    forum.stage.fleet.boot(2);
+    sleep(10_000 * MS).await;
+    let after = sources(&forum.stage);
+    assert!(after.len() == 1 && after != before);
+    for author in 0..AUTHORS {
+        assert!(forum.read(author).await);
+    }
+}
