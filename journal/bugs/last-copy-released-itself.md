@@ -6,6 +6,10 @@
 
 **Fix.** Only a replica that still has a seat gives a release (`replica/src/replica/release.rs`). So the copy stays until the group is seen to have a later one, and the shard can go on from it.
 
-**Test.** `crates/sim/tests/sim/leftovers.rs`: `a_replica_that_was_being_moved_away_is_enough_to_go_on_from`.
+It was still erased if one voter had an older disk: that one was elected, and 300 of 600 rows were left. Now voters whose logs fall short of the cut give way to a better
+log that has no vote, which then goes on alone (`gives_way`, in `replica/src/replica/inbound.rs`). They know of it only if it reports before their survey ends.
 
-**Cost.** A replica that has moved is erased one round trip later, and not while all of its group's members are out of reach.
+**Test.** `crates/sim/tests/sim/leftovers.rs`: `a_replica_that_was_being_moved_away_is_enough_to_go_on_from` and `a_replica_that_was_being_moved_away_is_preferred_to_a_voter_with_an_older_disk`.
+
+**Cost.** A replica that has moved is erased one round trip later, and not while all of its group's members are out of reach. A shard whose voters give way waits some seconds, and for every node
+to answer or for `tributary resume`. What a node says that it holds has one more field.

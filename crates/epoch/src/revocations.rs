@@ -4,6 +4,8 @@
 //! node has it that is not down. One that is down may still be running, and reach the shards. So from
 //! then on they refuse a write that was sent before its node had heard of the change.
 //!
+//! They do the same when claims [fall into doubt](Catalog::doubt_of_claims), since each node checks that too.
+//!
 //! Invariant: `enforced` is never past `last`.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -30,13 +32,17 @@ impl Revocations {
         if old.version != new.version && old.roles.edits(&new.roles).iter().any(has_lost) {
             self.last.fetch_max(new.version, SeqCst);
         }
+        if new.doubt_of_claims().is_some_and(|it| old.doubt_of_claims() != Some(it)) {
+            self.last.fetch_max(new.version, SeqCst);
+            self.enforced.fetch_max(new.version, SeqCst);
+        }
         let is_new = self.enforced.load(SeqCst) < self.last();
         if is_new && membership.nodes().any(|it| it.state == NodeState::Down) {
             self.enforced.store(self.last(), SeqCst);
         }
     }
 
-    /// The newest in which a role was dropped or lowered.
+    /// The newest in which a role was dropped or lowered, or claims fell into doubt.
     pub fn last(&self) -> u64 {
         self.last.load(SeqCst)
     }

@@ -2,7 +2,7 @@
 //!
 //! After such a loss the placement no longer says where a shard's rows are, so every node is asked
 //! what it holds. The best log that is left then goes on alone, if the seats that it remembers have
-//! been given up. A shard of which nothing is left is founded again, empty, so that the rest can be read.
+//! been given up, or if it has no vote and the voters give way to it. A shard of which nothing is left is founded again, empty, so that the rest can be read.
 //!
 //! Invariant: neither happens without `--accept-data-loss`, nor while any node has not answered,
 //! other than a drained one that the shard has left.
@@ -98,8 +98,10 @@ impl Stock {
         let (best, Remains { voters, .. }) = known.max_by_key(|(node, it)| (it.logged, *node))?;
         let votes = |node| membership.address(node).is_some_and(|it| voters.contains(it));
         let able = all.filter(|(node, it)| votes(*node) && it.takes_entries);
+        let longest = able.clone().map(|(_, it)| it.logged).max();
+        let stands = |it: &Remains| it.has_data && Some(it.logged) == longest && !it.gives_way;
         let can_elect =
-            2 * able.clone().count() > voters.len() && able.into_iter().any(|(_, it)| it.has_data);
+            2 * able.clone().count() > voters.len() && able.into_iter().any(|(_, it)| stands(it));
         (!can_elect).then_some(best)
     }
 }

@@ -1,7 +1,7 @@
 //! Mends the claims of every `UNIQUE` after a loss has been accepted.
 //!
-//! The first live node does it, while writes go on. A constraint that the rows which are left still
-//! keep is then valid again. Any other binds new writes, and waits for `VALIDATE CONSTRAINT`.
+//! The first live node does it, and writes that need a claim are refused meanwhile. A constraint that the
+//! rows which are left still keep is then valid again. Any other waits for `VALIDATE CONSTRAINT`.
 //!
 //! Invariant: a constraint is made valid only if no further loss was noted while it was being mended.
 
@@ -37,10 +37,12 @@ pub async fn mend_after_losses(cluster: Cluster, engine: Engine) {
 
 async fn mend(cluster: &Cluster, engine: &Engine, catalog: &Catalog) -> SqlResult<()> {
     let mut sound = Vec::<(TableId, Constraint)>::new();
-    for entry @ (table, constraint) in &catalog.unvalidated {
-        let Constraint::Unique(claims) = constraint else { continue };
-        match engine.mend_claims(*table, *claims, catalog).await? {
-            None => sound.push(entry.clone()),
+    // Also one that has been validated since, which deletes no claims.
+    let tables = catalog.tables.values();
+    let uniques = tables.flat_map(|table| table.uniques.iter().map(|it| (table.id, it.claims)));
+    for (table, claims) in Vec::from_iter(uniques) {
+        match engine.mend_claims(table, claims, catalog).await? {
+            None => sound.push((table, Constraint::Unique(claims))),
             Some(SqlError { message, .. }) => tracing::warn!(
                 "after the loss, {message}: remove the duplicates, and run VALIDATE CONSTRAINT"
             ),

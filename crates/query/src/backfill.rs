@@ -101,8 +101,11 @@ impl Engine {
         claims: TableId,
         catalog: &Catalog,
     ) -> SqlResult<Option<SqlError>> {
-        let mut builder = Builder::new(self, catalog, table, claims)?;
-        builder.is_lenient = true;
+        // No other may read the claims meanwhile.
+        let mut catalog = catalog.clone();
+        catalog.end_doubt_of_claims();
+        let mut builder = Builder::new(self, &catalog, table, claims)?;
+        builder.is_mending = true;
         builder.sweep(self.cluster().newest()).await?;
         builder.claim_all(self.cluster().newest()).await?;
         Ok(builder.duplicate.into_inner())
@@ -115,8 +118,8 @@ struct Builder<'a> {
     target: Target,
     unique: Unique,
     claims: Arc<Table>,
-    /// Whether a row is passed over if another has its claim.
-    is_lenient: bool,
+    /// Whether it follows a loss. A row is then passed over if another has its claim.
+    is_mending: bool,
     duplicate: OnceLock<SqlError>,
 }
 
@@ -141,7 +144,7 @@ impl<'a> Builder<'a> {
         let (unique, claims) =
             found.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
         let (unique, claims, duplicate) = (unique.clone(), claims.clone(), OnceLock::new());
-        Ok(Builder { engine, catalog, target, unique, claims, is_lenient: false, duplicate })
+        Ok(Builder { engine, catalog, target, unique, claims, is_mending: false, duplicate })
     }
 
     async fn claim_all(&self, epoch: Epoch) -> SqlResult<()> {
@@ -175,7 +178,10 @@ impl<'a> Builder<'a> {
                 Chore::Claim => self.missing_claims(keys, attempts.epoch()).await?,
                 Chore::Sweep => self.stale_claims(keys, attempts.epoch()).await?,
             };
-            let Written { result, commit } = self.engine.send(self.catalog, ops, deadline).await;
+            let Written { result, commit } = match self.is_mending {
+                true => self.engine.shards().mend(self.catalog, ops, deadline).await,
+                false => self.engine.send(self.catalog, ops, deadline).await,
+            };
             match (result, commit) {
                 (Ok(_), None) => return Ok(()),
                 (Ok(_), Some(commit)) => {
@@ -230,7 +236,7 @@ impl<'a> Builder<'a> {
             if !taken.insert(key)
                 || holder.as_ref().is_some_and(|it| claimant(it) != claimant(&claim))
             {
-                if !self.is_lenient {
+                if !self.is_mending {
                     return Err(duplicated(claims, &claim));
                 }
                 self.duplicate.get_or_init(|| duplicated(claims, &claim));

@@ -223,6 +223,11 @@ impl Recovery {
         None
     }
 
+    /// Whether a learner, or one that has left, has reported a better log than any voter.
+    pub fn is_best_log_no_voters(&self) -> bool {
+        self.reports.values().map(|report| report.last).max() > self.voters_logs().max()
+    }
+
     /// Where the logs end of the voters that have reported.
     fn voters_logs(&self) -> impl Iterator<Item = EntryId> {
         self.newest.with(Seat::Voter).filter_map(|node| Some(self.reports.get(node)?.last))

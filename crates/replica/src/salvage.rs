@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 
 use crate::shared::Shared;
-use crate::{EntryId, GroupId, Replicas, notes};
+use crate::{EntryId, GroupId, Obstacle, Replicas, notes};
 
 /// What a node has of one group.
 #[derive(Default, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Remains {
     /// See [`Status`](crate::Status).
     pub voters: Vec<Address>,
     pub leads: bool,
+    /// It takes no part in elections, since the voters' logs fall short.
+    pub gives_way: bool,
 }
 
 impl Replicas {
@@ -39,6 +41,7 @@ impl Replicas {
             it.logged = Some(*group.logged.lock()).filter(|end| end.index > 0 || !it.has_data);
             it.takes_entries = it.has_data || group.floor.load(Relaxed) == 0;
             (it.voters, it.leads) = (status.voters.clone(), status.leading);
+            it.gives_way = self.accepts_loss() && *group.obstacle.lock() == Some(Obstacle::Loss);
         }
         Ok(all)
     }

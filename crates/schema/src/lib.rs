@@ -35,7 +35,7 @@ pub use copy::*;
 pub use delta::{Definitions, Delta};
 pub use foreign::{ForeignKey, Reaction, Rules, Timing};
 pub use lease::{LEASED, Lease, LeaseId};
-pub use loss::NotedLoss;
+pub use loss::{BEING_MENDED, NotedLoss};
 pub use map::Map;
 pub use mutation::*;
 pub use pack::{Unpacked, pack};

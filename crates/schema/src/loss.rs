@@ -7,6 +7,9 @@
 
 use crate::{Catalog, Constraint, TableId};
 
+/// Why a statement is refused that needs claims which are [being mended](Catalog::is_being_mended).
+pub const BEING_MENDED: &str = "a unique constraint is being checked again after a loss";
+
 /// Where [`Texts::constraints`](crate::Texts::constraints) has a note. No sequence has such a name.
 fn place(name: &str) -> (TableId, String) {
     (TableId::LOCKS, format!("\0{name}"))
@@ -38,6 +41,12 @@ impl Catalog {
     /// Names the latest loss, if claims have yet to be mended after it.
     pub fn doubt_of_claims(&self) -> Option<&String> {
         self.texts.constraints.get(&place("claims"))
+    }
+
+    /// Whether `claims` is a table of those. No write may be let in or turned away by what it holds.
+    pub fn is_being_mended(&self, claims: TableId) -> bool {
+        self.unvalidated.iter().any(|(_, it)| *it == Constraint::Unique(claims))
+            && self.doubt_of_claims().is_some()
     }
 
     /// Records that they have been.

@@ -10,10 +10,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tributary_epoch::{Cluster, Epoch};
-use tributary_schema::{Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window};
+use tributary_schema::{
+    BEING_MENDED, Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window,
+};
 use tributary_shard::{KeyRange, ReadClass, ReadError, Shards};
 use tributary_value::{
-    Direction, Expr, Row, Scope, SqlResult, SqlState, Value, meter, panics, row,
+    Direction, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row,
 };
 
 use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
@@ -175,6 +177,9 @@ impl Tables for Stored<'_> {
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
         let pages = async move {
+            if self.catalog.is_being_mended(selection.table.id) {
+                return Err(SqlError::refused(BEING_MENDED));
+            }
             let ask = async |selection: &Selection| {
                 self.lookup_table(&selection.definition(order), ranges).await
             };

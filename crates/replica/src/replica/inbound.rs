@@ -200,12 +200,12 @@ impl Replica {
         }
         let Some(witnesses) = self.witnesses() else { return };
         let overlooks = self.node.options.accepts_loss || self.group.overlooks_loss.load(Relaxed);
-        let evidence = match &*self.group.goal.lock() {
-            Some(goal) if !overlooks => goal.evidence,
-            _ => Evidence::Nothing,
-        };
         self.recovery.record(self.address().clone(), report);
         let disk = self.disk();
+        let evidence = match &*self.group.goal.lock() {
+            Some(goal) if !overlooks || self.gives_way(goal.evidence, disk) => goal.evidence,
+            _ => Evidence::Nothing,
+        };
         if disk == Disk::Current {
             let is_silent = |it: &Peer| !it.in_touch(self.now, SILENCE_TICKS);
             let me = self.node.host.address();
@@ -224,6 +224,16 @@ impl Replica {
             }
             self.join_elections();
         }
+    }
+
+    /// Whether an accepted loss still keeps us from electing, since one without a vote has more left. It
+    /// will be told to [go on alone](crate::Replicas::go_on_alone), unless an operator will not wait for that.
+    fn gives_way(&self, evidence: Evidence, disk: Disk) -> bool {
+        self.node.options.accepts_loss
+            && matches!(evidence, Evidence::Reached(_))
+            && disk == Disk::Doubtful
+            && self.recovery.is_surveying()
+            && self.recovery.is_best_log_no_voters()
     }
 
     /// The operator's word counts only once the members that are alive have had time to report,

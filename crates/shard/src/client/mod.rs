@@ -53,8 +53,8 @@ use self::mirror::Mirrors;
 pub use self::mirror::{Lent, Loan, MirrorConfig};
 use self::route::Leaders;
 pub use self::scan::Scan;
+use self::write::{Claims, Replacement, Writer};
 pub use self::write::{Commit, Written};
-use self::write::{Replacement, Writer};
 use crate::service::{self, Admission, Service};
 use crate::{KeyChanges, KeyRange, Op, Selection};
 
@@ -226,7 +226,17 @@ impl Shards {
         ops: Vec<Op>,
         deadline: Instant,
     ) -> impl Future<Output = Written> {
-        self.0.writer.write(catalog, ops, None, deadline)
+        self.0.writer.write(catalog, ops, None, Claims::Trusted, deadline)
+    }
+
+    /// Like [`Shards::write`], for ops that make claims agree with their rows.
+    pub fn mend(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        deadline: Instant,
+    ) -> impl Future<Output = Written> {
+        self.0.writer.write(catalog, ops, None, Claims::Mended, deadline)
     }
 
     /// Like [`Shards::write`] of at least one op, but the epoch that commits it also makes the
@@ -238,7 +248,7 @@ impl Shards {
         replacement: Replacement<'_>,
         deadline: Instant,
     ) -> impl Future<Output = Written> {
-        self.0.writer.write(catalog, ops, Some(replacement), deadline)
+        self.0.writer.write(catalog, ops, Some(replacement), Claims::Trusted, deadline)
     }
 
     /// Waits until this node holds an epoch at which `commit` is visible, and returns it. That

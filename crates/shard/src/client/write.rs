@@ -6,18 +6,18 @@ use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Epoch, Position, ShardId};
 use tributary_host::Counter;
-use tributary_schema::Catalog;
+use tributary_schema::{BEING_MENDED, Catalog};
 
 use super::outbox::Outboxes;
 use super::route::Leaders;
 use super::transaction::{Part, Spanning};
 use super::{WriteError, planted};
 use crate::messages::encoded_size;
-use crate::{Locks, Op, Reply};
+use crate::{Locks, Op, Reply, Verb};
 
 /// See [`tributary_epoch::Revocations`].
 pub(super) const REVOKED: WriteError =
-    WriteError::Refused("a role lost rights while it was on its way");
+    WriteError::Refused("a role lost rights, or a loss was accepted, while it was on its way");
 
 /// A place in time at which a write, or the state that made it fail, can be seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,14 @@ pub(super) type Routed = Result<Written, Moved>;
 /// The cluster's catalog, and the one that is to follow it.
 pub type Replacement<'a> = (&'a Catalog, &'a Catalog);
 
+/// What a write does about claims that are [being mended](Catalog::is_being_mended).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Claims {
+    /// It is refused if it takes one or refers to one. It may give one up.
+    Trusted,
+    Mended,
+}
+
 pub(super) enum Destination {
     One(ShardId, Vec<Op>),
     Several(Vec<Part>),
@@ -100,6 +108,7 @@ impl Writer {
         catalog: &Catalog,
         ops: Vec<Op>,
         replacement: Option<Replacement<'_>>,
+        claims: Claims,
         deadline: Instant,
     ) -> Written {
         if ops.is_empty() {
@@ -108,7 +117,7 @@ impl Writer {
         let (cluster, mut ops) = (&self.leaders.cluster, ops);
         let written = loop {
             let shards = cluster.membership().shards().len();
-            match self.send(catalog, ops, replacement, deadline).await {
+            match self.send(catalog, ops, replacement, claims, deadline).await {
                 Ok(written) => break written,
                 Err(Moved(back)) => ops = back,
             }
@@ -127,10 +136,14 @@ impl Writer {
         catalog: &Catalog,
         ops: Vec<Op>,
         replacement: Option<Replacement<'_>>,
+        claims: Claims,
         deadline: Instant,
     ) -> Routed {
         // Shards judge revocations by this. A long load keeps its catalog, but checks its login anew.
         let version = catalog.version.max(self.leaders.cluster.catalog_version());
+        if claims == Claims::Trusted && self.needs_doubtful_claims(&ops) {
+            return Ok(WriteError::Refused(BEING_MENDED).into());
+        }
         let count = ops.len();
         match self.place(catalog, ops, replacement.is_some()) {
             Ok(destination)
@@ -155,6 +168,13 @@ impl Writer {
             }
             Err(error) => Ok(error.into()),
         }
+    }
+
+    /// If the doubt comes after this, it is a revocation, and the shards refuse the write.
+    fn needs_doubtful_claims(&self, ops: &[Op]) -> bool {
+        let catalog = &self.leaders.cluster.schema().catalog;
+        let mut needy = ops.iter().filter(|op| !matches!(op.verb, Verb::Delete { .. }));
+        needy.any(|op| catalog.is_being_mended(op.table))
     }
 
     /// A write that has to be `sequenced` goes as a transaction even if it is for one shard.

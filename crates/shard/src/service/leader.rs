@@ -22,7 +22,7 @@ use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
 
 use super::ingest::Ingester;
-use super::loss::{lost_split, make_known};
+use super::loss::{is_untold, lost_split, make_known};
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
@@ -88,6 +88,8 @@ pub(super) struct Leader<'a> {
     splitting: bool,
     /// For each child of a lost split, whether it has survived.
     searches: BTreeMap<ShardId, (Arc<OnceLock<bool>>, Task)>,
+    /// Whether a write-off has been proposed, and not yet applied.
+    writing_off: bool,
     /// See [`make_known`].
     telling: Option<Task>,
     /// The zero of its [own clock](Clock::Leader).
@@ -118,6 +120,7 @@ impl<'a> Leader<'a> {
             order: None,
             splitting: false,
             searches: BTreeMap::new(),
+            writing_off: false,
             telling: None,
             started: now,
             ops: 0,
@@ -184,6 +187,7 @@ impl<'a> Leader<'a> {
         let Context { cluster, shard, reader, accepts_loss, .. } = self.context;
         let cut = cluster.steering().reached(shard.id).unwrap_or_default();
         if *accepts_loss && reader.status().visible.0 < cut.index {
+            self.writing_off = true;
             self.propose(&Command::WriteOff(self.reporter.unresolved()), Purpose::WriteOff);
         } else {
             self.tell_of_loss();
@@ -206,6 +210,8 @@ impl<'a> Leader<'a> {
             job.decline(Declined::Stalled);
         } else if job.catalog() > self.catalog.version
             || self.proposals.len() + self.queue.len() > MAX_JOBS
+            || self.writing_off
+            || self.telling.is_some() && is_untold(self.context)
         {
             job.decline(Declined::Busy);
         } else if job.watch().reading.is_none() {
@@ -294,7 +300,7 @@ impl<'a> Leader<'a> {
             }
             // Outcomes may have come meanwhile.
             Purpose::WriteOff => {
-                self.remiss = true;
+                (self.remiss, self.writing_off) = (true, false);
                 self.tell_of_loss();
             }
             Purpose::Trim => {}

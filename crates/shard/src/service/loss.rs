@@ -1,7 +1,7 @@
 //! Having the catalog allow for what a shard has [lost](crate::machine::KnownLosses).
 //!
 //! The write-off cannot wait for this, since a sequencer that is being rebuilt waits for the shard.
-//! Reads wait instead, and any later leader finishes what this one has begun.
+//! Reads and writes wait instead, and any later leader finishes what this one has begun.
 //!
 //! Invariant: sources start afresh only after every lost split has been made again. Until then the
 //! shard would fill them from rows that are another's.
@@ -21,6 +21,11 @@ const PAUSE: Duration = Duration::from_millis(20);
 
 fn known_losses(Context { cluster, shard, .. }: &Context) -> KnownLosses {
     KnownLosses { birth: shard.birth, noted: cluster.catalog().noted_loss(shard.id.0) }
+}
+
+/// Whether the catalog has yet to allow for a loss, so that writers still trust the shard's claims.
+pub(super) fn is_untold(context: &Context) -> bool {
+    known_losses(context).readable_from(&context.reader.status()).is_none()
 }
 
 /// Runs on every replica.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tributary_epoch::ShardId;
-use tributary_sim::Layout;
+use tributary_sim::{Disk, Layout};
 use tributary_value::SqlState;
 
 use crate::losses::{holders, restart_all};
@@ -126,7 +126,7 @@ async fn rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_l
     for email in twice.split(' ') {
         stage.expect(&format!("{DISTINCT_EMAILS} {email}"), email).await;
         let sql = format!("INSERT INTO people VALUES (1000, 0, {email})");
-        assert!(stage.try_on(0, &sql).await.is_err(), "{sql}");
+        assert_eq!(stage.try_on(0, &sql).await.unwrap_err().state, SqlState::UNIQUE_VIOLATION);
     }
     stage
         .run("DELETE FROM people WHERE id NOT IN (SELECT min(id) FROM people GROUP BY email)")
@@ -140,39 +140,63 @@ async fn rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_l
     }
 }
 
-/// The only disk that is left is from when its replica was a learner, or had lost that seat too.
+/// Drains a replica of the only shard, and returns its node, with its disk as it was `ticks` after it had
+/// become a learner. By then it may have lost that seat too.
+async fn move_a_replica(stage: &Stage, ticks: u32) -> (usize, Disk) {
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+    let leaver = holders(stage, ShardId(1))[2];
+    let (node, address) = (fleet.node(leaver).unwrap(), fleet.address(leaver));
+    let votes = || {
+        let remains = node.replicas.remains().unwrap();
+        remains.get(&ShardId(1).group()).is_some_and(|it| it.voters.contains(&address))
+    };
+    let copy = async {
+        while votes() {
+            sleep(SECOND / 1000).await;
+        }
+        let mut disk = fleet.copy_disk(leaver);
+        for _ in 0..ticks * 25 {
+            sleep(SECOND / 1000).await;
+            if node.replicas.remains().unwrap().contains_key(&ShardId(1).group()) {
+                disk = fleet.copy_disk(leaver);
+            }
+        }
+        disk
+    };
+    let drain = tributary_fleet::drain(&operator, &address, node.cluster.node_id());
+    let (disk, drained) = tokio::join!(copy, drain);
+    drained.unwrap();
+    (leaver, disk)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_was_being_moved_away_is_enough_to_go_on_from() {
     for ticks in 0..8 {
         let mut stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
-        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
         stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
-        let leaver = holders(&stage, ShardId(1))[2];
-        let (node, address) = (fleet.node(leaver).unwrap(), fleet.address(leaver));
-        let votes = || {
-            let remains = node.replicas.remains().unwrap();
-            remains.get(&ShardId(1).group()).is_some_and(|it| it.voters.contains(&address))
-        };
-        let copy = async {
-            while votes() {
-                sleep(SECOND / 1000).await;
-            }
-            let mut disk = fleet.copy_disk(leaver);
-            for _ in 0..ticks * 25 {
-                sleep(SECOND / 1000).await;
-                if node.replicas.remains().unwrap().contains_key(&ShardId(1).group()) {
-                    disk = fleet.copy_disk(leaver);
-                }
-            }
-            disk
-        };
-        let drain = tributary_fleet::drain(&operator, &address, node.cluster.node_id());
-        let (disk, drained) = tokio::join!(copy, drain);
-        drained.unwrap();
-        holders(&stage, ShardId(1)).into_iter().for_each(|node| fleet.empty_disk(node));
-        fleet.swap_disk(leaver, disk);
+        let (leaver, disk) = move_a_replica(&stage, ticks).await;
+        holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
+        stage.fleet.swap_disk(leaver, disk);
         restart_all(&mut stage, true).await;
         assert_eq!(stage.run("SELECT count(*) FROM threads").await, "300", "after {ticks}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_being_moved_away_is_preferred_to_a_voter_with_an_older_disk() {
+    for ticks in 0..8 {
+        let mut stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+        sleep(SECOND).await;
+        let voter = holders(&stage, ShardId(1))[0];
+        let older = stage.fleet.copy_disk(voter);
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+        let (leaver, disk) = move_a_replica(&stage, ticks).await;
+        holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
+        stage.fleet.swap_disk(voter, older);
+        stage.fleet.swap_disk(leaver, disk);
+        restart_all(&mut stage, true).await;
+        assert_eq!(stage.run("SELECT count(*) FROM threads").await, "600", "after {ticks}");
     }
 }
 
@@ -246,5 +270,38 @@ async fn everything_agrees_with_the_tables_after_a_loss_under_load() {
         expect_agreement(&mut stage, survivor, WITH_EMAIL, &Vec::from_iter(0..100)).await;
         restart_all(&mut stage, false).await;
         expect_claims_of(&stage, 0..100).await;
+    }
+}
+
+/// Writers try from the first moment to take the values that rows have kept, whose claims were lost.
+#[tokio::test(start_paused = true)]
+async fn no_write_is_judged_by_claims_that_have_yet_to_be_mended() {
+    for layout in [spread(), Layout::default()] {
+        let script = "INSERT INTO people SELECT i, 0, i FROM generate_series(100, 199) i";
+        let (mut stage, node) = lose(layout, 0, script).await;
+        stage.fleet.layout.config.replicas.accepts_loss = true;
+        let (stage, fleet) = (&stage, &stage.fleet);
+        fleet.members().into_iter().for_each(|node| fleet.kill(node));
+        fleet.members().into_iter().for_each(|node| fleet.boot(node));
+        while fleet.node(node).is_none() {
+            sleep(SECOND / 1000).await;
+        }
+        let take = async |email: u32| loop {
+            let clause = ["", "ON CONFLICT DO NOTHING", "ON CONFLICT (email) DO NOTHING"];
+            let clause = clause[email as usize % 3];
+            let sql = format!("INSERT INTO people VALUES (1000 + {email}, 0, {email}) {clause}");
+            match stage.try_on(node, &sql).await.map_err(|error| error.state) {
+                Err(SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN) => {}
+                Err(state) => {
+                    return assert_eq!((state, clause), (SqlState::UNIQUE_VIOLATION, ""));
+                }
+                Ok(_) => return,
+            }
+            sleep(SECOND / 200).await;
+        };
+        timeout(120 * SECOND, join_all((100..200).map(take))).await.unwrap();
+        sleep(10 * SECOND).await;
+        let emails = "SELECT count(*), count(DISTINCT email) FROM people WHERE email + 0 >= 100";
+        assert_eq!(stage.on(node, emails).await, "100,100");
     }
 }

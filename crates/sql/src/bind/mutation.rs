@@ -298,6 +298,10 @@ impl<'a> Binder<'a> {
         }) {
             return Ok(Arbiter::Unique(index));
         }
+        let mut meant = table.uniques.iter().filter(|it| is_meant(&it.name, &it.columns));
+        if meant.any(|unique| self.catalog.is_being_mended(unique.claims)) {
+            bail!(REFUSED, "{}", tributary_schema::BEING_MENDED);
+        }
         let mut implied =
             self.catalog.declarations_of(table.id).filter(|known| known.references.is_none());
         match implied.find(|known| is_meant(&known.name, &known.columns)) {
