@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::ShardId;
+use tributary_host::Address;
 use tributary_sim::{Disk, Layout};
 use tributary_value::SqlState;
 
@@ -276,17 +277,34 @@ async fn everything_agrees_with_the_tables_after_a_loss_under_load() {
 /// Writers try from the first moment to take the values that rows have kept, whose claims were lost.
 #[tokio::test(start_paused = true)]
 async fn no_write_is_judged_by_claims_that_have_yet_to_be_mended() {
-    for layout in [spread(), Layout::default()] {
-        let script = "INSERT INTO people SELECT i, 0, i FROM generate_series(100, 199) i";
-        let (mut stage, node) = lose(layout, 0, script).await;
+    for (layout, splits) in [(spread(), 0), (spread(), 1), (Layout { nodes: 9, ..spread() }, 1)] {
+        let script = "INSERT INTO people SELECT i, 0, 299 - i FROM generate_series(100, 199) i";
+        let (mut stage, _) = lose(layout, splits, script).await;
+        // Not the one that mends.
+        let last = stage.fleet.membership().unwrap().nodes().map(|it| it.id).max();
+        let node = stage.fleet.machine_of(last.unwrap()).unwrap();
         stage.fleet.layout.config.replicas.accepts_loss = true;
         let (stage, fleet) = (&stage, &stage.fleet);
         fleet.members().into_iter().for_each(|node| fleet.kill(node));
         fleet.members().into_iter().for_each(|node| fleet.boot(node));
-        while fleet.node(node).is_none() {
-            sleep(SECOND / 1000).await;
-        }
+        // First no lost split can be made again, and then no claim can be mended.
+        let (began, writer) = (Instant::now(), fleet.address(node));
+        let passes = move |from: &Address, name: &str| match began.elapsed().as_secs() {
+            0..20 if name == "epoch.stock" => false,
+            0..40 => *from == writer || !name.starts_with("shard.canvass"),
+            _ => true,
+        };
+        let hinder = async {
+            for _ in 0..10_000 {
+                fleet.nodes().iter().for_each(|node| node.host.screen(passes.clone()));
+                sleep(SECOND / 200).await;
+            }
+        };
         let take = async |email: u32| loop {
+            sleep(SECOND / 20).await;
+            if fleet.node(node).is_none() {
+                continue;
+            }
             let clause = ["", "ON CONFLICT DO NOTHING", "ON CONFLICT (email) DO NOTHING"];
             let clause = clause[email as usize % 3];
             let sql = format!("INSERT INTO people VALUES (1000 + {email}, 0, {email}) {clause}");
@@ -297,10 +315,10 @@ async fn no_write_is_judged_by_claims_that_have_yet_to_be_mended() {
                 }
                 Ok(_) => return,
             }
-            sleep(SECOND / 200).await;
         };
-        timeout(120 * SECOND, join_all((100..200).map(take))).await.unwrap();
-        sleep(10 * SECOND).await;
+        timeout(120 * SECOND, join(hinder, join_all((100..200).map(take)))).await.unwrap();
+        // Until a loss has been written off its rows still count, so a value may have been freed since.
+        join_all((100..200).map(take)).await;
         let emails = "SELECT count(*), count(DISTINCT email) FROM people WHERE email + 0 >= 100";
         assert_eq!(stage.on(node, emails).await, "100,100");
     }
