@@ -14,8 +14,9 @@ At first writes went on meanwhile. On five real nodes, 17 of 300 duplicates were
 until its loss is noted, and a statement that reads, takes or refers to a claim gets `40001` until the claims are mended. So does a write that was on its way (`epoch/src/revocations.rs`).
 
 **Test.** `crates/sim/tests/sim/leftovers.rs`: `an_index_agrees_with_its_table`, `a_unique_constraint_agrees_with_its_table` and
-`rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`. Also `an_index_has_none_of_the_rows_that_a_parent_gives_up` and
+`rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`. Also
 `everything_agrees_with_the_tables_after_a_loss_under_load`, and `no_write_is_judged_by_claims_that_have_yet_to_be_mended`.
+`an_index_has_none_of_the_rows_that_a_parent_gives_up` passes without the fix too, so no test shows that the note must wait for lost splits.
 
 **Cost.** After a loss, all caches and indexes are built again, and writes that need a `UNIQUE` are refused until every one has been mended, which reads their tables and claims.
 `ON CONFLICT` cannot name one that stays not valid. A cluster that accepted a loss under an earlier version goes through this once when it starts. The notes are entries of an existing map, so no format changes.
