@@ -437,6 +437,11 @@ fn unreadable(why: &dyn std::fmt::Display) -> Refusal {
     Refusal(format!("cannot read the data directory: {why}; empty it, and the node catches up"))
 }
 
+/// Whether the store says that the node at `address` is the sequencer's only voter.
+pub fn is_whole_cluster(store: &dyn Store, address: &Address) -> bool {
+    load(store, address).is_ok_and(|charter| charter.is_some_and(|it| it.is_only(address)))
+}
+
 fn load(store: &dyn Store, address: &Address) -> Result<Option<Charter>, Refusal> {
     let record = store.get(&LOCAL.key(b"charter")).map_err(|error| unreadable(&error))?;
     let Some(mut record) = record.map(Vec::from) else { return Ok(None) };

@@ -22,6 +22,7 @@ mod log;
 mod machine;
 mod membership;
 mod notes;
+mod pairing;
 mod recovery;
 mod replica;
 mod rounds;
@@ -39,5 +40,6 @@ pub use handle::{Goal, Group, GroupId, Options, Proposal, ProposeError, Replicas
 pub use log::{DiskLog, Log, LogWrite, MemoryLog};
 pub use machine::{EntryId, Haste, Machine};
 pub use notes::Postmark;
+pub use pairing::find_gap;
 pub use recovery::{Evidence, Obstacle};
 pub use salvage::Remains;

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tributary_fleet::is_whole_cluster;
 use tributary_host::Address;
-use tributary_replica::DiskLog;
+use tributary_replica::{DiskLog, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
@@ -36,6 +37,7 @@ struct Nameplate {
 /// Holds the lock for as long as it lives.
 pub struct DataDir {
     path: PathBuf,
+    peer: Address,
     _lock: File,
 }
 
@@ -49,7 +51,7 @@ impl DataDir {
             lock.set_len(0)?;
             write!(lock, "{}", std::process::id())?;
             check_label(path, peer)?;
-            Ok(DataDir { path: path.into(), _lock: lock })
+            Ok(DataDir { path: path.into(), peer: peer.clone(), _lock: lock })
         };
         open().with_context(|| format!("cannot use the data directory {}", path.display()))
     }
@@ -64,7 +66,12 @@ impl DataDir {
     ) -> Result<(RocksStore, DiskLog)> {
         let open = || {
             let store = RocksStore::open(&self.path.join(STORE), storage_cache)?;
-            Ok((store, DiskLog::open_with(&self.path.join(LOG), has_peers || accepts_loss)?))
+            let may_fall_short = has_peers || accepts_loss;
+            let log = match !may_fall_short && is_whole_cluster(&store, &self.peer) {
+                true => self.open_only_log(&store)?,
+                false => DiskLog::open_with(&self.path.join(LOG), may_fall_short)?,
+            };
+            Ok((store, log))
         };
         let disks = match open() {
             Err(Error::Corrupt(reason)) if has_peers => {
@@ -80,6 +87,24 @@ impl DataDir {
                 "cannot open {path}; if other nodes are up, move it away and this one will catch up"
             )
         })
+    }
+
+    /// Opens a log of which there is no other copy, unless it does not continue the store.
+    fn open_only_log(&self, store: &RocksStore) -> Result<DiskLog, Error> {
+        let refuse = |why| {
+            Err(Error::Corrupt(format!(
+                "{why}; put back the `{LOG}` and `{STORE}` that belong together \
+                 (--accept-data-loss goes on without the writes that are missing)"
+            )))
+        };
+        if !DiskLog::exists(&self.path.join(LOG))? {
+            return refuse("the log is missing");
+        }
+        let log = DiskLog::open(&self.path.join(LOG))?;
+        match find_gap(store, &log)? {
+            Some(_) => refuse("the log and the store are from different times"),
+            None => Ok(log),
+        }
     }
 
     /// Whether it still keeps what it had set aside.

@@ -15,7 +15,7 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use tributary_store::{Error, Result, corruption, durable};
 
-use super::files::{Files, InUse, Seal, start_of};
+use super::files::{Files, InUse, Seal, has_any, start_of};
 use super::mark::{Mark, Position};
 use super::{Log, LogWrite, Writing};
 use crate::GroupId;
@@ -55,6 +55,11 @@ impl MessageExt for Entries {
 }
 
 impl DiskLog {
+    /// Whether there is a log in `dir`, which opening would otherwise create.
+    pub fn exists(dir: &Path) -> Result<bool> {
+        has_any(dir)
+    }
+
     /// Opens or creates a log, in a directory of its own.
     pub fn open(dir: &Path) -> Result<Self> {
         Self::open_with(dir, false)

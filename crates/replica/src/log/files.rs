@@ -128,6 +128,11 @@ impl Files {
     }
 }
 
+/// The engine makes its first file when it is opened, and never deletes its newest.
+pub fn has_any(dir: &Path) -> Result<bool> {
+    Ok(dir.try_exists().map_err(io)? && LogFile::newest(dir, APPEND)?.is_some())
+}
+
 /// The engine syncs a new file's name before it uses the file.
 fn check_present(dir: &Path, in_use: InUse) -> Result<()> {
     for (queue, (first, last)) in [APPEND, REWRITE].into_iter().zip(in_use) {

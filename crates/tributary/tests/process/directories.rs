@@ -68,6 +68,42 @@ async fn a_copy_of_a_cluster_runs_on_its_own_data() {
     original.connect(0).await.batch_execute("SELECT * FROM t").await.unwrap();
 }
 
+/// Starts a stopped cluster of one, which has to refuse, and to say `why`.
+fn expect_refusal(cluster: &Cluster, why: &str) {
+    let output = cluster.up_command().output().unwrap();
+    assert!(!output.status.success(), "it started without its last writes");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains(why), "{said}");
+}
+
+#[tokio::test]
+async fn a_node_alone_does_not_start_without_its_log_or_with_an_older_one() {
+    let cluster = Cluster::start(1);
+    let [log, old, new] = ["node1/raft", "old", "new"].map(|name| cluster.dir().join(name));
+    cluster.connect(0).await.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    cluster.down();
+    succeed(Command::new("cp").arg("-a").arg(&log).arg(&old));
+    cluster.up();
+    cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (1)").await.unwrap();
+    cluster.down();
+    cluster.up();
+    cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (2)").await.unwrap();
+    cluster.kill(0);
+
+    fs::rename(&log, &new).unwrap();
+    expect_refusal(&cluster, "the log is missing");
+    // As a volume that was not mounted leaves it.
+    fs::create_dir(&log).unwrap();
+    expect_refusal(&cluster, "the log is missing");
+    fs::rename(&old, &log).unwrap();
+    expect_refusal(&cluster, "from different times");
+
+    fs::remove_dir_all(&log).unwrap();
+    fs::rename(&new, &log).unwrap();
+    cluster.up();
+    assert_eq!(cluster.connect(0).await.query("SELECT id FROM t", &[]).await.unwrap().len(), 2);
+}
+
 #[tokio::test]
 async fn a_machine_that_was_replaced_stops_when_it_comes_back() {
     let (cluster, ports) = (Cluster::start(3), Ports::claim());
