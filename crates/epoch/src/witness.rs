@@ -49,6 +49,8 @@ pub(crate) struct Testimony {
     pub clock: ClusterTime,
     /// Its replica of the sequencer has been whole ever since a leader last made sure of the log.
     pub is_sound: bool,
+    /// Its log is known to lack its last writes, so all that it says may be of an earlier time.
+    pub is_short: bool,
     /// Where that replica's log ended at this boot. `None` if it knows of no members.
     pub opened_at: Option<u64>,
 }
@@ -178,6 +180,7 @@ impl Witness {
             remembers: self.with_latest(node, State::postmark),
             clock: node.map(Node::clock).unwrap_or_default(),
             is_sound: self.is_sound.load(Relaxed),
+            is_short: self.replicas.is_short(),
             opened_at,
         }
     }

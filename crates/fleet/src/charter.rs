@@ -437,9 +437,9 @@ fn unreadable(why: &dyn std::fmt::Display) -> Refusal {
     Refusal(format!("cannot read the data directory: {why}; empty it, and the node catches up"))
 }
 
-/// Whether the store says that the node at `address` is the sequencer's only voter.
-pub fn is_whole_cluster(store: &dyn Store, address: &Address) -> bool {
-    load(store, address).is_ok_and(|charter| charter.is_some_and(|it| it.is_only(address)))
+/// The sequencer's voters, if the store of the node at `address` says that it has been in a cluster.
+pub fn voters_on_disk(store: &dyn Store, address: &Address) -> Option<Vec<Address>> {
+    Some(load(store, address).ok()??.voters)
 }
 
 fn load(store: &dyn Store, address: &Address) -> Result<Option<Charter>, Refusal> {

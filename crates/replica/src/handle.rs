@@ -247,6 +247,11 @@ impl Replicas {
         }
     }
 
+    /// Whether the log has lost writes that it had synced, and has not been [refilled](Self::set_refilled).
+    pub fn is_short(&self) -> bool {
+        self.node.notes.is_short()
+    }
+
     /// Says that every replica has recovered that this node is meant to have. So a group of which a
     /// later boot finds nothing is new to it, and was not lost with a disk.
     pub fn set_refilled(&self) {

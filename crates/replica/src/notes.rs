@@ -36,6 +36,7 @@ pub struct Postmark {
 struct Losses {
     /// There may be groups that have not even been opened since.
     is_refilling: bool,
+    /// [`LOSSES`] is among them while a log that [fell short](Log::fell_short) is being refilled.
     groups: BTreeSet<GroupId>,
 }
 
@@ -61,7 +62,7 @@ impl Notes {
         if log.fell_short() {
             // Nothing says whose entries those were.
             losses.is_refilling = true;
-            losses.groups.extend(groups(log));
+            losses.groups.extend(groups(log).into_iter().chain([LOSSES]));
         }
         let losses = Mutex::new((losses, log.fell_short()));
         let (kept, synced) = (AtomicU64::new(0), watch::Sender::new(0));
@@ -76,7 +77,14 @@ impl Notes {
         self.losses.lock().0.groups.contains(&group)
     }
 
+    pub fn is_short(&self) -> bool {
+        self.is_lost(LOSSES)
+    }
+
     pub fn set_refilling(&self, is_so: bool) {
+        if !is_so {
+            self.set_lost(LOSSES, false);
+        }
         self.change_losses(|it| std::mem::replace(&mut it.is_refilling, is_so) != is_so);
     }
 

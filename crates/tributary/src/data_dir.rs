@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tributary_fleet::is_whole_cluster;
+use tributary_fleet::voters_on_disk;
 use tributary_host::Address;
 use tributary_replica::{DiskLog, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
@@ -66,11 +66,7 @@ impl DataDir {
     ) -> Result<(RocksStore, DiskLog)> {
         let open = || {
             let store = RocksStore::open(&self.path.join(STORE), storage_cache)?;
-            let may_fall_short = has_peers || accepts_loss;
-            let log = match !may_fall_short && is_whole_cluster(&store, &self.peer) {
-                true => self.open_only_log(&store)?,
-                false => DiskLog::open_with(&self.path.join(LOG), may_fall_short)?,
-            };
+            let log = self.open_log(&store, has_peers || accepts_loss)?;
             Ok((store, log))
         };
         let disks = match open() {
@@ -89,22 +85,19 @@ impl DataDir {
         })
     }
 
-    /// Opens a log of which there is no other copy, unless it does not continue the store.
-    fn open_only_log(&self, store: &RocksStore) -> Result<DiskLog, Error> {
-        let refuse = |why| {
-            Err(Error::Corrupt(format!(
-                "{why}; put back the `{LOG}` and `{STORE}` that belong together \
-                 (--accept-data-loss goes on without the writes that are missing)"
-            )))
-        };
-        if !DiskLog::exists(&self.path.join(LOG))? {
-            return refuse("the log is missing");
+    /// Unless it `may_fall_short`, a log of which there is no other copy has to continue the store.
+    fn open_log(&self, store: &RocksStore, may_fall_short: bool) -> Result<DiskLog, Error> {
+        let (dir, voters) = (self.path.join(LOG), voters_on_disk(store, &self.peer));
+        let is_missing = voters.is_some() && !DiskLog::exists(&dir)?;
+        let must_be_whole = !may_fall_short && voters.is_some_and(|it| it == [self.peer.clone()]);
+        if must_be_whole && is_missing {
+            return Err(unpaired("the log is missing"));
         }
-        let log = DiskLog::open(&self.path.join(LOG))?;
-        match find_gap(store, &log)? {
-            Some(_) => refuse("the log and the store are from different times"),
-            None => Ok(log),
+        let log = DiskLog::open_with(&dir, may_fall_short)?;
+        if must_be_whole && find_gap(store, &log)?.is_some() {
+            return Err(unpaired("the log and the store are from different times"));
         }
+        Ok(if is_missing { log.replacing_a_lost_one() } else { log })
     }
 
     /// Whether it still keeps what it had set aside.
@@ -134,6 +127,13 @@ impl DataDir {
         durable::sync(&self.path)?;
         Ok(aside)
     }
+}
+
+fn unpaired(why: &str) -> Error {
+    Error::Corrupt(format!(
+        "{why}; put back the `{LOG}` and `{STORE}` that belong together \
+         (--accept-data-loss goes on without the writes that are missing)"
+    ))
 }
 
 /// Whether the store or the log has met corruption since it was opened.

@@ -10,6 +10,9 @@
 //! committed a transaction, which the log would now abort. So if most voters started far behind, it
 //! is rebuilt as well if a transaction is open that every shard has prepared.
 //!
+//! If most voters know that their logs have lost their ends, it goes on only with a majority of every
+//! shard whose logs have not. Otherwise nobody may know of the last acknowledged writes.
+//!
 //! It cannot wait for a node that is down, so one that comes later is heard then. Meanwhile it
 //! decides no transaction that such a node may know the outcome of ([`super::doubt`]).
 //!
@@ -45,6 +48,10 @@ const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader has one command under way at a time, and each election or restart adds an entry. A voter
 /// that lacks more entries than this has missed some that were committed.
 const UNCOMMITTED_ENTRIES: u64 = 12;
+
+const TOO_MANY_SHORT: &str = "most of its voters have lost writes that they had synced, and no \
+    majority of every shard can make up for that. Start any node that is missing, or see \
+    --accept-data-loss in the runbook";
 
 type Testimonies = BTreeMap<Address, Testimony>;
 
@@ -158,6 +165,10 @@ impl Inquest<'_> {
     }
 
     fn weigh(&self, testimonies: Testimonies, latest: Option<State>) -> Verdict {
+        let membership = &latest.as_ref().unwrap_or(&self.state).membership;
+        if !self.accepts_loss && self.are_too_many_short(membership, &testimonies) {
+            return Verdict::Stopped(TOO_MANY_SHORT.into());
+        }
         let is_news = |postmark| !self.state.descends_from(postmark);
         let dissent = testimonies.iter().filter(|(_, it)| it.postmarks().any(is_news));
         let dissenters: BTreeSet<_> = dissent.map(|(node, _)| node.clone()).collect();
@@ -180,6 +191,15 @@ impl Inquest<'_> {
             },
         };
         Verdict::Lost { base: self.state.epoch, basis, testimonies, is_proven }
+    }
+
+    fn are_too_many_short(&self, membership: &Membership, testimonies: &Testimonies) -> bool {
+        let is_short = |it: &Testimony| it.is_short && !it.is_sound;
+        let voters = self.voters.iter().filter_map(|voter| testimonies.get(voter));
+        let mut others = testimonies.clone();
+        others.retain(|_, it| !is_short(it));
+        2 * voters.filter(|it| is_short(it)).count() > self.voters.len()
+            && !are_witnessed(membership, &others)
     }
 
     /// Whether most voters started without entries that a majority must have had.

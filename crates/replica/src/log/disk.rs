@@ -97,6 +97,12 @@ impl DiskLog {
         Ok(log)
     }
 
+    /// For a new log, in the place of one that has gone with all its writes.
+    pub fn replacing_a_lost_one(mut self) -> Self {
+        self.fell_short = true;
+        self
+    }
+
     /// Makes the knowledge of how far the log is synced outlive a power cut. It may block.
     pub fn sync_mark(&self) -> Result<()> {
         self.mark.sync()

@@ -121,6 +121,42 @@ async fn a_node_that_wakes_from_a_history_that_was_given_up_stops_nobody_else() 
     nodes.into_iter().for_each(|mut node| _ = node.wait());
 }
 
+/// Kills all three nodes and harms their logs. They must then stop, and say why, however often they start.
+async fn expect_a_stop_after(harm: fn(&Path)) {
+    let cluster = with_table(3).await;
+    for batch in 0..20 {
+        write_and_count(&cluster, 0, batch).await;
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| harm(&Path::new(&cluster.describe(node, "data_dir")).join("raft")));
+    let resume = format!("resume --peer {}", cluster.describe(0, "peer"));
+    for _ in 0..2 {
+        let nodes = [0, 1, 2].map(|node| cluster.start_node(node));
+        eventually(async || {
+            assert!(connect(&cluster.url(0)).await.is_err(), "it serves without the last writes");
+            let said = tributary(&resume).output().unwrap().stdout;
+            String::from_utf8_lossy(&said).contains("lost writes that they had synced")
+        })
+        .await;
+        nodes.into_iter().for_each(|mut node| _ = node.kill().and_then(|()| node.wait()));
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_have_all_lost_the_ends_of_their_logs_do_not_go_on() {
+    expect_a_stop_after(|log| {
+        let file = log.join("0000000000000001.raftlog");
+        let written = fs::read(&file).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+        File::options().write(true).open(file).unwrap().set_len(written as u64 * 3 / 4).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nodes_that_have_all_lost_their_logs_do_not_go_on() {
+    expect_a_stop_after(|log| fs::remove_dir_all(log).unwrap()).await;
+}
+
 #[tokio::test]
 async fn a_cluster_of_one_refuses_a_node_that_it_does_not_name_and_says_what_to_change() {
     let (mut cluster, ports) = (with_table(1).await, Ports::claim());
