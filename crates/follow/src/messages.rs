@@ -18,6 +18,7 @@ requests! {
     AskPromise("follow.promise", Control) -> Option<Epoch>;
     Enter("follow.enter", Control) -> ();
     AskVacancy("follow.vacancy", Control) -> bool;
+    AskCacheless("follow.cacheless", Control) -> bool;
 }
 
 /// Asks for an epoch that shows all that PostgreSQL had committed when this was sent. A node that
@@ -51,6 +52,10 @@ pub struct AskVacancy {
     /// All who are asked.
     pub voters: Vec<NodeId>,
 }
+
+/// Whether a voter has the latest news, and knows of no cache that is built.
+#[derive(Serialize, Deserialize)]
+pub struct AskCacheless;
 
 /// What only the follower knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

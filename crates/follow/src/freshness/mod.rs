@@ -11,6 +11,7 @@
 //!
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
+mod cacheless;
 mod outage;
 mod register;
 
@@ -25,6 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch, LONGEST_DISSENT};
 use tributary_host::Host;
 
+use self::cacheless::Cacheless;
 use self::outage::Outage;
 pub use self::outage::Withheld;
 use self::register::Register;
@@ -78,13 +80,15 @@ struct Inner {
     epoch: AtomicU64,
     register: Register,
     outage: Outage,
+    cacheless: Cacheless,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
-        let (covered, epoch, register, outage) = Default::default();
+        let (covered, epoch, register, outage, cacheless) = Default::default();
         let started = Instant::now();
-        Freshness(Arc::new(Inner { host, cluster, started, covered, epoch, register, outage }))
+        let inner = Inner { host, cluster, started, covered, epoch, register, outage, cacheless };
+        Freshness(Arc::new(inner))
     }
 
     /// For noting when a session last heard from PostgreSQL.
@@ -115,12 +119,6 @@ impl Freshness {
         } else {
             Standing::Late
         }
-    }
-
-    /// Whether other nodes may be reading caches that this one has not heard of. The first caches are
-    /// not read until every node has heard of them, or has been missed for as long as a lease lasts.
-    pub fn is_out_of_touch(&self) -> bool {
-        !self.is_leased() && self.0.cluster.lag() > LEASE / 2
     }
 
     /// Returns once PostgreSQL is known to be out of reach, which may be never.
@@ -197,6 +195,7 @@ impl Freshness {
     pub(crate) fn answer_peers(&self) {
         self.keep_register();
         self.make_promises();
+        self.say_if_cacheless();
     }
 
     /// Renews the lease, and finds out why if that fails. It never ends.
@@ -208,7 +207,10 @@ impl Freshness {
                 tokio::select! {
                     biased;
                     Some(_) = asked.next() => {}
-                    _ = ticks.tick() => asked.push(timeout(2 * LEASE, self.renew())),
+                    _ = ticks.tick() => {
+                        let both = futures::future::join(self.renew(), self.confirm_cacheless());
+                        asked.push(timeout(2 * LEASE, both));
+                    }
                 }
             }
         };

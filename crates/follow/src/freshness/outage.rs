@@ -115,11 +115,12 @@ impl Freshness {
         });
     }
 
-    /// None is made while there is a sign of PostgreSQL.
+    /// None is made while there is a sign of PostgreSQL, or by a node that has no cache, and so keeps
+    /// no note of its commits.
     fn promise(&self) -> Option<Epoch> {
         let Outage { is_reached, heard_until, promises, .. } = &self.0.outage;
         let is_heard = self.now().0 < heard_until.load(Acquire);
-        if self.lag() <= SUSPICIOUS || is_reached.load(Acquire) || is_heard {
+        if self.lag() <= SUSPICIOUS || is_reached.load(Acquire) || is_heard || !self.has_caches() {
             return None;
         }
         let mut promises = promises.lock();

@@ -80,7 +80,7 @@ impl Book {
 }
 
 impl Freshness {
-    fn voters(&self) -> Vec<NodeId> {
+    pub(super) fn voters(&self) -> Vec<NodeId> {
         let mut voters = self.0.cluster.membership().sequencer().replicas.clone();
         voters.sort();
         voters

@@ -324,12 +324,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn has_caches(&self) -> bool {
-        !self.shared().cluster.schema().catalog.caches.is_empty()
-    }
-
-    /// Whether a cache on any node could lack a commit.
-    fn may_hide_commits(&self) -> bool {
-        self.has_caches() || self.freshness().is_out_of_touch()
+        self.freshness().has_caches()
     }
 
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
@@ -502,7 +497,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     fn owe(&mut self, committed: Effects) {
         // Roles are shared by all databases.
         let matters = committed.defines || (committed.writes && self.following.is_some());
-        self.is_owed |= matters && self.may_hide_commits();
+        self.is_owed |= matters && self.freshness().may_hide_commits();
     }
 
     fn finish(&mut self, finished: Finished) {
@@ -679,7 +674,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seek_agreement(name);
         }
         if matches!(tag, b'Q' | b'S') {
-            self.talk.calls_witnesses = self.following.is_some() && self.may_hide_commits();
+            // Not for caches that have just gone, which may be because the witness is forbidden.
+            self.talk.calls_witnesses = self.following.is_some()
+                && (self.has_caches() || self.freshness().is_out_of_touch());
         }
         self.reader.close_portal();
         self.note_sent(message.len());

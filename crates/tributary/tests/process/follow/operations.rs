@@ -292,3 +292,49 @@ async fn only_a_session_that_asks_may_go_back_and_never_behind_its_own_write() {
     run(&lax, "UPDATE t SET n = 9").await;
     assert_eq!(answer(&lax, READ).await, "9");
 }
+
+/// What waits in its sockets when it wakes makes it seem to be in touch.
+#[tokio::test]
+async fn a_node_that_has_not_heard_of_the_first_cache_holds_its_commits() {
+    let pair = Pair::start(3).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let writer = pair.through(2, "app").await;
+    let (table, cache) = TABLE.split_once('\n').unwrap();
+    run(&writer, table).await;
+    pair.cluster.signal(2, Signal::STOP);
+    // By then nothing more is sent to it.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    run(&reader, cache).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    // No barrier passes now, and nobody tells it the news.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    (0..2).for_each(|node| pair.cluster.signal(node, Signal::STOP));
+    pair.cluster.signal(2, Signal::CONT);
+    tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+    run(&writer, "UPDATE t SET n = 1").await;
+    (0..2).for_each(|node| pair.cluster.signal(node, Signal::CONT));
+    assert_eq!(answer(&reader, READ).await, "1");
+}
+
+/// A node that has just been cut off reads that cache until its lease ends.
+#[tokio::test]
+async fn a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone() {
+    let pair = Pair::start(1).await;
+    let (dropper, writer) = (pair.through(0, "app").await, pair.through(0, "app").await);
+    let admin = pair.direct("postgres").await;
+    run(&writer, TABLE).await;
+    // A node's first second would hold the commit too.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    // A new session's first cached read needs a barrier, so a lease begins after this.
+    let began = std::time::Instant::now();
+    pair.expect_cached(&pair.through(0, "app").await, READ, "0").await;
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    let write = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        run(&writer, "UPDATE t SET n = 1").await;
+        // A busy machine only makes it later.
+        assert!(began.elapsed().as_secs() >= 1);
+        run(&admin, "COMMIT").await;
+    };
+    tokio::join!(run(&dropper, "DROP CACHE c"), write);
+}
