@@ -8,7 +8,10 @@ made during the first and commits in the second is not noted as having changed t
 
 **Fix.** Once the slot is made, the follower commits a change to the catalogs, waits for the transactions that have written by then, and advances the slot past them.
 No table has been copied yet, so nothing is lost. A crash can make PostgreSQL forget that, so the place is kept in the catalog's lineage, and no stream begins before it.
+Nothing shows which copies an earlier slot has spoiled, so the lineage's `RULES` is raised too, and none is kept.
 
 **Test.** `crates/tributary/tests/process/follow/history.rs`, the three tests that call `migrate_while_a_slot_is_made`.
 
-**Cost.** Making a slot waits for open transactions once more. An earlier release takes the longer lineage for another, and would copy every table again.
+**Cost.** The first start after an upgrade makes a new slot and copies every table again, once. Cached queries go to PostgreSQL meanwhile.
+While releases are mixed, that happens each time the following passes from one to the other.
+Making a slot waits for open transactions once more.

@@ -13,8 +13,21 @@ second. A commit that an outage catches ends its session unacknowledged, since t
 A node that is out of touch holds its commits even if it knows of no cache, and the first cache is not read until every node has heard of it or is out of touch.
 The same run then had no such read in 118,021, and all its readers were served through each of the six outages in which no node was harmed.
 
-**What is left.** A PostgreSQL that is cut off from every node looks to them just like one that has crashed. So any rule that serves caches through a crash
-serves them through such a cut, without what is written straight to PostgreSQL. That stays a known issue.
+Two more ways were found in attacking that. A node that woke from a pause took the old news in its sockets for being in touch, and acknowledged a commit
+that the first cache lacked. And once the last cache was dropped, commits stopped waiting, though a node that had just been cut off still read it.
+Each gave a stale read three times in three. Now a node without a lease or a cache needs most voters to have said within the second that they have none either,
+and commits go on waiting for a second after the last cache has gone (`freshness/cacheless.rs`).
+
+**What is left, and why no fix keeps reads through a crash.** Take two runs that are alike until some moment. In one, PostgreSQL's machine then dies. In the
+other, it is cut off from every node, and a client of its own commits. Every node receives the same in both, which is nothing, so all answer alike:
+either both runs are served, and the second is stale, or neither is. Only a change to what PostgreSQL does would tell them apart: it would have to stop
+committing once it has lost the nodes, as it does for a synchronous standby. That would make its commits depend on the caches, which following promises never to do.
+Serving only while connections are refused, as opposed to unanswered, gives up on a machine that has died. It is also no proof, since a proxy or a firewall
+refuses for a server that is running, and a standby may have been promoted. So this stays a known issue.
+
+**Why every member, and not most.** A member that is dead looks to the rest like one that is cut off from them and still has PostgreSQL. To that one,
+the rest look dead. So either it acknowledges no commit, or they serve no outage without it. The first would stop all writes through the last node
+that is running, though PostgreSQL is well and commits them. The second takes two faults at once, and costs only reads that PostgreSQL could not answer either.
 
 `tributary.monotonic_reads = off` has nothing to fix. An uncached read may show any commit so far, so a cached one after it must wait for the stream
 or risk being older, and skipping that wait is all that the setting does. It is off only for those who ask, and their own writes still show.
@@ -22,8 +35,12 @@ or risk being older, and skipping that wait is all that the setting does. It is 
 **Test.** In `crates/tributary/tests/process/follow/`: `a_node_that_alone_is_late_waits_out_the_leases_of_the_others`,
 `an_outage_does_not_hide_a_commit_that_was_acknowledged_before_it`, `most_nodes_do_not_decide_that_postgresql_is_gone_while_one_is_silent`,
 `a_commit_through_the_one_link_that_is_left_ends_reads_without_a_lease` and `a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged`.
+For the first cache and the last, `a_node_that_has_not_heard_of_the_first_cache_holds_its_commits` and
+`a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone`.
 `only_a_session_that_asks_may_go_back_and_never_behind_its_own_write` holds the setting to its limits.
 
 **Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.
 Caches are not served through an outage if a node is down, is cut off or restarts too, or if they were already lacking an acknowledged commit.
-Each node sends each voter five small messages a second. `follow.enter`, `follow.vacancy` and `follow.promise` replace the request `follow.reach`.
+For a second after the last cache has gone, relayed reads wait as commits do.
+Each node sends each voter five small messages a second, or ten while there is no cache.
+`follow.enter`, `follow.vacancy`, `follow.promise` and `follow.cacheless` replace the request `follow.reach`.

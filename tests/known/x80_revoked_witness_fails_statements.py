@@ -4,6 +4,7 @@ What happens: the node adds a call of that function to each relayed read, until 
 What should: a read that PostgreSQL would answer is answered.
 Cause: gateway/src/relay/conversation.rs, `call_witness`, runs in the client's own batch. Its error undoes whatever the read wrote, so it
 cannot be hidden, and a guard does not help: PostgreSQL checks the right to every function in a statement before it runs any.
+journal/bugs/x80-a-revoked-witness-fails-reads.md says what else was tried.
 """
 from f_support import *
 
