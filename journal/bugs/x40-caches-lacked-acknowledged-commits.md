@@ -17,6 +17,8 @@ Two more ways were found in attacking that. A node that woke from a pause took t
 that the first cache lacked. And once the last cache was dropped, commits stopped waiting, though a node that had just been cut off still read it.
 Each gave a stale read three times in three. Now a node without a lease or a cache needs most voters to have said within the second that they have none either,
 and commits go on waiting for a second after the last cache has gone (`freshness/cacheless.rs`).
+The fix had also ended readers' sessions in an outage that came within two seconds of another, six times in eight, because a reply at the end of the first
+still counted as a sign of PostgreSQL. That is now forgotten once the caches are current.
 
 **What is left, and why no fix keeps reads through a crash.** Take two runs that are alike until some moment. In one, PostgreSQL's machine then dies. In the
 other, it is cut off from every node, and a client of its own commits. Every node receives the same in both, which is nothing, so all answer alike:
@@ -37,10 +39,11 @@ or risk being older, and skipping that wait is all that the setting does. It is 
 `a_commit_through_the_one_link_that_is_left_ends_reads_without_a_lease` and `a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged`.
 For the first cache and the last, `a_node_that_has_not_heard_of_the_first_cache_holds_its_commits` and
 `a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone`.
+For two outages, `a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next`.
 `only_a_session_that_asks_may_go_back_and_never_behind_its_own_write` holds the setting to its limits.
 
 **Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.
-Caches are not served through an outage if a node is down, is cut off or restarts too, or if they were already lacking an acknowledged commit.
+Caches are not served through an outage if a node is down, is cut off, restarts or joins too, or if they were already lacking an acknowledged commit.
 For a second after the last cache has gone, relayed reads wait as commits do.
 Each node sends each voter five small messages a second, or ten while there is no cache.
 `follow.enter`, `follow.vacancy`, `follow.promise` and `follow.cacheless` replace the request `follow.reach`.

@@ -163,6 +163,8 @@ impl Freshness {
             let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
                 Some(upstream) => Some(is_there(&upstream.server, &mut connection).await),
                 None => {
+                    // What was heard as one outage ended must not hold up the promises for the next.
+                    outage.heard_until.store(0, Release);
                     connection = None;
                     None
                 }
