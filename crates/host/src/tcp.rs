@@ -178,6 +178,7 @@ impl Transport for Tcp {
         let runtime = self.runtime.clone();
         let thread = std::thread::Builder::new().name(name.into());
         let run = move || {
+            crate::workers::use_any_core();
             crate::recycling::recycle();
             runtime.block_on(task);
         };

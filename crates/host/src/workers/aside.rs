@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::{DOING, Doing, GOES_LAST, Task, alarm};
+use super::{DOING, Doing, GOES_LAST, Task, alarm, use_any_core};
 
 /// Work that takes longer goes aside. The two changes of thread then add a hundredth to it.
 pub const COSTLY: Duration = Duration::from_millis(3);
@@ -91,6 +91,7 @@ impl Aside {
         let own = sender.clone();
         let serve = move || {
             IS_ASIDE.set(true);
+            use_any_core();
             defer_to_workers();
             alarm::install();
             for task in tasks {

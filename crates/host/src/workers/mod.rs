@@ -4,7 +4,7 @@
 //! another core. So every task has a *home*, and its sockets are watched there. Another worker
 //! steps in only when the home is behind: overloaded, in a long task, or robbed of its core. A thread
 //! that stays in one task for milliseconds is replaced (`relief`), and work that is known to be
-//! costly runs on other threads (`aside`).
+//! costly runs on other threads (`aside`). Busy workers keep off each other's cores (`cores`).
 //!
 //! Tasks may use `tokio::time` and `tokio::sync`. The runtime that is current at the start drives
 //! their timers, and any of tokio's own sockets.
@@ -14,6 +14,7 @@
 
 mod alarm;
 mod aside;
+mod cores;
 mod queue;
 mod relief;
 mod socket;
@@ -30,6 +31,7 @@ use async_task::{Builder, ScheduleInfo, WithInfo};
 
 use self::aside::{Aside, GOES_ASIDE};
 pub use self::aside::{COSTLY, aside_if_costly};
+pub use self::cores::use_any_core;
 use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};

@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::aside::GOES_ASIDE;
+use super::cores::Confinement;
 use super::queue::{Cause, Queue};
 use super::relief::Duty;
 use super::socket::Sockets;
@@ -133,7 +134,9 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
     let mut thread = Thread { duty, workers, own: &workers.all[index], others, turn: 0 };
     let is_sentry = index < SENTRIES && workers.count() > 1;
     let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
+    let mut confinement = Confinement::new(index, workers.count());
     while !duty.is_relieved() {
+        confinement.set(workers.is_polling.load(Relaxed));
         let started = workers.nanos();
         let has_slept = sleep != Some(Duration::ZERO);
         let mut has_run = thread.round(thread.own, sleep).await;

@@ -71,6 +71,7 @@ pub fn run(options: Options) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     // Tasks run on the workers. This drives timers and listeners, and has the blocking threads.
     runtime.worker_threads(1).thread_name("runtime").thread_stack_size(STACK_BYTES);
+    runtime.on_thread_start(tributary_host::workers::use_any_core);
     let runtime = runtime.enable_all().build()?;
     let address = options.advertise.clone().unwrap_or_else(|| options.peer.to_string().into());
     let directory = DataDir::open(&options.data_dir, &address)?;
