@@ -181,6 +181,9 @@ async fn converse(
             statements = 1;
             tokio::task::yield_now().await;
         }
+        if is_new && tag == protocol::PARSE {
+            tokio::task::yield_now().await;
+        }
         if !protocol.handle_at_once(tag, body) {
             // Finished statements of a pipeline should not wait for this one.
             if protocol.has_finished_reply() {

@@ -37,6 +37,9 @@ pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
 use self::worker::Worker;
 
+/// A client that joins a busy node is a newcomer for this long, as long as a dead node is waited for.
+const PROBATION: Duration = Duration::from_secs(300);
+
 type Task = async_task::Runnable<Affinity>;
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,8 @@ struct Affinity {
     home: &'static Worker,
     aside: &'static Aside,
     is_client: bool,
+    /// Until then it waits in the [newcomers' line](queue).
+    newcomer_until: u64,
 }
 
 /// What a worker's thread is doing.
@@ -98,7 +103,7 @@ impl Workers {
     /// A task that nothing can wake any more is dropped.
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let home = &self.all[self.next_home.fetch_add(1, Relaxed) % self.all.len()];
-        start(Affinity { home, aside: &self.aside, is_client: false }, task);
+        start(Affinity { home, aside: &self.aside, is_client: false, newcomer_until: 0 }, task);
     }
 
     /// Starts a client's task on the worker that has the fewest. What arrives on its [`Socket`]
@@ -107,7 +112,9 @@ impl Workers {
         let emptiest = self.all.iter().min_by_key(|worker| worker.clients.load(Relaxed));
         let home = emptiest.expect("there is a worker");
         home.clients.fetch_add(1, Relaxed);
-        start(Affinity { home, aside: &self.aside, is_client: true }, async move {
+        let is_busy = self.is_polling.load(Relaxed);
+        let newcomer_until = if is_busy { self.nanos() + PROBATION.as_nanos() as u64 } else { 0 };
+        start(Affinity { home, aside: &self.aside, is_client: true, newcomer_until }, async move {
             task.await;
             home.clients.fetch_sub(1, Relaxed);
         });
@@ -135,7 +142,7 @@ fn start(placement: Affinity, task: impl Future<Output = ()> + Send + 'static) {
 }
 
 fn schedule(task: Task, info: ScheduleInfo) {
-    let Affinity { home, aside, is_client } = *task.metadata();
+    let Affinity { home, aside, is_client, .. } = *task.metadata();
     match DOING.get() {
         Doing::Looking if is_client => home.push(task, Cause::Request),
         _ if info.woken_while_running && GOES_ASIDE.take() => {

@@ -6,6 +6,10 @@
 //! A client's task that yields goes to the back, and those that [go last](super::go_last) do so one
 //! at a time.
 //!
+//! A client that joins a busy node is a *newcomer* for a while, and the others are *regulars*. When a
+//! node dies, one survivor may get all of its clients, and more requests than it can answer. In one line,
+//! its own clients would then wait as long as those. So each kind has a line, and the regulars' goes faster.
+//!
 //! A task is here at most once, so this is bounded by the number of tasks.
 
 use std::collections::VecDeque;
@@ -26,24 +30,66 @@ pub enum Cause {
     Progress,
 }
 
-#[derive(Default)]
-pub struct Queue {
-    pub in_progress: VecDeque<Task>,
-    /// Each with the time of the look that found it.
-    pub line: VecDeque<(u64, Task)>,
-    yielded: Vec<Task>,
-    last: VecDeque<Task>,
-    /// How many tasks must leave the line before another of `last` joins it.
-    before_last: usize,
-    pub paused: VecDeque<Task>,
+/// Newcomers get at least one turn in so many. With every other one, a crowd as large as the regulars
+/// would leave them none to spare.
+const NEWCOMERS_ONE_IN: usize = 4;
+
+pub struct Queue<T = Task> {
+    pub in_progress: VecDeque<T>,
+    regulars: Line<T>,
+    newcomers: Line<T>,
+    /// How many regulars have gone since the last newcomer.
+    streak: usize,
+    yielded: Vec<T>,
+    last: VecDeque<T>,
+    /// The one of `last` that waits only for the requests before it, and since when.
+    next_last: Option<(u64, T)>,
+    pub paused: VecDeque<T>,
     /// When the sockets were last looked at.
     pub looked: u64,
 }
 
-impl Queue {
-    pub fn push(&mut self, task: Task, cause: Cause) {
+/// What a queue has to know of a task.
+pub trait Seniority {
+    fn is_newcomer(&self, now: u64) -> bool;
+}
+
+impl Seniority for Task {
+    fn is_newcomer(&self, now: u64) -> bool {
+        now < self.metadata().newcomer_until
+    }
+}
+
+struct Line<T> {
+    /// Each with the time of the look that found it.
+    tasks: VecDeque<(u64, T)>,
+    /// How many of them are before the queue's `next_last`.
+    before_last: usize,
+}
+
+impl<T> Line<T> {
+    fn new() -> Self {
+        Self { tasks: VecDeque::new(), before_last: 0 }
+    }
+
+    fn next(&mut self) -> Option<T> {
+        self.before_last = self.before_last.saturating_sub(1);
+        self.tasks.pop_front().map(|(_, task)| task)
+    }
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let (in_progress, streak, yielded, last, next_last, paused, looked) = Default::default();
+        let (regulars, newcomers) = (Line::new(), Line::new());
+        Self { in_progress, regulars, newcomers, streak, yielded, last, next_last, paused, looked }
+    }
+}
+
+impl<T: Seniority> Queue<T> {
+    pub fn push(&mut self, task: T, cause: Cause) {
         match cause {
-            Cause::Request => self.line.push_back((self.looked, task)),
+            Cause::Request => self.line_up(task),
             Cause::Yield => self.yielded.push(task),
             Cause::Last => self.last.push_back(task),
             Cause::Pause => self.paused.push_back(task),
@@ -51,29 +97,58 @@ impl Queue {
         }
     }
 
+    fn line_up(&mut self, task: T) {
+        let is_newcomer = task.is_newcomer(self.looked);
+        let line = if is_newcomer { &mut self.newcomers } else { &mut self.regulars };
+        line.tasks.push_back((self.looked, task));
+    }
+
     /// Follows a look at the sockets.
     pub fn line_up_yielded(&mut self) {
-        self.line.extend(self.yielded.drain(..).map(|task| (self.looked, task)));
-        if self.before_last == 0
-            && let Some(task) = self.last.pop_front()
-        {
-            self.line.push_back((self.looked, task));
-            self.before_last = self.line.len();
+        let mut yielded = std::mem::take(&mut self.yielded);
+        yielded.drain(..).for_each(|task| self.line_up(task));
+        self.yielded = yielded;
+        if self.next_last.is_none() {
+            self.next_last = self.last.pop_front().map(|task| (self.looked, task));
+            for line in [&mut self.regulars, &mut self.newcomers] {
+                line.before_last = line.tasks.len();
+            }
         }
     }
 
-    pub fn next_in_line(&mut self) -> Option<Task> {
-        self.before_last = self.before_last.saturating_sub(1);
-        self.line.pop_front().map(|(_, task)| task)
+    pub fn next_in_line(&mut self) -> Option<T> {
+        if self.regulars.before_last + self.newcomers.before_last == 0
+            && let Some((_, task)) = self.next_last.take()
+        {
+            return Some(task);
+        }
+        let is_newcomers_turn = self.streak + 1 >= NEWCOMERS_ONE_IN || self.regulars.tasks.is_empty();
+        if is_newcomers_turn && !self.newcomers.tasks.is_empty() {
+            self.streak = 0;
+            return self.newcomers.next();
+        }
+        self.streak = NEWCOMERS_ONE_IN.min(self.streak + 1);
+        self.regulars.next()
+    }
+
+    /// How many [`Queue::next_in_line`] has to give.
+    pub fn in_line(&self) -> usize {
+        self.regulars.tasks.len() + self.newcomers_in_line() + usize::from(self.next_last.is_some())
+    }
+
+    pub fn newcomers_in_line(&self) -> usize {
+        self.newcomers.tasks.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        let Self { in_progress, line, yielded, last, paused, .. } = self;
-        in_progress.len() + line.len() + yielded.len() + last.len() + paused.len() == 0
+        let Self { in_progress, yielded, last, paused, .. } = self;
+        in_progress.len() + self.in_line() + yielded.len() + last.len() + paused.len() == 0
     }
 
     /// Since when something may have been waiting.
     pub fn oldest(&self) -> u64 {
-        self.line.front().map_or(self.looked, |(since, _)| *since)
+        let [regular, newcomer] = [&self.regulars, &self.newcomers].map(|line| line.tasks.front());
+        let firsts = [regular, newcomer, self.next_last.as_ref()].into_iter().flatten();
+        firsts.map(|(since, _)| *since).min().unwrap_or(self.looked)
     }
 }

@@ -91,6 +91,10 @@ impl Worker {
         self.queue.lock().is_empty()
     }
 
+    pub fn newcomers_in_line(&self) -> usize {
+        self.queue.lock().newcomers_in_line()
+    }
+
     fn lag(&self, now: u64) -> u64 {
         if self.is_asleep() { 0 } else { now.saturating_sub(self.signs.oldest.load(Relaxed)) }
     }
@@ -172,10 +176,10 @@ impl Thread<'_> {
         worker.look(self.workers, sleep);
         let (has_requests, in_progress, in_line, paused) = {
             let mut queue = worker.queue.lock();
-            let has_requests = !queue.line.is_empty();
+            let has_requests = queue.in_line() > 0;
             queue.line_up_yielded();
             worker.signs.oldest.store(queue.oldest(), Relaxed);
-            (has_requests, queue.in_progress.len(), queue.line.len(), queue.paused.len())
+            (has_requests, queue.in_progress.len(), queue.in_line(), queue.paused.len())
         };
         if in_progress + in_line + paused == 0 {
             return false;
