@@ -256,6 +256,25 @@ async fn receive(client: &mut DuplexStream, kinds: &[u8]) -> (u8, String) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_client_prepares_one_statement_in_each_turn() {
+    let (_network, nodes) = start(10).await;
+    let turns = async |statements: usize| {
+        let (mut sent, mut replies) = (b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0".to_vec(), vec![]);
+        sent.extend(b"P\0\0\0\x10\0SELECT 1\0\0\0".repeat(statements));
+        let served = nodes[0].gateway.serve(tokio::io::join(&sent[..], &mut replies));
+        let (mut served, mut turns) = (std::pin::pin!(served), 0);
+        std::future::poll_fn(|context| {
+            turns += 1;
+            served.as_mut().poll(context)
+        })
+        .await;
+        turns
+    };
+    turns(1).await;
+    assert_eq!(turns(21).await - turns(1).await, 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn large_results_are_refused_while_too_many_are_unsent() {
     let (_network, nodes) = start(10).await;
     let ask = async |mebibytes: usize| {

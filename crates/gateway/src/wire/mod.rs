@@ -182,6 +182,7 @@ async fn converse(
             tokio::task::yield_now().await;
         }
         if is_new && tag == protocol::PARSE {
+            // A driver may send all of its statements at once, and they take as long as dozens of hits.
             tokio::task::yield_now().await;
         }
         if !protocol.handle_at_once(tag, body) {

@@ -58,3 +58,22 @@ fn deal(all: CpuSet, worker: usize, workers: usize) -> CpuSet {
     cores.skip(worker).step_by(workers).for_each(|core| share.set(core));
     share
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(cores: &[usize]) -> CpuSet {
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|core| set.set(*core));
+        set
+    }
+
+    #[test]
+    fn every_core_goes_to_one_worker_unless_there_are_too_few() {
+        let all = set(&[2, 3, 8, 9, 70]);
+        assert_eq!([0, 1].map(|worker| deal(all, worker, 2)), [set(&[2, 8, 70]), set(&[3, 9])]);
+        assert_eq!(deal(all, 4, 5), set(&[70]));
+        assert_eq!(deal(all, 0, 6), all);
+    }
+}

@@ -37,7 +37,7 @@ pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
 use self::worker::Worker;
 
-/// A client that joins a busy node is a newcomer for this long, as long as a dead node is waited for.
+/// A client that joins a busy node is a latecomer for this long, as long as a dead node is waited for.
 const PROBATION: Duration = Duration::from_secs(300);
 
 type Task = async_task::Runnable<Affinity>;
@@ -47,8 +47,8 @@ struct Affinity {
     home: &'static Worker,
     aside: &'static Aside,
     is_client: bool,
-    /// Until then it waits in the [newcomers' line](queue).
-    newcomer_until: u64,
+    /// Until then it waits in the [latecomers' line](queue).
+    latecomer_until: u64,
 }
 
 /// What a worker's thread is doing.
@@ -103,7 +103,7 @@ impl Workers {
     /// A task that nothing can wake any more is dropped.
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let home = &self.all[self.next_home.fetch_add(1, Relaxed) % self.all.len()];
-        start(Affinity { home, aside: &self.aside, is_client: false, newcomer_until: 0 }, task);
+        start(Affinity { home, aside: &self.aside, is_client: false, latecomer_until: 0 }, task);
     }
 
     /// Starts a client's task on the worker that has the fewest. What arrives on its [`Socket`]
@@ -113,11 +113,14 @@ impl Workers {
         let home = emptiest.expect("there is a worker");
         home.clients.fetch_add(1, Relaxed);
         let is_busy = self.is_polling.load(Relaxed);
-        let newcomer_until = if is_busy { self.nanos() + PROBATION.as_nanos() as u64 } else { 0 };
-        start(Affinity { home, aside: &self.aside, is_client: true, newcomer_until }, async move {
-            task.await;
-            home.clients.fetch_sub(1, Relaxed);
-        });
+        let latecomer_until = if is_busy { self.nanos() + PROBATION.as_nanos() as u64 } else { 0 };
+        start(
+            Affinity { home, aside: &self.aside, is_client: true, latecomer_until },
+            async move {
+                task.await;
+                home.clients.fetch_sub(1, Relaxed);
+            },
+        );
     }
 
     /// Whether workers with nothing to do keep looking for work, rather than sleep.

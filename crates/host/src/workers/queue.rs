@@ -6,7 +6,7 @@
 //! A client's task that yields goes to the back, and those that [go last](super::go_last) do so one
 //! at a time.
 //!
-//! A client that joins a busy node is a *newcomer* for a while, and the others are *regulars*. When a
+//! A client that joins a busy node is a *latecomer* for a while, and the others are *regulars*. When a
 //! node dies, one survivor may get all of its clients, and more requests than it can answer. In one line,
 //! its own clients would then wait as long as those. So each kind has a line, and the regulars' goes faster.
 //!
@@ -30,15 +30,15 @@ pub enum Cause {
     Progress,
 }
 
-/// Newcomers get at least one turn in so many. With every other one, a crowd as large as the regulars
+/// Latecomers get at least one turn in so many. With every other one, a crowd as large as the regulars
 /// would leave them none to spare.
-const NEWCOMERS_ONE_IN: usize = 4;
+const LATECOMERS_ONE_IN: usize = 4;
 
 pub struct Queue<T = Task> {
     pub in_progress: VecDeque<T>,
     regulars: Line<T>,
-    newcomers: Line<T>,
-    /// How many regulars have gone since the last newcomer.
+    latecomers: Line<T>,
+    /// How many regulars have gone since the last latecomer.
     streak: usize,
     yielded: Vec<T>,
     last: VecDeque<T>,
@@ -51,12 +51,12 @@ pub struct Queue<T = Task> {
 
 /// What a queue has to know of a task.
 pub trait Seniority {
-    fn is_newcomer(&self, now: u64) -> bool;
+    fn is_latecomer(&self, now: u64) -> bool;
 }
 
 impl Seniority for Task {
-    fn is_newcomer(&self, now: u64) -> bool {
-        now < self.metadata().newcomer_until
+    fn is_latecomer(&self, now: u64) -> bool {
+        now < self.metadata().latecomer_until
     }
 }
 
@@ -81,8 +81,8 @@ impl<T> Line<T> {
 impl<T> Default for Queue<T> {
     fn default() -> Self {
         let (in_progress, streak, yielded, last, next_last, paused, looked) = Default::default();
-        let (regulars, newcomers) = (Line::new(), Line::new());
-        Self { in_progress, regulars, newcomers, streak, yielded, last, next_last, paused, looked }
+        let (regulars, latecomers) = (Line::new(), Line::new());
+        Self { in_progress, regulars, latecomers, streak, yielded, last, next_last, paused, looked }
     }
 }
 
@@ -98,8 +98,8 @@ impl<T: Seniority> Queue<T> {
     }
 
     fn line_up(&mut self, task: T) {
-        let is_newcomer = task.is_newcomer(self.looked);
-        let line = if is_newcomer { &mut self.newcomers } else { &mut self.regulars };
+        let is_latecomer = task.is_latecomer(self.looked);
+        let line = if is_latecomer { &mut self.latecomers } else { &mut self.regulars };
         line.tasks.push_back((self.looked, task));
     }
 
@@ -110,34 +110,33 @@ impl<T: Seniority> Queue<T> {
         self.yielded = yielded;
         if self.next_last.is_none() {
             self.next_last = self.last.pop_front().map(|task| (self.looked, task));
-            for line in [&mut self.regulars, &mut self.newcomers] {
+            for line in [&mut self.regulars, &mut self.latecomers] {
                 line.before_last = line.tasks.len();
             }
         }
     }
 
     pub fn next_in_line(&mut self) -> Option<T> {
-        if self.regulars.before_last + self.newcomers.before_last == 0
+        if self.regulars.before_last + self.latecomers.before_last == 0
             && let Some((_, task)) = self.next_last.take()
         {
             return Some(task);
         }
-        let is_newcomers_turn = self.streak + 1 >= NEWCOMERS_ONE_IN || self.regulars.tasks.is_empty();
-        if is_newcomers_turn && !self.newcomers.tasks.is_empty() {
+        let is_latecomers_turn =
+            self.streak + 1 >= LATECOMERS_ONE_IN || self.regulars.tasks.is_empty();
+        if is_latecomers_turn && !self.latecomers.tasks.is_empty() {
             self.streak = 0;
-            return self.newcomers.next();
+            return self.latecomers.next();
         }
-        self.streak = NEWCOMERS_ONE_IN.min(self.streak + 1);
+        self.streak = LATECOMERS_ONE_IN.min(self.streak + 1);
         self.regulars.next()
     }
 
     /// How many [`Queue::next_in_line`] has to give.
     pub fn in_line(&self) -> usize {
-        self.regulars.tasks.len() + self.newcomers_in_line() + usize::from(self.next_last.is_some())
-    }
-
-    pub fn newcomers_in_line(&self) -> usize {
-        self.newcomers.tasks.len()
+        self.regulars.tasks.len()
+            + self.latecomers.tasks.len()
+            + usize::from(self.next_last.is_some())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -147,8 +146,52 @@ impl<T: Seniority> Queue<T> {
 
     /// Since when something may have been waiting.
     pub fn oldest(&self) -> u64 {
-        let [regular, newcomer] = [&self.regulars, &self.newcomers].map(|line| line.tasks.front());
-        let firsts = [regular, newcomer, self.next_last.as_ref()].into_iter().flatten();
+        let [regular, latecomer] =
+            [&self.regulars, &self.latecomers].map(|line| line.tasks.front());
+        let firsts = [regular, latecomer, self.next_last.as_ref()].into_iter().flatten();
         firsts.map(|(since, _)| *since).min().unwrap_or(self.looked)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `R` is a regular, `l` a latecomer until the time 10, and `z` goes last.
+    impl Seniority for char {
+        fn is_latecomer(&self, now: u64) -> bool {
+            *self == 'l' && now < 10
+        }
+    }
+
+    /// The order in which tasks run that were found by these looks.
+    fn order(looked: u64, looks: &[&str]) -> String {
+        let mut queue = Queue { looked, ..Queue::default() };
+        for look in looks {
+            for task in look.chars() {
+                queue.push(task, if task == 'z' { Cause::Last } else { Cause::Request });
+            }
+            queue.line_up_yielded();
+        }
+        let order = (0..queue.in_line()).map(|_| queue.next_in_line().unwrap()).collect();
+        assert!(queue.is_empty() && queue.next_in_line().is_none());
+        order
+    }
+
+    #[test]
+    fn neither_kind_of_client_waits_for_the_whole_of_the_other() {
+        assert_eq!(order(0, &["llllll", "RRRR"]), "RRRlRlllll");
+        assert_eq!(order(0, &["RRRRRRRR", "ll"]), "RRRlRRRlRR");
+    }
+
+    #[test]
+    fn a_latecomer_becomes_a_regular() {
+        assert_eq!(order(10, &["lll", "RRR"]), "lllRRR");
+    }
+
+    #[test]
+    fn a_task_that_goes_last_waits_for_the_earlier_requests_of_both_lines() {
+        assert_eq!(order(0, &["zllR", "l"]), "Rllzl");
+        assert_eq!(order(0, &["zlRRRR", "RR"]), "RRRlRzRR");
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use futures::future::join_all;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -152,6 +153,80 @@ async fn a_client_waits_for_only_one_of_the_tasks_that_go_last() {
         _ = sender.send(most);
     });
     assert_eq!(in_time(most).await, Ok(1));
+}
+
+/// How many turns twenty later clients usually take between two of the first one's.
+async fn turns_of_a_crowd(joins_a_busy_node: bool) -> usize {
+    let (workers, turns) = (workers(1), Arc::new(AtomicUsize::new(0)));
+    let ((go, has_come), (sender, waits)) = (oneshot::channel(), oneshot::channel());
+    let (is_over, crowds) = (Arc::new(AtomicBool::new(false)), turns.clone());
+    workers.spawn_client(async move {
+        has_come.await.unwrap();
+        let mut waits = Vec::new();
+        for _ in 0..41 {
+            let before = crowds.load(Relaxed);
+            tokio::task::yield_now().await;
+            waits.push(crowds.load(Relaxed) - before);
+        }
+        _ = sender.send(waits);
+    });
+    workers.set_polling(joins_a_busy_node);
+    for _ in 0..20 {
+        let (turns, is_over) = (turns.clone(), is_over.clone());
+        workers.spawn_client(async move {
+            while !is_over.load(Relaxed) {
+                tokio::task::yield_now().await;
+                turns.fetch_add(1, Relaxed);
+                // Each request takes up the line's whole share of a round.
+                std::thread::sleep(Duration::from_micros(100));
+            }
+        });
+    }
+    workers.set_polling(false);
+    go.send(()).unwrap();
+    let mut waits = in_time(waits).await.unwrap();
+    is_over.store(true, Relaxed);
+    waits.sort_unstable();
+    waits[waits.len() / 2]
+}
+
+#[tokio::test]
+async fn a_crowd_that_joins_a_busy_node_does_not_hold_up_its_regulars() {
+    let turns = [turns_of_a_crowd(true).await, turns_of_a_crowd(false).await];
+    assert!(turns[0] <= 1 && turns[1] >= 10, "{turns:?}");
+}
+
+fn own_cores() -> CpuSet {
+    sched_getaffinity(None).unwrap()
+}
+
+/// The cores of two workers' threads. Each waits for the other, so they are different threads.
+async fn cores_of_both(workers: &'static Workers) -> Vec<CpuSet> {
+    let both = Arc::new(std::sync::Barrier::new(2));
+    let meet =
+        |both: Arc<std::sync::Barrier>| run(workers, async move { (both.wait(), own_cores()).1 });
+    join_all([both.clone(), both].map(meet)).await
+}
+
+#[tokio::test]
+async fn workers_keep_off_each_others_cores_only_while_they_are_busy() {
+    let (workers, all) = (workers(2), own_cores());
+    if all.count() < 2 {
+        return;
+    }
+    let until = async |is_so: &dyn Fn(&[CpuSet]) -> bool| {
+        // A worker takes note between two rounds.
+        in_time(async { while !is_so(&cores_of_both(workers).await) {} }).await;
+    };
+    let are_apart = |cores: &[CpuSet]| {
+        (0..CpuSet::MAX_CPU).all(|core| !cores[0].is_set(core) || !cores[1].is_set(core))
+    };
+    workers.set_polling(true);
+    until(&are_apart).await;
+    let costly = aside_if_costly(COSTLY, Box::pin(async { own_cores() }));
+    assert_eq!(run(workers, costly).await, all);
+    workers.set_polling(false);
+    until(&|cores| cores == [all, all]).await;
 }
 
 /// Clients are served while six tasks stick. Returns whether the last is then one too many.

@@ -91,10 +91,6 @@ impl Worker {
         self.queue.lock().is_empty()
     }
 
-    pub fn newcomers_in_line(&self) -> usize {
-        self.queue.lock().newcomers_in_line()
-    }
-
     fn lag(&self, now: u64) -> u64 {
         if self.is_asleep() { 0 } else { now.saturating_sub(self.signs.oldest.load(Relaxed)) }
     }

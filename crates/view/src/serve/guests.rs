@@ -34,9 +34,8 @@ impl Absences {
         loop {
             let membership = memberships.borrow_and_update().clone();
             away.hear(&membership);
-            // This comes first, so that a wait which ends between the two is not overslept.
-            let next = away.awaited().map(|(_, until)| until).min();
-            self.0.store(away.restored(&membership).map(Arc::new));
+            let (whole, next) = away.restored(&membership, Instant::now()).unzip();
+            self.0.store(whole.map(Arc::new));
             tokio::select! {
                 biased;
                 changed = memberships.changed() => if changed.is_err() { return },
@@ -73,19 +72,21 @@ impl Away {
         }
     }
 
-    fn awaited(&self) -> impl Iterator<Item = (NodeId, Instant)> {
-        let (now, all) = (Instant::now(), self.unfit.iter().chain(&self.returning));
+    fn awaited(&self, now: Instant) -> impl Iterator<Item = (NodeId, Instant)> {
+        let all = self.unfit.iter().chain(&self.returning);
         all.map(|(id, until)| (*id, *until)).filter(move |(_, until)| *until > now)
     }
 
-    fn restored(&self, membership: &Membership) -> Option<Membership> {
-        self.awaited().next()?;
+    /// The membership with all who are awaited, and until when that holds. Both are as of the same
+    /// moment, or a wait that ended between the two would have nobody wake up for its end.
+    fn restored(&self, membership: &Membership, now: Instant) -> Option<(Membership, Instant)> {
+        let until = self.awaited(now).map(|(_, until)| until).min()?;
         let mut whole = membership.clone();
-        for (id, _) in self.awaited() {
+        for (id, _) in self.awaited(now) {
             whole.amend(&Amendment::State(id, NodeState::Up));
             whole.amend(&Amendment::Slow(id, false));
         }
-        Some(whole)
+        Some((whole, until))
     }
 }
 
@@ -112,5 +113,33 @@ impl Keeping {
             Some(whole) => home.owner(whole),
             None => home.owner(&self.cluster.membership()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+    use tributary_epoch::Member;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_that_ends_while_it_is_being_looked_at_is_not_overslept() {
+        let (mut membership, mut away, id) = (Membership::default(), Away::default(), NodeId(1));
+        let (address, zone) = ("n:1".to_owned().into(), String::new());
+        let member = Member { id, address, zone, state: NodeState::Up, draining: false };
+        for amendment in [Amendment::Member(member), Amendment::State(id, NodeState::Down)] {
+            membership.amend(&amendment);
+            away.hear(&membership);
+        }
+        let end = Instant::now() + LONGEST_ABSENCE;
+        advance(LONGEST_ABSENCE - Duration::from_millis(1)).await;
+        let looked = Instant::now();
+        advance(Duration::from_millis(2)).await;
+
+        let (whole, until) = away.restored(&membership, looked).expect("it was still awaited");
+        assert!(whole.is_live(id));
+        assert_eq!(until, end);
+        assert!(away.restored(&membership, until).is_none());
     }
 }
