@@ -66,7 +66,21 @@ busy, so the peak that they found (45,000 to 60,000 requests a second) is half o
   On one core of a debug build, the slowest hit during such a crowd fell from 3.6 to 4.9 ms to 1.4 to 1.9 (three alternating runs, each the median of twelve crowds; the two builds
   also differ by unrelated commits). The crowd itself takes 21 ms instead of 14.
 
-**So the bar of 2x is still not shown to be met.** The scenario has not been run on a quiet machine since that change.
+**So the bar of 2x is still not shown to be met.** [Later runs](#sampling-the-cores) found other causes.
+
+## Sampling the cores
+
+These are single runs of `crash --nodes 5` on 32-core virtual machines that ran nothing else, with the nodes' cores sampled every 0.4 ms and every task timed.
+
+- **Cores stood idle under load.** In 80 s the survivors' cores were idle for 1.9 s in stretches of 2 ms or more, most of all in the worst seconds. In such seconds tasks of every kind took
+  about 8 ms, which is two of the kernel's ticks. With each worker kept to its own core, those stretches came to 0.16 and 0.18 s, and the peak rose from 134,000 requests a second to 180,000.
+- **At 70% of that peak, the node with twice the clients is saturated**, and resident keys' p99 stayed at 10 to 19 ms for most of the outage. A second line, for clients that
+  join a busy node, brought it back to 2 to 7 ms. Those clients still wait for up to 30 ms.
+- **Not the cause:** huge pages, or giving memory back. With both off it was no better. Fills for other nodes took about a twentieth of the busy node's cores.
+- **Passing fills on from a crowded node** to the others was tried once, on a busy host. All four survivors were then saturated, and reads fell seconds behind. It was not kept.
+- **Still there, with or without a failure:** compaction, saving the write buffer and the appliers' freeing of memory each hold a core for 2 to 5 ms at a time.
+
+[The bug's entry](bugs/x13-a-crash-churned-the-survivors.md#their-reads-were-also-slow) has the figures before and after.
 
 ## With 20 GB of views
 

@@ -20,7 +20,38 @@ return. It now has to beat the worst of either rank (`hot_guests_do_not_keep_war
 that room, so more of them miss during an outage. One that is larger than that room is not kept until its owner is back or the five
 minutes are over, and those start again each time that the owner has been fit. No format or protocol changed.
 
-**Not fixed.** The real scenario has not yet met all its bars. In two pairs of runs on an overloaded machine, an
-early form of this fix took the fall in hits from 33.4 to 13.3 points and from 18.5 to 10.3, against a bar of 1. The final form has had one run,
-at `de358ba`, on 16 cores beside other tests, 95% full and not overloaded at first: no hit was lost and no resident key refused, but the worst p99 was 41.5 times the usual, against
-a bar of 2, and reads never came back within their limit. The old code has had no run like it. For the p99, see [failover](../failover.md).
+The end of a wait for an absent node could once be overslept, if it fell between two readings of the clock. There is now one reading
+(`a_wait_that_ends_while_it_is_being_looked_at_is_not_overslept`).
+
+## Their reads were also slow
+
+**How it showed.** With the hits kept, the survivors' worst p99 was still 16 to 34 times the usual on a machine of its own, against a bar of 2.
+
+**Causes.** [Samples of the cores](../failover.md#sampling-the-cores) showed two. A busy node's core often stood idle for several milliseconds while its tasks took 8 ms,
+which we take for both workers sharing the other core. And the survivor that got all of the dead node's clients had more requests than it could answer, all in one line.
+
+**Fix.** Workers that poll keep to their own cores (`host/src/workers/cores.rs`). Clients that join a busy node are *latecomers* for five minutes, and have a line of their own, which
+gets one turn in four (`queue.rs`). A new client prepares one statement in each turn, and not all that it has sent (`gateway/src/wire/mod.rs`).
+
+**Tests.** In `host/src/workers/tests.rs`, `workers_keep_off_each_others_cores_only_while_they_are_busy` and `a_crowd_that_joins_a_busy_node_does_not_hold_up_its_regulars`.
+In `node/tests/sessions.rs`, `a_new_client_prepares_one_statement_in_each_turn`.
+
+**Cost.** On an overloaded node a latecomer waits longer than it did, up to four times if most clients are not. A busy worker cannot leave its share of the cores when another program takes those.
+A node with `--no-polling` gets neither of the first two changes. No format or protocol changed.
+
+**Not fixed.** The scenario met every bar in only one run of three. These are all the runs of `bench crash --nodes 5` with the old code and the final one, 94 to 98% full, on 32-core virtual machines.
+The old code's were slowed a little by counting or sampling.
+
+| | peak, requests/s | resident keys' usual p99, ms | their worst, ms | times the usual (bar: 2) | fall in hits, points (1) | seconds until all reads are within the limit, away and back (30) |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 133,793, found | 1.18 | 22.9 | **19.4** | 0.27 | 1, 14 |
+| before | the same, given | 0.66 | 22.0 | **33.6** | 0.07 | 5, 11 |
+| before | the same, given | 1.02 | 15.9 | **15.7** | 0.07 | 0, 17 |
+| after | the same, given | 0.91 | 2.8 | **3.08** | 0 | 0, 0 |
+| after | the same, given | 3.38 | 5.6 | 1.67 | 0 | 0, 0 |
+| after | 147,014, found | 3.02 | 3.4 | 1.14 | 0.07 | 4, 1 |
+| after | 175,054, found | 2.44 | 5.6 | **2.28** | **1.09** | **never**, 10 |
+| after | 195,945, found | 2.31 | 7.1 | **3.07** | **1.28** | **never**, 13 |
+
+The two runs that met every bar had the busiest hosts, whose high usual p99 flatters the ratio. In the three later runs that missed it, some second *before* the kill was already at 2.1 to 3.9 times the usual.
+Without the stalls the scenario finds a higher peak, and 70% of that overloads the survivor with twice the clients. So two bars that were met at the old peak are missed at the new one.

@@ -1,6 +1,7 @@
-"""When a node whose memory is full crashes, its keys push out the survivors' hot ones.
+"""When a full node crashes, the survivor that gets all of its clients is overloaded, and the others notice.
 
-`tributary bench crash` at 93% full lost 9.9 points of hits against a bar of 1, and its p99 rose 3.96 times against a bar of 2 (docs/scenarios.md).
+`tributary bench crash` at 95% full missed three bars in two runs of three: the p99 rose up to 3.07 times against a bar of 2, hits fell by up to
+1.28 points against a bar of 1, and not all reads came within the limit while the node was away (docs/scenarios.md).
 This runs that scenario, and needs about sixteen quiet cores and five minutes.
 """
 from lib import *
