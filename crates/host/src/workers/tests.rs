@@ -143,8 +143,9 @@ async fn a_client_waits_for_only_one_of_the_tasks_that_go_last() {
     }
     let (sender, most) = oneshot::channel();
     workers.spawn_client(async move {
-        let mut most = 0;
-        while turns.load(Relaxed) < 1000 {
+        // The others may have had any number of turns before this task was started.
+        let (mut most, end) = (0, turns.load(Relaxed) + 1000);
+        while turns.load(Relaxed) < end {
             let before = turns.load(Relaxed);
             tokio::task::yield_now().await;
             most = most.max(turns.load(Relaxed) - before);
