@@ -37,11 +37,34 @@ thread_local! {
         const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
 }
 
-/// To be called once, by a thread that lasts as long as the process. What it keeps is never freed.
+/// To be called once by a thread. What it keeps is never freed, unless it [`stop`]s before it ends.
 pub fn recycle() {
     STACKS.with(|stacks| {
         for (class, size) in (ALIGN..=LARGEST).step_by(ALIGN).map(class_of) {
             stacks[class].room.set((KEPT_BYTES / size).min(KEPT_BLOCKS));
+        }
+    });
+}
+
+/// Frees what this thread has kept, and keeps no more. [`Recycling`] must be the process's
+/// allocator, if it is used at all.
+pub(crate) fn stop() {
+    STACKS.with(|stacks| {
+        for size in (ALIGN..=LARGEST).step_by(ALIGN) {
+            let Some((class, whole)) = Layout::array::<u8>(size).ok().and_then(classify) else {
+                continue;
+            };
+            stacks[class].room.set(0);
+            let mut block = stacks[class].top.replace(null_mut());
+            while !block.is_null() {
+                // SAFETY: the block was on this stack alone, and has the layout of its class. With no
+                // room on the stack, it goes to the inner allocator.
+                unsafe {
+                    let below = block.cast::<*mut u8>().read();
+                    std::alloc::dealloc(block, whole);
+                    block = below;
+                }
+            }
         }
     });
 }

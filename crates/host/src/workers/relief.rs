@@ -3,7 +3,7 @@
 //! Tasks should yield often, but one expression, sort or plan cannot always be cut short. Other
 //! workers help for a while, until each has such a task too. So an overseer looks at the threads,
 //! and one that it finds in the same task twice is *relieved*: it finishes its round while a spare
-//! thread takes over its worker, and then becomes a spare itself. The kernel shares the cores
+//! thread takes over its worker, and then becomes a spare itself, for a while. The kernel shares the cores
 //! between them, so requests wait for some milliseconds and not for the task.
 //!
 //! Invariant: every worker has one thread that is not relieved.
@@ -13,6 +13,7 @@ use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, mpsc};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ const ALERT_PERIOD: Duration = Duration::from_millis(3);
 const ALERT_FOR: Duration = Duration::from_secs(10);
 /// No more are relieved, however many are stuck.
 const MOST_RELIEVED: usize = 64;
+/// A spare that is not needed for this long ends, which gives back the memory that it has freed.
+const SPARE_FOR: Duration = Duration::from_secs(10);
 
 thread_local! {
     static DUTY: RefCell<Option<Arc<Duty>>> = const { RefCell::new(None) };
@@ -92,7 +95,8 @@ struct Crew {
     workers: &'static Workers,
     runtime: Handle,
     stack_bytes: usize,
-    spares: Mutex<Vec<mpsc::Sender<Arc<Duty>>>>,
+    /// The last to come is the first to go, so that those which are too many stay idle.
+    spares: Mutex<Vec<(ThreadId, mpsc::Sender<Arc<Duty>>)>>,
     relieved: AtomicUsize,
     /// Those of them whose task [could be refused](is_one_too_many).
     refusable: AtomicUsize,
@@ -117,7 +121,7 @@ impl Crew {
         let (beat, asked, is_relieved, is_counted, is_surplus) = Default::default();
         let duty =
             Arc::new(Duty { crew: self, worker, beat, asked, is_relieved, is_counted, is_surplus });
-        let spare = self.spares.lock().pop();
+        let spare = self.spares.lock().pop().map(|(_, thread)| thread);
         let thread = spare.map_or_else(|| self.hire(), Ok)?;
         thread.send(duty.clone()).map_err(io::Error::other)?;
         Ok(duty)
@@ -128,16 +132,27 @@ impl Crew {
         let own = sender.clone();
         let serve = move || {
             crate::recycling::recycle();
-            for duty in duties {
+            while let Some(duty) = self.await_duty(&duties) {
                 DUTY.set(Some(duty.clone()));
                 self.runtime.block_on(worker::work(self.workers, duty.worker, &duty));
-                self.spares.lock().push(own.clone());
+                self.spares.lock().push((std::thread::current().id(), own.clone()));
                 duty.uncount();
                 self.relieved.fetch_sub(1, Relaxed);
             }
+            crate::recycling::stop();
         };
         let thread = std::thread::Builder::new().name("worker".into()).stack_size(self.stack_bytes);
         thread.spawn(serve).map(|_| sender)
+    }
+
+    /// `None` tells the thread to end. It does so only if it has taken itself off the list of spares:
+    /// if another has, a duty is on its way.
+    fn await_duty(&self, duties: &mpsc::Receiver<Arc<Duty>>) -> Option<Arc<Duty>> {
+        duties.recv_timeout(SPARE_FOR).ok().or_else(|| {
+            let own = std::thread::current().id();
+            let is_unwanted = self.spares.lock().extract_if(.., |(id, _)| *id == own).count() > 0;
+            if is_unwanted { None } else { duties.recv().ok() }
+        })
     }
 
     fn oversee(&'static self, mut duties: Vec<Arc<Duty>>) {

@@ -265,6 +265,33 @@ async fn a_lone_statement_is_not_refused_for_the_nodes_own_work() {
 }
 
 #[tokio::test]
+async fn spare_threads_end_once_they_are_not_needed_and_others_are_hired() {
+    thread_local!(static WITNESS: Cell<Option<oneshot::Sender<()>>> = const { Cell::new(None) });
+    let workers = workers(1);
+    let mut client = echo(workers).await;
+    for _ in 0..2 {
+        let (mut releases, mut ends) = (Vec::new(), Vec::new());
+        for _ in 0..3 {
+            let ((stuck, is_stuck), (release, released)) = (oneshot::channel(), mpsc::channel());
+            let (witness, end) = oneshot::channel();
+            workers.spawn(async move {
+                WITNESS.set(Some(witness));
+                stuck.send(()).unwrap();
+                released.recv().unwrap_or(());
+            });
+            in_time(is_stuck).await.unwrap();
+            ping(&mut client, 7).await;
+            releases.push(release);
+            ends.push(end);
+        }
+        drop(releases);
+        // One of them may have been given the worker back.
+        _ = in_time(futures::future::select_all(ends)).await;
+    }
+    ping(&mut client, 8).await;
+}
+
+#[tokio::test]
 async fn costly_work_leaves_its_worker_free_and_never_waits_for_a_thread() {
     let workers = workers(1);
     let thread = || std::thread::current().name().map(str::to_owned);
