@@ -6,6 +6,7 @@
 
 **Fix.** A text of up to 32 KiB is parsed and bound without room, up to 4 MiB, since each thread does one at a time (`heap::in_passing`). It is refused afterwards, for what it would keep.
 On a full node a query does without its tree, and a cached one is not refused for what its connection has prepared before.
+Portals could keep 256 such statements alive on each connection, whatever the node held: 60 connections took 430 MiB more of a full node. A named portal now needs room for those of the others.
 
 **Test.** `crates/tributary/tests/process/memory.rs`: `a_cache_is_read_when_others_have_taken_the_reserve_too`.
 

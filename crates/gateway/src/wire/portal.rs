@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_value::heap::Claim;
+use tributary_value::heap::{self, Claim};
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
@@ -133,6 +133,11 @@ impl Portals {
         } else if self.position(name).is_some() {
             let message = format!("portal \"{}\" already exists", name.escape_ascii());
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
+        } else {
+            // Each may keep a statement alive that was too small to be refused by itself.
+            let others = self.slots[..self.open].iter().map(|portal| &portal.statement);
+            let others = others.filter(|other| !Arc::ptr_eq(other, statement));
+            heap::check_reserve(others.map(|other| other.0.bytes()).sum())?;
         }
         if self.open == MAX_PORTALS || self.bytes() + name.len() > MAX_HELD_BYTES {
             let message = "too many portals are open, or they hold too much";

@@ -195,4 +195,13 @@ fn a_cache_is_read_when_others_have_taken_the_reserve_too() {
     // It has to be bound again after DDL.
     run(&mut client, "CREATE TABLE other (id int PRIMARY KEY)");
     assert!(run(&mut client, "EXECUTE new (1)").contains(&"C SELECT 1.".into()));
+    // Portals are no way to keep hundreds of such statements.
+    run(&mut client, "BEGIN");
+    let opens = |i: &usize| {
+        let messages = [format!("Parse  | {read} 1 -- {i}"), format!("Bind p{i}"), "Sync".into()];
+        client.send(&messages.map(|message| encode(&message)).concat());
+        client.read_through("Z").contains(&"Z T".into())
+    };
+    let opened = (0..200).take_while(opens).count();
+    assert!((1..50).contains(&opened), "{opened}");
 }
