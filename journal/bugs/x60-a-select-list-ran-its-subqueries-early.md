@@ -9,7 +9,7 @@ And [an earlier fix](a-subquery-was-seen-to-run-early.md) refused statements tha
 A statement with a `setval` takes each row through all of its operators before the next.
 
 In `WHERE`, and between the columns of a sorted list, PostgreSQL's order depends on its plan: it reorders conditions by cost, and puts volatile columns off until after a sort.
-The refusals stay there, as they do with `DISTINCT` and in aggregates. A failed statement still drops a `setval` that is in a subquery outside a plain select list (x60).
+The refusals stay there, as they do with `DISTINCT` and in aggregates. A failed statement still dropped a `setval` in a subquery outside a plain select list, which was [fixed later](x60-a-setval-outside-a-select-list-was-lost.md).
 
 At first such a list evaluated every column that has a subquery, even one that no outer query reads, so `1 / n + (SELECT 1)` there failed a statement that had worked.
 Now only a column with an effect is kept. And a `nextval` no longer counts as something that a subquery's `current_setting` could show, which had refused an `EXISTS`.

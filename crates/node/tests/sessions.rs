@@ -255,6 +255,61 @@ async fn receive(client: &mut DuplexStream, kinds: &[u8]) -> (u8, String) {
     }
 }
 
+/// Sends a simple query, and returns its first error's SQLSTATE, or else the empty string.
+async fn state_of(client: &mut DuplexStream, sql: &str) -> String {
+    send(client, b'Q', &format!("{sql}\0")).await;
+    let (kind, body) = receive(client, b"EZ").await;
+    if kind == b'E' {
+        receive(client, b"Z").await;
+    }
+    body.split('\0').find_map(|field| field.strip_prefix('C')).unwrap_or_default().into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_portal_ends_with_its_transaction_or_savepoint() {
+    let (_network, nodes) = start(11).await;
+    for (before, after, outcome) in [
+        ("BEGIN", "ROLLBACK", b'E'),
+        ("BEGIN", "COMMIT", b'E'),
+        ("BEGIN; SAVEPOINT a", "ROLLBACK TO a", b'E'),
+        ("BEGIN", "SAVEPOINT a; ROLLBACK TO a", b'C'),
+        ("BEGIN; SAVEPOINT a", "RELEASE a; SAVEPOINT b; ROLLBACK TO b", b'C'),
+    ] {
+        let mut client = connect(&nodes[0]).await;
+        assert_eq!(state_of(&mut client, before).await, "");
+        send(&mut client, b'P', "\0INSERT INTO votes VALUES (1, 1)\0\0\0").await;
+        send(&mut client, b'B', "p\0\0\0\0\0\0\0\0").await;
+        for sql in after.split("; ") {
+            send(&mut client, b'P', &format!("\0{sql}\0\0\0")).await;
+            send(&mut client, b'B', "\0\0\0\0\0\0\0\0").await;
+            send(&mut client, b'E', "\0\0\0\0\0").await;
+        }
+        send(&mut client, b'E', "p\0\0\0\0\0").await;
+        send(&mut client, b'S', "").await;
+        for _ in after.split("; ") {
+            assert_eq!(receive(&mut client, b"CE").await.0, b'C');
+        }
+        assert_eq!(receive(&mut client, b"CE").await.0, outcome, "{after}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_default_mode_is_only_for_later_transactions() {
+    let (_network, nodes) = start(11).await;
+    let mut client = connect(&nodes[0]).await;
+    for (setting, state) in [
+        ("SET default_transaction_read_only = on", ""),
+        ("SET default_transaction_read_only = off", "25006"),
+        ("SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE", "25006"),
+        ("RESET ALL", "25006"),
+    ] {
+        let script = format!("{setting}; DELETE FROM votes");
+        assert_eq!(state_of(&mut client, &script).await, state, "{setting}");
+    }
+    assert_eq!(state_of(&mut client, "RESET ALL").await, "");
+    assert_eq!(state_of(&mut client, "DELETE FROM votes").await, "");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_client_prepares_one_statement_in_each_turn() {
     let (_network, nodes) = start(10).await;

@@ -81,6 +81,18 @@ impl SessionState {
         std::mem::take(&mut self.restarts)
     }
 
+    /// After DDL. A new sequence has nothing to do with a dropped one of its name.
+    pub fn forget_replaced(&mut self, before: &Catalog, after: &Catalog) {
+        let is_new = |name: &String| {
+            before.sequence_named(name).is_none() && after.sequence_named(name).is_some()
+        };
+        if self.drawn.by_sequence.keys().any(is_new) {
+            let Drawn { by_sequence, last } = Arc::make_mut(&mut self.drawn);
+            by_sequence.retain(|name, _| !is_new(name));
+            last.take_if(|(name, _)| is_new(name));
+        }
+    }
+
     /// For a `nextval`, or a `setval` whose value counts as drawn.
     fn note_drawn(&mut self, call: AmbientCall, sequence: &Sequence, value: &Value) {
         let Drawn { by_sequence, last } = Arc::make_mut(&mut self.drawn);
@@ -365,8 +377,10 @@ impl<'a> Ambience<'a> {
                 })
             }
             AmbientCall::LastVal => match &state.session.drawn.last {
-                Some((_, value)) => Ok(value.clone()),
-                None => Err(SqlError::new(
+                Some((name, value)) if self.catalog.sequence_named(name).is_some() => {
+                    Ok(value.clone())
+                }
+                _ => Err(SqlError::new(
                     SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "lastval is not yet defined in this session",
                 )),

@@ -207,11 +207,9 @@ impl Blocks {
         record_modes(settings, modes, [settings::ISOLATION, settings::READ_ONLY], true)
     }
 
-    /// Before a default changes, which is only for later transactions.
-    pub fn keep_modes(&self, settings: &mut Settings) -> SqlResult<()> {
-        if self.open.is_none() {
-            return Ok(());
-        }
+    /// Before a default changes, which is only for later transactions. The implicit one needs a block for that.
+    pub fn keep_modes(&mut self, settings: &mut Settings) -> SqlResult<()> {
+        self.begin_implicitly(settings);
         [settings::ISOLATION, settings::READ_ONLY].into_iter().try_for_each(|name| {
             let value = settings.get(name).map(str::to_owned);
             settings.set(name, value.as_deref(), true)

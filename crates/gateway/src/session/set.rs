@@ -28,8 +28,8 @@ pub fn apply_set_config<T>(
 ) -> SqlResult<T> {
     let requested = caller.locals.settings.take_requested();
     let value = result?;
-    for (name, (value, local)) in requested {
-        set(caller, blocks, &name, Some(&value), local)?;
+    for ((name, local), value) in requested {
+        set(caller, blocks, &name, value.as_deref(), local)?;
     }
     Ok(value)
 }
@@ -78,7 +78,9 @@ pub fn set(
 pub fn reset_all(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<Tag> {
     let settings = &mut caller.locals.settings;
     blocks.remember(settings);
-    blocks.keep_modes(settings)?;
+    if blocks.is_open() || settings.has_chosen_default_modes() {
+        blocks.keep_modes(settings)?;
+    }
     settings.reset_all();
     Ok(Tag::plain("RESET"))
 }

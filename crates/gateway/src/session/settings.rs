@@ -34,6 +34,8 @@ pub const NO_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_OVERRIDES: usize = 256;
 /// Room for the likes of a signed token, and with the above a bound of 4 MiB.
 const MAX_SETTING_BYTES: usize = 16 << 10;
+/// Two identifiers and a dot.
+const MAX_KEPT_NAME_BYTES: usize = 127;
 
 #[derive(Clone, Copy)]
 enum Accepts {
@@ -243,6 +245,9 @@ fn check_size(others: usize, name: &str, value: &str) -> SqlResult<()> {
 /// Each savepoint may hold a copy, which shares the text.
 type Layer = BTreeMap<Arc<str>, Arc<str>>;
 
+/// By name and whether it is local, which is the order to carry them out in. `None` resets.
+type Requests = BTreeMap<(String, bool), Option<String>>;
+
 /// What a rollback restores, by lower-case name. Cheap to clone.
 #[derive(Clone, Default)]
 pub struct Overrides {
@@ -269,8 +274,8 @@ pub struct Settings {
     /// What the client was last told of the reported settings, and whether any may have changed.
     told: Vec<String>,
     changed: bool,
-    /// What `set_config` has asked for in the running statement, and whether locally.
-    requested: Mutex<BTreeMap<String, (String, bool)>>,
+    /// What `set_config` has asked for in the running statement.
+    requested: Mutex<Requests>,
     pub process_id: u32,
     pub login: Option<Login>,
     pub canceller: Arc<Canceller>,
@@ -345,6 +350,13 @@ impl Settings {
         self.chosen(STATEMENT_TIMEOUT).is_some() && self.timeout != NO_TIMEOUT
     }
 
+    /// Whether `RESET ALL` could change the modes of later transactions.
+    pub fn has_chosen_default_modes(&self) -> bool {
+        [DEFAULT_ISOLATION, DEFAULT_READ_ONLY]
+            .iter()
+            .any(|it| self.overrides.session.contains_key(*it))
+    }
+
     pub fn lock_timeout(&self) -> Option<Duration> {
         self.limit("lock_timeout")
     }
@@ -384,6 +396,11 @@ impl Settings {
         };
         check_size(self.overrides.session.len() + self.overrides.local.len(), name, &value)?;
         self.claim.resize(self.overrides.bytes())?;
+        // As in PostgreSQL, a name of the application's is from now on empty, rather than unknown.
+        let has_room = self.startup.len() < MAX_OVERRIDES && name.len() <= MAX_KEPT_NAME_BYTES;
+        if has_room && definition(name).is_none() {
+            self.startup.entry(name.into()).or_default();
+        }
         let Overrides { session, local: locals, .. } = &mut self.overrides;
         Arc::make_mut(locals).remove(name);
         Arc::make_mut(if local { locals } else { session }).insert(name.into(), value.into());
@@ -399,9 +416,32 @@ impl Settings {
         Ok(())
     }
 
-    /// What `set_config` has asked for since this was last called, and whether locally.
-    pub fn take_requested(&mut self) -> BTreeMap<String, (String, bool)> {
+    /// What `set_config` has asked for since this was last called.
+    pub fn take_requested(&mut self) -> Requests {
         std::mem::take(self.requested.get_mut())
+    }
+
+    /// For `set_config`. Returns the value as it will show.
+    fn request(&self, name: String, value: Option<&str>, local: bool) -> SqlResult<Value> {
+        let chosen = value.unwrap_or_else(|| self.reset_value(&name));
+        let shown = if name == TOKEN { chosen.into() } else { normalize(&name, chosen)? };
+        let mut requested = self.requested.lock();
+        check_size(requested.len(), &name, &shown)?;
+        requested.remove(&(name.clone(), true));
+        requested.insert((name, local), value.map(|_| shown.clone()));
+        Ok(Value::text(shown))
+    }
+
+    /// What the running statement's `set_config` has last made of `name`.
+    fn requested_value(&self, name: &str) -> Option<Value> {
+        let requested = self.requested.lock();
+        let value = [true, false].iter().find_map(|local| requested.get(&(name.into(), *local)))?;
+        Some(Value::text(value.as_deref().unwrap_or_else(|| self.reset_value(name))))
+    }
+
+    fn reset_value(&self, name: &str) -> &str {
+        let default = definition(name).map_or("", |definition| definition.default);
+        self.startup.get(name).map_or(default, |it| it)
     }
 
     pub fn check_writable(&self, command: &str) -> SqlResult<()> {
@@ -528,22 +568,20 @@ impl Environment for Settings {
                 );
             }
             // What the statement itself has set is carried out only once it has succeeded.
-            AmbientCall::CurrentSetting
-                if let Some((value, _)) = self.requested.lock().get(&name) =>
-            {
-                Value::text(value)
-            }
+            AmbientCall::CurrentSetting if let Some(value) = self.requested_value(&name) => value,
             AmbientCall::CurrentSetting => match self.get(&name) {
                 Some(value) => Value::text(value),
                 None if flag(1) => Value::Null,
                 None => return Err(unrecognized(&name)),
             },
+            AmbientCall::SetConfig if args.first().is_some_and(Value::is_null) => {
+                return Err(SqlError::new(
+                    SqlState::NULL_VALUE_NOT_ALLOWED,
+                    "SET requires parameter name",
+                ));
+            }
             AmbientCall::SetConfig => {
-                let value = if name == TOKEN { text(1).into() } else { normalize(&name, text(1))? };
-                let mut requested = self.requested.lock();
-                check_size(requested.len(), &name, &value)?;
-                requested.insert(name, (value.clone(), flag(2)));
-                Value::text(value)
+                self.request(name, args.get(1).and_then(Value::as_str), flag(2))?
             }
             other => return Err(SqlError::internal(format!("a session cannot answer {other:?}"))),
         })

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tributary_sql::Control;
 use tributary_value::heap::{self, Claim};
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
@@ -25,6 +26,8 @@ pub struct Portal {
     params: Vec<Value>,
     pub formats: Vec<Format>,
     pub stage: Stage,
+    /// How many savepoints it was bound under, of those that remain.
+    depth: usize,
 }
 
 pub enum Stage {
@@ -87,6 +90,25 @@ impl Portals {
         self.slots[..self.open].iter().position(|portal| portal.name.iter().eq(name))
     }
 
+    /// After `control` has left `depth` savepoints. Portals end with the transaction or the savepoint that
+    /// they were bound in, except the one that ran it, which may still be described.
+    pub fn follow(&mut self, control: &Control, depth: usize, running: Option<&[u8]>) {
+        let ended = match control {
+            Control::Commit | Control::Rollback => 0,
+            Control::RollbackTo(_) => depth,
+            Control::Release(_) => usize::MAX,
+            _ => return,
+        };
+        for at in (0..self.open).rev() {
+            let portal = &mut self.slots[at];
+            let (bound_at, name) = (portal.depth, portal.name.clone());
+            portal.depth = bound_at.min(depth);
+            if bound_at >= ended && running != Some(&name[..]) {
+                self.close(&name);
+            }
+        }
+    }
+
     pub fn get(&mut self, name: &[u8]) -> SqlResult<&mut Portal> {
         let position = self.position(name).ok_or_else(|| {
             let message = format!("portal \"{}\" does not exist", name.escape_ascii());
@@ -96,8 +118,15 @@ impl Portals {
     }
 
     /// Opens a portal from the rest of a `Bind` message.
-    pub fn bind(&mut self, name: &[u8], statement: &Arc<Held>, mut body: Body) -> SqlResult<()> {
+    pub fn bind(
+        &mut self,
+        name: &[u8],
+        statement: &Arc<Held>,
+        depth: usize,
+        mut body: Body,
+    ) -> SqlResult<()> {
         let portal = self.vacancy(name, statement)?;
+        portal.depth = depth;
         let prepared = &statement.0;
         let wanted = prepared.params.len();
         let codes = body.formats(wanted, "parameters")?;
@@ -149,7 +178,14 @@ impl Portals {
             }
         } else {
             let ((name, params, formats), statement) = (Default::default(), statement.clone());
-            self.slots.push(Portal { name, statement, params, formats, stage: Stage::Bound });
+            self.slots.push(Portal {
+                name,
+                statement,
+                params,
+                formats,
+                stage: Stage::Bound,
+                depth: 0,
+            });
         }
         let portal = &mut self.slots[self.open];
         portal.clear();

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::io::AsyncWrite;
-use tributary_sql::Parsed;
+use tributary_sql::{Parsed, Statement};
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics};
 
 use super::Closed;
@@ -312,6 +312,9 @@ impl Protocol {
             true => Box::pin(self.session.show_final_token(call)).await?,
             false => self.session.run(call, true).await?,
         };
+        if let Statement::Transaction(control) = &prepared.statement {
+            self.portals.follow(control, self.session.blocks.depth(), None);
+        }
         self.conclude(done);
         Ok(())
     }
@@ -352,9 +355,10 @@ impl Protocol {
 
     fn bind(&mut self, mut body: Body) -> SqlResult<()> {
         let (portal, statement) = (body.name()?, body.name()?);
+        let depth = self.session.blocks.depth();
         let statement = self.session.binder().statement(statement)?;
         // A short parameter can be a large value, and there may be thousands.
-        let bind = || panics::contain(|| self.portals.bind(portal, statement, body));
+        let bind = || panics::contain(|| self.portals.bind(portal, statement, depth, body));
         Meter::new(meter::EVALUATION_STEPS).run(bind)?;
         self.session.out.signal(Signal::BindComplete);
         Ok(())
@@ -433,6 +437,10 @@ impl Protocol {
                 false => self.session.run(portal.call(), try_hit).await?,
             };
             portal.stage = Stage::Ran(Bytes::new(), done.tag(&portal.statement.0));
+            if let Statement::Transaction(control) = &portal.statement.0.statement {
+                let control = control.clone();
+                self.portals.follow(&control, self.session.blocks.depth(), Some(name));
+            }
             self.conclude(done);
             return Ok(());
         };

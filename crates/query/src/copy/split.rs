@@ -50,7 +50,7 @@ pub(super) struct Splitter {
     header_pending: bool,
     /// Whether no more chunks will come.
     closed: bool,
-    /// Whether the end-of-data marker has been read. What follows it is ignored.
+    /// Whether the end-of-data marker has been read. What follows it is ignored, unless the stream is binary.
     ended: bool,
     lines: u64,
 }
@@ -72,11 +72,9 @@ impl Splitter {
     }
 
     pub fn push(&mut self, chunk: &[u8]) {
-        if !self.ended {
-            self.buffer.drain(..self.start);
-            self.start = 0;
-            self.buffer.extend_from_slice(chunk);
-        }
+        self.buffer.drain(..self.start);
+        self.start = 0;
+        self.buffer.extend_from_slice(chunk);
     }
 
     /// The memory that it holds.
@@ -98,7 +96,7 @@ impl Splitter {
         record.bytes.clear();
         record.fields.clear();
         if self.ended {
-            return Ok(false);
+            return self.skip_rest();
         }
         let found = match self.options.format {
             CopyFormat::Binary => self.next_tuple(record),
@@ -115,6 +113,15 @@ impl Splitter {
         found
     }
 
+    /// After the end-of-data marker. More of a binary stream is most likely a second file's rows.
+    fn skip_rest(&mut self) -> SqlResult<bool> {
+        if self.options.format == CopyFormat::Binary && self.start < self.buffer.len() {
+            return Err(malformed("received copy data after EOF marker"));
+        }
+        self.start = self.buffer.len();
+        Ok(false)
+    }
+
     fn next_line(&mut self, record: &mut Record) -> SqlResult<bool> {
         let rest = self.buffer.len() - self.start;
         let ending = match self.find_ending()? {
@@ -125,7 +132,7 @@ impl Splitter {
         let line = &self.buffer[self.start..self.start + ending.start];
         self.start += ending.end;
         self.searched = 0;
-        if line == b"\\." {
+        if line == b"\\." && !(self.options.format == CopyFormat::Csv && ending.is_empty()) {
             self.ended = true;
             return Ok(false);
         }
@@ -135,7 +142,7 @@ impl Splitter {
         }
         match self.options.format {
             CopyFormat::Csv => split_csv(line, &self.options, record)?,
-            _ => split_text(line, &self.options, record),
+            _ => split_text(line, &self.options, record)?,
         }
         Ok(true)
     }
@@ -188,8 +195,8 @@ impl Splitter {
         }
         let rest = &self.buffer[self.start..];
         if rest.starts_with(&[0xff, 0xff]) {
-            self.ended = true;
-            return Ok(false);
+            (self.ended, self.start) = (true, self.start + 2);
+            return self.skip_rest();
         }
         match tuple_length(rest, &mut record.fields)? {
             Some(length) => {
@@ -256,7 +263,7 @@ fn tuple_length(bytes: &[u8], fields: &mut Vec<Option<Range<usize>>>) -> SqlResu
     Ok((at <= bytes.len()).then_some(at))
 }
 
-fn split_text(line: &[u8], options: &CopyOptions, record: &mut Record) {
+fn split_text(line: &[u8], options: &CopyOptions, record: &mut Record) -> SqlResult<()> {
     let mut at = 0;
     loop {
         let (raw_start, start) = (at, record.bytes.len());
@@ -269,11 +276,14 @@ fn split_text(line: &[u8], options: &CopyOptions, record: &mut Record) {
             if line.get(at) != Some(&b'\\') {
                 break;
             }
+            if line.get(at + 1) == Some(&b'.') {
+                return Err(malformed("end-of-copy marker is not alone on its line"));
+            }
             at += 1 + unescape(&line[at + 1..], &mut record.bytes);
         }
         record.end_field(start, &line[raw_start..at] == options.null.as_bytes());
         if at == line.len() {
-            return;
+            return Ok(());
         }
         at += 1;
     }
@@ -397,6 +407,22 @@ mod tests {
                 let error = split(options(format, b'"'), input.as_bytes(), 1).unwrap_err();
                 assert_eq!(error.state, SqlState::BAD_COPY_FILE_FORMAT, "{input:?}");
             }
+        }
+    }
+
+    #[test]
+    fn an_end_marker_drops_no_row_and_is_never_stored() {
+        let file = [SIGNATURE, &[0; 8], b"\0\x01\0\0\0\x01a\xff\xff"].concat();
+        for chunk in [1, file.len(), 100] {
+            let split = |format, input: &[u8]| {
+                split(options(format, b'"'), input, chunk).map_err(|error| error.state)
+            };
+            assert_eq!(split(CopyFormat::Binary, &file), Ok(vec![vec![text("a")]]));
+            let malformed = Err(SqlState::BAD_COPY_FILE_FORMAT);
+            assert_eq!(split(CopyFormat::Binary, &file.repeat(2)), malformed);
+            assert_eq!(split(CopyFormat::Text, b"a\\.b\n"), malformed);
+            assert_eq!(split(CopyFormat::Text, b"a\\\\.b\n"), Ok(vec![vec![text("a\\.b")]]));
+            assert_eq!(split(CopyFormat::Csv, b"\\."), Ok(vec![vec![text("\\.")]]));
         }
     }
 

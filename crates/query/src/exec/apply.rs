@@ -53,7 +53,7 @@ struct Applying<'a, 'e> {
 }
 
 /// Whether an error comes of what was evaluated, and not of a limit, a cancellation or the cluster.
-fn is_about_values(state: SqlState) -> bool {
+pub(super) fn is_about_values(state: SqlState) -> bool {
     matches!(state.0, [b'2', b'1' | b'2', ..] | [b'4', b'2', ..] | [b'0', b'A', ..])
         || state == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
 }

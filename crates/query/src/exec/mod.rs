@@ -354,7 +354,13 @@ impl<'a, 'e> Operator<'a, 'e> {
         input: Batches<'a>,
         step: impl FnMut(Row) -> SqlResult<Option<Row>> + Send + 'a,
     ) -> Batches<'a> {
-        batches(Each { operator: self, input, waiting: Vec::new().into_iter(), step })
+        batches(Each {
+            operator: self,
+            input,
+            waiting: Vec::new().into_iter(),
+            step,
+            failure: None,
+        })
     }
 
     fn unnest(self, array: &Expr) -> SqlResult<Batches<'a>> {
@@ -409,11 +415,14 @@ struct Each<'a, 'e, F> {
     input: Batches<'a>,
     waiting: std::vec::IntoIter<Row>,
     step: F,
+    /// Of the row after the last batch. A `LIMIT` may never ask for that.
+    failure: Option<SqlError>,
 }
 
 impl<F: FnMut(Row) -> SqlResult<Option<Row>> + Send> Cursor for Each<'_, '_, F> {
     /// A batch ends early if its rows are costly.
     async fn next(&mut self) -> SqlResult<Option<Vec<Row>>> {
+        self.failure.take().map_or(Ok(()), Err)?;
         if self.waiting.len() == 0 {
             let Some(rows) = self.input.try_next().await? else { return Ok(None) };
             self.waiting = rows.into_iter();
@@ -426,7 +435,15 @@ impl<F: FnMut(Row) -> SqlResult<Option<Row>> + Send> Cursor for Each<'_, '_, F> 
             (std::mem::take(&mut is_first) || !(is_alone || meter::is_turn_over()))
                 .then(|| self.waiting.next())?
         });
-        self.operator.gather(in_turn.filter_map(|row| (self.step)(row).transpose())).map(Some)
+        let made = in_turn.filter_map(|row| (self.step)(row).transpose());
+        let until_failure = made.map_while(|row| match row {
+            Err(error) if apply::is_about_values(error.state) => {
+                self.failure = Some(error);
+                None
+            }
+            row => Some(row),
+        });
+        self.operator.gather(until_failure).map(Some)
     }
 }
 

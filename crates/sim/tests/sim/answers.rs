@@ -543,6 +543,31 @@ async fn a_failed_statement_keeps_the_setval_that_it_had_reached() {
         ("setval('s', 10 * n) FROM generate_series(1, 5) n WHERE 1 / (3 - n) >= 0", "22012", "21"),
         ("setval('s', n), (SELECT 1 / (3 - n)) FROM generate_series(1, 5) n", "22012", "4"),
         ("n FROM t WHERE 1 / (n - 1) = (SELECT setval('s', 50))", "22012", "1"),
+        ("n FROM t WHERE n < (SELECT setval('s', n + 9)) AND 1 / (n - 1) > 0", "22012", "1"),
+        ("(SELECT setval('s', 50)) + 1 / (n - 1), generate_series(1, 2) FROM t", "22012", "51"),
+        ("* FROM (VALUES ((SELECT setval('s', 50))), ((SELECT n FROM t))) v", "21000", "51"),
+        (
+            "sum((SELECT setval('s', 50)) + 1 / (n - 1)) FILTER (WHERE random() < 2) FROM t",
+            "22012",
+            "51",
+        ),
+        ("random() FROM t ORDER BY (SELECT setval('s', 50)) + 1 / (n - 1)", "22012", "51"),
+        ("1 / (n - 1) FROM t WHERE (SELECT setval('s', 50)) > 0", "22012", "51"),
+        ("n FROM t WHERE (SELECT setval('s', 50)) = 1 / (n - 1)", "22012", "51"),
+        ("n FROM t WHERE n < (SELECT setval('s', 50)) AND 1 / (n - 1) > 0", "22012", "51"),
+        ("sum((SELECT setval('s', 50)) + 1 / (n - 1)) FROM t", "22012", "51"),
+        ("sum(1 / (n - 1)), sum((SELECT setval('s', 50))) FROM t", "22012", "1"),
+        (
+            "sum((SELECT setval('s', 50))) FILTER (WHERE n > 1), sum(1 / (n - 1)) FROM t",
+            "22012",
+            "1",
+        ),
+        ("DISTINCT (SELECT setval('s', 50)) + 1 / (n - 1) FROM t", "22012", "51"),
+        ("DISTINCT 1 / (n - 1), (SELECT setval('s', 50)) FROM t", "22012", "1"),
+        ("n FROM t ORDER BY (SELECT setval('s', 50)) + 1 / (n - 1)", "22012", "51"),
+        ("1 / (n - 1) FROM t ORDER BY (SELECT setval('s', 50)) + n", "22012", "1"),
+        ("count(*) FROM t GROUP BY (SELECT setval('s', 50)) + 1 / (n - 1)", "22012", "51"),
+        ("n FROM t GROUP BY n HAVING (SELECT setval('s', 50)) > 1 / (count(*) - 2)", "22012", "51"),
     ] {
         steps.push((format!("ALTER SEQUENCE s RESTART; SELECT {rest}"), state));
         steps.push(("SELECT nextval('s')".into(), next));
@@ -605,6 +630,79 @@ async fn lastval_follows_a_setval_of_the_sequence_that_was_last_drawn_from() {
         ),
         ("SELECT nextval('s'); SELECT setval('r', 70); SELECT lastval()", "61"),
         ("SELECT nextval('r'); SELECT setval('r', 90, false); SELECT lastval()", "71"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_recalls_no_number_of_a_sequence_that_was_dropped() {
+    let drawn = "DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s; SELECT nextval('s')";
+    expect_all(&[
+        (&format!("{drawn}; DROP SEQUENCE s; SELECT lastval()"), "55000"),
+        (&format!("{drawn}; DROP SEQUENCE s; CREATE SEQUENCE s; SELECT lastval()"), "55000"),
+        (&format!("{drawn}; DROP SEQUENCE s; CREATE SEQUENCE s; SELECT currval('s')"), "55000"),
+        (
+            &format!("{drawn}; BEGIN; DROP SEQUENCE s; ROLLBACK; SELECT currval('s'), lastval()"),
+            "1,1",
+        ),
+        (&format!("{drawn}; ALTER SEQUENCE s RESTART 9; SELECT currval('s'), lastval()"), "1,1"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_of_the_application_is_empty_after_its_transaction() {
+    let read = "SELECT current_setting('app.a') = ''";
+    expect_all(&[
+        (&format!("BEGIN; SET LOCAL app.a = '7'; COMMIT; {read}"), "t"),
+        (&format!("BEGIN; SELECT set_config('app.a', '7', false); ROLLBACK; {read}"), "t"),
+        (&format!("SET app.a = '7'; RESET ALL; {read}"), "t"),
+        (read, "42704"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_goes_with_any_column_that_it_names() {
+    expect_all(&[
+        ("CREATE TABLE t (a int, b int, c int); CREATE UNIQUE INDEX one ON t (a) INCLUDE (b)", ""),
+        ("CREATE INDEX part ON t (c) WHERE b > 0; CREATE TABLE child (a int REFERENCES t (a))", ""),
+        ("ALTER TABLE t DROP b", "2BP01"),
+        ("ALTER TABLE t DROP b CASCADE; INSERT INTO t VALUES (1), (1) RETURNING a", "1 1"),
+        ("CREATE INDEX part ON t (c); INSERT INTO child VALUES (2)", ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn set_config_with_a_null_resets() {
+    let (set, read) = ("SET app.a = '7'", "SELECT current_setting('app.a') || '.'");
+    expect_all(&[
+        (&format!("{set}; SELECT set_config('app.a', NULL, false); {read}"), "."),
+        (&format!("{set}; {read} FROM (SELECT set_config('app.a', NULL, true)) x"), "."),
+        (&format!("{set}; BEGIN; SELECT set_config('app.a', NULL, true); COMMIT; {read}"), "7."),
+        (&format!("SELECT set_config('app.a', '8', NULL); {read}"), "8."),
+        (
+            &format!(
+                "SELECT set_config('app.a', '1', false), set_config('app.a', '2', true); {read}"
+            ),
+            "1.",
+        ),
+        ("SET TIME ZONE 'Asia/Tokyo'; SELECT set_config('timezone', NULL, false)", "UTC"),
+        ("SELECT set_config(NULL, '1', false)", "22004"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_beyond_the_limit_does_not_fail_its_query() {
+    let rows = "generate_series(1, 5) n";
+    expect_all(&[
+        (&format!("SELECT n FROM {rows} WHERE 10 / (3 - n) > 0 LIMIT 2"), "1 2"),
+        (&format!("SELECT n FROM {rows} WHERE 10 / (3 - n) > 0 LIMIT 3"), "22012"),
+        (&format!("SELECT * FROM (SELECT 10 / (3 - n) FROM {rows}) x LIMIT 2"), "5 10"),
+        (&format!("SELECT EXISTS (SELECT FROM {rows} WHERE 10 / (3 - n) > 0)"), "t"),
+        (&format!("SELECT count(*) FROM {rows} WHERE 10 / (5 - n) > 0"), "22012"),
     ])
     .await;
 }

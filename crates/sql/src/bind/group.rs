@@ -24,6 +24,7 @@ impl Binder<'_> {
         let count = aggregates.len();
         let mut rel =
             Rel::Aggregate { input: Box::new(build::unit()), groups: written.clone(), aggregates };
+        self.reach_aggregates(&mut stage, &mut rel)?;
         rel.expressions_mut().into_iter().try_for_each(|expr| self.place(&mut stage, expr))?;
 
         let mut grouping = Grouping { level: self.level(), groups: written, done: BTreeSet::new() };

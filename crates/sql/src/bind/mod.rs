@@ -15,6 +15,7 @@ mod join;
 mod json;
 mod mutation;
 mod operator;
+mod reached;
 mod scope;
 mod select;
 mod set;

@@ -420,6 +420,19 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// Evaluates a select list and its keys [in order](super::reached), before the rows are sorted or
+    /// made distinct. Unless it is `whole`, a volatile column that is no key is put off, as in PostgreSQL.
+    fn reach_list(&mut self, stage: &mut Stage, tail: &mut Tail, whole: bool) -> SqlResult<()> {
+        self.check_unordered(stage, tail.expressions().map(|it| &*it))?;
+        tail.expressions().try_for_each(|expr| self.expand_sets(stage, expr))?;
+        let keys = Vec::from_iter(tail.keys().map(|key| key.clone()));
+        let mut row = tail.materialize();
+        let is_due = |expr: &&mut Expr| whole || keys.contains(expr) || !expr.is_volatile();
+        self.append_in_order(stage, row.iter_mut().filter(is_due))?;
+        tail.expressions().for_each(|it| *it = it.clone().replace_columns(|at| row[at].clone()));
+        Ok(())
+    }
+
     /// Everything from `DISTINCT` up.
     fn finish(
         &mut self,
@@ -440,7 +453,12 @@ impl Binder<'_> {
             let mut unsorted = Stage::new(build::unit());
             tail.expressions().try_for_each(|expr| self.check_overtaking(&mut unsorted, expr))?;
         }
-        if tail.distinct || is_volatile || has_set {
+        let sets = tail.expressions().any(|expr| self.sets_in_subquery(&stage, expr));
+        let is_early = tail.distinct || is_volatile || has_set;
+        if sets && (is_early || tail.keys().any(|key| self.sets_in_subquery(&stage, key))) {
+            self.reach_list(&mut stage, &mut tail, is_early)?;
+        }
+        if is_early {
             tail.expressions().try_for_each(|expr| self.place(&mut stage, expr))?;
         }
         if tail.distinct {

@@ -48,8 +48,11 @@ impl Binder<'_> {
             let has_subquery = row.iter().flat_map(Expr::columns).any(|column| column >= APPENDED);
             if has_subquery {
                 let mut stage = Stage::new(build::unit());
-                if is_alone && self.place_in_order(&mut stage, &mut Vec::from_iter(&mut row))? {
-                    return Ok(stage.rel);
+                // An `INSERT` has no `setval`.
+                let is_ordered = is_alone || row.iter().any(|it| self.sets_in_subquery(&stage, it));
+                if is_ordered && self.place_in_order(&mut stage, &mut Vec::from_iter(&mut row))? {
+                    inputs.push(stage.rel);
+                    continue;
                 }
                 row.iter_mut().try_for_each(|expr| self.place(&mut stage, expr))?;
                 inputs.push(build::project(stage.rel, row));

@@ -148,7 +148,8 @@ impl Binder<'_> {
         expr.children_mut().into_iter().try_for_each(|child| self.unshare(child, among))
     }
 
-    pub(super) fn place_filter(&mut self, stage: &mut Stage, mut condition: Expr) -> SqlResult<()> {
+    pub(super) fn place_filter(&mut self, stage: &mut Stage, condition: Expr) -> SqlResult<()> {
+        let mut condition = self.reach_condition(stage, condition)?;
         self.place(stage, &mut condition)?;
         stage.wrap(|input| build::filter(input, condition));
         stage.touched = Touched::default();
@@ -259,7 +260,7 @@ impl Binder<'_> {
     }
 
     /// Those of this level that `value` needs, by their places.
-    fn subqueries_of(&mut self, value: &Expr) -> BTreeSet<usize> {
+    pub(super) fn subqueries_of(&mut self, value: &Expr) -> BTreeSet<usize> {
         let (appended, mut found) = (&self.level().appended, BTreeSet::new());
         let mut columns = Vec::from_iter(value.columns());
         while let Some(column) = columns.pop() {

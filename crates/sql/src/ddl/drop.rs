@@ -251,6 +251,16 @@ impl Editor {
             return unsupported("dropping a column of the primary key");
         }
         let subject = format!("column {} of table {}", table.columns[column].name, table.name);
+        // An index also goes with a column that it only includes, or has in its `WHERE`.
+        let is_in_key = |name: &String| {
+            table.uniques.iter().any(|it| it.name == *name && it.columns.contains(&column))
+        };
+        let indexes = self.catalog.texts.indexes.iter().filter(|(name, index)| {
+            index.table == id && index.reads.contains(&column) && !is_in_key(name)
+        });
+        for name in Vec::from_iter(indexes.map(|(name, _)| name.clone())) {
+            self.drop_index(&name, cascade)?;
+        }
         let dependents = self.remove_column(id, column);
         self.cascade(&subject, dependents, cascade)
     }

@@ -9,7 +9,7 @@ use tributary_testkit::Postgres;
 use crate::cluster::{Cluster, connect, succeed, tributary};
 
 /// Each is some statements, and then one that has to end alike in the source and in the copy.
-const DUMPED: [&str; 15] = [
+const DUMPED: [&str; 20] = [
     "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, note text); \
      INSERT INTO t VALUES (1, '2024-01-01 02:00+00', '2024-01-01'); \
      CREATE VIEW v AS SELECT id FROM t WHERE at >= '2024-01-01' AND note = '2024-01-01'; TABLE v",
@@ -42,6 +42,17 @@ const DUMPED: [&str; 15] = [
     "CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1); \
      CREATE VIEW v AS SELECT count(*) FROM (SELECT DISTINCT * FROM t) d; \
      ALTER TABLE t ADD m int; INSERT INTO t VALUES (1, 2); TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (t int); INSERT INTO t VALUES (1, 2); \
+     CREATE VIEW v AS SELECT t.*, count(u.t) FROM t LEFT JOIN u ON u.t = t.id GROUP BY t.id; \
+     ALTER TABLE t ADD m int; ALTER TABLE t RENAME n TO k; ALTER TABLE t ADD n int; TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, spare int, n int); INSERT INTO t VALUES (1, 2, 3); \
+     CREATE VIEW v AS SELECT key, n FROM t AS x (key) GROUP BY key; \
+     ALTER TABLE t RENAME TO u; ALTER TABLE u DROP spare; ALTER TABLE u RENAME n TO m; TABLE v",
+    "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE VIEW v AS TABLE t; ALTER TABLE t ADD m int; TABLE v",
+    "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT public.t.n FROM ONLY t; \
+     ALTER TABLE t RENAME n TO m; TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2); \
+     CREATE VIEW v AS SELECT * FROM t GROUP BY id; ALTER TABLE t ADD m int; TABLE v",
     "CREATE TABLE t (id int, CHECK (t.id > 0)); CREATE INDEX ON t (abs(t.id)) WHERE t.id > 1; \
      ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (0)",
     "CREATE TABLE t (x real DEFAULT '0.1'); ALTER TABLE t ALTER x TYPE float8; \

@@ -154,6 +154,9 @@ impl Function {
             (Function::Template(op), _) => op.call(args),
             (Function::Array(op), _) => op.call(args),
             (Function::Json(op), _) => op.call(args),
+            (Function::Ambient(call @ crate::AmbientCall::SetConfig), _) => {
+                ambient.call(call, args)
+            }
             _ if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Function::Ambient(call), _) => ambient.call(call, args),
             (Function::Subscript, [Value::Array(elements), Value::Int(index)]) => {

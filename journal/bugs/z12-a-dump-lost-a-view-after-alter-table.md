@@ -1,0 +1,10 @@
+# After `ALTER TABLE`, some views were dumped wrongly
+
+**How it showed.** `SELECT t.*, count(…) … GROUP BY t.id` gained a column in the dump after `ADD COLUMN`, and did not load after a rename. So it was with `TABLE t`, `ONLY t` and `public.t.n`.
+
+**Cause.** A view's text is kept true by putting a subquery in place of the altered table. That is no valid SQL in those forms, and a subquery has no primary key for `GROUP BY` to rely on. The old text then stayed.
+
+**Fix.** The whole mention is replaced. Where a subquery will not do, the table stays and gets a list of its columns' old names, and `t.*` is written out (`sql/src/ddl/view_text.rs`).
+A `regclass` literal still keeps a table's old name (z18).
+
+**Test.** `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`.
