@@ -73,7 +73,8 @@ async fn a_subquery_that_is_skipped_has_no_effect() {
         (format!("SELECT CASE WHEN EXISTS (TABLE t) THEN 1 ELSE {set} END"), "1 1"),
         (format!("SELECT true OR EXISTS (SELECT WHERE {set} > 0)"), "t 1"),
         (format!("SELECT CASE WHEN random() < 0 THEN {set} END"), "null 1"),
-        (format!("SELECT max(CASE WHEN random() < 0 THEN {set} END)"), "0A000 1"),
+        (format!("SELECT max(CASE WHEN random() < 0 THEN {set} END)"), "null 1"),
+        (format!("SELECT max(CASE WHEN random() < 0 THEN {next} END)"), "0A000 1"),
         ("SELECT max(CASE n WHEN 2 THEN (SELECT nextval('s') + n) END) FROM t".into(), "3 2"),
         (format!("SELECT n BETWEEN 9 AND {set} FROM t"), "f f f 1"),
         (format!("SELECT n BETWEEN SYMMETRIC 2 AND {next} FROM t ORDER BY n"), "t t f 2"),
@@ -522,7 +523,8 @@ async fn a_select_list_runs_a_subquery_where_it_reaches_it() {
         ("INSERT INTO t VALUES (nextval('s'), (SELECT lastval())) RETURNING *".into(), "52,52"),
         (format!("INSERT INTO t (m, n) SELECT {next}, {next} RETURNING *"), "54,53"),
         (format!("SELECT count(*) FROM (SELECT {next} FROM t) x; SELECT nextval('s')"), "56"),
-        (format!("SELECT n FROM t WHERE CASE WHEN random() < 0 THEN {set} > 0 END"), "0A000"),
+        (format!("SELECT n FROM t WHERE CASE WHEN random() < 0 THEN {set} > 0 END; SELECT nextval('s')"), "57"),
+        (format!("SELECT n FROM t WHERE CASE WHEN random() < 0 THEN {next} > 0 END"), "0A000"),
         ("SELECT EXISTS (SELECT nextval('s'), (SELECT currval('s')))".into(), "0A000"),
     ];
     expect_all(&Vec::from_iter(cases.iter().map(|(sql, rows)| (sql.as_str(), *rows)))).await;
