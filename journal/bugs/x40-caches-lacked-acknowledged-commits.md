@@ -20,6 +20,13 @@ and commits go on waiting for a second after the last cache has gone (`freshness
 The fix had also ended readers' sessions in an outage that came within two seconds of another, six times in eight, because a reply at the end of the first
 still counted as a sign of PostgreSQL. That is now forgotten once the caches are current.
 
+A member that was drained took its acknowledged commits with it, and the rest then served an outage without them. And a node that joined stopped
+all reads, since it cannot tell that it never ran before: an emptied disk looks the same. Both are now for the node that asks to settle. It knows until when
+its epoch shows all that anyone acknowledged, by a barrier or by promises. It takes a promise from a node that has forgotten its past only if that
+started before then, and any at all only if the last member to leave did so before then. A refusal no longer cancels promises that still hold.
+Last, a node that was paused for the whole life of the last cache did not know to wait after it had gone. The follower now answers no barrier, and
+a voter that knew the cache gives no word, until every node has heard of that or lost its lease. Nodes also note each change of the catalog, having overlooked a cache that lasted under 0.2 s.
+
 **What is left, and why no fix keeps reads through a crash.** Take two runs that are alike until some moment. In one, PostgreSQL's machine then dies. In the
 other, it is cut off from every node, and a client of its own commits. Every node receives the same in both, which is nothing, so all answer alike:
 either both runs are served, and the second is stale, or neither is. Only a change to what PostgreSQL does would tell them apart: it would have to stop
@@ -38,12 +45,14 @@ or risk being older, and skipping that wait is all that the setting does. It is 
 `an_outage_does_not_hide_a_commit_that_was_acknowledged_before_it`, `most_nodes_do_not_decide_that_postgresql_is_gone_while_one_is_silent`,
 `a_commit_through_the_one_link_that_is_left_ends_reads_without_a_lease` and `a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged`.
 For the first cache and the last, `a_node_that_has_not_heard_of_the_first_cache_holds_its_commits` and
-`a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone`.
+`a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone`, and `a_node_that_slept_through_the_last_cache_waits_out_the_leases`.
+For members that come and go, `a_node_that_joins_in_an_outage_does_not_stop_reads`, `an_outage_does_not_hide_the_commit_of_a_node_that_has_left`
+and `an_outage_does_not_hide_the_commit_of_a_node_that_has_restarted`.
 For two outages, `a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next`.
 `only_a_session_that_asks_may_go_back_and_never_behind_its_own_write` holds the setting to its limits.
 
 **Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.
-Caches are not served through an outage if a node is down, is cut off, restarts or joins too, or if they were already lacking an acknowledged commit.
+Caches are not served through an outage if a node is down, is cut off or takes over a second to be restarted too, or if they were already lacking an acknowledged commit.
 For a second after the last cache has gone, relayed reads wait as commits do.
 Each node sends each voter five small messages a second, or ten while there is no cache.
 `follow.enter`, `follow.vacancy`, `follow.promise` and `follow.cacheless` replace the request `follow.reach`.

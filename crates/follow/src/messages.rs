@@ -15,7 +15,7 @@ requests! {
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
     AskStatus("follow.status", Data) -> Option<Status>;
-    AskPromise("follow.promise", Control) -> Option<Epoch>;
+    AskPromise("follow.promise", Control) -> Option<Promise>;
     Enter("follow.enter", Control) -> ();
     AskVacancy("follow.vacancy", Control) -> bool;
     AskCacheless("follow.cacheless", Control) -> bool;
@@ -38,6 +38,13 @@ pub struct AskReport;
 pub struct AskPromise {
     /// All who are asked.
     pub members: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Promise {
+    pub epoch: Epoch,
+    /// If the node cannot answer for what it acknowledged before it started: how long ago that was.
+    pub uptime: Option<Duration>,
 }
 
 /// Tells a voter of a lease.

@@ -82,6 +82,7 @@ struct Inner {
     boots: boots::Boots,
     metrics: Metrics,
     bug: OnceLock<Bug>,
+    started: tokio::time::Instant,
 }
 
 impl Host {
@@ -95,6 +96,7 @@ impl Host {
             peers,
             metrics,
             bug: OnceLock::new(),
+            started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);
         host
@@ -103,6 +105,11 @@ impl Host {
     /// Where other nodes reach this one, which is also its identity.
     pub fn address(&self) -> &Address {
         &self.0.address
+    }
+
+    /// How long this process has had the address. Any that had it before had ended by then.
+    pub fn uptime(&self) -> Duration {
+        self.0.started.elapsed()
     }
 
     /// Starts a task that pauses and dies with this node. Dropping the handle does not stop it.

@@ -280,7 +280,9 @@ impl Follower {
         }
         // Also if it is as we found it: a barrier's epoch has to hold this catalog.
         self.epoch = self.epoch.max(self.node.cluster.newest());
-        if old.caches.is_empty() && !next.caches.is_empty() {
+        let had_caches = [old, &self.probed.1].map(|it| !it.caches.is_empty());
+        if had_caches.contains(&next.caches.is_empty()) {
+            // The first cache has come, or the last has gone and may still be read where that is not known.
             // A node that knows of no cache holds no commit's reply, unless it is out of touch.
             _ = timeout(2 * LEASE, self.node.cluster.wait_unanimous(self.epoch)).await;
         }

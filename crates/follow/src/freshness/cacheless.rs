@@ -4,7 +4,8 @@
 //! missed for as long as a lease lasts. A node that has just woken cannot tell from its own news that
 //! it has been missed, so without a lease it needs the recent word of most of the sequencer's voters.
 //!
-//! Or another node may not have heard that the last has gone, and read it until its lease ends.
+//! Or another node may not have heard that the last has gone, and read it until its lease ends. A node
+//! that never heard of that cache gets neither a lease nor the word of a voter that did until then.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -43,9 +44,12 @@ impl Freshness {
 
     /// Whether a cache on any node could lack a commit.
     pub fn may_hide_commits(&self) -> bool {
-        self.note_caches()
-            || self.now().0 < self.0.cacheless.read_until.load(Acquire)
-            || self.is_out_of_touch()
+        self.may_be_read() || self.is_out_of_touch()
+    }
+
+    /// Whether any node may be reading a cache that this one has known of.
+    fn may_be_read(&self) -> bool {
+        self.note_caches() || self.now().0 < self.0.cacheless.read_until.load(Acquire)
     }
 
     /// Returns whether it has any.
@@ -57,6 +61,14 @@ impl Freshness {
             _ => {}
         }
         has_caches
+    }
+
+    /// A cache may come and go between two renewals. It never ends.
+    pub(super) async fn watch_for_caches(&self) {
+        let mut schema = self.0.cluster.watch_schema();
+        while schema.changed().await.is_ok() {
+            self.note_caches();
+        }
     }
 
     /// Renews the voters' word that there is no cache, if that may be so.
@@ -80,7 +92,7 @@ impl Freshness {
     pub(super) fn say_if_cacheless(&self) {
         let this = self.clone();
         self.0.host.on_request(move |_, AskCacheless, responder| {
-            responder.reply(!this.has_caches() && !this.is_behind());
+            responder.reply(!this.may_be_read() && !this.is_behind());
         });
     }
 }

@@ -214,7 +214,7 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.watch_for_outages());
+        tokio::join!(renew, self.watch_for_outages(), self.watch_for_caches());
     }
 
     async fn renew(&self) {

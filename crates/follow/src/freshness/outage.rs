@@ -6,6 +6,9 @@
 //! acknowledged, and all that it will within a lease's time. Most members would not do. One that is
 //! silent may be cut off from the rest, and acknowledging commits.
 //!
+//! A member that has just started, or has left, cannot answer for what it acknowledged before. The node
+//! that asks has to know that it shows all of that: by a barrier, or by promises that still held then.
+//!
 //! Invariant: a commit is acknowledged only once every promise whose epoch lacks it has run out.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -22,7 +25,7 @@ use tributary_upstream::{Connection, is_listening};
 use tributary_value::{SqlResult, SqlState};
 
 use super::{Freshness, Inner, LEASE, LocalTime, RETRY};
-use crate::messages::AskPromise;
+use crate::messages::{AskPromise, Promise};
 
 /// With this much lag, PostgreSQL is pinged. The verdict is in before the lease ends.
 const SUSPICIOUS: Duration = Duration::from_millis(400);
@@ -43,6 +46,10 @@ pub struct Outage {
     is_lost: AtomicBool,
     /// Until when the promises of all members hold.
     agreed_until: AtomicU64,
+    /// The latest that this has been. The node's epoch shows all that was acknowledged by then.
+    vouched_until: AtomicU64,
+    /// How many members have left, and when this node found that the last had.
+    departures: Mutex<(usize, LocalTime)>,
     /// Until when PostgreSQL counts as there, because a session has heard from it although pings fail.
     heard_until: AtomicU64,
     promises: Mutex<Promises>,
@@ -51,9 +58,10 @@ pub struct Outage {
 /// Those that this node has made.
 #[derive(Default)]
 struct Promises {
-    /// When it heard of the last commit that it has acknowledged, or is about to. It does not remember
-    /// those from before it started. So its start counts as one, if the cluster was following by then.
+    /// When it heard of the last commit that it has acknowledged, or is about to.
     last_commit: Option<LocalTime>,
+    /// Whether the cluster was following when it started, so that it may have forgotten some.
+    has_past: bool,
     /// When it made the last. Its start counts as one: those from before are forgotten, and other
     /// nodes may be counting on all members' promises without having heard of a new member.
     last_made: LocalTime,
@@ -106,8 +114,7 @@ impl Freshness {
     }
 
     pub(super) fn make_promises(&self) {
-        let was_following = self.0.cluster.catalog().upstream.is_some();
-        self.0.outage.promises.lock().last_commit = was_following.then(LocalTime::default);
+        self.0.outage.promises.lock().has_past = self.0.cluster.catalog().upstream.is_some();
         let this = self.clone();
         self.0.host.on_request(move |_, AskPromise { members }, responder| {
             // A node that has not heard of every member would not ask them all.
@@ -117,36 +124,67 @@ impl Freshness {
 
     /// None is made while there is a sign of PostgreSQL, or by a node that has no cache, and so keeps
     /// no note of its commits.
-    fn promise(&self) -> Option<Epoch> {
+    fn promise(&self) -> Option<Promise> {
         let Outage { is_reached, heard_until, promises, .. } = &self.0.outage;
         let is_heard = self.now().0 < heard_until.load(Acquire);
         if self.lag() <= SUSPICIOUS || is_reached.load(Acquire) || is_heard || !self.has_caches() {
             return None;
         }
         let mut promises = promises.lock();
-        let epoch = promises.last_commit.map_or(Some(Epoch(0)), |last| self.epoch_after(last))?;
+        let past = self.epoch_after(LocalTime::default());
+        let epoch = match promises.last_commit {
+            Some(last) => self.epoch_after(last)?,
+            None => past.unwrap_or(Epoch(0)),
+        };
         promises.last_made = self.now();
-        Some(epoch)
+        let uptime = (promises.has_past && past.is_none()).then(|| self.0.host.uptime());
+        Some(Promise { epoch, uptime })
+    }
+
+    /// This node's epoch shows all that any node had acknowledged before then.
+    fn vouched_until(&self) -> LocalTime {
+        self.covered().max(LocalTime(self.0.outage.vouched_until.load(Acquire)))
+    }
+
+    /// Whether this node shows what the maker of `promise` may have forgotten.
+    fn completes(&self, promise: &Promise) -> bool {
+        // Clocks run at slightly different rates, which adds up in a long outage.
+        let unvouched = self.now().since(self.vouched_until());
+        promise.uptime.is_none_or(|uptime| unvouched < uptime - uptime / 100)
+    }
+
+    /// Returns when a member was last found to have left.
+    fn note_departures(&self) -> LocalTime {
+        let membership = self.0.cluster.membership();
+        let gone = membership.next_node_id().0 as usize - 1 - membership.nodes().len();
+        let mut departures = self.0.outage.departures.lock();
+        if departures.0 != gone {
+            *departures = (gone, self.now());
+        }
+        departures.1
     }
 
     /// Asks every member for a promise, and takes in their epochs.
     async fn seek_agreement(&self) {
         let Inner { host, cluster, outage, .. } = &*self.0;
         let (asked, members) = (self.now(), self.members());
+        if self.vouched_until() <= self.note_departures() {
+            return;
+        }
         let ask = async |id: &NodeId| {
             let address = cluster.membership().address(*id).cloned().ok_or(())?;
             let question = AskPromise { members: members.clone() };
-            let epoch = host.call(&address, question, LEASE).await.ok().flatten().ok_or(())?;
+            let promise = host.call(&address, question, LEASE).await.ok().flatten();
+            let Promise { epoch, .. } = promise.filter(|it| self.completes(it)).ok_or(())?;
             cluster.wait_settled(epoch).await;
             self.0.epoch.fetch_max(epoch.0, Release);
             Ok::<(), ()>(())
         };
         let answers: FuturesUnordered<_> = members.iter().map(ask).collect();
-        match timeout(PING_PATIENCE, answers.try_collect()).await {
-            Ok(Ok(())) => outage.agreed_until.store(asked.plus(LEASE).0, Release),
-            Ok(Err(())) => outage.agreed_until.store(0, Release),
-            // A member may only be slow, and its last promise holds.
-            Err(_) => {}
+        // Otherwise the last promises hold until they run out. A member may only be slow, or be new.
+        if let Ok(Ok(())) = timeout(PING_PATIENCE, answers.try_collect()).await {
+            outage.vouched_until.store(asked.plus(LEASE).0, Release);
+            outage.agreed_until.store(asked.plus(LEASE).0, Release);
         }
     }
 
@@ -158,6 +196,7 @@ impl Freshness {
         let mut connection = None;
         loop {
             sleep(PING_PAUSE).await;
+            self.note_departures();
             let upstream = cluster.catalog().upstream.clone();
             lag.set(if upstream.is_some() { self.lag().as_secs_f64() } else { 0.0 });
             let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {

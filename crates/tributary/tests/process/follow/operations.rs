@@ -276,7 +276,8 @@ async fn only_a_session_that_asks_may_go_back_and_never_behind_its_own_write() {
     ];
     for (n, request) in requests.into_iter().enumerate() {
         run(&strict, request).await;
-        for client in [&lax, &strict] {
+        // In this order, or the lax one might see PostgreSQL's answer and then an older one.
+        for client in [&strict, &lax] {
             until("the last write", async || answer(client, READ).await == n.to_string()).await;
             pair.expect_cached(client, READ, &n.to_string()).await;
         }
@@ -337,4 +338,99 @@ async fn a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone() {
         run(&admin, "COMMIT").await;
     };
     tokio::join!(run(&dropper, "DROP CACHE c"), write);
+}
+
+#[tokio::test]
+async fn a_node_that_joins_in_an_outage_does_not_stop_reads() {
+    let mut pair = Pair::start(3).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let mut readers = Vec::new();
+    for _ in 0..60 {
+        readers.push(pair.through(0, "app").await);
+        pair.expect_cached(&readers[readers.len() - 1], READ, "0").await;
+    }
+    // One that reads while the nodes have yet to agree loses its session.
+    let mut expect_served = async || loop {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        if answer(&readers.pop().expect("one should be served"), READ).await == "0" {
+            break;
+        }
+    };
+    pair.postgres.stop();
+    expect_served().await;
+    pair.cluster.grow(4);
+    expect_served().await;
+}
+
+/// Has the last node acknowledge a commit that the caches lack, does `forget`, and stops PostgreSQL.
+async fn read_after_a_commit_is_forgotten(nodes: usize, forget: impl AsyncFnOnce(&Cluster)) {
+    let pair = Pair::start(nodes).await;
+    let (reader, writer) = (pair.through(0, "app").await, pair.through(nodes - 1, "app").await);
+    run(&writer, TABLE).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    let admin = pair.direct("postgres").await;
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&writer, "UPDATE t SET n = 1").await;
+    forget(&pair.cluster).await;
+    pair.postgres.stop();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_ne!(answer(&reader, READ).await, "0");
+}
+
+#[tokio::test]
+async fn an_outage_does_not_hide_the_commit_of_a_node_that_has_restarted() {
+    read_after_a_commit_is_forgotten(3, async |cluster| {
+        cluster.kill(2);
+        cluster.up();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_outage_does_not_hide_the_commit_of_a_node_that_has_left() {
+    read_after_a_commit_is_forgotten(4, async |cluster| {
+        let peer = cluster.describe(3, "peer");
+        succeed(&mut tributary(&format!("drain --peer {peer}")));
+        cluster.kill(3);
+        until("the node to be forgotten", async || {
+            let status = tool(cluster, "status").output().unwrap();
+            status.status.success() && !String::from_utf8_lossy(&status.stdout).contains(&peer)
+        })
+        .await;
+    })
+    .await;
+}
+
+/// The node that is stopped last stands for one that is cut off, and reads until its lease ends.
+#[tokio::test]
+async fn a_node_that_slept_through_the_last_cache_waits_out_the_leases() {
+    let pair = Pair::start(5).await;
+    let (owner, writer) = (pair.through(0, "app").await, pair.through(1, "app").await);
+    let pause = |milliseconds| tokio::time::sleep(std::time::Duration::from_millis(milliseconds));
+    let (table, cache) = TABLE.split_once('\n').unwrap();
+    run(&writer, table).await;
+    pair.cluster.signal(1, Signal::STOP);
+    pause(4000).await;
+    run(&owner, cache).await;
+    let mut began = std::time::Instant::now();
+    // A new session's first cached read needs a barrier, so a lease begins after this.
+    until("a cached read", async || {
+        began = std::time::Instant::now();
+        assert_eq!(answer(&pair.through(2, "app").await, READ).await, "0");
+        pair.cached_reads(2) > 0
+    })
+    .await;
+    pair.cluster.signal(2, Signal::STOP);
+    let write = async {
+        pause(50).await;
+        pair.cluster.signal(1, Signal::CONT);
+        pause(400).await;
+        run(&writer, "UPDATE t SET n = 1").await;
+        began.elapsed()
+    };
+    // Whether the drop is answered makes no difference.
+    let (_, waited) = tokio::join!(answer(&owner, "DROP CACHE c"), write);
+    pair.cluster.signal(2, Signal::CONT);
+    // A busy machine only makes it later. The lease may have been renewed a little before `began`.
+    assert!(waited.as_millis() >= 800, "{waited:?}");
 }
