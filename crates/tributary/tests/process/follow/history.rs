@@ -280,7 +280,9 @@ async fn migrate_while_a_slot_is_made(pair: Pair, migration: &str) {
     tokio::join!(run(&newer, "INSERT INTO t VALUES (3, 3)"), commit);
     let is_made = "SELECT count(*) FROM pg_stat_activity WHERE starts_with(query, 'CREATE_REPL') AND state = 'active'";
     until("the slot to be made", async || answer(&admin, is_made).await == "0").await;
-    pair.postgres.shell("cp -a data/pg_replslot slots");
+    // Only these files, since a temporary one beside them may vanish meanwhile.
+    pair.postgres
+        .shell("cd data/pg_replslot && mkdir ../../slots && cp -a --parents */state ../../slots");
     run(&newer, "COMMIT").await;
     agree(&pair).await;
     run(&pair.direct("app").await, "UPDATE t SET n = 7").await;
