@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tributary_fleet::voters_on_disk;
 use tributary_host::Address;
-use tributary_replica::{DiskLog, find_gap};
+use tributary_replica::{DiskLog, Log, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
@@ -93,8 +93,9 @@ impl DataDir {
         if must_be_whole && is_missing {
             return Err(unpaired("the log is missing"));
         }
-        let log = DiskLog::open_with(&dir, may_fall_short)?;
-        if must_be_whole && find_gap(store, &log)?.is_some() {
+        let log =
+            DiskLog::open_with(&dir, may_fall_short)?.marked_also_in(&self.path.join(STORE))?;
+        if must_be_whole && (log.fell_short() || find_gap(store, &log)?.is_some()) {
             return Err(unpaired("the log and the store are from different times"));
         }
         Ok(if is_missing { log.replacing_a_lost_one() } else { log })

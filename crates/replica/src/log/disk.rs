@@ -40,7 +40,8 @@ pub struct DiskLog {
     files: Mutex<Files>,
     /// Of the append queue. Held while a batch is written and synced.
     end: Mutex<Position>,
-    mark: Mark,
+    /// Its own, and any twin.
+    marks: Vec<Mark>,
     fell_short: bool,
 }
 
@@ -91,8 +92,8 @@ impl DiskLog {
         let engine = Engine::open(config).map_err(convert)?;
         files.sync()?;
         files.note_progress(in_use(&engine))?;
-        let (seal, files) = (files.seal(), Mutex::new(files));
-        let log = Self { engine, dir: dir.into(), applying, seal, files, end, mark, fell_short };
+        let (seal, files, marks) = (files.seal(), Mutex::new(files), vec![mark]);
+        let log = Self { engine, dir: dir.into(), applying, seal, files, end, marks, fell_short };
         log.verify()?;
         Ok(log)
     }
@@ -103,9 +104,18 @@ impl DiskLog {
         self
     }
 
+    /// Keeps a twin of its mark in `dir`. If that is ahead, this is an older copy of the log, which
+    /// has [fallen short](Log::fell_short).
+    pub fn marked_also_in(mut self, dir: &Path) -> Result<Self> {
+        let twin = Mark::open_twin(dir, self.seal)?;
+        self.fell_short |= *self.end.get_mut() < twin.get()?;
+        self.marks.push(twin);
+        Ok(self)
+    }
+
     /// Makes the knowledge of how far the log is synced outlive a power cut. It may block.
     pub fn sync_mark(&self) -> Result<()> {
-        self.mark.sync()
+        self.marks.iter().try_for_each(Mark::sync)
     }
 
     /// The engine has checked its index, but not the entries that it points to. Logs are truncated, so
@@ -150,7 +160,7 @@ impl DiskLog {
         // Only a write begins a new file, and it does that first.
         *end = start_of(self.engine.file_span(LogQueue::Append).1).max(*end);
         end.bytes += written as u64;
-        self.mark.set(*end)
+        self.marks.iter().try_for_each(|mark| mark.set(*end))
     }
 }
 

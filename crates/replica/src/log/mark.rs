@@ -4,6 +4,8 @@
 //! power cut tore. The mark moves after each sync, and before anything is acknowledged. It is
 //! synced itself only now and then, so that a write waits for one sync and not two.
 //!
+//! An older log brings its older mark along. So there may be a *twin* of the mark in another directory.
+//!
 //! Invariant: the mark is never ahead of what was synced. A power cut can only put it back.
 
 use std::fs::File;
@@ -14,9 +16,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tributary_store::Result;
 
 use super::disk::io;
-use super::files::checked;
+use super::files::{Seal, checked};
 
 const NAME: &str = "end";
+const TWIN_NAME: &str = "log-end";
 
 /// A place in the append queue.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,21 +30,32 @@ pub struct Position {
 
 pub struct Mark {
     file: File,
+    /// Tells it from the mark of another log.
+    signature: u32,
     has_moved: AtomicBool,
 }
 
 impl Mark {
     pub fn open(dir: &Path) -> Result<Mark> {
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).open(dir.join(NAME));
-        Ok(Mark { file: file.map_err(io)?, has_moved: false.into() })
+        Mark::at(&dir.join(NAME), 0)
     }
 
-    /// A mark that is torn, or that an earlier version did not leave, shows nothing.
+    /// The twin in `dir`, for the log that has this seal.
+    pub fn open_twin(dir: &Path, seal: Seal) -> Result<Mark> {
+        Mark::at(&dir.join(TWIN_NAME), crc32fast::hash(&seal))
+    }
+
+    fn at(path: &Path, signature: u32) -> Result<Mark> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).open(path);
+        Ok(Mark { file: file.map_err(io)?, signature, has_moved: false.into() })
+    }
+
+    /// A mark that is torn, that is another log's, or that an earlier version did not leave, shows nothing.
     pub fn get(&self) -> Result<Position> {
         let mut record = [0; 20];
         let length = self.file.read_at(&mut record, 0).map_err(io)?;
-        Ok(match checked(&record[..length], 0).map(<[u8]>::as_chunks) {
+        Ok(match checked(&record[..length], self.signature).map(<[u8]>::as_chunks) {
             Some(([file, bytes], _)) => {
                 Position { file: u64::from_le_bytes(*file), bytes: u64::from_le_bytes(*bytes) }
             }
@@ -51,7 +65,7 @@ impl Mark {
 
     pub fn set(&self, synced: Position) -> Result<()> {
         let mut record = [synced.file, synced.bytes].map(u64::to_le_bytes).concat();
-        record.extend(crc32fast::hash(&record).to_le_bytes());
+        record.extend((crc32fast::hash(&record) ^ self.signature).to_le_bytes());
         self.file.write_all_at(&record, 0).map_err(io)?;
         self.has_moved.store(true, Ordering::Release);
         Ok(())

@@ -105,6 +105,31 @@ async fn a_node_alone_does_not_start_without_its_log_or_with_an_older_one() {
 }
 
 #[tokio::test]
+async fn a_node_alone_notices_an_older_log_that_has_all_that_its_store_has() {
+    let cluster = Cluster::start(1);
+    let [log, old, new] = ["node1/raft", "old", "new"].map(|name| cluster.dir().join(name));
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    cluster.down();
+    succeed(Command::new("cp").arg("-a").arg(&log).arg(&old));
+    let (store, old_store) = (cluster.dir().join("node1/store"), cluster.dir().join("old-store"));
+    succeed(Command::new("cp").arg("-a").arg(&store).arg(&old_store));
+    cluster.up();
+    cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (1)").await.unwrap();
+    cluster.kill(0);
+
+    fs::rename(&log, &new).unwrap();
+    fs::rename(&old, &log).unwrap();
+    expect_refusal(&cluster, "from different times");
+
+    // Both together are a copy that somebody has chosen to go back to.
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&old_store, &store).unwrap();
+    cluster.up();
+    assert!(cluster.connect(0).await.query("SELECT id FROM t", &[]).await.unwrap().is_empty());
+}
+
+#[tokio::test]
 async fn a_machine_that_was_replaced_stops_when_it_comes_back() {
     let (cluster, ports) = (Cluster::start(3), Ports::claim());
     cluster.kill(2);

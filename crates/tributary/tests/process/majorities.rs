@@ -123,7 +123,10 @@ async fn a_node_that_wakes_from_a_history_that_was_given_up_stops_nobody_else() 
 
 /// Kills all three nodes and harms their logs. They must then stop, and say why, however often they start.
 async fn expect_a_stop_after(harm: fn(&Path)) {
-    let cluster = with_table(3).await;
+    expect_a_stop_of(with_table(3).await, harm).await;
+}
+
+async fn expect_a_stop_of(cluster: Cluster, harm: fn(&Path)) {
     for batch in 0..20 {
         write_and_count(&cluster, 0, batch).await;
     }
@@ -155,6 +158,22 @@ async fn nodes_that_have_all_lost_the_ends_of_their_logs_do_not_go_on() {
 #[tokio::test]
 async fn nodes_that_have_all_lost_their_logs_do_not_go_on() {
     expect_a_stop_after(|log| fs::remove_dir_all(log).unwrap()).await;
+}
+
+#[tokio::test]
+async fn nodes_that_all_have_older_logs_beside_their_stores_do_not_go_on() {
+    let cluster = with_table(3).await;
+    cluster.down();
+    for node in 0..3 {
+        let log = Path::new(&cluster.describe(node, "data_dir")).join("raft");
+        succeed(Command::new("cp").arg("-a").arg(&log).arg(log.with_extension("old")));
+    }
+    cluster.up();
+    expect_a_stop_of(cluster, |log| {
+        fs::remove_dir_all(log).unwrap();
+        fs::rename(log.with_extension("old"), log).unwrap();
+    })
+    .await;
 }
 
 #[tokio::test]
