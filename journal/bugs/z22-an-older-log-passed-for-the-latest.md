@@ -15,4 +15,4 @@ If both go back together on every node, nothing is left that knows of a later ti
 `majorities.rs`: `nodes_that_all_have_older_logs_beside_their_stores_do_not_go_on`.
 
 **Cost.** One more unsynced write of 20 bytes for each batch, and up to four more small syncs a second that no write waits for. Two older logs of three now need
-`--accept-data-loss` even if the third has everything, as two that were cut do. Earlier directories open, and earlier versions ignore the file.
+`--accept-data-loss` even if the third has everything, as two that were cut do. Earlier directories open.

@@ -40,8 +40,9 @@ pub struct DiskLog {
     files: Mutex<Files>,
     /// Of the append queue. Held while a batch is written and synced.
     end: Mutex<Position>,
-    /// Its own, and any twin.
-    marks: Vec<Mark>,
+    mark: Mark,
+    /// Only a write moves it, and the first of a boot records any loss.
+    twin: Option<Mark>,
     fell_short: bool,
 }
 
@@ -92,8 +93,9 @@ impl DiskLog {
         let engine = Engine::open(config).map_err(convert)?;
         files.sync()?;
         files.note_progress(in_use(&engine))?;
-        let (seal, files, marks) = (files.seal(), Mutex::new(files), vec![mark]);
-        let log = Self { engine, dir: dir.into(), applying, seal, files, end, marks, fell_short };
+        let (seal, files, twin) = (files.seal(), Mutex::new(files), None);
+        let log =
+            Self { engine, dir: dir.into(), applying, seal, files, end, mark, twin, fell_short };
         log.verify()?;
         Ok(log)
     }
@@ -104,18 +106,19 @@ impl DiskLog {
         self
     }
 
-    /// Keeps a twin of its mark in `dir`. If that is ahead, this is an older copy of the log, which
-    /// has [fallen short](Log::fell_short).
+    /// Keeps a twin of its mark in `dir`. An older copy of the log that was last marked there, or a
+    /// blank one in its place, has [fallen short](Log::fell_short).
     pub fn marked_also_in(mut self, dir: &Path) -> Result<Self> {
         let twin = Mark::open_twin(dir, self.seal)?;
-        self.fell_short |= *self.end.get_mut() < twin.get()?;
-        self.marks.push(twin);
+        let is_replaced = self.groups().is_empty() && twin.is_used()?;
+        self.fell_short |= is_replaced || *self.end.get_mut() < twin.get()?;
+        self.twin = Some(twin);
         Ok(self)
     }
 
     /// Makes the knowledge of how far the log is synced outlive a power cut. It may block.
     pub fn sync_mark(&self) -> Result<()> {
-        self.marks.iter().try_for_each(Mark::sync)
+        self.twin.iter().chain([&self.mark]).try_for_each(Mark::sync)
     }
 
     /// The engine has checked its index, but not the entries that it points to. Logs are truncated, so
@@ -149,7 +152,8 @@ impl DiskLog {
                 batch.put(group, STATE_KEY.to_vec(), state).map_err(convert)?;
             }
         }
-        self.commit(batch)
+        self.commit(batch)?;
+        self.twin.as_ref().map_or(Ok(()), |twin| twin.set(*self.end.lock()))
     }
 
     /// Every batch ends with the seal, and is synced before the next is begun.
@@ -160,7 +164,7 @@ impl DiskLog {
         // Only a write begins a new file, and it does that first.
         *end = start_of(self.engine.file_span(LogQueue::Append).1).max(*end);
         end.bytes += written as u64;
-        self.marks.iter().try_for_each(|mark| mark.set(*end))
+        self.mark.set(*end)
     }
 }
 

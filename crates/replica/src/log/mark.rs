@@ -63,6 +63,11 @@ impl Mark {
         })
     }
 
+    /// Whether any log has ever set it.
+    pub fn is_used(&self) -> Result<bool> {
+        Ok(self.file.metadata().map_err(io)?.len() > 0)
+    }
+
     pub fn set(&self, synced: Position) -> Result<()> {
         let mut record = [synced.file, synced.bytes].map(u64::to_le_bytes).concat();
         record.extend((crc32fast::hash(&record) ^ self.signature).to_le_bytes());

@@ -156,6 +156,24 @@ async fn a_torn_last_batch_is_dropped_whichever_part_of_it_is_missing() {
 }
 
 #[tokio::test]
+async fn a_blank_log_in_the_place_of_another_falls_short_until_it_has_recorded_that() {
+    let [first, second, store] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let open = |dir: &Path| DiskLog::open(dir).unwrap().marked_also_in(store.path()).unwrap();
+    let write = || vec![LogWrite { state: Some(vec![0]), ..append(QUIET, 1, 1..2) }];
+    open(first.path()).set_cluster(1).unwrap();
+    assert!(!open(first.path()).fell_short());
+    open(first.path()).write(write()).await.unwrap();
+    assert!(!open(first.path()).fell_short());
+
+    // Each opening is a boot that was killed early.
+    assert!(open(second.path()).fell_short());
+    open(second.path()).set_cluster(1).unwrap();
+    assert!(open(second.path()).fell_short());
+    open(second.path()).write(write()).await.unwrap();
+    assert!(!open(second.path()).fell_short());
+}
+
+#[tokio::test]
 async fn a_new_file_may_be_torn_too() {
     let dir = tempfile::tempdir().unwrap();
     write_singly(dir.path(), 1..4).await;
