@@ -13,6 +13,6 @@ with the same hash, an early change was gathered and a later one was not, and a 
 Arrears are now wanted by source too.
 
 **Test.** `crates/sim/tests/sim/loads.rs`, `a_slow_fill_does_not_cost_others_the_keys_that_they_share_with_it`. `a_slow_fill_waits_in_memory_for_what_it_has_missed` checks that such a fill is still kept and right.
-`collisions.rs` has `a_newcomer_makes_no_cell_from_some_of_another_sources_changes`.
+`collisions.rs` has `a_newcomer_makes_no_cell_from_some_of_another_sources_changes`. The simulator missed that in 9,200 seeds, and now has seeds that find it, from 4,000,000,000 on.
 
 **Cost.** A fill whose arrears are over 40 ms late, for a cell that other pages show, is answered and not kept.

@@ -1,7 +1,7 @@
 """A large TRUNCATE takes every key of the table's caches out of memory, even those that show none of its rows.
 
 One node, and a cache of each author's posts with their counts of votes. No vote is for a post that is shown. After `TRUNCATE votes` the cache
-is built again. Meanwhile its query runs uncached, and a read that is under way can get `40001`. No answer is wrong.
+is built again. Meanwhile its query runs uncached. No answer is wrong.
 
 The keys should stay resident: "Reads of cached keys are never blocked by eviction or rebuilds."
 

@@ -12,7 +12,7 @@ use crate::dice::Dice;
 use crate::faults::Cue;
 use crate::history::{Read, WriteId};
 use crate::run::World;
-use crate::tables::VOTES;
+use crate::tables::{USERS, VOTES};
 use crate::writes::{Drafter, Write};
 use crate::{Connection, Verdict};
 
@@ -67,6 +67,8 @@ impl<'a> Client<'a> {
                 self.evict().await?;
             } else if self.dice.chance(0.03) {
                 self.read_a_snapshot().await?;
+            } else if scenario.is_belated && self.dice.chance(0.6) {
+                self.make_stragglers().await?;
             } else if scenario.is_hectic && self.dice.chance(0.4) {
                 self.write(|drafter| drafter.change_a_row_of(VOTES)).await?;
             } else if scenario.is_hectic && self.dice.chance(0.1) {
@@ -82,6 +84,16 @@ impl<'a> Client<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Snapshots fill keys that have been evicted, while the rows that many pages show keep changing.
+    async fn make_stragglers(&mut self) -> Verdict {
+        match self.dice.below(20) {
+            0 => self.write(|drafter| drafter.truncate()).await.map(drop),
+            1..=5 => self.read_a_snapshot().await,
+            6..=12 => self.evict().await,
+            _ => self.write(|drafter| drafter.change_rows_of(USERS)).await.map(drop),
+        }
     }
 
     /// Drops and creates caches and indexes, and loads in bulk, if the scenario calls for it.

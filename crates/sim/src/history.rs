@@ -101,6 +101,8 @@ pub struct History {
     rows: BTreeMap<Place, (Option<Row>, Epoch)>,
     writes: Vec<Write>,
     holders: BTreeMap<Place, WriteId>,
+    /// A truncation holds its whole table.
+    truncations: BTreeMap<usize, WriteId>,
     adders: BTreeMap<(Place, u32), (WriteId, i64)>,
     trace: FxHasher,
 }
@@ -115,7 +117,18 @@ impl History {
     }
 
     pub fn is_held(&self, place: &Place) -> bool {
-        self.holders.contains_key(place)
+        self.holders.contains_key(place) || self.truncations.contains_key(&place.0)
+    }
+
+    /// Gives a write all of a table, and returns its rows. None if it has none, or any place is held.
+    pub fn hold_table(&mut self, table: usize, id: WriteId) -> Option<Vec<Place>> {
+        let rows = self.rows.iter().filter(|(place, (row, _))| place.0 == table && row.is_some());
+        let places: Vec<_> = rows.map(|(place, _)| place.clone()).collect();
+        if places.is_empty() || self.holders.keys().any(|place| place.0 == table) {
+            return None;
+        }
+        self.truncations.insert(table, id);
+        Some(places)
     }
 
     pub fn free_bit(&self, account: &Place) -> Option<u32> {
@@ -159,6 +172,7 @@ impl History {
     }
 
     fn release(&mut self, id: WriteId) {
+        self.truncations.retain(|_, holder| *holder != id);
         for effect in &self.writes[id].effects {
             match effect {
                 Effect::Set(place, _) => _ = self.holders.remove(place),

@@ -4,6 +4,7 @@
 //! Seeds from [`UPHEAVALS`] on all go where the rarest bugs were: moves, splits and lost disks at once.
 //! Those from [`CRAMPED`] on make a few results take the paths that otherwise need very many.
 //! From [`STRAINED`] on, ordinary changes are also too much work, so that results are computed afresh.
+//! From [`BELATED`] on, many fills are old when they are kept, and tables are truncated.
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::tables::Scale;
 const UPHEAVALS: u64 = 1_000_000_000;
 const CRAMPED: u64 = 2_000_000_000;
 const STRAINED: u64 = 3_000_000_000;
+const BELATED: u64 = 4_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -47,6 +49,8 @@ pub struct Scenario {
     pub has_sums: bool,
     /// Whether most writes are of votes and wait for no other node, and evictions are frequent.
     pub is_hectic: bool,
+    /// Whether clients often read snapshots, evict, change users and truncate.
+    pub is_belated: bool,
     /// The bits that are kept of the half of a key's hash that does not choose its shard.
     pub hash_mask: u32,
 }
@@ -55,6 +59,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            BELATED.. => scenario.into_belated(dice),
             STRAINED.. => scenario.into_cramped(dice).with_few_named(seed).into_strained(dice),
             CRAMPED.. => scenario.into_cramped(dice).with_few_named(seed),
             UPHEAVALS.. => scenario.into_upheaval(dice),
@@ -132,6 +137,21 @@ impl Scenario {
         self
     }
 
+    /// Keys of different sources collide, and one key's changes are named in some frames and listed in others.
+    fn into_belated(mut self, dice: &mut Dice) -> Scenario {
+        let Layout { shards, config, .. } = &mut self.layout;
+        (*shards, config.cache_memory) = (dice.pick(&[1, 1, 2, 4]), 8 << 20);
+        config.cluster.epochs.naming = Naming { noticed: 1, listed: 1 << 20 };
+        config.thresholds.pull_patience = Duration::from_millis(dice.pick(&[0, 40, 40]));
+        (self.is_belated, self.hash_mask, self.loads_in_bulk) = (true, 0, false);
+        // One that reads no users, one that shows their names, and any other.
+        self.queries = vec![0, dice.pick(&[1, 4, 9]), dice.below(CACHEABLE)];
+        self.scale = Scale { users: dice.pick(&[2, 3]), threads: dice.pick(&[2, 4]) };
+        (self.duration, self.clients) = (dice.millis(2000..4000), 6 + dice.below(8));
+        self.rest_millis = dice.pick(&[10, 30]);
+        self
+    }
+
     fn into_strained(mut self, dice: &mut Dice) -> Scenario {
         self.layout.config.thresholds.most_steps = dice.pick(&[1, 100, 1000, 10_000]);
         self
@@ -174,6 +194,7 @@ impl Scenario {
             split_chance: 0.5,
             has_sums: false,
             is_hectic: false,
+            is_belated: false,
             hash_mask: u32::MAX,
         }
     }

@@ -28,6 +28,7 @@ pub struct Table {
 
 use Domain::{Below, MaybeUser, Text, Thread, Time, User};
 
+pub const USERS: usize = 0;
 pub const VOTES: usize = 3;
 pub const MEMBERS: usize = 5;
 /// The one table whose rows many clients write at once. It comes last.

@@ -116,6 +116,18 @@ impl<'a> Drafter<'a> {
         }
     }
 
+    pub fn truncate(&mut self) {
+        let table = self.dice.below(ACCOUNTS);
+        let Some(places) = self.history.hold_table(table, self.write.id) else { return };
+        self.say(format!("TRUNCATE {}", TABLES[table].name), Row::new());
+        places.into_iter().for_each(|place| self.set(place, None));
+    }
+
+    /// Changes one row of a table or several, so that a report names some keys and lists others.
+    pub fn change_rows_of(&mut self, index: usize) {
+        (0..self.dice.pick(&[1, 1, 3])).for_each(|_| self.change_a_row_of(index));
+    }
+
     fn change_a_row(&mut self) {
         let index = self.dice.below(ACCOUNTS);
         self.change_a_row_of(index);

@@ -8,6 +8,7 @@
 //! stopped filling a column.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Rel};
@@ -17,6 +18,11 @@ use super::block::{Block, Blocks};
 use super::caller::Caller;
 
 const OUTDATED: &str = "the catalog changed while the statement was starting";
+
+/// A read that a shard has overtaken starts again after this long,
+pub const OVERTAKEN_PAUSE: Duration = Duration::from_millis(20);
+/// unless it began this long ago.
+pub const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// See [`is_outdated`].
 pub fn outdated() -> SqlError {

@@ -47,9 +47,11 @@ mod write;
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{Schedule, SessionState};
 use tributary_schema::{Catalog, Query};
+use tributary_shard::ReadError;
 use tributary_sql::{Arguments, Statement};
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
@@ -256,15 +258,21 @@ impl Session {
         if let Some(login) = &self.caller.settings().login {
             login.authorize(&call.prepared.statement)?;
         }
+        let began = Instant::now();
         loop {
-            match self.bind_and_run(call, try_hit).await {
+            match self.bind_and_run(call, try_hit, began).await {
                 Err(error) if catalog::is_outdated(&error) && !self.caller.is_overdue() => {}
                 result => return result,
             }
         }
     }
 
-    async fn bind_and_run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
+    async fn bind_and_run(
+        &mut self,
+        call: Call<'_>,
+        try_hit: bool,
+        began: Instant,
+    ) -> SqlResult<Done> {
         self.blocks.refresh_catalog();
         let rebound = self.binder().rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
@@ -285,6 +293,10 @@ impl Session {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
                     Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
                         Box::pin(self.run(call, true)).await
+                    }
+                    Err(error) if !locks && self.is_overtaken(&error, began) => {
+                        Box::pin(tokio::time::sleep(catalog::OVERTAKEN_PAUSE)).await;
+                        Err(catalog::outdated())
                     }
                     Err(error) => Err(error),
                 }
@@ -310,6 +322,16 @@ impl Session {
     fn is_outdated(&self, prepared: &Prepared, error: &SqlError) -> bool {
         error.state == SqlState::REFUSED
             && !self.blocks.is_current(prepared, self.caller.settings())
+            && !self.caller.is_overdue()
+    }
+
+    /// Whether a shard may have emptied a table, or given up a cache, and this node has yet to hear of
+    /// it. The read can then start again, unless it has a snapshot or failed for taking so long.
+    fn is_overtaken(&self, error: &SqlError, began: Instant) -> bool {
+        let is_free = |block: &block::Block| block.pinned.is_none() && block.migration.is_none();
+        [ReadError::TooOld, ReadError::Gone].into_iter().any(|it| *error == it.into())
+            && self.blocks.open.as_deref().is_none_or(is_free)
+            && began.elapsed() < catalog::OVERTAKEN_PATIENCE
             && !self.caller.is_overdue()
     }
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
 use tributary_schema::{Cache, Catalog, Query};
-use tributary_shard::{Work, Worth};
+use tributary_shard::{ReadError, Work, Worth};
 use tributary_value::wire::Format;
 use tributary_value::{Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
@@ -188,7 +188,7 @@ impl Reader<'_> {
         let served = match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
             Err(error)
-                if may_be_the_plans_own(error.state) || self.lacks_index(&cached, &error) =>
+                if may_be_the_plans_own(error.state) || self.lacks_source(&cached, &error) =>
             {
                 Box::pin(self.select_unfillable(call, query, locks, &cached)).await?
             }
@@ -204,8 +204,12 @@ impl Reader<'_> {
         Ok(self.served(served))
     }
 
-    /// Whether the fill may have been refused because an index of its cache is being mended.
-    fn lacks_index(&self, cached: &CachedRead, error: &SqlError) -> bool {
+    /// Whether the fill may have been refused because an index of its cache is being mended, or because
+    /// the cache has gone. Without a snapshot, the statement starts again for that.
+    fn lacks_source(&self, cached: &CachedRead, error: &SqlError) -> bool {
+        if matches!(cached.at, At::Exactly(_)) && *error == ReadError::Gone.into() {
+            return true;
+        }
         let (catalog, mut sources) =
             (self.shared.cluster.catalog(), cached.definition.sources.iter());
         error.state == SqlState::REFUSED && sources.any(|it| catalog.spare_of(*it).is_some())

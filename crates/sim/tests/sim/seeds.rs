@@ -34,6 +34,13 @@ fn results_that_are_computed_afresh_change_no_answer() {
 }
 
 #[test]
+fn fills_that_are_kept_late_and_truncations_change_no_answer() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(4_000_000_310..4_000_000_410, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     for seed in 1000..1012 {
         assert_eq!(run(seed, None), run(seed, None));

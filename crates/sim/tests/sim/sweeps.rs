@@ -1,6 +1,10 @@
 //! Single writes that change more of a cache or an index than one log entry may.
 
+use std::cell::Cell;
 use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::stage::{EVICTIONS, Stage};
 
@@ -25,7 +29,7 @@ async fn with_a_large_board(stage: &Stage) -> [String; 2] {
 
 async fn expect_to_be_cached_again(stage: &Stage, sql: &str, expected: &str) {
     stage.expect(sql, expected).await;
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    sleep(Duration::from_secs(5)).await;
     stage.expect(sql, expected).await;
     stage.expect_resident(sql, expected).await;
 }
@@ -62,4 +66,55 @@ async fn a_large_table_is_truncated_with_its_transaction() {
     stage.expect(&top, "1,7").await;
     expect_to_be_cached_again(&stage, &count, "1").await;
     expect_to_be_cached_again(&stage, &top, "1,7").await;
+}
+
+/// Each node has readers of resident keys, of missing ones, and of a query that has no cache.
+#[tokio::test(start_paused = true)]
+async fn reads_that_are_under_way_when_a_cache_is_built_again_are_answered() {
+    const UNCACHED: &str = "SELECT count(*) FROM boards b JOIN items i ON i.board = b.id + $1";
+    let stage = Stage::spread_out().await;
+    with_a_large_board(&stage).await;
+    let is_over = Cell::new(false);
+    let read = async |reader: usize| {
+        let (mut session, mut errors) = (stage.session(reader % 3).await.unwrap(), Vec::new());
+        let (sql, stride) = [(COUNT, 0), (COUNT, 1), (TOP, 1), (UNCACHED, 1)][reader % 4];
+        for round in (0..).take_while(|_| !is_over.get()) {
+            let key = 1000 + reader + 100 * stride * round;
+            let answer = session.execute(&sql.replace("$1", &key.to_string()), &[]).await;
+            errors.extend(answer.err().map(|error| format!("{sql}: {error}")));
+            sleep(Duration::from_millis(1)).await;
+        }
+        errors
+    };
+    let truncate = async {
+        sleep(Duration::from_millis(50)).await;
+        stage.run("TRUNCATE items").await;
+        sleep(Duration::from_millis(300)).await;
+        is_over.set(true);
+    };
+    let (errors, ()) = tokio::join!(join_all((0..48).map(read)), truncate);
+    assert_eq!(errors.concat(), [""; 0]);
+}
+
+/// A cache's sources go in the same way when it is built again, but dropping it leaves the rows to be read.
+#[tokio::test(start_paused = true)]
+async fn a_snapshots_read_is_answered_if_its_cache_goes_meanwhile() {
+    let stage = Stage::spread_out().await;
+    with_a_large_board(&stage).await;
+    let read = async |reader: usize| {
+        let (mut session, mut errors) = (stage.session(reader % 3).await.unwrap(), Vec::new());
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", &[]).await.unwrap();
+        for round in 0..20 {
+            let sql = COUNT.replace("$1", &(1000 + reader + 100 * round).to_string());
+            errors.extend(session.execute(&sql, &[]).await.err().map(|it| it.to_string()));
+            sleep(Duration::from_millis(1)).await;
+        }
+        errors
+    };
+    let drop = async {
+        sleep(Duration::from_millis(20)).await;
+        stage.run("DROP CACHE counts").await;
+    };
+    let (errors, ()) = tokio::join!(join_all((0..48).map(read)), drop);
+    assert_eq!(errors.concat(), [""; 0]);
 }
