@@ -443,10 +443,11 @@ impl Sequencer {
                 sleep(HEARTBEAT).await;
             }
         }
+        let mut origin = None;
         loop {
             self.vetted.store(self.ledger.lock().state().epoch.0, Relaxed);
             let (config, placer) = (self.config.clone(), self.policy.placer());
-            let start = (self.first_clock(), self.host.random());
+            let start = (self.go_on_from(&mut origin, term), self.host.random());
             *self.leader.lock() = Some(Leader::new(config, placer, start, Instant::now()));
             tokio::select! {
                 biased;
@@ -573,6 +574,20 @@ impl Sequencer {
             );
         }
         is_done
+    }
+
+    /// The clock of a pulse's term runs on through a stop, as every node's idea of it does. Only a
+    /// rebuild starts another. `origin` has that term, and what its clock first read, and when.
+    fn go_on_from(
+        &self,
+        origin: &mut Option<(u64, ClusterTime, Instant)>,
+        term: u64,
+    ) -> ClusterTime {
+        let term = self.ledger.lock().state().epoch.pulse_term(term);
+        origin.take_if(|(earlier, ..)| *earlier != term);
+        let (_, time, at) =
+            *origin.get_or_insert_with(|| (term, self.first_clock(), Instant::now()));
+        (time + at.elapsed()).max(self.ledger.lock().clock())
     }
 
     /// Carries on from the last leader's clock, or failing that from past where it can have got.

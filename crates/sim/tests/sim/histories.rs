@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::NodeId;
 use tributary_host::Address;
 use tributary_sim::{Disk, Fleet, Layout};
@@ -554,6 +554,26 @@ async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_ope
     stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
     boot_all(&stage.fleet).await;
     stage.expect("SELECT count(*) FROM orders", "0").await;
+}
+
+/// Nodes go on counting meanwhile, and the cutoffs of their writes rest on that.
+#[tokio::test(start_paused = true)]
+async fn a_sequencer_that_stops_and_goes_on_in_the_same_term_keeps_its_clock() {
+    for stall in [7, 25].map(Duration::from_secs) {
+        let (stage, cast) = start_a_second_history().await;
+        let (fleet, node) = (&stage.fleet, cast.losers[0]);
+        fleet.connect(node).unwrap().execute("CREATE ROLE rival", &[]).await.unwrap();
+        let cluster = fleet.node(node).unwrap().cluster.clone();
+        let ((term, before), began) = (cluster.steady_now(), Instant::now());
+        cast.witnesses.iter().for_each(|node| fleet.boot(*node));
+        sleep(stall).await;
+        assert!(cluster.is_cut_off(), "the sequencer has not stopped");
+        cast.witnesses.iter().for_each(|node| fleet.kill(*node));
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!((cluster.is_cut_off(), cluster.steady_now().0), (false, term));
+        let skew = cluster.now().0.abs_diff((before + began.elapsed()).0);
+        assert!(skew < 100, "the clock is off by {skew} ms after {stall:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
