@@ -15,7 +15,8 @@ until its loss is noted, and a statement that reads, takes or refers to a claim 
 
 **Test.** `crates/sim/tests/sim/leftovers.rs`: `an_index_agrees_with_its_table`, `a_unique_constraint_agrees_with_its_table` and
 `rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`. Also
-`everything_agrees_with_the_tables_after_a_loss_under_load`, and `no_write_is_judged_by_claims_that_have_yet_to_be_mended`.
+`everything_agrees_with_the_tables_after_a_loss_under_load`, `no_write_is_judged_by_claims_that_have_yet_to_be_mended` and `claims_are_mended_whatever_ddl_runs_meanwhile`.
+The value that is freed is still open: `a_value_that_a_loss_has_duplicated_stays_taken_while_a_row_has_it` is expected to fail.
 `an_index_has_none_of_the_rows_that_a_parent_gives_up` passes without the fix too, so no test shows that the note must wait for lost splits.
 
 **Cost.** After a loss, all caches and indexes are built again, and writes that need a `UNIQUE` are refused until every one has been mended, which reads their tables and claims.

@@ -2,10 +2,12 @@
 //!
 //! After such a loss the placement no longer says where a shard's rows are, so every node is asked
 //! what it holds. The best log that is left then goes on alone, if the seats that it remembers have
-//! been given up, or if it has no vote and the voters give way to it. A shard of which nothing is left is founded again, empty, so that the rest can be read.
+//! been given up, or if it has no vote and the voters give way to it. A shard of which nothing is left
+//! is founded again, empty, so that the rest can be read.
 //!
 //! Invariant: neither happens without `--accept-data-loss`, nor while any node has not answered,
-//! other than a drained one that the shard has left.
+//! other than a drained one that the shard has left. Only voters that give way and have been resumed
+//! excuse others too, since they would otherwise go on from a worse log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -68,6 +70,12 @@ impl Stock {
     fn is_whole(&self, membership: &Membership, shard: &ShardInfo) -> bool {
         let mut silent = membership.nodes().filter(|it| !self.0.contains_key(&it.id));
         silent.all(|it| it.draining && !shard.replication.involves(it.id))
+    }
+
+    /// Whether `tributary resume` has reached a replica that now waits only for a better log.
+    fn is_urged(&self, shard: ShardId) -> bool {
+        self.of(shard).any(|(_, it)| it.remains.gives_way && it.remains.is_trusted)
+            && self.has(shard)
     }
 
     fn has(&self, shard: ShardId) -> bool {
@@ -149,7 +157,7 @@ impl Salvager {
             let stock = Stock::take(&self.steward.host, &membership).await;
             for shard in membership.shards() {
                 self.admit_snapshots(&stock, shard);
-                if stock.is_whole(&membership, shard) {
+                if stock.is_whole(&membership, shard) || stock.is_urged(shard.id) {
                     self.restart(&stock, &membership, shard);
                 }
             }

@@ -26,6 +26,8 @@ pub struct Remains {
     pub leads: bool,
     /// It takes no part in elections, since the voters' logs fall short.
     pub gives_way: bool,
+    /// An operator has [said](Replicas::trust_disk) that it is not to wait for missing nodes.
+    pub is_trusted: bool,
 }
 
 impl Replicas {
@@ -42,6 +44,7 @@ impl Replicas {
             it.takes_entries = it.has_data || group.floor.load(Relaxed) == 0;
             (it.voters, it.leads) = (status.voters.clone(), status.leading);
             it.gives_way = self.accepts_loss() && *group.obstacle.lock() == Some(Obstacle::Loss);
+            it.is_trusted = group.is_trusted.load(Relaxed);
         }
         Ok(all)
     }

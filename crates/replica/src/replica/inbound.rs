@@ -25,6 +25,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// If a disk is from before its group grew, and the node knows of no witness, the only sign is that
 /// the others call. They do by their first election at the latest.
 const LONE_WAIT_TICKS: u64 = 12;
+/// After `tributary resume`, a better log has this long to go on alone. It takes a few seconds.
+const GIVE_WAY_TICKS: u64 = 200;
 
 impl Replica {
     pub fn receive(&mut self, from: &Address, envelope: Envelope, turn: &mut Turn) {
@@ -203,10 +205,11 @@ impl Replica {
         self.recovery.record(self.address().clone(), report);
         let disk = self.disk();
         let evidence = match &*self.group.goal.lock() {
-            Some(goal) if !overlooks || self.gives_way(goal.evidence, disk) => goal.evidence,
+            Some(goal) if !overlooks || self.gives_way(goal.evidence) => goal.evidence,
             _ => Evidence::Nothing,
         };
         if disk == Disk::Current {
+            self.trusted_since.get_or_insert(self.now);
             let is_silent = |it: &Peer| !it.in_touch(self.now, SILENCE_TICKS);
             let me = self.node.host.address();
             self.recovery.forget_reports(|it| {
@@ -227,11 +230,11 @@ impl Replica {
     }
 
     /// Whether an accepted loss still keeps us from electing, since one without a vote has more left. It
-    /// will be told to [go on alone](crate::Replicas::go_on_alone), unless an operator will not wait for that.
-    fn gives_way(&self, evidence: Evidence, disk: Disk) -> bool {
+    /// will be told to [go on alone](crate::Replicas::go_on_alone). If an operator will not wait, that must be soon.
+    fn gives_way(&self, evidence: Evidence) -> bool {
         self.node.options.accepts_loss
             && matches!(evidence, Evidence::Reached(_))
-            && disk == Disk::Doubtful
+            && self.trusted_since.is_none_or(|since| self.now < since + GIVE_WAY_TICKS)
             && self.recovery.is_surveying()
             && self.recovery.is_best_log_no_voters()
     }

@@ -56,6 +56,8 @@ pub struct Replica {
     recovery: Recovery,
     /// For how many ticks the survey has been unable to end, with no leader to help.
     stuck_ticks: u64,
+    /// The tick at which the survey first went by an operator's word that the disk is current.
+    trusted_since: Option<u64>,
     /// It is about to be erased, and only answers surveys.
     released: bool,
     /// It has said farewell, and takes no further part.
@@ -186,6 +188,7 @@ impl Replica {
             now: 0,
             recovery,
             stuck_ticks: 0,
+            trusted_since: None,
             released: false,
             has_departed: false,
             farewells: Default::default(),

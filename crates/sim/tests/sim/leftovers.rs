@@ -323,3 +323,146 @@ async fn no_write_is_judged_by_claims_that_have_yet_to_be_mended() {
         assert_eq!(stage.on(node, emails).await, "100,100");
     }
 }
+
+/// The only shard has 600 rows on the disk of a node that it has left, and 300 on a voter's. Returns the
+/// voter and that node, with all nodes stopped.
+async fn leave_the_best_log_without_a_vote(ticks: u32) -> (Stage, [usize; 2]) {
+    let mut stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+    sleep(SECOND).await;
+    let voter = holders(&stage, ShardId(1))[0];
+    let older = stage.fleet.copy_disk(voter);
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+    let (leaver, disk) = move_a_replica(&stage, ticks).await;
+    holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
+    stage.fleet.swap_disk(voter, older);
+    stage.fleet.swap_disk(leaver, disk);
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
+    stage.forget_epoch();
+    (stage, [voter, leaver])
+}
+
+/// Also those that stop by themselves meanwhile.
+async fn run_all_but(stage: &Stage, missing: Option<usize>) {
+    for _ in 0..40 {
+        let nodes = stage.fleet.members().into_iter().filter(|it| Some(*it) != missing);
+        nodes.for_each(|node| stage.fleet.boot(node));
+        sleep(SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_being_moved_away_is_preferred_although_its_node_starts_late() {
+    for ticks in 0..8 {
+        let (stage, [_, leaver]) = leave_the_best_log_without_a_vote(ticks).await;
+        run_all_but(&stage, Some(leaver)).await;
+        run_all_but(&stage, None).await;
+        let rows = stage.run("SELECT count(*) FROM threads").await;
+        assert_eq!(rows, "600", "the best log was passed over, after {ticks}");
+    }
+}
+
+/// Voters that give way wait for every node, and here one never returns.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_resumed_without_a_node_still_goes_on_from_the_best_log() {
+    for (ticks, turn) in (0..8).zip(0..) {
+        let (stage, [voter, leaver]) = leave_the_best_log_without_a_vote(ticks).await;
+        let others = (0..9).filter(|it| ![voter, leaver].contains(it));
+        let missing = others.cycle().nth(turn);
+        run_all_but(&stage, missing).await;
+        stage.fleet.resume_service(voter).await.unwrap();
+        run_all_but(&stage, missing).await;
+        stage.on(voter, "INSERT INTO threads VALUES (1000, 0, 0)").await;
+        assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "601", "after {ticks}");
+    }
+}
+
+/// An open bug, in the README's known issues. The node should stop, as one that has a seat does.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the only copy was erased")]
+async fn a_better_log_that_returns_after_the_shard_went_on_without_it_is_not_erased() {
+    for ticks in 0..8 {
+        let (stage, [voter, leaver]) = leave_the_best_log_without_a_vote(ticks).await;
+        run_all_but(&stage, Some(leaver)).await;
+        stage.fleet.resume_service(voter).await.unwrap();
+        run_all_but(&stage, Some(leaver)).await;
+        assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "300");
+        stage.fleet.boot(leaver);
+        sleep(20 * SECOND).await;
+        let failures = stage.fleet.network.take_failures();
+        let is_kept = failures.iter().any(|(_, why)| why.contains("Two histories"))
+            || stage.fleet.node(leaver).is_none_or(|node| {
+                node.replicas.remains().unwrap().contains_key(&ShardId(1).group())
+            });
+        assert!(is_kept, "the only copy was erased, after {ticks}");
+    }
+}
+
+/// An open bug, in the README's known issues. Only one of the rows that share a value has its claim.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "was taken again")]
+async fn a_value_that_a_loss_has_duplicated_stays_taken_while_a_row_has_it() {
+    let script = "UPDATE people SET email = email + 100; UPDATE people SET email = 159 - email";
+    let (mut stage, _) = lose(spread(), 0, script).await;
+    restart_all(&mut stage, true).await;
+    let twice = "SELECT min(id), max(id), email FROM people GROUP BY email HAVING count(*) > 1";
+    for (turn, row) in stage.run(twice).await.split(' ').enumerate() {
+        let row = Vec::from_iter(row.split(','));
+        let (id, email) = (row[turn % 2], row[2]);
+        stage.run(&format!("DELETE FROM people WHERE id = {id}")).await;
+        let again = stage.try_on(0, &format!("INSERT INTO people VALUES ({id}, 0, {email})")).await;
+        assert!(again.is_err(), "{email} was taken again");
+    }
+}
+
+/// The statement comes while the node that mends cannot write, and is tried until it is not refused.
+#[tokio::test(start_paused = true)]
+async fn claims_are_mended_whatever_ddl_runs_meanwhile() {
+    for ddl in [
+        "CREATE TABLE other (id int PRIMARY KEY, name text UNIQUE); INSERT INTO other VALUES (1, 'a')",
+        "ALTER TABLE people ADD COLUMN age int",
+        "ALTER TABLE people ADD UNIQUE (id, team)",
+        "ALTER TABLE people ADD CHECK (team < 9)",
+        "ALTER TABLE people VALIDATE CONSTRAINT people_email_key",
+        "DROP TABLE notes",
+        "DROP TABLE notes; ALTER TABLE people DROP CONSTRAINT people_email_key; ALTER TABLE people ADD UNIQUE (email)",
+        "TRUNCATE people, notes",
+        "BEGIN; ALTER TABLE people ADD COLUMN age int; UPDATE people SET age = 1; COMMIT",
+        "BEGIN; ALTER TABLE people ADD UNIQUE (id, team); COMMIT",
+        "BEGIN; DROP TABLE notes; ALTER TABLE people DROP CONSTRAINT people_email_key; ALTER TABLE people ADD UNIQUE (email); COMMIT",
+    ] {
+        let (mut stage, _) = lose(spread(), 0, "UPDATE people SET email = email + 100").await;
+        let last = stage.fleet.membership().unwrap().nodes().map(|it| it.id).max();
+        let node = stage.fleet.machine_of(last.unwrap()).unwrap();
+        stage.fleet.layout.config.replicas.accepts_loss = true;
+        let (stage, fleet) = (&stage, &stage.fleet);
+        fleet.members().into_iter().for_each(|node| fleet.kill(node));
+        fleet.members().into_iter().for_each(|node| fleet.boot(node));
+        let (began, writer) = (Instant::now(), fleet.address(node));
+        let passes = move |from: &Address, name: &str| {
+            began.elapsed() > 25 * SECOND || *from == writer || !name.starts_with("shard.canvass")
+        };
+        while began.elapsed() < 20 * SECOND {
+            fleet.nodes().iter().for_each(|node| node.host.screen(passes.clone()));
+            sleep(SECOND / 200).await;
+        }
+        let catalog = || fleet.node(node).unwrap().cluster.catalog();
+        assert!(catalog().doubt_of_claims().is_some());
+        let steps = if ddl.starts_with("BEGIN") { vec![ddl] } else { ddl.split(';').collect() };
+        for step in steps {
+            while let Err(error) = stage.try_on(node, step).await {
+                assert_eq!(error.state, SqlState::REFUSED, "{step}: {error}");
+                assert!(began.elapsed() < 120 * SECOND, "{step}: {error}");
+                sleep(SECOND / 10).await;
+            }
+        }
+        while catalog().doubt_of_claims().is_some() {
+            assert!(began.elapsed() < 120 * SECOND, "nothing is mended after {ddl}");
+            sleep(SECOND).await;
+        }
+        assert!(catalog().unvalidated.is_empty(), "{ddl}");
+        sleep(SECOND).await;
+        expect_claims_of(stage, (0..60).chain(100..160)).await;
+    }
+}
