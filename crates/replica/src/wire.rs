@@ -67,8 +67,10 @@ pub enum Body {
     Report(Report),
     /// An entry that the leader appended after learning of the receiver's boot.
     Barrier(EntryId),
-    /// Asks for a release.
-    Spare,
+    /// Asks for a release, and names the last entry that the sender has committed.
+    Spare(EntryId),
+    /// Refuses one. This committed entry is in the place of another that the receiver has committed.
+    Fork(EntryId),
     /// A committed entry, as of which the receiver has no seat, and the births that the receiver
     /// may have taken part in.
     Release(EntryId, BTreeSet<EntryId>),

@@ -19,7 +19,7 @@ use crate::EntryId;
 use crate::membership::Seating;
 
 /// More elections than can have succeeded unknown to all who have reported.
-const LEAST_LEAP: u64 = 1 << 16;
+pub(super) const LEAST_LEAP: u64 = 1 << 16;
 /// A leap is longer by a random number below this, so that two from the same term part as well.
 const LEAP_SPREAD: u64 = 1 << 20;
 

@@ -35,7 +35,11 @@ impl Replica {
             return;
         }
         match envelope.body {
-            Body::Spare => return self.answer_spare(from, turn),
+            Body::Spare(committed) => return self.answer_spare(from, committed, turn),
+            Body::Fork(entry) => {
+                self.stops_at_fork([entry].into_iter());
+                return;
+            }
             Body::Release(entry, births) => return self.take_release(entry, &births),
             Body::Raft(_) if self.released || self.has_departed => return,
             _ => {}
@@ -73,7 +77,7 @@ impl Replica {
             }
             Body::Echo(meeting) if for_this_boot => self.take_echo(id, meeting, turn),
             Body::Report(_) | Body::Barrier(_) | Body::Farewell { .. } | Body::Echo(_) => {}
-            Body::Spare | Body::Release(..) => {}
+            Body::Spare(_) | Body::Fork(_) | Body::Release(..) => {}
         }
         if matches!(envelope.standing, Standing::Surveying | Standing::CatchingUp) {
             self.raise_barrier(id, turn);

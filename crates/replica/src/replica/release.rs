@@ -10,7 +10,8 @@
 //! will never be committed. Both stay true however old the release is, and any member can give one.
 //!
 //! No replica releases itself, or is released by another that has left. If the members have all lost
-//! their disks since, those that left have the only copies.
+//! their disks since, those that left have the only copies. For the same reason, one that missed a
+//! [leap](super::fork) is first held against a member's log, as far as that goes back.
 //!
 //! Invariant: a released replica acknowledges nothing more. If a leader with an old goal seats it
 //! again, it is only a member that is away.
@@ -21,6 +22,7 @@ use std::sync::atomic::Ordering::Acquire;
 use tributary_host::Address;
 
 use super::Replica;
+use super::fork::LEAST_LEAP;
 use crate::EntryId;
 use crate::driver::Turn;
 use crate::wire::{Body, Envelope, Standing};
@@ -33,13 +35,27 @@ impl Replica {
         let mut others = self.holders().unwrap_or_default();
         others.extend(self.recovery.newest.seats.keys().cloned());
         others.remove(self.address());
-        others.into_iter().for_each(|other| self.tell(other, Body::Spare, turn));
+        let committed = self.committed_by(u64::MAX).unwrap_or(self.applied.entry);
+        others.into_iter().for_each(|other| self.tell(other, Body::Spare(committed), turn));
     }
 
-    pub(super) fn answer_spare(&self, spare: &Address, turn: &mut Turn) {
-        if let Some(entry) = self.release_for(spare) {
-            self.tell(spare.clone(), Body::Release(entry, self.group.births.lock().clone()), turn);
-        }
+    pub(super) fn answer_spare(&self, spare: &Address, theirs: EntryId, turn: &mut Turn) {
+        let Some(entry) = self.release_for(spare) else { return };
+        let has_leapt = |ours: EntryId| theirs.index > 0 && ours.term >= theirs.term + LEAST_LEAP;
+        let answer = match self.committed_by(theirs.index) {
+            Some(ours) if has_leapt(ours) => Body::Fork(ours),
+            // The leader's log may go back further than ours.
+            None if has_leapt(entry) && !self.is_leader() => return,
+            _ => Body::Release(entry, self.group.births.lock().clone()),
+        };
+        self.tell(spare.clone(), answer, turn);
+    }
+
+    /// Our last committed entry that is no later than `index`, unless it has been discarded.
+    fn committed_by(&self, index: u64) -> Option<EntryId> {
+        let log = &self.raft.raft.raft_log;
+        let index = Some(index.min(log.committed)).filter(|it| *it >= log.first_index())?;
+        Some(EntryId { term: log.term(index).ok()?, index })
     }
 
     /// The last entry that we know to be committed, if `node` has no seat as of then and we have.

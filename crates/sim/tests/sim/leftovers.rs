@@ -378,25 +378,46 @@ async fn a_shard_that_is_resumed_without_a_node_still_goes_on_from_the_best_log(
     }
 }
 
-/// An open bug, in the README's known issues. The node should stop, as one that has a seat does.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the only copy was erased")]
-async fn a_better_log_that_returns_after_the_shard_went_on_without_it_is_not_erased() {
+/// The shard goes on without the best log, and takes some writes before that returns.
+async fn expect_a_late_log_to_be_kept(layout: Layout, writes: usize) {
     for ticks in 0..8 {
-        let (stage, [voter, leaver]) = leave_the_best_log_without_a_vote(ticks).await;
+        let (mut stage, [voter, leaver]) = leave_the_best_log_without_a_vote(ticks).await;
+        stage.fleet.layout.config.replicas = layout.config.replicas.clone();
+        stage.fleet.layout.config.replicas.accepts_loss = true;
         run_all_but(&stage, Some(leaver)).await;
         stage.fleet.resume_service(voter).await.unwrap();
         run_all_but(&stage, Some(leaver)).await;
         assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "300");
+        for _ in 0..writes {
+            stage.on(voter, "UPDATE threads SET score = score + 1").await;
+            sleep(SECOND).await;
+        }
         stage.fleet.boot(leaver);
         sleep(20 * SECOND).await;
         let failures = stage.fleet.network.take_failures();
-        let is_kept = failures.iter().any(|(_, why)| why.contains("Two histories"))
+        let has_stopped = failures.iter().any(|(_, why)| why.contains("Two histories"));
+        let is_kept = has_stopped
             || stage.fleet.node(leaver).is_none_or(|node| {
                 node.replicas.remains().unwrap().contains_key(&ShardId(1).group())
             });
         assert!(is_kept, "the only copy was erased, after {ticks}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_better_log_that_returns_after_the_shard_went_on_without_it_is_not_erased() {
+    let mut layout = Layout::default();
+    layout.config.replicas.retained_bytes = 128 << 20;
+    expect_a_late_log_to_be_kept(layout, 1).await;
+}
+
+/// An open bug, in the README's known issues. Nothing is left to show that the two logs have parted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the only copy was erased")]
+async fn a_better_log_is_not_erased_although_the_shard_has_discarded_that_part_of_its_own() {
+    let mut layout = Layout::default();
+    (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+    expect_a_late_log_to_be_kept(layout, 20).await;
 }
 
 /// An open bug, in the README's known issues. Only one of the rows that share a value has its claim.
