@@ -4,7 +4,8 @@
 
 **Cause.** A view's text is kept true by putting a subquery in place of the altered table. That is no valid SQL in those forms, and a subquery has no primary key for `GROUP BY` to rely on. The old text then stayed.
 
-**Fix.** The whole mention is replaced. Where a subquery will not do, the table stays and gets a list of its columns' old names, and `t.*` is written out (`sql/src/ddl/view_text.rs`).
-A `regclass` literal still keeps a table's old name (z18).
+**Fix.** The whole mention is replaced. Where a subquery will not do, the table stays and gets a list of its columns' old names, and each `*` is written out (`sql/src/ddl/view_text.rs`).
+The first fix wrote out only `t.*` and a leading `SELECT * FROM t`, so any other `*` beside a `GROUP BY` still grew, as it did in a view with a list of column names. The binder now tells what each stands for.
+`ONLY (t)` and `FROM"t"WHERE` were missed too, and a `NATURAL JOIN` of a table with itself came to join on the new column.
 
 **Test.** `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`.

@@ -3,7 +3,8 @@
 //! As in PostgreSQL, it is a view's *rule* that depends on what the view reads. A rule has the oid of
 //! its view. The schema `tributary` belongs to a built-in extension, so that it is not dumped.
 
-use tributary_schema::{Catalog, Rel, Sequence, View};
+use tributary_schema::{Catalog, Rel, Sequence, View, relation_looked_up};
+use tributary_value::Expr;
 
 use crate::objects::{Kind, Relation, SCHEMAS, column_number, default_oid, oid_of, sequences_of};
 use crate::record::{Record, record};
@@ -54,6 +55,8 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
                     let default = (PG_ATTRDEF, default_oid(relation.oid, column_number(table, at)));
                     let drawn = column.default.iter().flat_map(sequences_of);
                     all.extend(drawn.map(|id| depends(default, (PG_CLASS, oid_of(id.0)), "n")));
+                    let named = column.default.iter().flat_map(|it| named_in(it, relations));
+                    all.extend(named.map(|it| depends(default, it, "n")));
                 }
             }
             Kind::View(view) => {
@@ -66,12 +69,22 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
     all
 }
 
+/// What has to exist for the `regclass` literals of `expr` to be read.
+fn named_in(expr: &Expr, relations: &[Relation]) -> Vec<(i64, i64)> {
+    let mut names = Vec::new();
+    expr.visit(&mut |node| names.extend(relation_looked_up(node)));
+    let find =
+        |name: &String| relations.iter().find(|it| it.schema == "public" && it.name == *name);
+    names.iter().filter_map(find).map(|it| (PG_CLASS, it.oid)).collect()
+}
+
 fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {
     let tables = view.query.rel.tables();
     // Grouping by a primary key lets it show the table's other columns.
     let groups =
         view.query.rel.any(&|rel| matches!(rel, Rel::Aggregate { groups, .. } if groups.len() > 1));
     let mut read = Vec::new();
+    view.query.rel.each_expression(0, &mut |expr, _| read.extend(named_in(expr, relations)));
     for relation in relations {
         match &relation.kind {
             Kind::View(other) if view.views.contains(&other.name) => {

@@ -1,10 +1,10 @@
 //! The functions that read the catalog. As in PostgreSQL, most give null for an unknown oid.
 
-use tributary_schema::{Catalog, View};
+use tributary_schema::{Catalog, View, qualified};
 use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value, meter};
 
 use crate::enums;
-use crate::names::{qualified, quoted};
+use crate::names::quoted;
 use crate::objects::{self, Kind, OWNER, PUBLIC, Relation, SCHEMAS, schema_oid};
 use crate::pg_catalog::UTF8;
 

@@ -1,7 +1,6 @@
 //! Identifiers as they are written in SQL.
 
 use pg_query::protobuf::KeywordKind;
-use tributary_value::{SqlError, SqlResult, SqlState};
 
 /// In double quotes, if it needs them.
 pub fn quoted(name: &str) -> String {
@@ -22,25 +21,4 @@ pub fn quoted(name: &str) -> String {
     } else {
         format!("\"{}\"", name.replace('"', "\"\""))
     }
-}
-
-/// The schema, if one is given, and the name in text such as `public."Posts"`.
-pub fn qualified(text: &str) -> SqlResult<(Option<String>, String)> {
-    let invalid = || SqlError::new(SqlState(*b"42602"), "invalid name syntax");
-    let (mut schema, mut part, mut in_quotes) = (None, String::new(), false);
-    let mut letters = text.trim_ascii().chars().peekable();
-    while let Some(letter) = letters.next() {
-        match letter {
-            '"' if in_quotes && letters.next_if_eq(&'"').is_some() => part.push('"'),
-            '"' => in_quotes = !in_quotes,
-            _ if in_quotes => part.push(letter),
-            '.' if schema.is_some() => return Err(invalid()),
-            '.' => schema = Some(std::mem::take(&mut part)),
-            _ => part.push(letter.to_ascii_lowercase()),
-        }
-    }
-    if in_quotes || part.is_empty() {
-        return Err(invalid());
-    }
-    Ok((schema, part))
 }

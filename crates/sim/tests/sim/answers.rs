@@ -708,3 +708,20 @@ async fn a_row_beyond_the_limit_does_not_fail_its_query() {
     ])
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_regclass_literal_follows_a_rename() {
+    expect_all(&[
+        ("CREATE TABLE old (n int); CREATE INDEX i ON old (n)", ""),
+        ("CREATE VIEW early AS SELECT 'old' AS word, 'OLD'::regclass::text, 'i'::regclass::text AS i", ""),
+        ("CREATE VIEW above AS TABLE early; CREATE VIEW top AS TABLE above", ""),
+        ("CREATE VIEW late AS SELECT 'old'::text::regclass::text", ""),
+        ("CREATE TABLE log (name text DEFAULT 'public.old'::regclass::text)", ""),
+        ("BEGIN; ALTER TABLE old RENAME TO undone; ROLLBACK; TABLE top", "old,old,i"),
+        ("ALTER TABLE old RENAME TO \"it's\"; CREATE TABLE old (n int); TABLE top", "old,\"it's\",i"),
+        ("ALTER TABLE \"it's\" RENAME TO new; ALTER INDEX i RENAME TO j; TABLE top", "old,new,j"),
+        ("ALTER TABLE old RENAME n TO m; TABLE late", "old"),
+        ("INSERT INTO log DEFAULT VALUES RETURNING name", "new"),
+    ])
+    .await;
+}

@@ -94,6 +94,22 @@ pub(crate) struct Mention {
     pub has_alias: bool,
 }
 
+/// A `*` in a select list, and what it stands for: each column with its qualifier, if it has one.
+#[derive(PartialEq)]
+pub(crate) struct Star {
+    pub location: i32,
+    pub columns: Vec<(Option<String>, String)>,
+}
+
+/// What the text of a definition says that may stop being true when a relation is altered.
+#[derive(Default)]
+pub(crate) struct Wording {
+    pub mentions: Vec<Mention>,
+    pub stars: Vec<Star>,
+    /// The strings that are read as a `regclass` at once, rather than by way of `text`.
+    pub relation_literals: Vec<String>,
+}
+
 pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
     /// `Unknown` until a use decides. `None` where a statement cannot have parameters.
@@ -102,7 +118,7 @@ pub(crate) struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     views: BTreeSet<String>,
-    mentions: Vec<Mention>,
+    wording: Wording,
     locks: bool,
     copied: usize,
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
@@ -129,7 +145,7 @@ impl<'a> Binder<'a> {
             levels,
             ctes,
             views,
-            mentions: Vec::new(),
+            wording: Wording::default(),
             locks: false,
             copied: 0,
             zone: None,
@@ -233,8 +249,8 @@ impl<'a> Binder<'a> {
         Ok(View { name: name.to_owned(), sql: sql.to_owned(), query, views, reads_zone })
     }
 
-    pub(crate) fn into_mentions(self) -> Vec<Mention> {
-        self.mentions
+    pub(crate) fn into_wording(self) -> Wording {
+        self.wording
     }
 
     pub(crate) fn zone_use(&self) -> ZoneUse {

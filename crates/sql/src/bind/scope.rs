@@ -3,9 +3,9 @@
 use tributary_schema::{Aggregate, Field, SystemRelation, Table};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value, planning};
 
-use super::Binder;
 use super::subquery::Appended;
 use super::types::Typed;
+use super::{Binder, Star};
 use crate::ast::{self, pg};
 use crate::error::{bail, error, refuse, unsupported};
 use crate::reference::{lift, reference};
@@ -348,6 +348,24 @@ impl Binder<'_> {
         }
         let witness = witness.filter(|_| is_padded).map(|column| reference(reach, column));
         Ok(Some(WholeRow { columns: self.star(path)?, witness }))
+    }
+
+    /// A star in a select list. That of a definition is noted, since it must never grow.
+    pub(super) fn listed_star(&mut self, star: &pg::ColumnRef) -> SqlResult<Vec<Output>> {
+        let qualifier = ast::names(&star.fields);
+        let outputs = self.star(&qualifier)?;
+        if self.params.is_none() {
+            let items = &self.level().scope.items;
+            let spelled = |column: &Output| {
+                let is_same = |it: &Output| it.name == column.name && it.value == column.value;
+                let owner = || items.iter().find(|it| it.columns.iter().any(is_same));
+                let owner = qualifier.last().copied().or_else(|| Some(&owner()?.name));
+                (owner.filter(|it| !it.is_empty()).map(str::to_owned), column.name.clone())
+            };
+            let columns = outputs.iter().map(spelled).collect();
+            self.wording.stars.push(Star { location: star.location, columns });
+        }
+        Ok(outputs)
     }
 
     /// What `*` or `qualifier.*` stands for.

@@ -102,11 +102,11 @@ impl Binder<'_> {
             return self.select_once(select);
         }
         // Joins are bound before the expressions that turn out to need their marks.
-        let (params, mentions) = (self.params.clone(), self.mentions.len());
+        let (params, mentions) = (self.params.clone(), self.wording.mentions.len());
         match self.select_once(select) {
             Err(_) if self.marks_padding => {
                 self.params = params;
-                self.mentions.truncate(mentions);
+                self.wording.mentions.truncate(mentions);
                 self.ctes.clear();
                 self.select_once(select)
             }
@@ -258,7 +258,7 @@ impl Binder<'_> {
                     outputs.push(Output { name: name.to_owned(), value });
                 }
                 N::ColumnRef(column) if is_star(column) => {
-                    outputs.extend(self.star(&ast::names(&column.fields)).at(column.location)?);
+                    outputs.extend(self.listed_star(column).at(column.location)?);
                 }
                 _ if target.name.is_empty() && is_named_by_subquery(node) => {
                     let value = self.expr(node)?;

@@ -129,6 +129,10 @@ impl Binder<'_> {
         // A client gives a `regclass` by its name.
         if let (Type::Unknown, Type::Reg(_)) = (value.ty, to) {
             let name = self.coerce(value, Type::Text)?;
+            if self.params.is_none() && to == Type::Reg(tributary_value::Named::Relation) {
+                let literal = name.as_const().and_then(|it| it.as_str());
+                self.wording.relation_literals.extend(literal.map(str::to_owned));
+            }
             return resolve::cast(name, Type::Text, to, modifier, Coercion::Explicit);
         }
         if let (Type::Unknown, Expr::Param(index), Some(params)) =

@@ -12,6 +12,7 @@ mod follow_up;
 mod foreign;
 mod index;
 mod lineage;
+mod literals;
 mod names;
 mod sequence;
 mod table;
@@ -138,6 +139,9 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
     outcome.map_err(|error| ddl.parsed.locate(error))?;
     if ddl.tag == "ALTER TABLE" {
         editor.keep_view_texts(catalog);
+    }
+    if let Syntax::Postgres(N::RenameStmt(rename)) = &*ddl.parsed.syntax {
+        editor.rename_in_literals(rename)?;
     }
     editor.mark_reshaped();
     let follow_up = editor.follow_up();

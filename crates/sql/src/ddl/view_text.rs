@@ -3,7 +3,7 @@
 //! A view is bound once, so it goes on working after a rename, and its `*` never grows. But its text is
 //! what `pg_dump` hands to PostgreSQL. Where that would now mean something else, each mention of the
 //! table is replaced by a subquery that looks as the table did. A subquery has no primary key for `GROUP BY` to
-//! rely on, so where that fails, the mention gets a list of the columns' old names instead.
+//! rely on, so where that fails, the mention gets a list of the columns' old names instead, and every `*` is written out.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tributary_schema::{Catalog, Query, Table};
 
 use super::Editor;
 use crate::ast::N;
-use crate::bind::{Binder, Mention};
+use crate::bind::{Binder, Mention, Star, Wording};
 use crate::parse::{Syntax, parse, scan};
 use crate::spelling::write_column;
 
@@ -37,11 +37,11 @@ impl Editor {
     }
 }
 
-pub(super) fn meaning(sql: &str, catalog: &Catalog) -> Option<(Query, Vec<Mention>)> {
+pub(super) fn meaning(sql: &str, catalog: &Catalog) -> Option<(Query, Wording)> {
     let parsed = parse(sql).ok()?.pop()?;
     let Syntax::Postgres(N::SelectStmt(select)) = &*parsed.syntax else { return None };
     let mut binder = Binder::new(catalog);
-    Some((binder.view("", sql, select).ok()?.query, binder.into_mentions()))
+    Some((binder.view("", sql, select).ok()?.query, binder.into_wording()))
 }
 
 /// `None` if `sql` means what it did, or cannot be made to.
@@ -51,7 +51,7 @@ fn reworded(
     before: &Catalog,
     after: &Catalog,
 ) -> Option<String> {
-    let (meant, mut mentions) = meaning(sql, before)?;
+    let (meant, Wording { mentions, stars, .. }) = meaning(sql, before)?;
     // A new column moves the positions in a query, even in one that does not see it.
     let unseen = (old.columns.len() < new.columns.len()).then(|| {
         let (mut table, mut catalog) = (Table::clone(new), after.clone());
@@ -63,13 +63,14 @@ fn reworded(
     if meaning(sql, after).is_some_and(|(query, _)| is_same(&query)) {
         return None;
     }
-    mentions.retain(|mention| mention.table == old.id);
-    mentions.sort_by_key(|mention| mention.location);
-    mentions.dedup();
     let text = Text { sql, tokens: scan(sql).ok()? };
-    let places: Vec<_> = mentions.iter().map(|it| text.place(it, old)).collect::<Option<_>>()?;
-    let as_subqueries = text.with_stand_ins(&places, (old, new));
+    let as_subqueries = text.with_stand_ins(&text.places(mentions, old)?, (old, new));
     as_subqueries.filter(|it| meaning(it, after).is_some()).or_else(|| {
+        let means_the_same = |sql: &str| meaning(sql, before).is_some_and(|(it, _)| it == meant);
+        let sql =
+            text.without_stars(if unseen.is_some() { &stars } else { &[] }, means_the_same)?;
+        let text = Text { sql: &sql, tokens: scan(&sql).ok()? };
+        let places = text.places(meaning(&sql, before)?.1.mentions, old)?;
         let aliased = text.with_column_lists(&places, (old, new))?;
         let (query, _) = meaning(&aliased, after)?;
         (query.columns == meant.columns).then_some(aliased)
@@ -84,8 +85,8 @@ struct Text<'a> {
 /// A mention of a table, from any `TABLE` or `ONLY` to the end of its alias.
 struct Place {
     tokens: Range<usize>,
-    /// What must be written before whatever replaces it.
-    lead: &'static str,
+    /// Whether it is `TABLE name`, so that what replaces it needs a select list.
+    is_whole_query: bool,
     /// What the query calls the table, and each of its visible columns.
     name: String,
     columns: Vec<String>,
@@ -112,16 +113,26 @@ impl Text<'_> {
         self.word(at).is_some_and(|word| plain(word) == plain(name))
     }
 
+    fn places(&self, mut mentions: Vec<Mention>, table: &Table) -> Option<Vec<Place>> {
+        mentions.retain(|mention| mention.table == table.id);
+        mentions.sort_by_key(|mention| mention.location);
+        mentions.dedup();
+        mentions.iter().map(|it| self.place(it, table)).collect()
+    }
+
     fn place(&self, mention: &Mention, table: &Table) -> Option<Place> {
         let first = self.tokens.iter().position(|token| token.start == mention.location)?;
-        let mut start = first - usize::from(self.is(first.checked_sub(1)?, Token::Only));
+        let is_enclosed = self.is(first.checked_sub(1)?, Token::Ascii40)
+            && self.is(first.wrapping_sub(2), Token::Only);
+        let mut start = first - usize::from(is_enclosed);
+        start -= usize::from(self.is(start.checked_sub(1)?, Token::Only));
         let is_whole_query = self.is(start.checked_sub(1)?, Token::Table);
         start -= usize::from(is_whole_query);
         let mut end = first + 1;
         while self.is(end, Token::Ascii46) {
             end += 2;
         }
-        end += usize::from(self.is(end, Token::Ascii42));
+        end += usize::from(is_enclosed || self.is(end, Token::Ascii42));
         let mut name = write_column(&table.name).ok()?;
         let columns = table.visible_columns().map(|(_, column)| write_column(&column.name).ok());
         let mut columns: Vec<_> = columns.collect::<Option<_>>()?;
@@ -136,14 +147,14 @@ impl Text<'_> {
             }
             end += 2 * count + 1;
         }
-        let lead = if is_whole_query { "SELECT * FROM " } else { "" };
-        Some(Place { tokens: start..end, lead, name, columns })
+        Some(Place { tokens: start..end, is_whole_query, name, columns })
     }
 
     fn with_stand_ins(&self, places: &[Place], (old, new): (&Table, &Table)) -> Option<String> {
         let (stand_in, was) = (stand_in(old, new)?, old.visible_columns());
         let own: Vec<_> = was.map(|(_, it)| write_column(&it.name).ok()).collect::<Option<_>>()?;
-        let edits = places.iter().map(|Place { tokens, lead, name, columns }| {
+        let edits = places.iter().map(|Place { tokens, is_whole_query, name, columns }| {
+            let lead = if *is_whole_query { "SELECT * FROM " } else { "" };
             let list =
                 if *columns == own { String::new() } else { format!(" ({})", columns.join(", ")) };
             (tokens.clone(), format!("{lead}{stand_in} AS {name}{list}"))
@@ -151,31 +162,45 @@ impl Text<'_> {
         self.edited(edits.collect(), old)
     }
 
-    /// A new column gets a name that the query does not use, and `name.*` is written out if it would grow.
+    /// Leaves a star whose columns cannot be told apart by name. Those are a subquery's, and do not grow.
+    fn without_stars(
+        &self,
+        stars: &[Star],
+        means_the_same: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let mut edits = Vec::from_iter(stars.iter().filter_map(|it| self.written_out(it)));
+        if !means_the_same(&self.spliced(edits.clone())?) {
+            edits.retain(|it| {
+                self.spliced(vec![it.clone()]).is_some_and(|sql| means_the_same(&sql))
+            });
+        }
+        self.spliced(edits)
+    }
+
+    fn written_out(&self, star: &Star) -> Option<Edit> {
+        let first = self.tokens.iter().position(|token| token.start == star.location)?;
+        let last = (first..self.tokens.len()).find(|at| self.is(*at, Token::Ascii42))?;
+        let column = |(owner, name): &(Option<String>, String)| {
+            let parts = owner.iter().chain([name]).map(|it| write_column(it).ok());
+            Some(parts.collect::<Option<Vec<_>>>()?.join("."))
+        };
+        let columns: Vec<_> = star.columns.iter().map(column).collect::<Option<_>>()?;
+        Some((first..last + 1, columns.join(", ")))
+    }
+
+    /// A new column gets a name that the query does not use, and that no `NATURAL JOIN` can pair.
     fn with_column_lists(&self, places: &[Place], (old, new): (&Table, &Table)) -> Option<String> {
         let (table, mut edits) = (write_column(&new.name).ok()?, Vec::new());
-        for Place { tokens, lead, name, columns } in places {
+        for (number, Place { tokens, is_whole_query, name, columns }) in (1..).zip(places) {
             let known = |at: usize| old.visible_columns().position(|(was, _)| was == at);
-            let names = new.visible_columns().map(|(at, _)| {
-                known(at).map_or_else(|| format!("\"added column {at}\""), |at| columns[at].clone())
-            });
+            let added = |at: usize| format!("\"added column {}.{at}.{number}\"", new.id.0);
+            let names = new
+                .visible_columns()
+                .map(|(at, _)| known(at).map_or_else(|| added(at), |at| columns[at].clone()));
             let names = Vec::from_iter(names).join(", ");
+            let lead = is_whole_query.then(|| format!("SELECT {} FROM ", columns.join(", ")));
+            let lead = lead.unwrap_or_default();
             edits.push((tokens.clone(), format!("{lead}public.{table} AS {name} ({names})")));
-            let all = Vec::from_iter(columns.iter().map(|it| format!("{name}.{it}"))).join(", ");
-            let is_star = |at: &usize| {
-                self.names(*at, name)
-                    && self.is(at + 1, Token::Ascii46)
-                    && self.is(at + 2, Token::Ascii42)
-            };
-            if old.columns.len() < new.columns.len() {
-                // `SELECT * FROM` it.
-                if tokens.start == 3 && self.is(1, Token::Ascii42) {
-                    edits.push((1..2, all.clone()));
-                }
-                edits.extend(
-                    (0..self.tokens.len()).filter(is_star).map(|at| (at..at + 3, all.clone())),
-                );
-            }
         }
         self.edited(edits, old)
     }
@@ -191,16 +216,30 @@ impl Text<'_> {
         edits.extend(
             (0..self.tokens.len()).filter(is_qualified).map(|at| (at..at + 2, String::new())),
         );
+        self.spliced(edits)
+    }
+
+    fn spliced(&self, mut edits: Vec<Edit>) -> Option<String> {
         edits.sort_by_key(|(tokens, _)| tokens.start);
         let (mut text, mut done) = (String::new(), 0);
         edits.dedup();
         for (tokens, replacement) in edits {
-            text += self.sql.get(done..self.tokens.get(tokens.start)?.start as usize)?;
-            text += &replacement;
+            append(&mut text, self.sql.get(done..self.tokens.get(tokens.start)?.start as usize)?);
+            append(&mut text, &replacement);
             done = self.tokens.get(tokens.end - 1)?.end as usize;
         }
-        Some(text + self.sql.get(done..)?)
+        append(&mut text, self.sql.get(done..)?);
+        Some(text)
     }
+}
+
+/// What was replaced may have needed no space around it, as in `FROM"t"WHERE`.
+fn append(text: &mut String, more: &str) {
+    let is_wordy = |it: char| !it.is_ascii() || it.is_alphanumeric() || "_$\"".contains(it);
+    if text.ends_with(is_wordy) && more.starts_with(is_wordy) {
+        text.push(' ');
+    }
+    *text += more;
 }
 
 /// A subquery over `new` with the columns of `old`. No view uses one that has been dropped.

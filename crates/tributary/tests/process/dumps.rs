@@ -9,7 +9,7 @@ use tributary_testkit::Postgres;
 use crate::cluster::{Cluster, connect, succeed, tributary};
 
 /// Each is some statements, and then one that has to end alike in the source and in the copy.
-const DUMPED: [&str; 20] = [
+const DUMPED: [&str; 29] = [
     "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, note text); \
      INSERT INTO t VALUES (1, '2024-01-01 02:00+00', '2024-01-01'); \
      CREATE VIEW v AS SELECT id FROM t WHERE at >= '2024-01-01' AND note = '2024-01-01'; TABLE v",
@@ -53,6 +53,27 @@ const DUMPED: [&str; 20] = [
      ALTER TABLE t RENAME n TO m; TABLE v",
     "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2); \
      CREATE VIEW v AS SELECT * FROM t GROUP BY id; ALTER TABLE t ADD m int; TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2); \
+     CREATE VIEW v (a, b) AS SELECT * FROM t GROUP BY id; ALTER TABLE t ADD m int; TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (id int); INSERT INTO t VALUES (1, 2); \
+     CREATE VIEW v AS WITH w AS (SELECT DISTINCT *, 7 FROM t LEFT JOIN u USING (id) GROUP BY t.id) TABLE w; \
+     ALTER TABLE t ADD m int; ALTER TABLE u ADD k int; ALTER TABLE t ADD j int; TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2); \
+     CREATE VIEW v AS SELECT a.id, a.n FROM t a NATURAL JOIN t b GROUP BY a.id UNION ALL TABLE t; \
+     ALTER TABLE t ADD m int; TABLE v",
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2); \
+     CREATE VIEW v AS SELECT a.id, a.n FROM t a NATURAL JOIN t b GROUP BY a.id; ALTER TABLE t ADD m int; TABLE v",
+    "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT*FROM\"t\"WHERE n > 0; \
+     ALTER TABLE t ADD m int; TABLE v",
+    "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT n FROM ONLY (t); \
+     ALTER TABLE t RENAME TO u; TABLE v",
+    "CREATE TABLE t (n int); INSERT INTO t VALUES (1); \
+     CREATE VIEW v AS SELECT 't' AS word, 'public.T'::regclass::text AS name, n FROM t; \
+     ALTER TABLE t RENAME TO u; TABLE v",
+    "CREATE TABLE u (name text DEFAULT 'u'::regclass::text); ALTER TABLE u RENAME TO t; \
+     INSERT INTO t DEFAULT VALUES RETURNING name",
+    "CREATE TABLE u (n int); CREATE TABLE t (name text DEFAULT 'u'::regclass::text); \
+     INSERT INTO t DEFAULT VALUES RETURNING name",
     "CREATE TABLE t (id int, CHECK (t.id > 0)); CREATE INDEX ON t (abs(t.id)) WHERE t.id > 1; \
      ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (0)",
     "CREATE TABLE t (x real DEFAULT '0.1'); ALTER TABLE t ALTER x TYPE float8; \
