@@ -1,9 +1,9 @@
 //! Offering definitions to the cluster.
 //!
-//! Invariant: a definition is reported as left out only if the cluster refused it for what it is.
-//! A cluster in trouble ends the import instead.
+//! Invariant: a definition is reported as left out only if the cluster refused it for what it is,
+//! or could mistake a name in it. A cluster in trouble ends the import instead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,6 +19,8 @@ const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Definer<'a> {
     pub target: &'a Client,
+    /// From [`crate::source::mistakable`].
+    pub mistakable: BTreeMap<String, String>,
     pub report: Report,
 }
 
@@ -28,6 +30,11 @@ fn is_trouble(error: &tokio_postgres::Error) -> bool {
     error.code().is_none_or(|state| {
         *state == SqlState::INSUFFICIENT_PRIVILEGE || classes.contains(&&state.code()[..2])
     })
+}
+
+fn unquote(name: &str) -> String {
+    let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+    quoted.map_or_else(|| name.into(), |name| name.replace("\"\"", "\""))
 }
 
 impl Definer<'_> {
@@ -47,8 +54,16 @@ impl Definer<'_> {
         }
     }
 
+    /// Why `what` cannot be taken, if it cannot. It is not sent if it could be misread.
+    async fn objection(&self, what: &str, sql: &str) -> Result<Option<String>> {
+        match self.mistakable.get(what) {
+            Some(used) => Ok(Some(format!("it uses the source's {used}"))),
+            None => self.refusal(sql).await,
+        }
+    }
+
     pub async fn offer(&mut self, what: String, sql: &str) -> Result<bool> {
-        let Some(why) = self.refusal(sql).await? else { return Ok(true) };
+        let Some(why) = self.objection(&what, sql).await? else { return Ok(true) };
         self.report.omit(what, format!("left out; {why}"));
         Ok(false)
     }
@@ -57,10 +72,13 @@ impl Definer<'_> {
     /// sequence takes one of those names.
     pub async fn create_sequences(&mut self, sequences: &[Sequence]) -> Result<BTreeSet<String>> {
         let mut made = BTreeSet::new();
-        for Sequence { name, options, is_bounded, is_identity, .. } in sequences {
+        for Sequence { name, options, is_bounded, is_used_up, is_identity, .. } in sequences {
             let what = format!("sequence {name}");
             if *is_bounded {
-                self.report.omit(&what, "its MAXVALUE and CYCLE are left out");
+                self.report.omit(&what, "its MINVALUE, MAXVALUE and CYCLE are left out");
+            }
+            if *is_used_up {
+                self.report.omit(&what, "it was used up, and gives its last value once more");
             }
             if !is_identity
                 && self.offer(what, &format!("CREATE SEQUENCE {name} {options}")).await?
@@ -101,7 +119,7 @@ impl Definer<'_> {
     ) -> Result<String> {
         let what = format!("column {}.{}", table.name, column.name);
         let mut ty = column.ty.as_str();
-        if self.refusal(&format!("SELECT NULL::{ty}")).await?.is_some() {
+        if self.objection(&what, &format!("SELECT NULL::{ty}")).await?.is_some() {
             self.report.omit(&what, format!("{ty} is stored as text"));
             ty = "text";
         }
@@ -152,7 +170,7 @@ impl Definer<'_> {
     /// Whether the cluster, which names an identity's sequence itself, chose the source's name.
     async fn has_its_name(&self, Sequence { name, owner, .. }: &Sequence) -> bool {
         let Some((table, column)) = owner else { return false };
-        let (sql, column) = ("SELECT pg_get_serial_sequence($1, $2)", column.trim_matches('"'));
+        let (sql, column) = ("SELECT pg_get_serial_sequence($1, $2)", unquote(column));
         let chosen = self.target.query_one(sql, &[table, &column]).await.ok();
         let chosen = chosen.and_then(|row| row.try_get::<_, String>(0).ok());
         chosen.is_some_and(|chosen| chosen.strip_prefix("public.") == Some(name))
@@ -166,8 +184,11 @@ impl Definer<'_> {
         mut made: BTreeSet<String>,
     ) -> Result<()> {
         for sequence @ Sequence { name, owner, is_identity, .. } in sequences {
+            let is_owner = |it: &Table| owner.as_ref().is_some_and(|(table, _)| *table == it.name);
             if *is_identity && self.has_its_name(sequence).await {
                 made.insert(name.clone());
+            } else if *is_identity && tables.iter().any(is_owner) {
+                self.report.omit(format!("sequence {name}"), "it has another name here");
             } else if let Some((table, column)) = owner.as_ref().filter(|_| made.contains(name)) {
                 let own = format!("ALTER SEQUENCE {name} OWNED BY {table}.{column}");
                 self.offer(format!("owner of sequence {name}"), &own).await?;
@@ -201,7 +222,7 @@ impl Definer<'_> {
         loop {
             let (offered, mut refused) = (definitions.len(), Vec::new());
             for definition in definitions {
-                if let Some(why) = self.refusal(&definition.sql).await? {
+                if let Some(why) = self.objection(&definition.what, &definition.sql).await? {
                     refused.push((definition, why));
                 }
             }

@@ -91,7 +91,8 @@ pub async fn import(
         spare.batch_execute(source::SETTINGS).await?;
     }
 
-    let mut definer = Definer { target, report: Report::default() };
+    let mistakable = source::mistakable(source, schema).await?;
+    let mut definer = Definer { target, mistakable, report: Report::default() };
     for (name, create) in source::enums(source, schema).await? {
         definer.offer(format!("type {name}"), &create).await?;
     }

@@ -3,6 +3,8 @@
 //! Invariant: nothing that a user of the source has defined is run. The importer is often a superuser.
 //! So every statement is parsed with only `pg_catalog` on its search path.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tokio_postgres::error::SqlState;
@@ -96,7 +98,10 @@ pub struct Sequence {
     pub name: String,
     /// Where it carries on, as options of `CREATE SEQUENCE`.
     pub options: String,
+    /// Whether it stops elsewhere than at the end of its type, or starts again there.
     pub is_bounded: bool,
+    /// Whether its next value is no `bigint`, so that `options` give its last one instead.
+    pub is_used_up: bool,
     /// A table and a column.
     pub owner: Option<(String, String)>,
     pub is_identity: bool,
@@ -345,10 +350,13 @@ pub async fn select_from(
 pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let select = "
         SELECT quote_ident(c.relname), seqincrement,
-            seqcycle OR seqmax NOT IN (-1, 32767, 2147483647, 9223372036854775807),
+            seqcycle OR CASE WHEN seqincrement > 0 THEN (seqmin, seqmax) <> (least(seqstart, 1), largest)
+                             ELSE (seqmin, seqmax) <> (-largest - 1, greatest(seqstart, -1)) END,
             t.name, quote_ident(attname), coalesce(deptype = 'i', false), format('%I.%I', $1, c.relname),
-            seqstart, c.oid
+            seqstart, c.oid, format_type(seqtypid, NULL)
         FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+        JOIN (VALUES ('int2'::regtype, 32767), ('int4', 2147483647), ('int8', 9223372036854775807))
+            types (seqtypid, largest) USING (seqtypid)
         LEFT JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, c.oid)
             AND deptype IN ('a', 'i')
         LEFT JOIN tables t ON t.oid = refobjid
@@ -362,13 +370,18 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
         let state: Vec<Row> = state.context(changed)?.try_collect().await?;
         client.batch_execute("RELEASE planned").await?;
         let state = state.first().context(changed)?;
-        let next = state.get::<_, i64>(1).saturating_add(if state.get(2) { increment } else { 0 });
+        let (last, step): (i64, i64) = (state.get(1), if state.get(2) { increment } else { 0 });
+        let (next, is_identity) = (last.saturating_add(step), row.get::<_, bool>(5));
+        // An identity's type is its column's, and `bigint` goes without saying.
+        let ty = Some(row.get::<_, &str>(9)).filter(|ty| !is_identity && *ty != "bigint");
+        let ty = ty.map_or(String::new(), |ty| format!("AS {ty} "));
         sequences.push(Sequence {
             name,
-            options: format!("START WITH {first} RESTART WITH {next} INCREMENT BY {increment}"),
+            options: format!("{ty}START WITH {first} RESTART WITH {next} INCREMENT BY {increment}"),
+            is_used_up: last.checked_add(step).is_none(),
             is_bounded: row.get(2),
             owner: row.get::<_, Option<_>>(3).zip(row.get(4)),
-            is_identity: row.get(5),
+            is_identity,
         });
     }
     Ok(sequences)
@@ -396,6 +409,44 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
         ORDER BY turn, oid";
     let definition = |row: &Row| Definition { what: row.get(0), sql: row.get(1) };
     Ok(print(client, schema, select).await?.iter().map(definition).collect())
+}
+
+/// The definitions in which the cluster could take a name for something else, each as the report
+/// calls it, with what it uses. To the cluster, `public.t` is the imported schema's `t`, and every
+/// function or operator is the built-in one of its name. An extension's are taken to be those.
+pub async fn mistakable(client: &Client, schema: &str) -> Result<BTreeMap<String, String>> {
+    let select = "
+        , shadowed AS (
+            SELECT oid FROM pg_namespace WHERE nspname = 'public' AND oid <> (TABLE space)),
+        mistaken (refclassid, refobjid) AS (
+            SELECT tableoid, oid FROM pg_class
+            WHERE relnamespace = (TABLE shadowed) AND relkind NOT IN ('i', 'I')
+                AND relname IN (SELECT relname FROM pg_class WHERE relnamespace = (TABLE space))
+            UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = (TABLE shadowed)
+                AND typname IN (SELECT typname FROM pg_type WHERE typnamespace = (TABLE space))
+            UNION ALL (
+                SELECT tableoid, oid FROM pg_proc WHERE oid >= 16384
+                UNION ALL SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384
+                EXCEPT SELECT classid, objid FROM pg_depend WHERE deptype = 'e')),
+        offered (what, classid, objid) AS (
+            SELECT format('constraint %I of %s', conname, name), k.tableoid, k.oid
+            FROM pg_constraint k JOIN tables t ON t.oid = conrelid
+            UNION ALL SELECT format('index %s', indexrelid::regclass), 'pg_class'::regclass, indexrelid
+            FROM pg_index JOIN tables t ON t.oid = indrelid
+            UNION ALL SELECT format('view %I', relname), r.tableoid, r.oid
+            FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+            WHERE relnamespace = (TABLE space) AND ev_type = '1'
+            UNION ALL SELECT format('default of %s.%I', name, attname), d.tableoid, d.oid
+            FROM pg_attrdef d JOIN tables t ON t.oid = adrelid
+            JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)),
+        uses AS (
+            SELECT what, refclassid, refobjid FROM offered JOIN pg_depend USING (classid, objid)
+            UNION ALL SELECT format('column %s.%I', name, attname), y.tableoid,
+                CASE typtype WHEN 'd' THEN typbasetype ELSE y.oid END
+            FROM tables t JOIN pg_attribute ON attrelid = t.oid JOIN pg_type y ON y.oid = atttypid)
+        SELECT what, min(pg_describe_object(refclassid, refobjid, 0))
+        FROM uses JOIN mistaken USING (refclassid, refobjid) GROUP BY what";
+    Ok(print(client, schema, select).await?.iter().map(|row| (row.get(0), row.get(1))).collect())
 }
 
 /// What there is no use in offering.
@@ -437,6 +488,15 @@ pub async fn unportable(client: &Client, schema: &str) -> Result<Vec<Omission>> 
         UNION ALL
         SELECT format('trigger %I of %s', tgname, name), 'left out'
         FROM pg_trigger JOIN tables t ON t.oid = tgrelid WHERE NOT tgisinternal
+        UNION ALL
+        SELECT format('trigger %I of %s', tgname, tgrelid::regclass), 'left out'
+        FROM tables t, pg_partition_tree(t.oid) JOIN pg_trigger ON tgrelid = relid
+        WHERE level > 0 AND NOT tgisinternal
+            AND tgname NOT IN (SELECT tgname FROM pg_trigger WHERE tgrelid = parentrelid)
+        UNION ALL
+        SELECT DISTINCT format('constraint %I of %s', conname, name), 'its triggers were disabled, and are not here'
+        FROM pg_constraint k JOIN tables t ON t.oid = conrelid JOIN pg_trigger ON tgconstraint = k.oid
+        WHERE contype = 'f' AND tgenabled IN ('D', 'R')
         UNION ALL
         SELECT format('rule %I of %s', rulename, name), 'left out'
         FROM pg_rewrite JOIN tables t ON t.oid = ev_class

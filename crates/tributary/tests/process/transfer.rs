@@ -431,6 +431,61 @@ async fn an_import_takes_or_names_what_reaches_beyond_its_schema() {
     assert_eq!(rows(&target, "INSERT INTO b DEFAULT VALUES RETURNING n > 0").await, ["t"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_does_not_take_one_object_for_another_of_its_name() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(2));
+    let (source, target) = (connect(&url_of(&postgres)).await.unwrap(), cluster.connect(0).await);
+    let tables = "CREATE SCHEMA app; SET search_path = app;
+        CREATE TABLE public.users (id int PRIMARY KEY); INSERT INTO public.users VALUES (1);
+        CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2);
+        CREATE TYPE public.mood AS ENUM ('a', 'b'); CREATE TYPE mood AS ENUM ('b', 'a');
+        CREATE FUNCTION length(varchar) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 7';
+        CREATE TABLE public.plans (id int PRIMARY KEY);
+        CREATE TABLE posts (author int REFERENCES public.users ON DELETE CASCADE, mood public.mood,
+            n int DEFAULT length('a'::varchar), plan int REFERENCES public.plans);
+        INSERT INTO posts VALUES (1, 'a');
+        CREATE VIEW theirs AS TABLE public.users; CREATE VIEW ours AS TABLE users";
+    source.batch_execute(tables).await.unwrap();
+    target.batch_execute("CREATE TABLE plans (id int PRIMARY KEY)").await.unwrap();
+    let said = succeed(import(&postgres, &cluster, "").args(["--schema", "app"]));
+    target.batch_execute("DELETE FROM users WHERE id = 1").await.unwrap();
+    assert_eq!(rows(&target, "SELECT count(*) FROM posts").await, ["1"]);
+    assert_eq!(refusal(&target, "TABLE theirs").await, SqlState::UNDEFINED_TABLE);
+    assert_eq!(rows(&target, "TABLE ours").await, ["2"]);
+    let orphan = "INSERT INTO posts (plan) VALUES (1)";
+    assert_eq!(refusal(&target, orphan).await, SqlState::FOREIGN_KEY_VIOLATION);
+    for omission in [
+        "column posts.mood: public.mood is stored as text",
+        "default of posts.n: left out; it uses the source's function length",
+        "constraint posts_author_fkey of posts: left out; it uses the source's table public.users",
+        "view theirs: left out",
+    ] {
+        assert!(said.contains(omission), "{said}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_keeps_or_lists_the_ends_of_sequences_and_the_state_of_triggers() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(2));
+    let (source, target) = (connect(&url_of(&postgres)).await.unwrap(), cluster.connect(0).await);
+    let tables = "CREATE SEQUENCE small AS smallint START 32767; CREATE SEQUENCE capped MAXVALUE 32767;
+        CREATE SEQUENCE falling INCREMENT -1 MINVALUE -2; CREATE SEQUENCE plain INCREMENT -1;
+        CREATE SEQUENCE spent; SELECT setval('spent', 9223372036854775807);
+        CREATE TABLE old (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); ALTER TABLE old RENAME TO new;
+        CREATE TABLE child (id int REFERENCES new); ALTER TABLE new DISABLE TRIGGER ALL;
+        CREATE TABLE whole (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF whole DEFAULT;
+        CREATE TRIGGER calm BEFORE UPDATE ON part FOR EACH ROW
+            EXECUTE FUNCTION suppress_redundant_updates_trigger()";
+    source.batch_execute(tables).await.unwrap();
+    let said = succeed(&mut import(&postgres, &cluster, ""));
+    assert_eq!(rows(&target, "SELECT nextval('small')").await, ["32767"]);
+    assert_eq!(refusal(&target, "SELECT nextval('small')").await.code(), "2200H");
+    for omission in ["capped", "falling", "spent", "old_id_seq", "child_id_fkey", "calm of part"] {
+        assert!(said.contains(omission), "{said}");
+    }
+    assert!(!said.contains("plain") && !said.contains("small"), "{said}");
+}
+
 const DUMPED: [&str; 13] = [
     "SELECT json_agg(days ORDER BY mood) FROM days",
     "SELECT count(*), sum(balance) FROM accounts",
