@@ -6,13 +6,10 @@ CASES = [
     (["CREATE SEQUENCE a", "SELECT setval('a', 9)", "SELECT last_value, is_called FROM a"], [("9", "t")]),
     # query/src/ambient.rs: a sequence is recalled by its name, and only the session's own DDL is noticed.
     (["CREATE SEQUENCE b", "SELECT nextval('b')", "other: DROP SEQUENCE b", "other: CREATE SEQUENCE b", "SELECT currval('b')"], "55000"),
-    # sql/src/ddl/alter.rs: only drops are taken out of their written order.
-    (["CREATE TABLE c (id int)", "ALTER TABLE c ADD CHECK (n > 0), ADD n int"], []),
-    # gateway/src/session/copy.rs does not carry out `set_config`.
-    (["CREATE TABLE d (id int, t text DEFAULT set_config('app.a', '1', false))", "COPY d (id) FROM STDIN", "SHOW app.a"], [("1",)]),
+    # schema/src/sequence.rs: a sequence without `AS` takes the type of the column that it fills, once that owns it.
+    (["CREATE SEQUENCE c", "CREATE TABLE d (id int DEFAULT nextval('c'))", "ALTER SEQUENCE c OWNED BY d.id", "SELECT setval('c', 3000000000)"], [("3000000000",)]),
     # Each of these parsers is laxer or stricter than PostgreSQL's.
     (["SELECT 'a' ~ '^*'"], "2201B"),
-    (["SELECT '[1, 2]'::jsonb #> '{\" 1\"}'"], [("2",)]),
     (["SELECT '1-13'::interval"], "22015"),
     (["SELECT set_config('a b.c', '1', false)"], "42602"),
     # The path is not looked at.
@@ -22,7 +19,7 @@ cluster, wrong = Cluster(1), []
 for statements, expected in CASES:
     own, other = cluster.conn(0), cluster.conn(0)
     try:
-        for sql in statements: got = (other if sql.startswith("other: ") else own).q(sql.removeprefix("other: "), ["1\n"])
+        for sql in statements: got = (other if sql.startswith("other: ") else own).q(sql.removeprefix("other: "))
     except Err as e: got = e.code
     if got != expected: wrong.append(statements[-1])
 

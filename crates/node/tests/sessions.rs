@@ -266,6 +266,23 @@ async fn state_of(client: &mut DuplexStream, sql: &str) -> String {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns() {
+    let (_network, nodes) = start(11).await;
+    let mut client = connect(&nodes[0]).await;
+    let tables = "CREATE TABLE none ();
+        CREATE TABLE noted (id int, note text DEFAULT set_config('app.a', '1', false))";
+    assert_eq!(state_of(&mut client, tables).await, "");
+    for (table, data) in [("none", "\n\n"), ("noted (id)", "1\n")] {
+        send(&mut client, b'Q', &format!("COPY {table} FROM STDIN\0")).await;
+        send(&mut client, b'd', data).await;
+        send(&mut client, b'c', "").await;
+        assert_eq!(receive(&mut client, b"CE").await.0, b'C', "{table}");
+        receive(&mut client, b"Z").await;
+    }
+    assert_eq!(state_of(&mut client, "SHOW app.a").await, "");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_portal_ends_with_its_transaction_or_savepoint() {
     let (_network, nodes) = start(11).await;
     for (before, after, outcome) in [

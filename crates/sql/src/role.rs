@@ -3,6 +3,8 @@
 //! A role has one of three levels of access, which are granted as if they were roles. An option
 //! that would restrict a role in PostgreSQL is honoured or refused, never ignored.
 
+use std::collections::BTreeSet;
+
 use pg_query::protobuf::RoleSpecType;
 use tributary_schema::{Access, BUILT_IN_ROLE, Catalog, Role, Secret};
 use tributary_value::{SqlError, SqlResult};
@@ -67,7 +69,11 @@ impl RoleChange {
     }
 
     fn with(mut self, options: &[Node]) -> SqlResult<RoleChange> {
+        let mut seen = BTreeSet::new();
         for option in each!(DefElem, options) {
+            if !seen.insert(&option.defname) {
+                bail!(SYNTAX_ERROR, "conflicting or redundant options");
+            }
             let is_on = || ast::option_flag(option);
             match option.defname.as_str() {
                 "password" => {

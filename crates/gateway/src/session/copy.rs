@@ -21,6 +21,7 @@ use super::caller::Caller;
 use super::catalog::epoch_for;
 use super::ddl::Definer;
 use super::interrupts::check_deadline;
+use super::set::apply_set_config;
 use super::settings::COPY_IN_BATCHES;
 use super::{Canceller, Done};
 use crate::Shared;
@@ -117,9 +118,9 @@ impl Copier<'_> {
         // An error says how many rows were loaded, which no error about waiting may replace.
         let failure = outcome.result.as_ref().err().cloned();
         self.caller.progress.raise(outcome.epoch);
-        let rows =
-            self.caller.acknowledge(outcome).await.map_err(|error| failure.unwrap_or(error))?;
-        Ok(Tag::counted("COPY", rows))
+        let rows = self.caller.acknowledge(outcome).await.map_err(|error| failure.unwrap_or(error));
+        // A default may have called `set_config`.
+        Ok(Tag::counted("COPY", apply_set_config(self.caller, self.blocks, rows)?))
     }
 
     pub async fn start_export(&mut self, prepared: &Arc<Prepared>) -> SqlResult<Done> {

@@ -258,7 +258,11 @@ impl CopyIn {
         if let Some(missing) = fields.get(record.fields().len()) {
             return Err(malformed(format!("missing data for column \"{}\"", missing.name)).into());
         }
-        if record.fields().len() > fields.len() {
+        // A line has at least one field, also if its table has no column.
+        let is_blank = options.format != CopyFormat::Binary
+            && record.fields().len() == 1
+            && record.fields().flatten().all(<[u8]>::is_empty);
+        if record.fields().len() > fields.len() && !is_blank {
             return Err(malformed("extra data after last expected column").into());
         }
         let format =

@@ -72,7 +72,7 @@ fn serial(expr: &Expr, catalog: &Catalog) -> Option<Value> {
     match (call, &args[..]) {
         (CatalogCall::SequenceId | CatalogCall::Lookup(_), [name]) => serial(name, catalog),
         (CatalogCall::SerialSequence, [table, column]) => {
-            let table = catalog.table_named(&relation_name(table.as_const()?.as_str()?))?;
+            let table = catalog.table_named(&relation_name(table.as_const()?.as_str()?)?)?;
             let column = table.column_named(column.as_const()?.as_str()?)?;
             Some(Value::Int(catalog.sequence_of(table.id, column)?.id.0.into()))
         }

@@ -154,7 +154,8 @@ impl Binder<'_> {
             ));
         };
         let name = relation_name(&text);
-        let Some(sequence) = self.catalog.sequence_named(&name) else {
+        let Some(sequence) = name.as_ref().and_then(|it| self.catalog.sequence_named(it)) else {
+            let name = name.unwrap_or(text);
             bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
         };
         Ok(Expr::Const(Value::Int(sequence.id.0.into())))
@@ -313,9 +314,8 @@ fn overload(name: &str, args: &[Typed]) -> SqlResult<(Agg, Type, Type)> {
     })
 }
 
-/// What a text names where a function takes it for a table or a sequence.
-pub(super) fn relation_name(text: &str) -> String {
-    let name = text.strip_prefix("public.").unwrap_or(text);
-    let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-    quoted.map_or_else(|| name.to_ascii_lowercase(), str::to_owned)
+/// What a text names in `public`, where a function takes it for a table or a sequence.
+pub(super) fn relation_name(text: &str) -> Option<String> {
+    let (schema, name) = tributary_schema::qualified(text).ok()?;
+    schema.is_none_or(|schema| schema == "public").then_some(name)
 }

@@ -27,7 +27,9 @@ impl Editor {
         commands.sort_by_cached_key(|command| {
             // A foreign key may refer to what a later command adds.
             let is_late = command.subtype() == Kind::AtAddConstraint && adds_foreign_key(command);
-            (!self.is_early_drop(id, command), is_late)
+            // And any command may name a column that a later one adds.
+            let is_column = command.subtype() == Kind::AtAddColumn && !adds_foreign_key(command);
+            (!self.is_early_drop(id, command), is_late, !is_column)
         });
         commands.into_iter().try_for_each(|command| self.alter(id, command))?;
         if !self.pending.is_empty() {

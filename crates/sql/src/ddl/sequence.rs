@@ -113,7 +113,8 @@ impl Editor {
     }
 
     fn owner(&self, path: &[&str]) -> SqlResult<Option<(TableId, usize)>> {
-        let [.., table, column] = path else { return Ok(None) };
+        let [schema @ .., table, column] = path else { return Ok(None) };
+        let table = ast::public_name(schema.last().unwrap_or(&""), table)?;
         let Some(table) = self.catalog.table_named(table) else {
             bail!(UNDEFINED_TABLE, "relation \"{table}\" does not exist")
         };

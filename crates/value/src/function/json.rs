@@ -169,7 +169,9 @@ fn get<'a>(mut document: &'a str, step: &Value) -> SqlResult<Option<&'a str>> {
     let Some(path) = step.as_array() else { return Ok(Json::read(document)?.get(step)) };
     for step in path {
         let level = Json::read(document)?;
-        let index = || level.get(&Value::Int(step.as_str()?.parse::<i32>().ok()?.into()));
+        let index = || {
+            level.get(&Value::Int(step.as_str()?.trim_ascii_start().parse::<i32>().ok()?.into()))
+        };
         let Some(inner) = level.get(step).or_else(index) else { return Ok(None) };
         document = inner;
     }
