@@ -27,6 +27,11 @@ started before then, and any at all only if the last member to leave did so befo
 Last, a node that was paused for the whole life of the last cache did not know to wait after it had gone. The follower now answers no barrier, and
 a voter that knew the cache gives no word, until every node has heard of that or lost its lease. Nodes also note each change of the catalog, having overlooked a cache that lasted under 0.2 s.
 
+A drained node is retired once it is silent, though it may only be cut off. It then acknowledged a commit that the rest served an outage without, in both of two runs.
+Now a node that is being drained acknowledges a commit that the caches lack only once the sequencer has confirmed that it is still a member.
+One that was cut off before it was drained cannot know, and that stays a known issue. To the rest it looks like a dead machine that is being replaced, and to itself like the last
+node that is running. So a fix would have to end outage reads for good once a dead node has been replaced, or stop all writes through a node that is alone.
+
 **What is left, and why no fix keeps reads through a crash.** Take two runs that are alike until some moment. In one, PostgreSQL's machine then dies. In the
 other, it is cut off from every node, and a client of its own commits. Every node receives the same in both, which is nothing, so all answer alike:
 either both runs are served, and the second is stale, or neither is. Only a change to what PostgreSQL does would tell them apart: it would have to stop
@@ -46,13 +51,15 @@ or risk being older, and skipping that wait is all that the setting does. It is 
 `a_commit_through_the_one_link_that_is_left_ends_reads_without_a_lease` and `a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged`.
 For the first cache and the last, `a_node_that_has_not_heard_of_the_first_cache_holds_its_commits` and
 `a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone`, and `a_node_that_slept_through_the_last_cache_waits_out_the_leases`.
-For members that come and go, `a_node_that_joins_in_an_outage_does_not_stop_reads`, `an_outage_does_not_hide_the_commit_of_a_node_that_has_left`
-and `an_outage_does_not_hide_the_commit_of_a_node_that_has_restarted`.
+For members that come and go, `an_outage_does_not_hide_the_commit_of_a_node_that_has_left`, `an_outage_does_not_hide_the_commit_of_a_node_that_has_restarted`
+and `an_outage_does_not_hide_the_commit_of_a_drained_node_that_is_cut_off`, and in `freshness/outage.rs`,
+`a_node_that_joins_in_an_outage_is_believed_if_the_rest_agreed_when_it_started`.
 For two outages, `a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next`.
 `only_a_session_that_asks_may_go_back_and_never_behind_its_own_write` holds the setting to its limits.
 
 **Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.
 Caches are not served through an outage if a node is down, is cut off or takes over a second to be restarted too, or if they were already lacking an acknowledged commit.
+A commit through a drained node that is cut off is made, but its session ends some seconds later without an answer.
 For a second after the last cache has gone, relayed reads wait as commits do.
 Each node sends each voter five small messages a second, or ten while there is no cache.
 `follow.enter`, `follow.vacancy`, `follow.promise` and `follow.cacheless` replace the request `follow.reach`.

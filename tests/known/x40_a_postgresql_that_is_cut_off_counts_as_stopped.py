@@ -1,6 +1,6 @@
 """If a PostgreSQL is cut off from every node, caches go on answering, and lack what is written straight to it. Needs PostgreSQL 15.
 
-What happens: the nodes take it to have stopped, and serve the sessions that are open. Commits through a node are never missed.
+What happens: the nodes take it to have stopped, and serve the sessions that are open. Commits through a member are never missed.
 What should: no answer is over a second old.
 Cause: to the nodes such a cut looks just like a crash, through which caches are meant to be served. See follow/src/freshness/outage.rs.
 """

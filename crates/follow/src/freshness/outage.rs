@@ -8,6 +8,7 @@
 //!
 //! A member that has just started, or has left, cannot answer for what it acknowledged before. The node
 //! that asks has to know that it shows all of that: by a barrier, or by promises that still held then.
+//! One that has left may still be running, so a node that is being drained makes sure that it has not.
 //!
 //! Invariant: a commit is acknowledged only once every promise whose epoch lacks it has run out.
 
@@ -33,8 +34,10 @@ const SUSPICIOUS: Duration = Duration::from_millis(400);
 const PING_PATIENCE: Duration = Duration::from_millis(450);
 /// Between pings, so that a PostgreSQL that is struggling gets few from each node.
 const PING_PAUSE: Duration = Duration::from_millis(100);
+/// For the sequencer to say that a node is still a member. It outlasts an election.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(5);
 
-/// PostgreSQL was lost before the caches had a commit, and they are being read without it.
+/// The caches lack a commit, and may be read without it while PostgreSQL is lost.
 #[derive(Debug)]
 pub struct Withheld;
 
@@ -65,6 +68,24 @@ struct Promises {
     /// When it made the last. Its start counts as one: those from before are forgotten, and other
     /// nodes may be counting on all members' promises without having heard of a new member.
     last_made: LocalTime,
+}
+
+impl Promises {
+    /// For a node whose `epoch` shows what was committed before `covered`.
+    fn offer(&self, covered: LocalTime, epoch: Epoch, uptime: Duration) -> Option<Promise> {
+        let has_forgotten = self.has_past && covered == LocalTime::default();
+        let is_shown = self.last_commit.is_none_or(|last| last < covered);
+        is_shown.then(|| Promise { epoch, uptime: has_forgotten.then_some(uptime) })
+    }
+}
+
+impl Promise {
+    /// Whether what its maker may have forgotten is shown by a node that lacks only what was
+    /// acknowledged in the last `unvouched`.
+    fn suffices(&self, unvouched: Duration) -> bool {
+        // Clocks run at slightly different rates, which adds up in a long outage.
+        self.uptime.is_none_or(|uptime| unvouched < uptime - uptime / 100)
+    }
 }
 
 impl Freshness {
@@ -106,7 +127,21 @@ impl Freshness {
         if !left.is_zero() {
             sleep(left).await;
         }
-        Ok(())
+        if is_shown() { Ok(()) } else { self.confirm_membership().await }
+    }
+
+    /// A drained node is retired once it is silent, and is then asked for no promise. If that comes after
+    /// this call, the rest need a barrier from later still.
+    async fn confirm_membership(&self) -> Result<(), Withheld> {
+        let cluster = &self.0.cluster;
+        let is_draining = || cluster.membership().node(cluster.node_id()).map(|it| it.draining);
+        if is_draining() == Some(false) {
+            return Ok(());
+        }
+        match timeout(MEMBER_PATIENCE, cluster.confirmed()).await {
+            Ok(Ok(_)) if is_draining().is_some() => Ok(()),
+            _ => Err(Withheld),
+        }
     }
 
     fn members(&self) -> Vec<NodeId> {
@@ -131,26 +166,16 @@ impl Freshness {
             return None;
         }
         let mut promises = promises.lock();
-        let past = self.epoch_after(LocalTime::default());
-        let epoch = match promises.last_commit {
-            Some(last) => self.epoch_after(last)?,
-            None => past.unwrap_or(Epoch(0)),
-        };
+        // In this order, since the epoch is raised first.
+        let (covered, epoch) = (self.covered(), Epoch(self.0.epoch.load(Acquire)));
+        let promise = promises.offer(covered, epoch, self.0.host.uptime())?;
         promises.last_made = self.now();
-        let uptime = (promises.has_past && past.is_none()).then(|| self.0.host.uptime());
-        Some(Promise { epoch, uptime })
+        Some(promise)
     }
 
     /// This node's epoch shows all that any node had acknowledged before then.
     fn vouched_until(&self) -> LocalTime {
         self.covered().max(LocalTime(self.0.outage.vouched_until.load(Acquire)))
-    }
-
-    /// Whether this node shows what the maker of `promise` may have forgotten.
-    fn completes(&self, promise: &Promise) -> bool {
-        // Clocks run at slightly different rates, which adds up in a long outage.
-        let unvouched = self.now().since(self.vouched_until());
-        promise.uptime.is_none_or(|uptime| unvouched < uptime - uptime / 100)
     }
 
     /// Returns when a member was last found to have left.
@@ -175,7 +200,8 @@ impl Freshness {
             let address = cluster.membership().address(*id).cloned().ok_or(())?;
             let question = AskPromise { members: members.clone() };
             let promise = host.call(&address, question, LEASE).await.ok().flatten();
-            let Promise { epoch, .. } = promise.filter(|it| self.completes(it)).ok_or(())?;
+            let unvouched = self.now().since(self.vouched_until());
+            let Promise { epoch, .. } = promise.filter(|it| it.suffices(unvouched)).ok_or(())?;
             cluster.wait_settled(epoch).await;
             self.0.epoch.fetch_max(epoch.0, Release);
             Ok::<(), ()>(())
@@ -246,5 +272,37 @@ async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
             !matches!(error.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
         }
         Err(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEVER: LocalTime = LocalTime(0);
+
+    #[test]
+    fn a_node_that_joins_in_an_outage_is_believed_if_the_rest_agreed_when_it_started() {
+        let joiner = Promises { has_past: true, ..Promises::default() };
+        let promise = joiner.offer(NEVER, Epoch(0), 3 * LEASE).unwrap();
+        // The last promises still hold, or ran out after it started.
+        assert!(promise.suffices(Duration::ZERO) && promise.suffices(2 * LEASE));
+        // Before it started, it may have acknowledged what nobody vouches for.
+        assert!(!promise.suffices(3 * LEASE) && !promise.suffices(4 * LEASE));
+    }
+
+    #[test]
+    fn a_node_answers_for_its_past_if_it_has_none_or_has_passed_a_barrier() {
+        for (has_past, covered) in [(false, NEVER), (true, LocalTime(1))] {
+            let promises = Promises { has_past, ..Promises::default() };
+            assert!(promises.offer(covered, Epoch(7), LEASE).unwrap().suffices(Duration::MAX));
+        }
+    }
+
+    #[test]
+    fn a_promise_needs_a_barrier_from_after_the_last_commit() {
+        let promises = Promises { last_commit: Some(LocalTime(5)), ..Promises::default() };
+        let epoch = |covered| promises.offer(covered, Epoch(7), LEASE).map(|it| it.epoch);
+        assert_eq!([NEVER, LocalTime(5), LocalTime(6)].map(epoch), [None, None, Some(Epoch(7))]);
     }
 }

@@ -340,37 +340,6 @@ async fn a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone() {
     tokio::join!(run(&dropper, "DROP CACHE c"), write);
 }
 
-#[tokio::test]
-async fn a_node_that_joins_in_an_outage_does_not_stop_reads() {
-    // On a busy machine the nodes' agreement may lapse just as it starts, so it is tried until that does not.
-    until("a read after a node has joined", async || {
-        let mut pair = Pair::start(3).await;
-        run(&pair.through(0, "app").await, TABLE).await;
-        let mut readers = Vec::new();
-        for _ in 0..15 {
-            readers.push(pair.through(0, "app").await);
-            pair.expect_cached(&readers[readers.len() - 1], READ, "0").await;
-        }
-        // One that reads while the nodes have yet to agree loses its session.
-        let mut is_served = async || {
-            while let Some(reader) = readers.pop() {
-                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-                if answer(&reader, READ).await == "0" {
-                    return true;
-                }
-            }
-            false
-        };
-        pair.postgres.stop();
-        is_served().await;
-        pair.cluster.grow(4);
-        // Promises from before it joined have then run out.
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        is_served().await
-    })
-    .await;
-}
-
 /// Has the last node acknowledge a commit that the caches lack, does `forget`, and stops PostgreSQL.
 async fn read_after_a_commit_is_forgotten(nodes: usize, forget: impl AsyncFnOnce(&Cluster)) {
     let pair = Pair::start(nodes).await;
@@ -401,13 +370,44 @@ async fn an_outage_does_not_hide_the_commit_of_a_node_that_has_left() {
         let peer = cluster.describe(3, "peer");
         succeed(&mut tributary(&format!("drain --peer {peer}")));
         cluster.kill(3);
-        until("the node to be forgotten", async || {
-            let status = tool(cluster, "status").output().unwrap();
-            status.status.success() && !String::from_utf8_lossy(&status.stdout).contains(&peer)
-        })
-        .await;
+        until_forgotten(cluster, &peer).await;
     })
     .await;
+}
+
+async fn until_forgotten(cluster: &Cluster, peer: &str) {
+    until("the node to be forgotten", async || {
+        let status = tool(cluster, "status").output().unwrap();
+        status.status.success() && !String::from_utf8_lossy(&status.stdout).contains(peer)
+    })
+    .await;
+}
+
+/// It is cut off by never running while the others do.
+#[tokio::test]
+async fn an_outage_does_not_hide_the_commit_of_a_drained_node_that_is_cut_off() {
+    let pair = Pair::start(4).await;
+    let (writer, admin) = (pair.through(3, "app").await, pair.direct("postgres").await);
+    let peer = pair.cluster.describe(3, "peer");
+    run(&writer, TABLE).await;
+    succeed(&mut tributary(&format!("drain --peer {peer}")));
+    // It acknowledges commits for as long as it is in touch, even if the caches are behind.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&writer, "UPDATE t SET n = 0").await;
+    run(&admin, "COMMIT").await;
+    pair.cluster.signal(3, Signal::STOP);
+    until_forgotten(&pair.cluster, &peer).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let reader = pair.through(0, "app").await;
+    pair.expect_cached(&reader, READ, "0").await;
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    (0..3).for_each(|node| pair.cluster.signal(node, Signal::STOP));
+    pair.cluster.signal(3, Signal::CONT);
+    let is_acknowledged = writer.batch_execute("UPDATE t SET n = 1").await.is_ok();
+    pair.postgres.stop();
+    (0..3).for_each(|node| pair.cluster.signal(node, Signal::CONT));
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    assert!(answer(&reader, READ).await != "0" || !is_acknowledged);
 }
 
 /// The node that is stopped last stands for one that is cut off, and reads until its lease ends.
