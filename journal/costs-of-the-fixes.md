@@ -38,12 +38,24 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - Statements have [a budget of memory](bugs/s3-one-client-exhausted-memory.md), each and together. A drained node [works again](bugs/d11-drained-nodes-took-replicas-again.md) only with an empty directory.
 - In front of a PostgreSQL, any node's failure [holds commits once](bugs/f9-a-stalled-node-kept-its-lease.md), for up to a second, and a time zone whose rules differ in any year
   [is relayed](bugs/a-cache-had-other-time-zone-rules-than-postgresql.md).
-- A role that may only read [cannot import](bugs/x16-import-ran-an-index-made-meanwhile.md) another role's table that has a generated column.
+- In front of a PostgreSQL, caches are served through its outage [only while every node agrees](bugs/x40-caches-lacked-acknowledged-commits.md), so not beside a node that is down, nor after a slow restart.
+  A commit that the outage catches is not acknowledged. The first start after an upgrade [copies every table again](bugs/a-new-slot-overlooked-a-migration.md).
+- A role that may only read [cannot import](bugs/import-by-a-reader-left-out-generated-columns.md) another role's table whose generated column uses a function, type or collation that is not built in.
+- A node [reads its whole store](bugs/x90-up-beside-unread-damage.md) before it is `up`, and serves meanwhile. With 1.9 GB in memory that took 2.6 s, where it was 1 s. On a disk it takes longer.
+- If most nodes' logs are [cut short, missing](bugs/z21-logs-that-all-fell-short-went-on.md) or older than their stores, the cluster stops until it is given `--accept-data-loss`, even if another node has everything.
+- After an accepted loss, [all caches and indexes are built again](bugs/indexes-outlived-an-accepted-loss.md), and writes that need a `UNIQUE` get `40001` meanwhile. A cluster that accepted one under an earlier version does that once.
+- Writes [wait for up to 3 s](bugs/hits-waited-beside-a-very-large-write.md) behind a very large one, and for up to 4 s for [a lagging node that goes deaf](bugs/x12-overload-made-results-stale.md).
+  They take [one more round trip](bugs/p9-cutoffs-named-no-clock.md) just after the sequencer's election. One across shards [gets `40001` at once](bugs/z1-a-lost-shard-stopped-the-others.md) when one of them is lost.
+- An index that lagged [takes twice the room](bugs/x50-a-lagging-index-took-its-caches-keys.md) while it is mended. Beside `--cache-memory`, a node may hold 32 MiB of
+  [shared lookups](bugs/k20-herd-in-lists-that-cannot-be-split.md) and 128 MiB of [changes for a slow maintainer](bugs/k5-keys-left-a-starved-node.md).
+- On an overloaded node, [a client that has just joined](bugs/x13-a-crash-churned-the-survivors.md) waits up to four times as long as it did.
+- DDL and `COPY` [obey a `statement_timeout`](bugs/ddl-and-copy-ignored-the-timeout.md) that the client has set. A backup that cannot succeed [takes minutes to say so](bugs/backups-failed-in-storms.md).
 
 ## Formats
 
-- The peers' protocol went from 4 to 6, so all nodes are stopped for the upgrade.
-- Data directories went from format 3 to 5. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
+- The peers' protocol went from 4 to 7, so all nodes are stopped for the upgrade.
+- Data directories went from format 3 to 6. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
+- A store's directory has one more file, a twin of the log's end mark. `tributary restore` must be of the nodes' version.
 - A session's token is eight digits longer. Earlier ones are still taken.
 - Every node now keeps the catalog on its disk, with the roles' password verifiers.
 - `--skip-entry` takes [the entry's checksum](bugs/b5-skip-entry-outlives-cluster.md) too.
