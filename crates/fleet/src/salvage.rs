@@ -72,10 +72,12 @@ impl Stock {
         silent.all(|it| it.draining && !shard.replication.involves(it.id))
     }
 
-    /// Whether `tributary resume` has reached a replica that now waits only for a better log.
+    /// Whether `tributary resume` has reached a replica that now waits only for a better log, which has
+    /// answered too. That log's own word will not do: if it is cut off, the voters go on without it.
     fn is_urged(&self, shard: ShardId) -> bool {
-        self.of(shard).any(|(_, it)| it.remains.gives_way && it.remains.is_trusted)
-            && self.has(shard)
+        let mut all = self.of(shard).map(|(_, it)| &it.remains);
+        let best = all.clone().filter_map(|it| it.logged).max();
+        self.has(shard) && all.any(|it| it.gives_way && it.is_trusted && it.logged < best)
     }
 
     fn has(&self, shard: ShardId) -> bool {

@@ -25,6 +25,7 @@ use super::Replica;
 use super::fork::LEAST_LEAP;
 use crate::EntryId;
 use crate::driver::Turn;
+use crate::recovery::Evidence;
 use crate::wire::{Body, Envelope, Standing};
 
 impl Replica {
@@ -35,8 +36,17 @@ impl Replica {
         let mut others = self.holders().unwrap_or_default();
         others.extend(self.recovery.newest.seats.keys().cloned());
         others.remove(self.address());
-        let committed = self.committed_by(u64::MAX).unwrap_or(self.applied.entry);
+        let committed = self.irreplaceable_entry();
         others.into_iter().for_each(|other| self.tell(other, Body::Spare(committed), turn));
+    }
+
+    /// Our last committed entry, or the zeroth in a group that goes without evidence from elsewhere.
+    /// That is the sequencer, whose lost entries are made up for, so that no node need stop for them.
+    fn irreplaceable_entry(&self) -> EntryId {
+        match self.group.goal.lock().as_ref().map(|it| it.evidence) {
+            Some(Evidence::NoVoterWasBlank) => EntryId::default(),
+            _ => self.committed_by(u64::MAX).unwrap_or(self.applied.entry),
+        }
     }
 
     pub(super) fn answer_spare(&self, spare: &Address, theirs: EntryId, turn: &mut Turn) {

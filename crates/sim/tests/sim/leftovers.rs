@@ -6,6 +6,7 @@ use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::ShardId;
 use tributary_host::Address;
+use tributary_replica::GroupId;
 use tributary_sim::{Disk, Layout};
 use tributary_value::SqlState;
 
@@ -378,6 +379,44 @@ async fn a_shard_that_is_resumed_without_a_node_still_goes_on_from_the_best_log(
     }
 }
 
+/// Cuts off the best log's node this long after a resume, or as soon as it leads. If the voters then
+/// take a write without it, it must not lead too.
+async fn cut_off_the_best_log(delay: Duration) {
+    let (stage, [voter, leaver]) = leave_the_best_log_without_a_vote(0).await;
+    let (fleet, missing) = (&stage.fleet, (0..9).find(|it| ![voter, leaver].contains(it)));
+    let leads = || {
+        let remains = fleet.node(leaver).map(|node| node.replicas.remains().unwrap());
+        remains.is_some_and(|all| all.get(&ShardId(1).group()).is_some_and(|it| it.leads))
+    };
+    run_all_but(&stage, missing).await;
+    let cut = async {
+        let end = Instant::now() + delay;
+        while Instant::now() < end && !leads() {
+            sleep(SECOND / 1000).await;
+        }
+        fleet.network.isolate(&fleet.address(leaver));
+    };
+    _ = join(fleet.resume_service(voter), cut).await;
+    run_all_but(&stage, missing).await;
+    let is_taken = stage.try_on(voter, "INSERT INTO threads VALUES (1000, 0, 0)").await.is_ok();
+    assert!(is_taken || leads(), "the shard has no leader, after {delay:?}");
+    assert!(!(is_taken && leads()), "the shard has two leaders, after {delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_better_log_that_is_cut_off_after_a_resume_does_not_go_on_alone() {
+    for seconds in 1..4 {
+        cut_off_the_best_log(seconds * SECOND).await;
+    }
+}
+
+/// An open bug, in the README's known issues. The voters do not learn that it has gone on.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two leaders")]
+async fn a_better_log_that_is_cut_off_just_as_it_goes_on_alone_is_the_only_leader() {
+    cut_off_the_best_log(30 * SECOND).await;
+}
+
 /// The shard goes on without the best log, and takes some writes before that returns.
 async fn expect_a_late_log_to_be_kept(layout: Layout, writes: usize) {
     for ticks in 0..8 {
@@ -418,6 +457,64 @@ async fn a_better_log_is_not_erased_although_the_shard_has_discarded_that_part_o
     let mut layout = Layout::default();
     (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
     expect_a_late_log_to_be_kept(layout, 20).await;
+}
+
+/// The leader of the sequencer, or else of the only shard, dies, and its replica is rebuilt elsewhere.
+/// Returns its node, the group's replicas, and every disk as it was before the first write.
+async fn replace_a_leader(of_sequencer: bool) -> (Stage, usize, Vec<usize>, Vec<Disk>) {
+    let mut layout = Layout { nodes: 10, shards: 1, ..Layout::default() };
+    layout.config.cluster.rebuild_after = 2 * SECOND;
+    layout.config.replicas.retained_bytes = 128 << 20;
+    let stage = Stage::with(layout).await;
+    let fleet = &stage.fleet;
+    let old = Vec::from_iter((0..10).map(|it| fleet.copy_disk(it)));
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+    let group = || match (fleet.membership().unwrap(), of_sequencer) {
+        (membership, true) => membership.sequencer().clone(),
+        (membership, false) => membership.shard(ShardId(1)).unwrap().replication.clone(),
+    };
+    let spare = fleet.machine_of(group().leader.unwrap()).unwrap();
+    fleet.network.isolate(&fleet.address(spare));
+    _ = timeout(SECOND, stage.try_on(spare, "UPDATE threads SET score = 1")).await;
+    fleet.kill(spare);
+    fleet.network.heal();
+    sleep(25 * SECOND).await;
+    let members = Vec::from_iter(group().replicas.iter().map(|id| fleet.machine_of(*id).unwrap()));
+    assert!(!members.contains(&spare));
+    (stage, spare, members, old)
+}
+
+async fn expect_release(stage: &Stage, spare: usize, group: GroupId) {
+    run_all_but(stage, Some(spare)).await;
+    stage.fleet.boot(spare);
+    sleep(20 * SECOND).await;
+    assert_eq!(stage.fleet.network.take_failures(), []);
+    assert!(!stage.fleet.node(spare).unwrap().replicas.remains().unwrap().contains_key(&group));
+    stage.forget_epoch();
+    assert_eq!(stage.on(spare, "SELECT count(*) FROM threads").await, "300");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_missed_a_harmless_resume_is_released() {
+    let (stage, spare, members, _) = replace_a_leader(false).await;
+    let fleet = &stage.fleet;
+    let others = || (0..10).filter(|it| *it != spare);
+    others().for_each(|node| fleet.cut_power(node));
+    others().filter(|it| *it != members[0]).for_each(|node| fleet.boot(node));
+    sleep(5 * SECOND).await;
+    fleet.resume_service(members[1]).await.unwrap();
+    expect_release(&stage, spare, ShardId(1).group()).await;
+}
+
+/// Its entries are lost to the group, but the shards and the nodes have made up for them.
+#[tokio::test(start_paused = true)]
+async fn a_spare_of_a_sequencer_that_has_been_rebuilt_is_released() {
+    let (stage, spare, members, old) = replace_a_leader(true).await;
+    members.iter().for_each(|node| stage.fleet.swap_disk(*node, old[*node].image()));
+    members.iter().for_each(|node| stage.fleet.boot(*node));
+    sleep(8 * SECOND).await;
+    _ = stage.fleet.resume_service(members[1]).await;
+    expect_release(&stage, spare, GroupId(0)).await;
 }
 
 /// An open bug, in the README's known issues. Only one of the rows that share a value has its claim.
