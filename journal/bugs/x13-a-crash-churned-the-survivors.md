@@ -36,7 +36,13 @@ gets one turn in four (`queue.rs`). A new client prepares one statement in each 
 **Tests.** In `host/src/workers/tests.rs`, `workers_keep_off_each_others_cores_only_while_they_are_busy` and `a_crowd_that_joins_a_busy_node_does_not_hold_up_its_regulars`.
 In `node/tests/sessions.rs`, `a_new_client_prepares_one_statement_in_each_turn`.
 
+**Two bugs of that fix**, found by reading. A node that met damaged data on a busy worker restarted itself from that thread, so the new process had only that worker's cores, by default one,
+and one worker (`a_node_that_fails_on_a_busy_worker_can_restart_on_all_its_cores`). And threads that were stuck in long tasks all stayed on their worker's core, with the one that replaced
+them (`a_thread_that_is_stuck_in_a_task_is_not_kept_to_its_workers_cores`). Both now get all of the process's cores back.
+
 **Cost.** On an overloaded node a latecomer waits longer than it did, up to four times if most clients are not. A busy worker cannot leave its share of the cores when another program takes those.
+For one node on four cores at 45,000 requests a second, in three runs of each build: beside two programs that never sleep, a count's p99 rose from 1.4–3.2 ms to 4.7–5.3. Three clients with costly
+statements finished 29 to 39 of them instead of 42 to 47, while that p99 fell from 3.1–13.6 ms to 0.9–4.1. Three nodes that shared four cores showed no clear change in latency, with or without such programs.
 A node with `--no-polling` gets neither of the first two changes. No format or protocol changed.
 
 **Not fixed.** The scenario met every bar in only one run of three. These are all the runs of `bench crash --nodes 5` with the old code and the final one, 94 to 98% full, on 32-core virtual machines.

@@ -198,6 +198,8 @@ impl Transport for Tcp {
     }
 
     fn fail(&self, _host: &Host, _reason: String) {
+        // A process that restarts itself keeps the cores of the thread that does so.
+        crate::workers::use_any_core();
         (self.last_act)();
         std::process::abort();
     }

@@ -7,9 +7,9 @@
 //! and a worker that polls keeps to its own. A quiet node leaves the choice to the kernel.
 //!
 //! Invariant: only workers are confined. A new thread inherits the cores of the one that starts it,
-//! so any that a worker may start begins with [`use_any_core`].
+//! so any that a worker may start begins with [`use_any_core`]. A relieved thread is [`release`]d.
 
-use rustix::process::getpid;
+use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Whether one worker's thread keeps to its own cores. It ceases to when this is dropped.
@@ -27,7 +27,7 @@ impl Confinement {
     /// Calls the kernel only for a change.
     pub fn set(&mut self, is_on: bool) {
         if std::mem::replace(&mut self.is_on, is_on) != is_on {
-            move_to(|all| if is_on { deal(all, self.worker, self.workers) } else { all });
+            move_to(None, |all| if is_on { deal(all, self.worker, self.workers) } else { all });
         }
     }
 }
@@ -40,13 +40,18 @@ impl Drop for Confinement {
 
 /// Lets this thread run on all the cores of the process, even if a busy worker has started it.
 pub fn use_any_core() {
-    move_to(|all| all);
+    move_to(None, |all| all);
+}
+
+/// Lets a worker's thread that is stuck in a task leave its cores to the one that replaces it.
+pub fn release(thread: Pid) {
+    move_to(Some(thread), |all| all);
 }
 
 /// The main thread is never confined, so it tells which cores the process has at present. If the
-/// kernel refuses, this thread only stays where it was allowed before.
-fn move_to(choose: impl FnOnce(CpuSet) -> CpuSet) {
-    _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &choose(all)));
+/// kernel refuses, the thread only stays where it was allowed before.
+fn move_to(thread: Option<Pid>, choose: impl FnOnce(CpuSet) -> CpuSet) {
+    _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(thread, &choose(all)));
 }
 
 /// One worker's share. Where there are not enough to go round, all share all.

@@ -12,14 +12,15 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::thread::{Pid, gettid};
 use tokio::runtime::Handle;
 
-use super::{Workers, worker};
+use super::{Workers, cores, worker};
 
 /// The overseer looks this often for a while after it has relieved a thread, and otherwise naps.
 const ALERT_PERIOD: Duration = Duration::from_millis(3);
@@ -48,6 +49,8 @@ pub fn is_one_too_many() -> bool {
 pub struct Duty {
     crew: &'static Crew,
     worker: usize,
+    /// Known before its first task.
+    thread: OnceLock<Pid>,
     /// Odd while the thread is in a task.
     beat: AtomicU64,
     /// The beat of the last task that could be refused.
@@ -118,9 +121,17 @@ impl Crew {
 
     /// Puts a spare thread, or a new one, to work.
     fn staff(&'static self, worker: usize) -> io::Result<Arc<Duty>> {
-        let (beat, asked, is_relieved, is_counted, is_surplus) = Default::default();
-        let duty =
-            Arc::new(Duty { crew: self, worker, beat, asked, is_relieved, is_counted, is_surplus });
+        let (thread, beat, asked, is_relieved, is_counted, is_surplus) = Default::default();
+        let duty = Arc::new(Duty {
+            crew: self,
+            worker,
+            thread,
+            beat,
+            asked,
+            is_relieved,
+            is_counted,
+            is_surplus,
+        });
         let spare = self.spares.lock().pop().map(|(_, thread)| thread);
         let thread = spare.map_or_else(|| self.hire(), Ok)?;
         thread.send(duty.clone()).map_err(io::Error::other)?;
@@ -133,6 +144,7 @@ impl Crew {
         let serve = move || {
             crate::recycling::recycle();
             while let Some(duty) = self.await_duty(&duties) {
+                duty.thread.get_or_init(gettid);
                 DUTY.set(Some(duty.clone()));
                 self.runtime.block_on(worker::work(self.workers, duty.worker, &duty));
                 self.spares.lock().push((std::thread::current().id(), own.clone()));
@@ -187,6 +199,7 @@ impl Crew {
         };
         let stuck = std::mem::replace(duty, next);
         stuck.is_relieved.store(true, std::sync::atomic::Ordering::SeqCst);
+        stuck.thread.get().copied().into_iter().for_each(cores::release);
         // It may have just finished, and gone to sleep on the sockets that the other now needs.
         self.workers.all[stuck.worker].sockets.interrupt();
         true

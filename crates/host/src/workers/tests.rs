@@ -230,6 +230,49 @@ async fn workers_keep_off_each_others_cores_only_while_they_are_busy() {
     until(&|cores| cores == [all, all]).await;
 }
 
+/// Makes the workers busy, and runs `then` on one that is keeping to its own cores.
+async fn when_confined(workers: &'static Workers, then: impl Fn() + Send + Sync + 'static) {
+    let (all, then) = (own_cores(), Arc::new(then));
+    let attempt = || {
+        let then = then.clone();
+        run(workers, async move { (all.count() < 2 || own_cores() != all).then(&*then) })
+    };
+    workers.set_polling(true);
+    in_time(async { while attempt().await.is_none() {} }).await;
+}
+
+#[tokio::test]
+async fn a_thread_that_is_stuck_in_a_task_is_not_kept_to_its_workers_cores() {
+    let (workers, all) = (workers(2), own_cores());
+    let stick = move || {
+        while own_cores() != all {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    when_confined(workers, stick).await;
+    workers.set_polling(false);
+}
+
+#[tokio::test]
+async fn a_node_that_fails_on_a_busy_worker_can_restart_on_all_its_cores() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (sender, mut cores) = tokio::sync::mpsc::unbounded_channel();
+    // Like a restart, this never returns.
+    let last_act = move || {
+        sender.send(own_cores()).unwrap();
+        loop {
+            std::thread::park();
+        }
+    };
+    let host = crate::tcp::serve_with(listener, "node:1".into(), None, None, last_act).unwrap();
+    let (workers, all) = (workers(2), own_cores());
+    tokio::select! {
+        () = when_confined(workers, move || host.fail("damaged data")) => panic!("it went on"),
+        cores = cores.recv() => assert_eq!(cores, Some(all)),
+    }
+    workers.set_polling(false);
+}
+
 /// Clients are served while six tasks stick. Returns whether the last is then one too many.
 async fn is_last_of_six_refused(can_others_be_refused: bool) -> bool {
     let (workers, mut stuck) = (workers(1), Vec::new());
