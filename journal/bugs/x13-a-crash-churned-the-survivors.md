@@ -40,7 +40,7 @@ In `node/tests/sessions.rs`, `a_new_client_prepares_one_statement_in_each_turn`.
 and one worker (`a_node_that_fails_on_a_busy_worker_can_restart_on_all_its_cores`). And threads that were stuck in long tasks all stayed on their worker's core, with the one that replaced
 them (`a_thread_that_is_stuck_in_a_task_is_not_kept_to_its_workers_cores`). Both now get all of the process's cores back.
 
-**Cost.** On an overloaded node a latecomer waits longer than it did, up to four times if most clients are not. A busy worker cannot leave its share of the cores when another program takes those.
+**Cost.** On an overloaded node a latecomer waits up to four times as long as it did, if most clients are latecomers. If few are, they wait less, and the others up to a third longer. A busy worker cannot leave its share of the cores when another program takes those.
 For one node on four cores at 45,000 requests a second, in three runs of each build: beside two programs that never sleep, a count's p99 rose from 1.4–3.2 ms to 4.7–5.3. Three clients with costly
 statements finished 29 to 39 of them instead of 42 to 47, while that p99 fell from 3.1–13.6 ms to 0.9–4.1. Three nodes that shared four cores showed no clear change in latency, with or without such programs.
 A node with `--no-polling` gets neither of the first two changes. No format or protocol changed.
