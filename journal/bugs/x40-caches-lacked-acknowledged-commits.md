@@ -54,7 +54,8 @@ For the first cache and the last, `a_node_that_has_not_heard_of_the_first_cache_
 For members that come and go, `an_outage_does_not_hide_the_commit_of_a_node_that_has_left`, `an_outage_does_not_hide_the_commit_of_a_node_that_has_restarted`
 and `an_outage_does_not_hide_the_commit_of_a_drained_node_that_is_cut_off`, and in `freshness/outage.rs`,
 `a_node_that_joins_in_an_outage_is_believed_if_the_rest_agreed_when_it_started`.
-For two outages, `a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next`.
+For two outages, in the same file, `a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next`.
+`commits_do_not_wait_out_leases_that_nobody_holds`, in `freshness/mod.rs`, runs the register in simulated time.
 `only_a_session_that_asks_may_go_back_and_never_behind_its_own_write` holds the setting to its limits.
 
 **Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.

@@ -226,3 +226,61 @@ impl Freshness {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+
+    use tributary_schema::{Catalog, Server, Tls, Wanted};
+    use tributary_shard::testing::{Setup, TestCluster, TestNode};
+
+    use super::*;
+
+    fn with_a_cache(catalog: &Catalog) -> Catalog {
+        let (host, port, database, user, password) = Default::default();
+        let server = Server { host, port, database, user, password, tls: Tls::Disable };
+        let mut catalog = crate::catalog::begin(catalog, server);
+        let (sql, tables, problem) = Default::default();
+        let upstream = Arc::make_mut(catalog.upstream.as_mut().unwrap());
+        upstream.caches.insert("c".into(), Wanted { sql, tables, problem });
+        catalog
+    }
+
+    /// Renews its lease, and plays a follower that passes barriers while it `is_flowing`.
+    fn start(TestNode { host, cluster, .. }: TestNode, is_flowing: Arc<AtomicBool>) -> Freshness {
+        let node = Freshness::new(host.clone(), cluster);
+        node.answer_peers();
+        host.on_request(move |_, Barrier { .. }, responder| {
+            if is_flowing.load(Acquire) {
+                responder.reply(Epoch(0));
+            }
+        });
+        let renewing = node.clone();
+        host.spawn(async move {
+            loop {
+                tokio::join!(renewing.renew(), sleep(RENEWAL));
+            }
+        });
+        node
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn commits_do_not_wait_out_leases_that_nobody_holds() {
+        let cluster = TestCluster::start(Setup::default()).await;
+        cluster.define(with_a_cache(&cluster.node(0).await.cluster.catalog())).await;
+        let (is_flowing, mut nodes) = (Arc::new(AtomicBool::new(true)), Vec::new());
+        for node in 0..3 {
+            nodes.push(start(cluster.node(node).await, is_flowing.clone()));
+        }
+        sleep(2 * LEASE).await;
+        assert!(nodes.iter().all(Freshness::is_leased));
+        cluster.network.kill(&TestCluster::address(2));
+        is_flowing.store(false, Release);
+        sleep(5 * LEASE).await;
+
+        // No ping is sent here, so the commit also waits for a verdict on PostgreSQL.
+        let began = Instant::now();
+        nodes[0].await_everywhere().await.unwrap();
+        assert!(began.elapsed().as_millis() < 900, "{:?}", began.elapsed());
+    }
+}

@@ -58,6 +58,37 @@ pub struct Outage {
     promises: Mutex<Promises>,
 }
 
+impl Outage {
+    fn is_alone(&self, now: LocalTime) -> bool {
+        (self.heard_until.load(Acquire)..self.agreed_until.load(Acquire)).contains(&now.0)
+    }
+
+    fn has_sign_of_postgresql(&self, now: LocalTime) -> bool {
+        self.is_reached.load(Acquire) || now.0 < self.heard_until.load(Acquire)
+    }
+
+    fn note_reply(&self, now: impl FnOnce() -> LocalTime) {
+        if self.is_lost.load(Relaxed) {
+            // It outlasts the wait of a commit that is in this reply.
+            self.heard_until.store(now().plus(2 * LEASE).0, Release);
+        }
+    }
+
+    /// Takes in whether a ping succeeded, or `None` if the caches are current and none was sent.
+    async fn note_ping(&self, is_reached: Option<bool>, seek_agreement: impl Future<Output = ()>) {
+        if is_reached.is_none() {
+            // What was heard as one outage ended must not hold up the promises for the next.
+            self.heard_until.store(0, Release);
+        }
+        self.is_reached.store(is_reached == Some(true), Release);
+        match is_reached {
+            Some(false) => seek_agreement.await,
+            _ => self.agreed_until.store(0, Release),
+        }
+        self.is_lost.store(is_reached == Some(false), Release);
+    }
+}
+
 /// Those that this node has made.
 #[derive(Default)]
 struct Promises {
@@ -90,16 +121,12 @@ impl Promise {
 
 impl Freshness {
     pub(super) fn is_alone(&self) -> bool {
-        let (outage, now) = (&self.0.outage, self.now().0);
-        (outage.heard_until.load(Acquire)..outage.agreed_until.load(Acquire)).contains(&now)
+        self.0.outage.is_alone(self.now())
     }
 
     /// A PostgreSQL that is too busy for a ping is still there.
     pub fn note_reply(&self) {
-        if self.0.outage.is_lost.load(Relaxed) {
-            // It outlasts the wait of a commit that is in this reply.
-            self.0.outage.heard_until.store(self.now().plus(2 * LEASE).0, Release);
-        }
+        self.0.outage.note_reply(|| self.now());
     }
 
     /// Returns once no promise stands in the way of acknowledging what was `committed` by then.
@@ -160,12 +187,11 @@ impl Freshness {
     /// None is made while there is a sign of PostgreSQL, or by a node that has no cache, and so keeps
     /// no note of its commits.
     fn promise(&self) -> Option<Promise> {
-        let Outage { is_reached, heard_until, promises, .. } = &self.0.outage;
-        let is_heard = self.now().0 < heard_until.load(Acquire);
-        if self.lag() <= SUSPICIOUS || is_reached.load(Acquire) || is_heard || !self.has_caches() {
+        let has_sign = self.0.outage.has_sign_of_postgresql(self.now());
+        if self.lag() <= SUSPICIOUS || has_sign || !self.has_caches() {
             return None;
         }
-        let mut promises = promises.lock();
+        let mut promises = self.0.outage.promises.lock();
         // In this order, since the epoch is raised first.
         let (covered, epoch) = (self.covered(), Epoch(self.0.epoch.load(Acquire)));
         let promise = promises.offer(covered, epoch, self.0.host.uptime())?;
@@ -228,18 +254,11 @@ impl Freshness {
             let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
                 Some(upstream) => Some(is_there(&upstream.server, &mut connection).await),
                 None => {
-                    // What was heard as one outage ended must not hold up the promises for the next.
-                    outage.heard_until.store(0, Release);
                     connection = None;
                     None
                 }
             };
-            outage.is_reached.store(is_reached == Some(true), Release);
-            match is_reached {
-                Some(false) => self.seek_agreement().await,
-                _ => outage.agreed_until.store(0, Release),
-            }
-            outage.is_lost.store(is_reached == Some(false), Release);
+            outage.note_ping(is_reached, self.seek_agreement()).await;
         }
     }
 }
@@ -277,9 +296,32 @@ async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const NEVER: LocalTime = LocalTime(0);
+
+    #[test]
+    fn a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next() {
+        // The clock stands still, so the reply never grows old by itself.
+        let (outage, now) = (Outage::default(), LocalTime(1));
+        let is_served_after_ping = |is_reached| {
+            let agree = async {
+                if !outage.has_sign_of_postgresql(now) {
+                    outage.agreed_until.store(now.plus(LEASE).0, Release);
+                }
+            };
+            outage.note_ping(is_reached, agree).now_or_never().unwrap();
+            outage.is_alone(now)
+        };
+        assert!(is_served_after_ping(Some(false)));
+        outage.note_reply(|| now);
+        // It counts for as long as the caches are behind.
+        assert_eq!([false, true, false].map(Some).map(is_served_after_ping), [false; 3]);
+        assert!(!is_served_after_ping(None));
+        assert!(is_served_after_ping(Some(false)));
+    }
 
     #[test]
     fn a_node_that_joins_in_an_outage_is_believed_if_the_rest_agreed_when_it_started() {

@@ -206,23 +206,6 @@ async fn a_node_that_alone_is_late_waits_out_the_leases_of_the_others() {
 }
 
 #[tokio::test]
-async fn commits_do_not_wait_out_leases_that_nobody_holds() {
-    let pair = Pair::start(3).await;
-    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
-    run(&client, TABLE).await;
-    pair.expect_cached(&client, READ, "0").await;
-    pair.cluster.kill(2);
-    run(&admin, "BEGIN; LOCK pg_enum").await;
-    // A write is tried until one is quick, so a busy machine only makes this take longer.
-    until("a commit that does not wait for a lease", async || {
-        let began = std::time::Instant::now();
-        run(&client, "UPDATE t SET n = n + 1").await;
-        began.elapsed().as_millis() < 900
-    })
-    .await;
-}
-
-#[tokio::test]
 async fn an_outage_does_not_hide_a_commit_that_was_acknowledged_before_it() {
     let pair = Pair::start(1).await;
     let (reader, writer) = (pair.through(0, "app").await, pair.through(0, "app").await);

@@ -284,37 +284,3 @@ async fn a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert!(answer(&reader, READ).await != "0" || !is_acknowledged);
 }
-
-#[tokio::test]
-async fn a_reply_at_the_end_of_one_outage_does_not_stop_reads_in_the_next() {
-    static IS_CUT: AtomicBool = AtomicBool::new(false);
-    // Only logins are cut, and so pings. A lock stops the follower, which is back as soon as that ends.
-    let pair = start(|tag, _| !(IS_CUT.load(SeqCst) && tag == 0)).await;
-    run(&pair.through(0, "app").await, &format!("{TABLE}; {CACHE}")).await;
-    let pause = |milliseconds| tokio::time::sleep(Duration::from_millis(milliseconds));
-    let (admin, direct) = (pair.direct("postgres").await, pair.direct("app").await);
-    let stall = async || {
-        run(&admin, "BEGIN; LOCK pg_enum").await;
-        run(&direct, "UPDATE t SET n = 0").await;
-    };
-    // On a busy machine the nodes may agree too late, so it is tried until they do not.
-    until("a read in an outage", async || {
-        let (reader, other) = (pair.through(0, "app").await, pair.through(0, "app").await);
-        pair.expect_cached(&reader, READ, "0").await;
-        IS_CUT.store(true, SeqCst);
-        stall().await;
-        pause(700).await;
-        _ = other.batch_execute("SHOW port").await;
-        run(&admin, "COMMIT").await;
-        pause(300).await;
-        stall().await;
-        pause(1050).await;
-        let before = pair.cached_reads(0);
-        _ = tokio::time::timeout(Duration::from_millis(300), answer(&reader, READ)).await;
-        let is_served = pair.cached_reads(0) > before;
-        IS_CUT.store(false, SeqCst);
-        run(&admin, "COMMIT").await;
-        is_served
-    })
-    .await;
-}
