@@ -191,6 +191,16 @@ async fn a_sequence_is_named_as_any_relation_is() {
     .await;
 }
 
+/// Earlier releases took this, and the texts that they stored are bound again.
+#[tokio::test(start_paused = true)]
+async fn a_dot_in_a_sequences_name_needs_no_quotes() {
+    expect_all(&[
+        (r#"CREATE SEQUENCE "my.seq"; SELECT nextval('my.seq')"#, "1"),
+        ("SELECT nextval('public.My.Seq')", "2"),
+    ])
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_role_cannot_be_given_an_option_twice() {
     expect_all(&[
@@ -206,6 +216,18 @@ async fn rare_forms_are_read_as_in_postgresql() {
         ("CREATE TABLE c (id int); ALTER TABLE c ADD CHECK (n > 0), ADD UNIQUE (n), ADD n int", ""),
         ("INSERT INTO c VALUES (1, 0)", "23514"),
         (r#"SELECT '[1, 2]'::jsonb #> '{" 1"}'"#, "2"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_columns_keep_their_written_order() {
+    expect_all(&[
+        ("CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int)", ""),
+        ("ALTER TABLE c ADD a int REFERENCES p, ADD b int DEFAULT 7", ""),
+        ("INSERT INTO c (id) VALUES (1)", ""),
+        ("INSERT INTO c VALUES (2, NULL, 8)", ""),
+        ("SELECT sum(b) FROM c", "15"),
     ])
     .await;
 }

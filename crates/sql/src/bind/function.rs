@@ -153,9 +153,10 @@ impl Binder<'_> {
                 vec![oid],
             ));
         };
-        let name = relation_name(&text);
-        let Some(sequence) = name.as_ref().and_then(|it| self.catalog.sequence_named(it)) else {
-            let name = name.unwrap_or(text);
+        // What can name nothing in `public` is read whole, as earlier releases read stored definitions.
+        let whole = || text.strip_prefix("public.").unwrap_or(&text).to_ascii_lowercase();
+        let name = relation_name(&text).unwrap_or_else(whole);
+        let Some(sequence) = self.catalog.sequence_named(&name) else {
             bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
         };
         Ok(Expr::Const(Value::Int(sequence.id.0.into())))

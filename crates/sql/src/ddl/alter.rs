@@ -24,12 +24,15 @@ impl Editor {
         };
         let width = self.table(id).columns.len();
         let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
+        let is_column = |command: &pg::AlterTableCmd| command.subtype() == Kind::AtAddColumn;
+        let has_foreign_column = commands.iter().any(|it| is_column(it) && adds_foreign_key(it));
         commands.sort_by_cached_key(|command| {
             // A foreign key may refer to what a later command adds.
             let is_late = command.subtype() == Kind::AtAddConstraint && adds_foreign_key(command);
-            // And any command may name a column that a later one adds.
-            let is_column = command.subtype() == Kind::AtAddColumn && !adds_foreign_key(command);
-            (!self.is_early_drop(id, command), is_late, !is_column)
+            // And any command may name a column that a later one adds. But a column's own foreign key
+            // may need an earlier command, and columns must keep their order.
+            let is_early_column = is_column(command) && !has_foreign_column;
+            (!self.is_early_drop(id, command), is_late, !is_early_column)
         });
         commands.into_iter().try_for_each(|command| self.alter(id, command))?;
         if !self.pending.is_empty() {
