@@ -8,6 +8,8 @@ CASES = [
     (["CREATE SEQUENCE b", "SELECT nextval('b')", "other: DROP SEQUENCE b", "other: CREATE SEQUENCE b", "SELECT currval('b')"], "55000"),
     # schema/src/sequence.rs: a sequence without `AS` takes the type of the column that it fills, once that owns it.
     (["CREATE SEQUENCE c", "CREATE TABLE d (id int DEFAULT nextval('c'))", "ALTER SEQUENCE c OWNED BY d.id", "SELECT setval('c', 3000000000)"], [("3000000000",)]),
+    # sql/src/ddl/alter.rs: columns are not added first if one of them has a foreign key.
+    (["CREATE TABLE f (id int PRIMARY KEY)", "ALTER TABLE f ADD CHECK (n > 0), ADD n int REFERENCES f"], []),
     # Each of these parsers is laxer or stricter than PostgreSQL's.
     (["SELECT 'a' ~ '^*'"], "2201B"),
     (["SELECT '1-13'::interval"], "22015"),
