@@ -6,6 +6,10 @@
 
 **Fix.** Renaming a table or an index rewrites these literals, in the text and in what was bound (`sql/src/ddl/literals.rs`). `'old'::text::regclass` stays, as in PostgreSQL. `pg_depend` lists what they name. No stored form changed.
 
-**Still open.** `DROP` does not count a literal as a dependency (z18). And the two spellings are bound alike, so a definition that has both for one table follows the rename with both, though its text does not.
+**What that left.** `DROP` did not count a literal as a dependency, so the view or the default then failed, and so did loading a dump. And the two spellings are bound alike, so a definition with both followed a rename with both.
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_regclass_literal_follows_a_rename`. `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`.
+**Second fix.** After each drop, the texts that are left are bound again, and one whose literal names what has gone refuses the drop, or goes with `CASCADE`. That covers indexes, sequences and views, also those that go with a table, a column or a constraint. A rename binds the edited text, and changes only the stored lookups that have the new name there. Both work from the texts, so they hold for definitions of earlier releases, and for an index's expressions. A view also depends on a sequence that it reads, and `pg_depend` lists a view's sequences.
+
+**Cost.** A drop or a rename binds each definition whose text has the word `regclass`. Unlike in PostgreSQL, a literal may still name what does not exist yet, since the dumps of earlier releases rely on that.
+
+**Test.** `crates/sim/tests/sim/answers.rs`: `a_regclass_literal_follows_a_rename`, `only_the_literal_follows_where_a_definition_has_both_spellings`, `a_regclass_literal_depends_on_what_it_names`. `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`.

@@ -2,9 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, Type};
+use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, Type, Value};
 
-use crate::{Catalog, Identity, Sequence, Table, TableId};
+use crate::{Catalog, Identity, Rel, SEQUENCE_PREFIX, Sequence, Table, TableId};
 
 /// Where [`Texts::constraints`](crate::Texts::constraints) has the `AS` of a sequence. That table has
 /// no constraints of its own.
@@ -14,6 +14,23 @@ fn place(sequence: &str) -> (TableId, String) {
 
 fn largest(ty: Type) -> i64 {
     i64::MAX >> (64 - 8 * ty.size())
+}
+
+impl Sequence {
+    /// Whether `node` is its `nextval`, `currval` or `setval`.
+    pub fn is_called_by(&self, node: &Expr) -> bool {
+        use AmbientCall::{CurrVal, NextVal, SetVal};
+        matches!(node, Expr::Call(Function::Ambient(NextVal | CurrVal | SetVal), args)
+            if args.first() == Some(&Expr::Const(Value::Int(self.id.0.into()))))
+    }
+
+    /// Whether `query` makes such a call, or reads it as a relation.
+    pub fn is_used_by(&self, query: &Rel) -> bool {
+        query.any(&|rel| match rel {
+            Rel::System { name, .. } => name.strip_prefix(SEQUENCE_PREFIX) == Some(&self.name),
+            _ => rel.expressions().iter().any(|it| it.contains(&|node| self.is_called_by(node))),
+        })
+    }
 }
 
 impl Catalog {

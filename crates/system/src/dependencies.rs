@@ -83,6 +83,9 @@ fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {
     // Grouping by a primary key lets it show the table's other columns.
     let groups =
         view.query.rel.any(&|rel| matches!(rel, Rel::Aggregate { groups, .. } if groups.len() > 1));
+    // Few views use any sequence, and there may be thousands of each.
+    let uses_some = view.query.rel.is_volatile()
+        || view.query.rel.any(&|rel| matches!(rel, Rel::System { .. }));
     let mut read = Vec::new();
     view.query.rel.each_expression(0, &mut |expr, _| read.extend(named_in(expr, relations)));
     for relation in relations {
@@ -94,6 +97,9 @@ fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {
                 read.push((PG_CLASS, relation.oid));
                 let key = constraints.iter().find(|it| groups && it.kind == "p");
                 read.extend(key.map(|key| (PG_CONSTRAINT, key.oid)));
+            }
+            Kind::Sequence(sequence) if uses_some && sequence.is_used_by(&view.query.rel) => {
+                read.push((PG_CLASS, relation.oid))
             }
             _ => {}
         }

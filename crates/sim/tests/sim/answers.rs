@@ -782,3 +782,56 @@ async fn a_regclass_literal_follows_a_rename() {
     ])
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_literal_follows_where_a_definition_has_both_spellings() {
+    expect_all(&[
+        ("CREATE TABLE a (n int); CREATE VIEW v AS SELECT 'a'::text::regclass::text AS late, 'a'::regclass::text", ""),
+        ("CREATE VIEW u AS SELECT 'a'::text::regclass::text AS own, * FROM v", ""),
+        ("CREATE TABLE log (name text DEFAULT 'a'::regclass::text || 'a'::text::regclass::text)", ""),
+        ("CREATE VIEW note AS SELECT obj_description('a'::regclass); CREATE INDEX i ON log (name) WHERE 'a'::regclass::oid > 0", ""),
+        ("ALTER TABLE a RENAME TO b; CREATE TABLE a (n int); TABLE u", "a,a,b"),
+        ("INSERT INTO log DEFAULT VALUES RETURNING name", "ba"),
+        ("SELECT pg_get_viewdef('note'::regclass) || pg_get_indexdef('i'::regclass) ~ 'public.b.*public.b'", "t"),
+        ("DROP TABLE a", ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regclass_literal_depends_on_what_it_names() {
+    let mut cases = Vec::new();
+    for (name, drop) in [
+        ("t", "DROP TABLE t"),
+        ("i", "DROP INDEX i"),
+        ("i", "DROP TABLE t"),
+        ("i", "ALTER TABLE t DROP n"),
+        ("t_n_key", "ALTER TABLE t DROP CONSTRAINT t_n_key"),
+        ("t_id_seq", "DROP TABLE t"),
+        ("s", "DROP SEQUENCE s"),
+        ("v", "DROP VIEW v"),
+    ] {
+        let all = "BEGIN; CREATE TABLE t (id serial, n int UNIQUE); CREATE INDEX i ON t (n); CREATE SEQUENCE s;
+            CREATE VIEW v AS SELECT 1; CREATE TABLE log (name text)";
+        let left = "SELECT count(*) FROM pg_class, pg_attribute WHERE attrelid = oid
+            AND (relname IN ('x', 'y', 'z') OR relname = 'log' AND atthasdef)";
+        for user in [
+            format!(
+                "CREATE VIEW x AS SELECT '{name}'::regclass::text; CREATE VIEW y AS TABLE x; CREATE VIEW z AS SELECT 'y'::regclass::text"
+            ),
+            format!("ALTER TABLE log ALTER name SET DEFAULT '{name}'::regclass::text"),
+            format!("CREATE INDEX x ON log (name) WHERE '{name}'::regclass::oid > 0"),
+        ] {
+            cases.push((format!("{all}; {user}; {drop}"), "2BP01"));
+            cases.push((format!("{all}; {user}; {drop} CASCADE; {left}"), "0"));
+        }
+    }
+    let mut cases = Vec::from_iter(cases.iter().map(|(script, answer)| (&**script, *answer)));
+    cases.extend([
+        ("CREATE TABLE a (name text DEFAULT 'a'::regclass::text); DROP TABLE a", ""),
+        ("CREATE TABLE a (n int); CREATE TABLE b (name text DEFAULT 'a'::regclass::text); DROP TABLE a, b", ""),
+        ("CREATE VIEW c AS SELECT 1; CREATE VIEW d AS SELECT 'c'::regclass::text; DROP VIEW c, d", ""),
+        ("CREATE SEQUENCE e; CREATE VIEW f AS SELECT last_value FROM e; DROP SEQUENCE e", "2BP01"),
+    ]);
+    expect_all(&cases).await;
+}

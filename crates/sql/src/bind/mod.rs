@@ -276,7 +276,7 @@ impl<'a> Binder<'a> {
     }
 
     /// An expression over a row of `table`, such as the `USING` of a change of type.
-    pub(crate) fn conversion(mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
+    pub(crate) fn conversion(&mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
         let scope = Scope::of_table(table, &table.name);
         Ok(self.within(scope, Clause::scalar("USING"), |binder| binder.expr(node))?.0.expr)
     }

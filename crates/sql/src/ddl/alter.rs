@@ -80,6 +80,7 @@ impl Editor {
     fn alter(&mut self, id: TableId, command: &pg::AlterTableCmd) -> SqlResult<()> {
         let (table, name) = (self.table(id).clone(), command.name.as_str());
         let definition = command.def.as_deref();
+        let cascade = command.behavior() == DropBehavior::DropCascade;
         match (command.subtype(), definition.and_then(|node| node.node.as_ref())) {
             (Kind::AtAddColumn, Some(N::ColumnDef(column))) => {
                 self.append_column(id, column, command.missing_ok)?
@@ -94,11 +95,8 @@ impl Editor {
                 ));
             }
             (Kind::AtDropColumn, _) => {
-                self.drop_column(
-                    id,
-                    column_of(&table, name)?,
-                    command.behavior() == DropBehavior::DropCascade,
-                )?;
+                self.drop_column(id, column_of(&table, name)?, cascade)?;
+                self.drop_literals(cascade)?;
             }
             (Kind::AtDropConstraint | Kind::AtValidateConstraint, _)
                 if !self.has_constraint(id, name)
@@ -117,7 +115,8 @@ impl Editor {
                 self.notice(format!("{missing}, skipping"));
             }
             (Kind::AtDropConstraint, _) => {
-                self.drop_constraint(id, name, command.behavior() == DropBehavior::DropCascade)?
+                self.drop_constraint(id, name, cascade)?;
+                self.drop_literals(cascade)?;
             }
             (Kind::AtValidateConstraint, _) => {
                 self.check_enforced(id, name)?;

@@ -6,7 +6,6 @@ use tributary_value::{Expr, SqlResult};
 
 use super::Editor;
 use super::lineage::{reads_column, reads_table};
-use super::sequence::is_call_of;
 use crate::ast::{self, pg};
 use crate::error::{bail, error, unsupported};
 
@@ -36,7 +35,8 @@ impl Editor {
                 names.iter().try_for_each(|name| self.drop_index(name, cascade))
             }
             _ => names.iter().try_for_each(|name| self.drop_named_sequence(name, cascade)),
-        }
+        }?;
+        self.drop_literals(cascade)
     }
 
     fn is_droppable(&mut self, kind: ObjectType, name: &str, missing_ok: bool) -> SqlResult<bool> {
@@ -59,7 +59,12 @@ impl Editor {
     }
 
     /// Refuses to drop `subject` if it has `dependents`, or else says that they go with it.
-    fn cascade(&mut self, subject: &str, dependents: Vec<String>, cascade: bool) -> SqlResult<()> {
+    pub(super) fn cascade(
+        &mut self,
+        subject: &str,
+        dependents: Vec<String>,
+        cascade: bool,
+    ) -> SqlResult<()> {
         if !cascade && !dependents.is_empty() {
             let verb = if dependents.len() == 1 { "depends" } else { "depend" };
             let all = dependents.join(", ");
@@ -127,7 +132,7 @@ impl Editor {
     }
 
     /// A cache has its own copy of a view, and so outlives it.
-    fn drop_views(&mut self, names: &[&str], cascade: bool) -> SqlResult<()> {
+    pub(super) fn drop_views(&mut self, names: &[&str], cascade: bool) -> SqlResult<()> {
         let mut dropped: Vec<String> = names.iter().map(|name| (*name).to_owned()).collect();
         self.catalog.views.retain(|name, _| !dropped.contains(name));
         while let Some(name) = dropped.pop() {
@@ -144,7 +149,7 @@ impl Editor {
         Ok(())
     }
 
-    fn drop_index(&mut self, name: &str, cascade: bool) -> SqlResult<()> {
+    pub(super) fn drop_index(&mut self, name: &str, cascade: bool) -> SqlResult<()> {
         let Some(id) = self.table_with_index(name) else { return Ok(()) };
         if self.table(id).key_name == name {
             bail!(
@@ -181,13 +186,12 @@ impl Editor {
         owned.map_or(Vec::new(), |id| self.remove_sequence(id))
     }
 
-    /// Also removes, and names, the defaults and views that draw from it.
+    /// Also removes, and names, the defaults and views that use it.
     fn remove_sequence(&mut self, id: SequenceId) -> Vec<String> {
-        if let Some(sequence) = self.catalog.sequences.remove(&id) {
-            self.catalog.declare_sequence_type(&sequence.name, None);
-        }
-        let draws = |expr: &Expr| expr.contains(&|node| is_call_of(node, id));
-        let reads = |rel: &Rel| rel.any(&|rel| rel.expressions().into_iter().any(draws));
+        let Some(sequence) = self.catalog.sequences.remove(&id) else { return Vec::new() };
+        self.catalog.declare_sequence_type(&sequence.name, None);
+        let draws = |expr: &Expr| expr.contains(&|node| sequence.is_called_by(node));
+        let reads = |rel: &Rel| sequence.is_used_by(rel);
         let mut dependents = self.remove_dependents(reads, |_| false);
         for table in self.catalog.tables.clone().values() {
             for (index, column) in

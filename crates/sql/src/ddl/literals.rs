@@ -1,14 +1,19 @@
-//! Has the `regclass` literals of views and defaults follow a table or an index that is renamed.
+//! The `regclass` literals of views, defaults and indexes. They follow a relation that is renamed, and
+//! depend on one that is dropped.
 //!
 //! PostgreSQL reads such a literal once. Here it stays a name, both in the text and in what was bound.
+//! `'name'::text::regclass` is no such literal, but is bound alike, so only the text tells them apart.
 //!
-//! Invariant: a definition without such a literal is left alone. `'name'::text::regclass` is none.
+//! Invariant: a definition without such a literal is left alone.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pg_query::protobuf::{ObjectType, Token};
-use tributary_schema::{DefaultText, public_name, relation_looked_up};
+use tributary_schema::{
+    Catalog, Column, DefaultText, IndexKey, IndexText, Rel, Table, View, public_name,
+    relation_looked_up,
+};
 use tributary_value::{Expr, SqlResult, Value};
 
 use super::Editor;
@@ -18,8 +23,34 @@ use crate::bind::{Binder, Wording};
 use crate::parse::scan;
 use crate::spelling::{read_expression, write_column};
 
+/// Whether a text is worth binding. No column has this type, so it takes a cast or `to_regclass`.
+fn may_have_literal(sql: &str) -> bool {
+    sql.to_ascii_lowercase().contains("regclass")
+}
+
+fn default_meaning(sql: &str, column: &Column, catalog: &Catalog) -> Option<(Expr, Wording)> {
+    let mut binder = Binder::new(catalog);
+    let bound = binder.column_default(&read_expression(sql).ok()?, column).ok()?;
+    Some((bound.fold(), binder.into_wording()))
+}
+
+fn index_wording(sql: &str, table: &Table, catalog: &Catalog) -> Option<Wording> {
+    let mut binder = Binder::new(catalog);
+    binder.conversion(&read_expression(sql).ok()?, table).ok()?;
+    Some(binder.into_wording())
+}
+
+fn expressions(index: &mut IndexText) -> impl Iterator<Item = &mut String> {
+    let keys = index.parts.iter_mut().filter_map(|part| match &mut part.key {
+        IndexKey::Column(_) => None,
+        IndexKey::Expression(sql) => Some(sql),
+    });
+    keys.chain(&mut index.predicate).filter(|sql| may_have_literal(sql))
+}
+
 struct Renaming<'a> {
     old: &'a str,
+    name: &'a str,
     /// As a `regclass` is written.
     new: String,
 }
@@ -30,56 +61,112 @@ impl Editor {
         let old = ast::relation_name(required(&rename.relation)?)?;
         let is_column = rename.rename_type() == ObjectType::ObjectColumn;
         if !is_column && !self.is_relation(old) && Editor::new(&self.original).is_relation(old) {
-            let renaming =
-                Renaming { old, new: format!("public.{}", write_column(&rename.newname)?) };
+            let new = format!("public.{}", write_column(&rename.newname)?);
+            let renaming = Renaming { old, name: &rename.newname, new };
             self.rename_in_views(&renaming);
             self.rename_in_defaults(&renaming);
+            self.rename_in_indexes(&renaming);
         }
         Ok(())
     }
 
+    /// A view holds a copy of those that it reads, and so is bound again after them.
     fn rename_in_views(&mut self, renaming: &Renaming) {
-        let wording = |sql: &str| meaning(sql, &self.catalog).map(|(_, wording)| wording);
-        let views = self.catalog.views.values().filter(|view| {
-            let mut found = false;
-            view.query.rel.each_expression(0, &mut |expr, _| found |= renaming.is_in(expr));
-            found
-        });
-        let mut due = Vec::from_iter(
-            views
-                .map(|it| (it.name.clone(), renaming.in_text(&it.sql, wording)))
-                .filter(|it| it.1.is_some()),
-        );
-        let mut done = BTreeSet::new();
-        while let Some((name, sql)) = due.pop() {
-            let Some(view) = self.catalog.views.get_mut(&name).map(Arc::make_mut) else { continue };
-            view.query.rel.each_expression_mut(0, &mut |expr, _| renaming.in_bound(expr));
-            if let Some(sql) = sql {
-                view.sql = sql;
+        let mut waiting = BTreeSet::from_iter(self.catalog.views.keys().cloned());
+        let mut changed = BTreeSet::new();
+        while let Some(first) = waiting.first() {
+            let mut view = self.catalog.views[first].clone();
+            while let Some(read) = view.views.iter().find(|it| waiting.contains(*it)) {
+                view = self.catalog.views[read].clone();
             }
-            // Each view that reads it holds a copy.
-            let readers = self.catalog.views.values().filter(|it| it.views.contains(&name));
-            due.extend(
-                readers.filter(|it| done.insert(it.name.clone())).map(|it| (it.name.clone(), None)),
-            );
+            waiting.remove(&view.name);
+            let sql = renaming.in_text(&view.sql, |sql| Some(meaning(sql, &self.catalog)?.1));
+            if sql.is_none() && view.views.is_disjoint(&changed) {
+                continue;
+            }
+            let mut view = View { sql: sql.unwrap_or(view.sql.clone()), ..View::clone(&view) };
+            let meant = meaning(&view.sql, &self.catalog).map(|(query, _)| query.rel);
+            renaming.in_bound(&mut view.query.rel, meant);
+            changed.insert(view.name.clone());
+            self.catalog.views.insert(view.name.clone(), Arc::new(view));
         }
     }
 
     fn rename_in_defaults(&mut self, renaming: &Renaming) {
         for (&(id, at), text) in self.catalog.texts.defaults.clone().iter() {
             let column = &self.table(id).columns[at];
-            let wording = |sql: &str| {
-                let mut binder = Binder::new(&self.catalog);
-                binder.column_default(&read_expression(sql).ok()?, column).ok()?;
-                Some(binder.into_wording())
-            };
-            let bound = column.default.as_ref().filter(|it| renaming.is_in(it));
-            let Some(sql) = bound.and_then(|_| renaming.in_text(&text.sql, wording)) else {
-                continue;
-            };
+            let meaning = |sql: &str| default_meaning(sql, column, &self.catalog);
+            let sql = renaming.in_text(&text.sql, |sql| Some(meaning(sql)?.1));
+            let Some((sql, default)) = sql.zip(column.default.as_ref()) else { continue };
+            let mut bound = Rel::Unnest { array: default.clone() };
+            renaming.in_bound(&mut bound, meaning(&sql).map(|(array, _)| Rel::Unnest { array }));
             self.catalog.texts.defaults.insert((id, at), DefaultText { sql, ..*text });
-            self.revise(id).columns[at].default.iter_mut().for_each(|it| renaming.in_bound(it));
+            self.revise(id).columns[at].default = bound.expressions().pop().cloned();
         }
+    }
+
+    fn rename_in_indexes(&mut self, renaming: &Renaming) {
+        for (name, old) in self.catalog.texts.indexes.clone().iter() {
+            let (mut new, table) = (old.clone(), self.table(old.table));
+            for sql in expressions(&mut new) {
+                let wording = |sql: &str| index_wording(sql, table, &self.catalog);
+                renaming.in_text(sql, wording).into_iter().for_each(|edited| *sql = edited);
+            }
+            if new != *old {
+                self.catalog.texts.indexes.insert(name.clone(), new);
+            }
+        }
+    }
+
+    /// After a drop. Refuses it if a literal names what has gone, or else drops what has that literal.
+    pub(super) fn drop_literals(&mut self, cascade: bool) -> SqlResult<()> {
+        let before = Editor::new(&self.original);
+        // What goes may be named in turn.
+        while self.drop_some_literals(&before, cascade)? {}
+        Ok(())
+    }
+
+    /// Whether it has dropped anything.
+    fn drop_some_literals(&mut self, before: &Editor, cascade: bool) -> SqlResult<bool> {
+        let (old, new) = (&before.catalog, self.catalog.clone());
+        let lost = |editor: &Editor, wording: Option<Wording>| {
+            let mut names =
+                wording?.relation_literals.into_iter().filter_map(|it| public_name(&it));
+            let name = names.find(|it| before.is_relation(it) && !editor.is_relation(it))?;
+            Some(format!("relation {name}"))
+        };
+        for view in new.views.values().filter(|it| may_have_literal(&it.sql)) {
+            if let Some(subject) = lost(self, meaning(&view.sql, old).map(|it| it.1)) {
+                self.cascade(&subject, vec![format!("view {}", view.name)], cascade)?;
+                return self.drop_views(&[&view.name], cascade).map(|()| true);
+            }
+        }
+        for (&(id, at), text) in new.texts.defaults.iter().filter(|it| may_have_literal(&it.1.sql))
+        {
+            // The texts of what has been dropped are forgotten later.
+            let Some(table) = new.tables.get(&id) else { continue };
+            let column = &table.columns[at];
+            let meaning =
+                column.default.as_ref().and_then(|_| default_meaning(&text.sql, column, old));
+            if let Some(subject) = lost(self, meaning.map(|it| it.1)) {
+                let default = format!("the default of {}.{}", table.name, column.name);
+                self.cascade(&subject, vec![default], cascade)?;
+                self.revise(id).columns[at].default = None;
+                return Ok(true);
+            }
+        }
+        for (name, index) in
+            new.texts.indexes.iter().filter(|it| new.tables.contains_key(&it.1.table))
+        {
+            let wording = |sql: &str| index_wording(sql, old.tables.get(&index.table)?, old);
+            if let Some(subject) =
+                expressions(&mut index.clone()).find_map(|it| lost(self, wording(it)))
+            {
+                self.cascade(&subject, vec![format!("index {name}")], cascade)?;
+                return self.drop_index(name, cascade).map(|()| true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -88,19 +175,31 @@ impl Renaming<'_> {
         public_name(text).is_some_and(|name| name == self.old)
     }
 
-    fn looks_up_old(&self, node: &Expr) -> bool {
-        relation_looked_up(node).is_some_and(|name| name == self.old)
+    /// Visits each lookup of either name, and says whether it has the new one.
+    fn each_lookup(&self, rel: &mut Rel, mut visit: impl FnMut(&mut Expr, bool)) {
+        rel.each_expression_mut(0, &mut |expr, _| {
+            expr.visit_mut(&mut |node| match relation_looked_up(node) {
+                Some(name) if name == self.old || name == self.name => {
+                    visit(node, name == self.name)
+                }
+                _ => {}
+            });
+        });
     }
 
-    fn is_in(&self, expr: &Expr) -> bool {
-        expr.contains(&|node| self.looks_up_old(node))
-    }
-
-    fn in_bound(&self, expr: &mut Expr) {
-        expr.visit_mut(&mut |node| {
-            if self.looks_up_old(node)
-                && let Expr::Call(_, args) = node
-            {
+    /// Renames those lookups that have the new name in `meant`, which the edited text is bound to. If
+    /// the two do not pair off, all are renamed.
+    fn in_bound(&self, stored: &mut Rel, meant: Option<Rel>) {
+        let flags = |rel: &mut Rel| {
+            let mut are_new = Vec::new();
+            self.each_lookup(rel, |_, is_new| are_new.push(is_new));
+            are_new
+        };
+        let are_new =
+            meant.map(|mut it| flags(&mut it)).filter(|it| it.len() == flags(stored).len());
+        let mut are_new = are_new.into_iter().flatten();
+        self.each_lookup(stored, |node, _| {
+            if let (true, Expr::Call(_, args)) = (are_new.next().unwrap_or(true), node) {
                 *args = vec![Expr::Const(Value::text(&self.new))];
             }
         });
@@ -111,7 +210,8 @@ impl Renaming<'_> {
         let count = |sql: &str| {
             Some(wording(sql)?.relation_literals.iter().filter(|it| self.is_old(it)).count())
         };
-        let (mut text, mut left) = (sql.to_owned(), count(sql)?);
+        let mut left = may_have_literal(sql).then(|| count(sql))?.filter(|it| *it > 0)?;
+        let mut text = sql.to_owned();
         let literal = format!("'{}'", self.new.replace('\'', "''"));
         for token in scan(sql).ok()?.iter().rev().filter(|it| it.token() == Token::Sconst) {
             let (start, end) = (token.start as usize, token.end as usize);

@@ -11,13 +11,6 @@ use crate::ast::{self, N, Node, each, option_flag, option_text, pg, required};
 use crate::bind::{column_of, type_named};
 use crate::error::{bail, error, refuse, unsupported};
 
-/// Whether `node` is `nextval`, `currval` or `setval` of this sequence.
-pub(super) fn is_call_of(node: &Expr, id: SequenceId) -> bool {
-    use AmbientCall::{CurrVal, NextVal, SetVal};
-    matches!(node, Expr::Call(Function::Ambient(NextVal | CurrVal | SetVal), args)
-        if args.first() == Some(&Expr::Const(Value::Int(id.0.into()))))
-}
-
 fn next_value(id: SequenceId) -> Expr {
     Expr::Call(Function::Ambient(AmbientCall::NextVal), vec![Expr::Const(Value::Int(id.0.into()))])
 }
@@ -44,10 +37,10 @@ impl Editor {
         let id = SequenceId(self.catalog.next_id());
         self.catalog.sequences.remove(&old.id);
         self.catalog.sequences.insert(id, Arc::new(Sequence { id, start, ..old.clone() }));
-        let draws = |expr: &Expr| expr.contains(&|node| is_call_of(node, old.id));
+        let draws = |expr: &Expr| expr.contains(&|node| old.is_called_by(node));
         let renumber = |expr: &mut Expr| {
             expr.visit_mut(&mut |node| {
-                if is_call_of(node, old.id) {
+                if old.is_called_by(node) {
                     *node.children_mut()[0] = Expr::Const(Value::Int(id.0.into()));
                 }
             });
