@@ -310,6 +310,65 @@ async fn a_portal_ends_with_its_transaction_or_savepoint() {
     }
 }
 
+/// Executes the portal and syncs. Returns the tag or the SQLSTATE.
+async fn outcome_of(client: &mut DuplexStream, portal: &str) -> String {
+    send(client, b'E', &format!("{portal}\0\0\0\0\0")).await;
+    send(client, b'S', "").await;
+    let (kind, body) = receive(client, b"CE").await;
+    receive(client, b"Z").await;
+    let mut fields = body.split('\0');
+    let outcome = fields.find_map(|it| if kind == b'E' { it.strip_prefix('C') } else { Some(it) });
+    outcome.unwrap().into()
+}
+
+async fn bind(client: &mut DuplexStream, portal: &str, sql: &str) {
+    send(client, b'P', &format!("\0{sql}\0\0\0")).await;
+    send(client, b'B', &format!("{portal}\0\0\0\0\0\0\0\0")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_portal_sees_no_write_that_follows_its_bind() {
+    let (_network, nodes) = start(11).await;
+    let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[0]).await);
+    let tables = "CREATE TABLE e (id int); CREATE TABLE f (id int); INSERT INTO e VALUES (0)";
+    assert_eq!(state_of(&mut client, tables).await, "");
+    let insert = "INSERT INTO e VALUES (1)";
+    for (query, between, outcome) in [
+        ("TABLE e", insert, "SELECT 1"),
+        ("SELECT 1 / id FROM e", "DELETE FROM e", "22012"),
+        ("TABLE e FOR UPDATE", "INSERT INTO f VALUES (1)", "SELECT 1"),
+        ("TABLE e FOR UPDATE", insert, "0A000"),
+        ("SELECT FROM e WHERE current_setting('a.b') = '1'", "SET a.b = 1", "SELECT 1"),
+        ("UPDATE e SET id = 2", insert, "UPDATE 2"),
+    ] {
+        assert_eq!(state_of(&mut client, "BEGIN").await, "");
+        bind(&mut client, "p", query).await;
+        assert_eq!(state_of(&mut client, between).await, "");
+        assert_eq!(outcome_of(&mut client, "p").await, outcome, "{query}");
+        assert_eq!(state_of(&mut client, "ROLLBACK").await, "");
+    }
+
+    // In one batch, outside `BEGIN`.
+    bind(&mut client, "p", "TABLE e").await;
+    bind(&mut client, "", insert).await;
+    send(&mut client, b'E', "\0\0\0\0\0").await;
+    send(&mut client, b'H', "").await;
+    receive(&mut client, b"C").await;
+    assert_eq!(outcome_of(&mut client, "p").await, "SELECT 1");
+
+    // Another's write, once the client knows that the portal is bound.
+    for (before, (message, reply), outcome) in
+        [("", (b'H', b"2"), "SELECT 2"), ("BEGIN", (b'S', b"Z"), "SELECT 3")]
+    {
+        assert_eq!(state_of(&mut client, before).await, "");
+        bind(&mut client, "p", "TABLE e").await;
+        send(&mut client, message, "").await;
+        receive(&mut client, reply).await;
+        assert_eq!(state_of(&mut other, insert).await, "");
+        assert_eq!(outcome_of(&mut client, "p").await, outcome);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_default_mode_is_only_for_later_transactions() {
     let (_network, nodes) = start(11).await;

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
-use tributary_schema::{Catalog, SEQUENCE_PREFIX, Sequence, SequenceId};
+use tributary_schema::{Catalog, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
     AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter, panics,
@@ -63,49 +63,48 @@ pub trait Environment: Send + Sync {
 #[derive(Debug, Default)]
 pub struct SessionState {
     pub(crate) drawn: Arc<Drawn>,
-    restarts: BTreeMap<String, i64>,
+    restarts: BTreeMap<String, Restart>,
 }
 
 /// What `currval` and `lastval` answer.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Drawn {
-    by_sequence: BTreeMap<String, Value>,
-    /// The name of the sequence that `nextval` was last called on, and its `currval`.
-    last: Option<(String, Value)>,
+    /// Each with its [`Catalog::first_id`], since a new sequence has nothing to do with a dropped one of its name.
+    by_sequence: BTreeMap<String, (SequenceId, Value)>,
+    /// The name of the sequence that `nextval` was last called on.
+    last: Option<String>,
+}
+
+impl Drawn {
+    fn current(&self, catalog: &Catalog, sequence: &Sequence) -> Option<Value> {
+        let (id, value) = self.by_sequence.get(&sequence.name)?;
+        (*id == catalog.first_id(sequence)).then(|| value.clone())
+    }
+
+    fn last(&self, catalog: &Catalog) -> Option<Value> {
+        self.current(catalog, catalog.sequence_named(self.last.as_ref()?)?)
+    }
 }
 
 impl SessionState {
     /// The sequences that `setval` has been called on, with their next values. That changes the
     /// catalog, which is left to the caller.
-    pub fn take_restarts(&mut self) -> BTreeMap<String, i64> {
+    pub fn take_restarts(&mut self) -> BTreeMap<String, Restart> {
         std::mem::take(&mut self.restarts)
     }
 
-    /// After DDL. A new sequence has nothing to do with a dropped one of its name.
-    pub fn forget_replaced(&mut self, before: &Catalog, after: &Catalog) {
-        let is_new = |name: &String| {
-            before.sequence_named(name).is_none() && after.sequence_named(name).is_some()
-        };
-        if self.drawn.by_sequence.keys().any(is_new) {
-            let Drawn { by_sequence, last } = Arc::make_mut(&mut self.drawn);
-            by_sequence.retain(|name, _| !is_new(name));
-            last.take_if(|(name, _)| is_new(name));
-        }
-    }
-
     /// For a `nextval`, or a `setval` whose value counts as drawn.
-    fn note_drawn(&mut self, call: AmbientCall, sequence: &Sequence, value: &Value) {
+    fn note_drawn(&mut self, call: AmbientCall, name: &String, drawn: (SequenceId, Value)) {
         let Drawn { by_sequence, last } = Arc::make_mut(&mut self.drawn);
-        match last {
-            Some((name, drawn)) if *name == sequence.name => *drawn = value.clone(),
-            _ if call == AmbientCall::NextVal => {
-                *last = Some((sequence.name.clone(), value.clone()));
+        match by_sequence.get_mut(name) {
+            Some(known) => {
+                last.take_if(|last| known.0 != drawn.0 && last == name);
+                *known = drawn;
             }
-            _ => {}
+            None => _ = by_sequence.insert(name.clone(), drawn),
         }
-        match by_sequence.get_mut(&sequence.name) {
-            Some(drawn) => *drawn = value.clone(),
-            None => _ = by_sequence.insert(sequence.name.clone(), value.clone()),
+        if call == AmbientCall::NextVal && last.as_ref() != Some(name) {
+            *last = Some(name.clone());
         }
     }
 
@@ -120,7 +119,8 @@ impl SessionState {
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
         let next = next.checked_add(i64::from(*is_called) * sequence.increment);
-        self.restarts.insert(sequence.name.clone(), next.ok_or_else(|| exhausted(sequence))?);
+        let next = next.ok_or_else(|| exhausted(sequence))?;
+        self.restarts.insert(sequence.name.clone(), Restart { next, is_called: *is_called });
         Ok(value.clone())
     }
 }
@@ -333,16 +333,17 @@ impl<'a> Ambience<'a> {
         // Nodes may have reserved numbers past its end, which a dump could not restore.
         let range = self.catalog.sequence_range(sequence);
         let end = *if sequence.increment > 0 { range.end() } else { range.start() };
-        let last =
-            nth_value(sequence, drawn.saturating_sub(1)).ok().filter(|it| range.contains(it));
-        let is_called = drawn > 0 || last.is_none();
+        let set = self.catalog.value_set(sequence).filter(|it| drawn == 0 && range.contains(it));
+        let last = set.or(nth_value(sequence, drawn.saturating_sub(1)).ok());
+        let last = last.filter(|it| range.contains(it));
+        let is_called = drawn > 0 || set.is_some() || last.is_none();
         Ok(vec![Value::Int(last.unwrap_or(end)), Value::Int(0), Value::Bool(is_called)])
     }
 
     /// Takes as many numbers as the statement has used, so that it starts again only a few times.
     async fn refill(&self, sequence: SequenceId) -> SqlResult<()> {
         let used = self.state.lock().tape.tracks.values().map(|track| track.played).max();
-        let ty = self.catalog.sequences.get(&sequence).map(|it| self.catalog.sequence_type(it));
+        let ty = self.catalog.sequences.get(&sequence).map(|it| self.catalog.usable_type(it));
         let most = if ty == Some(Type::Int2) { MOST_SMALL_DRAW } else { u64::MAX };
         let count = MIN_DRAW.max(used.unwrap_or(0) as u64).min(most);
         let numbers = self.engine.cluster().allocate_in_blocks(sequence, count, most);
@@ -368,23 +369,18 @@ impl<'a> Ambience<'a> {
                 panics::expose(|| self.next_value(state, sequence_of(self.catalog, args)?))
             }
             AmbientCall::CurrVal => {
-                let Sequence { name, .. } = sequence_of(self.catalog, args)?;
-                state.session.drawn.by_sequence.get(name).cloned().ok_or_else(|| {
+                let sequence @ Sequence { name, .. } = sequence_of(self.catalog, args)?;
+                state.session.drawn.current(self.catalog, sequence).ok_or_else(|| {
                     let message = format!(
                         "currval of sequence \"{name}\" is not yet defined in this session"
                     );
                     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 })
             }
-            AmbientCall::LastVal => match &state.session.drawn.last {
-                Some((name, value)) if self.catalog.sequence_named(name).is_some() => {
-                    Ok(value.clone())
-                }
-                _ => Err(SqlError::new(
-                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "lastval is not yet defined in this session",
-                )),
-            },
+            AmbientCall::LastVal => state.session.drawn.last(self.catalog).ok_or_else(|| {
+                let message = "lastval is not yet defined in this session";
+                SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            }),
             AmbientCall::SetVal => {
                 self.environment.check_may_move_sequences()?;
                 state.session.set_value(self.catalog, args)
@@ -399,7 +395,8 @@ impl<'a> Ambience<'a> {
         let sequence = successor.as_deref().unwrap_or(sequence);
         let value = match state.session.restarts.get_mut(&sequence.name) {
             // The statement's own `setval` takes effect when it ends, from after these numbers.
-            Some(next) => {
+            Some(Restart { next, is_called }) => {
+                *is_called = true;
                 let after = next.checked_add(sequence.increment);
                 std::mem::replace(next, after.ok_or_else(|| exhausted(sequence))?)
             }
@@ -454,7 +451,9 @@ impl World for Ambience<'_> {
         if let (AmbientCall::NextVal, _) | (AmbientCall::SetVal, [.., Value::Bool(true)]) =
             (call, args)
         {
-            state.session.note_drawn(call, sequence_of(self.catalog, args)?, &answer);
+            let sequence = sequence_of(self.catalog, args)?;
+            let drawn = (self.catalog.first_id(sequence), answer.clone());
+            state.session.note_drawn(call, &sequence.name, drawn);
         }
         Ok(answer)
     }

@@ -31,7 +31,7 @@ use crate::locks::{Cut, RowLocks, forbid_moves, forbid_rewrites};
 use crate::plan::may_stop_among_ties;
 use crate::scalar::row_size;
 use crate::tables::{
-    Evidence, Frozen, Later, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
+    Edit, Evidence, Frozen, Later, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
 };
 use crate::write::{Assurance, Draft, Revisions, Size};
 use crate::{Affected, Context, Engine, Outcome, Outlet, PreparedWrite};
@@ -549,6 +549,13 @@ impl Transaction {
     /// The point that it has reached.
     pub fn savepoint(&self) -> Savepoint {
         Savepoint { steps: self.steps.len(), writes_suspended: self.writes_suspended }
+    }
+
+    /// Whether it has changed rows of `tables` since `mark`, or else since it began.
+    pub fn has_written_since(&self, mark: Option<Savepoint>, tables: &[TableId]) -> bool {
+        let later = self.steps.iter().skip(mark.map_or(0, |mark| mark.steps));
+        let mut edits = later.filter(|step| step.is_write()).flat_map(|step| &step.draft.edits);
+        edits.any(|edit| matches!(edit, Edit::Row { table, .. } | Edit::Clear(table) if tables.contains(table)))
     }
 
     /// Ends `savepoint` and any later ones, and keeps their writes.

@@ -45,6 +45,7 @@ pub use plan::*;
 pub use rel::*;
 pub use restoring::Restoring;
 pub use role::*;
+pub use sequence::Restart;
 pub use source::*;
 pub use system::*;
 pub use texts::*;

@@ -1,10 +1,10 @@
-//! The type of a sequence, and so the values that it can give.
+//! The type of a sequence, and so the values that it can give, and what its restarts leave.
 
 use std::ops::RangeInclusive;
 
 use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, Type, Value};
 
-use crate::{Catalog, Identity, Rel, SEQUENCE_PREFIX, Sequence, Table, TableId};
+use crate::{Catalog, Identity, Rel, SEQUENCE_PREFIX, Sequence, SequenceId, Table, TableId};
 
 /// Where [`Texts::constraints`](crate::Texts::constraints) has the `AS` of a sequence. That table has
 /// no constraints of its own.
@@ -12,8 +12,31 @@ fn place(sequence: &str) -> (TableId, String) {
     (TableId::LOCKS, sequence.to_owned())
 }
 
+/// Where it has the sequence's first id, and whether its last restart counts as a call.
+fn place_of_restart(sequence: &str) -> (TableId, String) {
+    (TableId::LOCKS, ["\0restart ", sequence].concat())
+}
+
+/// Where `setval` or `RESTART` has a sequence go on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Restart {
+    pub next: i64,
+    /// Whether the value before `next` counts as drawn.
+    pub is_called: bool,
+}
+
+impl Restart {
+    pub fn at(next: i64) -> Restart {
+        Restart { next, is_called: false }
+    }
+}
+
 fn largest(ty: Type) -> i64 {
     i64::MAX >> (64 - 8 * ty.size())
+}
+
+fn holds(ty: Type, value: i64) -> bool {
+    (-largest(ty) - 1..=largest(ty)).contains(&value)
 }
 
 impl Sequence {
@@ -54,14 +77,49 @@ impl Catalog {
         };
     }
 
+    /// Before `sequence` is replaced by its restarted self.
+    pub fn note_restart(&mut self, sequence: &Sequence, is_called: bool) {
+        let note = format!("{} {is_called}", self.first_id(sequence).0);
+        self.texts.constraints.insert(place_of_restart(&sequence.name), note);
+    }
+
+    /// For one that is dropped.
+    pub fn forget_sequence(&mut self, name: &str) {
+        self.declare_sequence_type(name, None);
+        self.texts.constraints.remove(&place_of_restart(name));
+    }
+
+    fn last_restart(&self, sequence: &Sequence) -> Option<(SequenceId, bool)> {
+        let note = self.texts.constraints.get(&place_of_restart(&sequence.name))?;
+        let (id, is_called) = note.split_once(' ')?;
+        Some((SequenceId(id.parse().ok()?), is_called.parse().ok()?))
+    }
+
+    /// Each restart gives it a new id. This one stays, and tells it from others that have had its name.
+    pub fn first_id(&self, sequence: &Sequence) -> SequenceId {
+        self.last_restart(sequence).map_or(sequence.id, |(id, _)| id)
+    }
+
+    /// The value before its `start`, if `setval` has made that count as drawn.
+    pub fn value_set(&self, sequence: &Sequence) -> Option<i64> {
+        let (_, is_called) = self.last_restart(sequence)?;
+        sequence.start.checked_sub(sequence.increment).filter(|_| is_called)
+    }
+
+    /// Its type or that of the column that it fills, whichever runs out first.
+    pub fn usable_type(&self, sequence: &Sequence) -> Type {
+        let own = self.sequence_type(sequence);
+        let filled = self.type_filled_by(sequence).filter(|ty| ty.size() < own.size());
+        filled.filter(|ty| holds(*ty, sequence.first)).unwrap_or(own)
+    }
+
     /// Its `AS`, or else the type of the `serial` or identity column that it fills, or `bigint`.
     pub fn sequence_type(&self, sequence: &Sequence) -> Type {
         let declared = self.texts.constraints.get(&place(&sequence.name)).and_then(|text| {
             [Type::Int2, Type::Int4, Type::Int8].into_iter().find(|ty| ty.to_string() == *text)
         });
         let ty = declared.or_else(|| self.type_filled_by(sequence));
-        ty.filter(|ty| (-largest(*ty) - 1..=largest(*ty)).contains(&sequence.first))
-            .unwrap_or(Type::Int8)
+        ty.filter(|ty| holds(*ty, sequence.first)).unwrap_or(Type::Int8)
     }
 
     fn type_filled_by(&self, sequence: &Sequence) -> Option<Type> {

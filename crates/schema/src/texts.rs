@@ -16,7 +16,7 @@ pub struct Texts {
     pub defaults: Map<(TableId, usize), DefaultText>,
     /// The condition of a `CHECK`, or what follows the columns that a foreign key refers to. For a
     /// primary key that does not start with its shard key, where that stands in it. And the `AS` of
-    /// each sequence that has one, and which planner made the caches.
+    /// each sequence that has one, its last restart, and which planner made the caches.
     pub constraints: Map<(TableId, String), String>,
     /// All that `CREATE INDEX` made, by name, even those that were not built.
     pub indexes: Map<String, IndexText>,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query, TableId};
+use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId};
 use tributary_value::{Expr, Type};
 
 use crate::{Arguments, Ddl, Parsed, RoleChange};
@@ -18,7 +18,7 @@ pub enum Statement {
     Mutation(Mutation),
     /// An unconditional delete for each table, to be run as one write, and the sequences that
     /// `RESTART IDENTITY` restarts, with their first values. Last, the tables that `CASCADE` has added.
-    Truncate(Vec<Mutation>, BTreeMap<String, i64>, Vec<String>),
+    Truncate(Vec<Mutation>, BTreeMap<String, Restart>, Vec<String>),
     CopyFrom(CopyFrom),
     CopyTo {
         query: Query,

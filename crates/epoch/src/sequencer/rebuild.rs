@@ -113,7 +113,7 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
 }
 
 fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {
-    let last = match catalog.sequence_type(sequence) {
+    let last = match catalog.usable_type(sequence) {
         Type::Int2 => i16::MAX.into(),
         Type::Int4 => i32::MAX.into(),
         _ => i64::MAX,

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_schema::{CacheId, Catalog, Delta, LeaseId, Query, Rel, SourceId, Unfinished};
+use tributary_schema::{
+    CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId, Unfinished,
+};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
 use tributary_value::{
@@ -49,8 +51,10 @@ fn new_indexes(old: &Catalog, new: &Catalog) -> Vec<SourceId> {
 }
 
 /// The change that gives each of these sequences its next value.
-pub fn restart(sequences: BTreeMap<String, i64>) -> impl Fn(&Catalog) -> SqlResult<(Catalog, ())> {
-    let restart = |catalog: Catalog, (name, next): (&String, &i64)| {
+pub fn restart(
+    sequences: BTreeMap<String, Restart>,
+) -> impl Fn(&Catalog) -> SqlResult<(Catalog, ())> {
+    let restart = |catalog: Catalog, (name, next): (&String, &Restart)| {
         tributary_sql::restart_sequence(&catalog, name, *next)
     };
     move |catalog| Ok((sequences.iter().try_fold(catalog.clone(), restart)?, ()))
@@ -286,9 +290,13 @@ impl Definer<'_> {
 
     /// For `setval`. As in PostgreSQL, it is rolled back only with a transaction that has made or
     /// restarted the sequence, or changed its type.
-    pub async fn restart_sequences(&mut self, restarts: BTreeMap<String, i64>) -> SqlResult<()> {
+    pub async fn restart_sequences(
+        &mut self,
+        restarts: BTreeMap<String, Restart>,
+    ) -> SqlResult<()> {
         let migration = self.blocks.migration();
-        let is_own = |(name, _): &(String, i64)| migration.is_some_and(|it| it.has_defined(name));
+        let is_own =
+            |(name, _): &(String, Restart)| migration.is_some_and(|it| it.has_defined(name));
         let (own, common): (BTreeMap<_, _>, BTreeMap<_, _>) =
             restarts.into_iter().partition(is_own);
         if !common.is_empty() {
@@ -301,7 +309,7 @@ impl Definer<'_> {
         Ok(())
     }
 
-    async fn restart_now(&mut self, restarts: BTreeMap<String, i64>) -> SqlResult<()> {
+    async fn restart_now(&mut self, restarts: BTreeMap<String, Restart>) -> SqlResult<()> {
         let change = restart(restarts);
         let change = |catalog: &Catalog| {
             let (next, ()) = super::bounds::apply(catalog, &change)?;

@@ -379,11 +379,7 @@ impl Session {
                 let schedule = Schedule { keys: keys.clone(), is_deferred: *is_deferred };
                 self.controller().set_constraints(schedule, catalog).await?
             }
-            Statement::Ddl(ddl) => {
-                let tag = self.definer().run_ddl(ddl).await?;
-                self.caller.locals.state.forget_replaced(catalog, &self.blocks.catalog());
-                tag
-            }
+            Statement::Ddl(ddl) => self.definer().run_ddl(ddl).await?,
             Statement::Role(change) => change_roles(self.definer(), change).await?,
             Statement::CreateCache { .. } => self.definer().create_cache(call.prepared).await?,
             Statement::DropCache { name, if_exists } => {

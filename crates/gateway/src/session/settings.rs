@@ -191,11 +191,21 @@ fn finds_public(path: &str) -> bool {
         || schemas.all(|schema| matches!(schema, "" | "pg_catalog" | "pg_temp"))
 }
 
+fn is_identifier(text: &str) -> bool {
+    let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
+    text.starts_with(is_letter)
+        && text.chars().all(|it| is_letter(it) || it.is_ascii_digit() || it == '$')
+}
+
 /// The value as `SHOW` gives it.
 pub fn normalize(name: &str, value: &str) -> SqlResult<String> {
     let Some(definition) = definition(name) else {
         // Applications keep values of their own under dotted names.
         let custom = name.contains('.') && !name.starts_with("tributary.");
+        if custom && !name.split('.').all(is_identifier) {
+            let message = format!("invalid configuration parameter name \"{name}\"");
+            return Err(SqlError::new(SqlState(*b"42602"), message));
+        }
         return if custom { Ok(value.into()) } else { Err(unrecognized(name)) };
     };
     let name = definition.name;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{Affected, Isolation, PreparedWrite};
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, Restart};
 use tributary_shard::WriteError;
 use tributary_sql::Statement;
 use tributary_value::heap::Claim;
@@ -73,7 +73,7 @@ pub fn tag(prepared: &Prepared, rows: u64) -> Tag {
     }
 }
 
-fn restarts(prepared: &Prepared) -> Option<&BTreeMap<String, i64>> {
+fn restarts(prepared: &Prepared) -> Option<&BTreeMap<String, Restart>> {
     match &prepared.statement {
         Statement::Truncate(_, sequences, _) if !sequences.is_empty() => Some(sequences),
         _ => None,

@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing more is read from a client until it has taken what it was sent.
 
+mod ahead;
 mod connections;
 mod departure;
 mod login;

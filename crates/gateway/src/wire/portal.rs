@@ -5,13 +5,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_sql::Control;
+use tributary_query::Savepoint;
+use tributary_sql::{Control, Statement};
 use tributary_value::heap::{self, Claim};
 use tributary_value::wire::Format;
-use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
+use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone};
 
 use crate::codec::{Body, Output, Signal, Tag, messages, violation};
-use crate::session::{Call, Held, Name};
+use crate::session::{Call, Held, Name, reads_tables};
 
 /// They are searched one by one, and clients seldom have more than one.
 const MAX_PORTALS: usize = 256;
@@ -34,11 +35,28 @@ pub enum Stage {
     Bound,
     /// Its cache was asked, and did not have the answer at hand.
     Missed,
+    Overtaken(Box<Ahead>),
     /// It has run, and these `DataRow` messages are left.
     Ran(Bytes, Tag),
 }
 
+/// What was done for a query when something came between its `Bind` and its `Execute`.
+pub struct Ahead {
+    /// Its `DataRow` messages or its error. `None` if it has an effect or asks about the session, and so has to wait.
+    pub outcome: Option<SqlResult<(Bytes, Tag)>>,
+    /// The one in which they are printed.
+    pub zone: Option<Zone>,
+    /// How far its transaction had got.
+    pub mark: Option<Savepoint>,
+}
+
 impl Portal {
+    /// Whether it is a query of tables that has nothing to show for its `Bind` yet.
+    fn is_unread(&self) -> bool {
+        matches!(self.stage, Stage::Bound | Stage::Missed)
+            && matches!(&self.statement.0.statement, Statement::Select { query, .. } if reads_tables(&query.rel))
+    }
+
     pub fn call(&self) -> Call<'_> {
         Call { prepared: &self.statement.0, params: &self.params, formats: &self.formats }
     }
@@ -53,7 +71,11 @@ impl Portal {
     }
 
     fn bytes(&self) -> usize {
-        let rows = if let Stage::Ran(rows, _) = &self.stage { rows.len() } else { 0 };
+        let rows = match &self.stage {
+            Stage::Ran(rows, _) => rows.len(),
+            Stage::Overtaken(ahead) if let Some(Ok((rows, _))) = &ahead.outcome => rows.len(),
+            _ => 0,
+        };
         self.bound_bytes() + self.statement.0.weight() + rows
     }
 
@@ -78,7 +100,7 @@ impl Portal {
 
 #[derive(Default)]
 pub struct Portals {
-    /// The open ones come first.
+    /// The open ones come first, in the order of their `Bind`s.
     slots: Vec<Portal>,
     open: usize,
     /// For their names and parameters. Statements and rows have room of their own.
@@ -107,6 +129,15 @@ impl Portals {
                 self.close(&name);
             }
         }
+    }
+
+    /// Whether any query but that of `except` would be overtaken by what comes next.
+    pub fn has_unread(&self, except: Option<&[u8]>) -> bool {
+        self.slots[..self.open].iter().any(|it| except != Some(&it.name[..]) && it.is_unread())
+    }
+
+    pub fn first_unread(&mut self) -> Option<&mut Portal> {
+        self.slots[..self.open].iter_mut().find(|it| it.is_unread())
     }
 
     pub fn get(&mut self, name: &[u8]) -> SqlResult<&mut Portal> {
@@ -201,7 +232,7 @@ impl Portals {
         if let Some(position) = self.position(name) {
             self.slots[position].clear();
             self.open -= 1;
-            self.slots.swap(position, self.open);
+            self.slots[position..=self.open].rotate_left(1);
             self.slots.truncate(self.open + 1);
         }
     }

@@ -10,15 +10,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use tokio::io::AsyncWrite;
-use tributary_sql::{Parsed, Statement};
+use tributary_sql::{Control, Parsed, Statement};
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics};
 
 use super::Closed;
+use super::ahead::{catch_up, read_ahead, run_aside};
 use super::portal::{Portals, Stage};
 use crate::Session;
-use crate::codec::{Body, Signal, message_size, messages, violation};
+use crate::codec::{Body, Signal, message_size, violation};
 use crate::prepared::Prepared;
 use crate::session::{Call, Copying, Done, Export, catch_up_to_bind};
 
@@ -113,12 +114,27 @@ impl Protocol {
             EXECUTE => self.execute_hit(Body(body)).map(|()| self.spent = Duration::ZERO).is_some(),
             PARSE => self.parse_known(Body(body)).is_some(),
             CLOSE => self.close(Body(body)).is_ok(),
-            SYNC if !self.session.blocks.is_implicit() => {
+            SYNC if !self.session.blocks.is_implicit() && !self.keeps_unread() => {
                 self.ready();
                 true
             }
             _ => false,
         }
+    }
+
+    /// Whether a query that has only been bound would outlive a `Sync`.
+    fn keeps_unread(&self) -> bool {
+        self.session.blocks.is_explicit() && self.portals.has_unread(None)
+    }
+
+    /// Before `statement` runs, in the portal `own` if it has one.
+    async fn make_way(&mut self, statement: &Statement, own: Option<&[u8]>) -> SqlResult<()> {
+        let ends_all =
+            matches!(statement, Statement::Transaction(Control::Commit | Control::Rollback));
+        if !ends_all && self.portals.has_unread(own) {
+            Box::pin(read_ahead(&mut self.portals, &mut self.session)).await?;
+        }
+        Ok(())
     }
 
     /// `later` is what has arrived after this message.
@@ -226,6 +242,9 @@ impl Protocol {
                 }
                 self.close(body)
             }
+            FLUSH if later.is_empty() && self.portals.has_unread(None) => {
+                Box::pin(read_ahead(&mut self.portals, &mut self.session)).await
+            }
             FLUSH => self.session.writer().undefer().await,
             FUNCTION_CALL => {
                 self.script = Some(VecDeque::new());
@@ -239,7 +258,11 @@ impl Protocol {
     async fn sync(&mut self) -> Result<(), Closed> {
         self.script = None;
         self.mode = Mode::Normal;
-        if let Err(error) = self.session.commit_implicit().await {
+        let result = match self.keeps_unread() {
+            true => Box::pin(read_ahead(&mut self.portals, &mut self.session)).await,
+            false => self.session.commit_implicit().await,
+        };
+        if let Err(error) = result {
             self.fail(error).await?;
         }
         self.ready();
@@ -303,6 +326,7 @@ impl Protocol {
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
         }
         self.session.blocks.admit(prepared.parsed.as_ref())?;
+        self.make_way(&prepared.statement, None).await?;
         self.session.named.is_fresh = true;
         if let Some(description) = &prepared.description {
             self.session.out.describe(Some(description), &[]);
@@ -399,7 +423,8 @@ impl Protocol {
     }
 
     fn execute_hit(&mut self, mut body: Body) -> Option<()> {
-        let portal = self.portals.get(body.name().ok()?).ok()?;
+        let name = body.name().ok().filter(|name| !self.portals.has_unread(Some(name)))?;
+        let portal = self.portals.get(name).ok()?;
         if body.0 != [0; 4] || !matches!(portal.stage, Stage::Bound) {
             return None;
         }
@@ -415,8 +440,13 @@ impl Protocol {
     async fn execute(&mut self, mut body: Body<'_>, later: &[u8]) -> SqlResult<()> {
         let (name, limit) = (body.name()?, body.int()?);
         body.end()?;
+        let statement = self.portals.get(name)?.statement.clone();
+        self.session.blocks.admit(statement.0.parsed.as_ref())?;
+        self.make_way(&statement.0.statement, Some(name)).await?;
         let portal = self.portals.get(name)?;
-        self.session.blocks.admit(portal.statement.0.parsed.as_ref())?;
+        if matches!(portal.stage, Stage::Overtaken(_)) {
+            Box::pin(catch_up(portal, &mut self.session)).await?;
+        }
         let returns_rows = portal.statement.0.description.is_some();
         let limit = usize::try_from(limit).ok().filter(|limit| *limit > 0 && returns_rows);
         if matches!(portal.stage, Stage::Ran(..)) {
@@ -445,16 +475,8 @@ impl Protocol {
             return Ok(());
         };
         self.session.writer().undefer().await?;
-        let start = self.session.out.0.len();
-        let tag = Box::pin(self.session.run_now(portal.call())).await?;
-        let produced = self.session.out.0.split_off(start);
-        let mut rows = BytesMut::new();
-        for message in messages(&produced) {
-            let kept = if message[0] == b'D' { &mut rows } else { &mut self.session.out.0 };
-            kept.extend_from_slice(message);
-        }
-        portal.stage = Stage::Ran(rows.freeze(), tag);
-        self.session.unsent.moved_to_portal(self.session.out.0.len());
+        let (rows, tag) = run_aside(portal, &mut self.session).await?;
+        portal.stage = Stage::Ran(rows, tag);
         portal.fetch(limit, &mut self.session.out);
         Ok(())
     }

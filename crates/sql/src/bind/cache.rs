@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tributary_schema::{Catalog, Query};
 use tributary_value::{Comparison, Expr, SqlResult, Type};
 
-use super::{Binder, bind};
+use super::{Binder, assume_default_path, bind};
 use crate::ast::{N, Node};
 use crate::build;
 use crate::error::{bail, error, unsupported};
@@ -20,6 +20,7 @@ pub(super) fn create(
     let Statement::Select { mut query, locks: false } = bind(select, catalog, &[])? else {
         return unsupported("FOR UPDATE in a cached query");
     };
+    query.rel.each_expression_mut(0, &mut |expr, _| assume_default_path(expr));
     if query.rel.any(&|rel| !rel.expressions().into_iter().all(Expr::is_deterministic)) {
         let error = error!(
             NOT_SUPPORTED,

@@ -4,11 +4,10 @@
 //! all, or if it would overtake a call that is about the same one, and either changes it.
 //! A select list seldom comes to this, since it can be [evaluated in order](Rel::is_in_order).
 
-use tributary_schema::{Catalog, Rel};
+use tributary_schema::{Catalog, Rel, public_name};
 use tributary_value::{AmbientCall, CatalogCall, Expr, Function, SqlError, SqlResult, Value};
 
 use super::Binder;
-use super::function::relation_name;
 use super::subquery::{APPENDED, Stage};
 use crate::reference::correlated_columns;
 
@@ -72,7 +71,7 @@ fn serial(expr: &Expr, catalog: &Catalog) -> Option<Value> {
     match (call, &args[..]) {
         (CatalogCall::SequenceId | CatalogCall::Lookup(_), [name]) => serial(name, catalog),
         (CatalogCall::SerialSequence, [table, column]) => {
-            let table = catalog.table_named(&relation_name(table.as_const()?.as_str()?)?)?;
+            let table = catalog.table_named(&public_name(table.as_const()?.as_str()?)?)?;
             let column = table.column_named(column.as_const()?.as_str()?)?;
             Some(Value::Int(catalog.sequence_of(table.id, column)?.id.0.into()))
         }

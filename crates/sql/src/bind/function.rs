@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Aggregate, AggregateFunction as Agg, Rel, SortKey};
+use tributary_schema::{Aggregate, AggregateFunction as Agg, Rel, SortKey, public_name};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{
     AmbientCall, CatalogCall, Expr, Function, Named, SqlResult, SqlState, Type, Value,
@@ -155,7 +155,7 @@ impl Binder<'_> {
         };
         // What can name nothing in `public` is read whole, as earlier releases read stored definitions.
         let whole = || text.strip_prefix("public.").unwrap_or(&text).to_ascii_lowercase();
-        let name = relation_name(&text).unwrap_or_else(whole);
+        let name = public_name(&text).unwrap_or_else(whole);
         let Some(sequence) = self.catalog.sequence_named(&name) else {
             bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
         };
@@ -315,8 +315,13 @@ fn overload(name: &str, args: &[Typed]) -> SqlResult<(Agg, Type, Type)> {
     })
 }
 
-/// What a text names in `public`, where a function takes it for a table or a sequence.
-pub(super) fn relation_name(text: &str) -> Option<String> {
-    let (schema, name) = tributary_schema::qualified(text).ok()?;
-    schema.is_none_or(|schema| schema == "public").then_some(name)
+/// Has `current_schema` be `public`, for what is evaluated outside any session.
+pub(crate) fn assume_default_path(expr: &mut Expr) {
+    const SCHEMAS: AmbientCall = AmbientCall::Catalog(CatalogCall::CurrentSchemas);
+    let asks = |node: &Expr| matches!(node, Expr::Call(Function::Ambient(SCHEMAS), args) if args[0] == Expr::FALSE);
+    if expr.contains(&asks) {
+        let public = Expr::Const(Value::array(["public".into()]));
+        *expr =
+            expr.clone().transform(&mut |it| if asks(&it) { public.clone() } else { it }).fold();
+    }
 }

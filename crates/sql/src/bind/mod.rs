@@ -33,6 +33,7 @@ use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
 
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
+pub(crate) use self::function::assume_default_path;
 pub(crate) use self::mutation::column_of;
 use self::scope::{Clause, Level, Output, Scope};
 use self::select::Cte;
@@ -272,7 +273,9 @@ impl<'a> Binder<'a> {
     pub(crate) fn check(&mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
         let bind = |binder: &mut Self| binder.boolean(node, "CHECK");
         let scope = Scope::of_table(table, &table.name);
-        Ok(self.within(scope, Clause::scalar("check constraints"), bind)?.0)
+        let mut condition = self.within(scope, Clause::scalar("check constraints"), bind)?.0;
+        assume_default_path(&mut condition);
+        Ok(condition)
     }
 
     /// An expression over a row of `table`, such as the `USING` of a change of type.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::{OnConflictAction, OverridingKind};
-use tributary_schema::{Action, Arbiter, Field, Mutation, OnConflict, Rel, Table, Upsert};
+use tributary_schema::{Action, Arbiter, Field, Mutation, OnConflict, Rel, Restart, Table, Upsert};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult};
 
 use super::from::Named;
@@ -427,7 +427,7 @@ impl<'a> Binder<'a> {
             if truncate.restart_seqs {
                 let owned =
                     (0..table.columns.len()).filter_map(|i| self.catalog.sequence_of(table.id, i));
-                restarts.extend(owned.map(|sequence| (sequence.name.clone(), sequence.first)));
+                restarts.extend(owned.map(|it| (it.name.clone(), Restart::at(it.first))));
             }
             if truncate.behavior() == pg::DropBehavior::DropCascade {
                 let referring =

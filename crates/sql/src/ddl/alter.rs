@@ -1,7 +1,7 @@
 //! `ALTER TABLE`.
 
 use pg_query::protobuf::a_const::Val;
-use pg_query::protobuf::{AlterTableType as Kind, DropBehavior, ObjectType};
+use pg_query::protobuf::{AlterTableType as Kind, ConstrType, DropBehavior, ObjectType};
 use tributary_schema::{Column, Constraint, TableId};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{AmbientCall, Expr, Function, Scope, SqlError, SqlResult, Type, Value};
@@ -12,10 +12,37 @@ use super::foreign::{adds_foreign_key, binds_foreign_key};
 use super::lineage::reads_column;
 use super::table::column_type;
 use crate::ast::{self, N, Node, each, pg, required};
-use crate::bind::{Binder, column_of};
+use crate::bind::{Binder, assume_default_path, column_of};
 use crate::build;
 use crate::error::{bail, refuse, unsupported};
 use crate::spelling::{rename_column, rename_table};
+
+/// As in PostgreSQL, the commands of a statement run in this order, and within each pass as written.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drops,
+    Types,
+    /// Any later command may name them.
+    Columns,
+    Others,
+    /// They may refer to what the others add. Those of the new columns come first.
+    ForeignKeys,
+    /// These may name a foreign key.
+    Switches,
+}
+
+impl Pass {
+    /// `None` if it runs before any foreign key is added.
+    fn of_late(command: &pg::AlterTableCmd) -> Option<Pass> {
+        match command.subtype() {
+            Kind::AtAddConstraint if adds_foreign_key(command) => Some(Pass::ForeignKeys),
+            Kind::AtValidateConstraint | Kind::AtEnableTrigAll | Kind::AtDisableTrigAll => {
+                Some(Pass::Switches)
+            }
+            _ => None,
+        }
+    }
+}
 
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &pg::AlterTableStmt) -> SqlResult<()> {
@@ -24,17 +51,17 @@ impl Editor {
         };
         let width = self.table(id).columns.len();
         let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
-        let is_column = |command: &pg::AlterTableCmd| command.subtype() == Kind::AtAddColumn;
-        let has_foreign_column = commands.iter().any(|it| is_column(it) && adds_foreign_key(it));
-        commands.sort_by_cached_key(|command| {
-            // A foreign key may refer to what a later command adds.
-            let is_late = command.subtype() == Kind::AtAddConstraint && adds_foreign_key(command);
-            // And any command may name a column that a later one adds. But a column's own foreign key
-            // may need an earlier command, and columns must keep their order.
-            let is_early_column = is_column(command) && !has_foreign_column;
-            (!self.is_early_drop(id, command), is_late, !is_early_column)
-        });
-        commands.into_iter().try_for_each(|command| self.alter(id, command))?;
+        commands.sort_by_cached_key(|command| self.pass_of(id, command));
+        let (early, late) =
+            commands.split_at(commands.partition_point(|it| Pass::of_late(it).is_none()));
+        let mut keys = Vec::new();
+        early.iter().try_for_each(|command| self.alter(id, command, &mut keys))?;
+        for key in std::mem::take(&mut keys) {
+            if key.column.is_some_and(|at| !self.table(id).columns[at].hidden) {
+                self.add_constraint(id, key)?;
+            }
+        }
+        late.iter().try_for_each(|command| self.alter(id, command, &mut keys))?;
         if !self.pending.is_empty() {
             let added = width..self.table(id).columns.len();
             self.catalog.provisional.extend(added.map(|column| (id, column)));
@@ -54,6 +81,16 @@ impl Editor {
             return Err(error.with_hint("Use two statements."));
         }
         Ok(())
+    }
+
+    fn pass_of(&self, id: TableId, command: &pg::AlterTableCmd) -> Pass {
+        let has_column = self.table(id).column_named(&command.name).is_some();
+        match command.subtype() {
+            _ if self.is_early_drop(id, command) => Pass::Drops,
+            Kind::AtAlterColumnType if has_column => Pass::Types,
+            Kind::AtAddColumn => Pass::Columns,
+            _ => Pass::of_late(command).unwrap_or(Pass::Others),
+        }
     }
 
     /// PostgreSQL runs these first, wherever they are written.
@@ -77,13 +114,19 @@ impl Editor {
         self.find_table(it, missing_ok)
     }
 
-    fn alter(&mut self, id: TableId, command: &pg::AlterTableCmd) -> SqlResult<()> {
+    /// A new column's foreign keys are left in `keys`.
+    fn alter<'c>(
+        &mut self,
+        id: TableId,
+        command: &'c pg::AlterTableCmd,
+        keys: &mut Vec<Written<'c>>,
+    ) -> SqlResult<()> {
         let (table, name) = (self.table(id).clone(), command.name.as_str());
         let definition = command.def.as_deref();
         let cascade = command.behavior() == DropBehavior::DropCascade;
         match (command.subtype(), definition.and_then(|node| node.node.as_ref())) {
             (Kind::AtAddColumn, Some(N::ColumnDef(column))) => {
-                self.append_column(id, column, command.missing_ok)?
+                keys.extend(self.append_column(id, column, command.missing_ok)?)
             }
             (Kind::AtAddConstraint, Some(N::Constraint(constraint))) => {
                 self.add_constraint(id, Written { constraint, column: None, attributes: &[] })?;
@@ -143,19 +186,20 @@ impl Editor {
         Ok(())
     }
 
-    fn append_column(
+    /// Returns its foreign keys, which have yet to be added.
+    fn append_column<'c>(
         &mut self,
         id: TableId,
-        definition: &pg::ColumnDef,
+        definition: &'c pg::ColumnDef,
         if_not_exists: bool,
-    ) -> SqlResult<()> {
+    ) -> SqlResult<Vec<Written<'c>>> {
         let (table, name) = (self.table(id), &definition.colname);
         if if_not_exists && table.column_named(name).is_some() {
             self.notice(format!(
                 "column \"{name}\" of relation \"{}\" already exists, skipping",
                 table.name
             ));
-            return Ok(());
+            return Ok(Vec::new());
         }
         let index = table.columns.len();
         let constraints = self.add_column(id, definition)?;
@@ -176,7 +220,10 @@ impl Editor {
         if may_be_violated {
             self.validate(id, Constraint::NotNull(index));
         }
-        constraints.into_iter().try_for_each(|written| self.add_constraint(id, written))
+        let is_foreign = |it: &Written| it.constraint.contype() == ConstrType::ConstrForeign;
+        let (keys, others): (Vec<_>, Vec<_>) = constraints.into_iter().partition(is_foreign);
+        others.into_iter().try_for_each(|written| self.add_constraint(id, written))?;
+        Ok(keys)
     }
 
     /// The one value that the default has for all existing rows, if it has one.
@@ -189,12 +236,13 @@ impl Editor {
             }
             _ => column.default.clone().unwrap_or(Expr::NULL),
         };
-        let default = default.transform(&mut |node| match (node, &self.now) {
+        let mut default = default.transform(&mut |node| match (node, &self.now) {
             (Expr::Call(Function::Ambient(AmbientCall::Now), _), Some(now)) => {
                 Expr::Const(now.clone())
             }
             (other, _) => other,
         });
+        assume_default_path(&mut default);
         default.is_deterministic().then(|| default.eval(&[], &Scope::default())).transpose()
     }
 

@@ -189,7 +189,7 @@ impl Editor {
     /// Also removes, and names, the defaults and views that use it.
     fn remove_sequence(&mut self, id: SequenceId) -> Vec<String> {
         let Some(sequence) = self.catalog.sequences.remove(&id) else { return Vec::new() };
-        self.catalog.declare_sequence_type(&sequence.name, None);
+        self.catalog.forget_sequence(&sequence.name);
         let draws = |expr: &Expr| expr.contains(&|node| sequence.is_called_by(node));
         let reads = |rel: &Rel| sequence.is_used_by(rel);
         let mut dependents = self.remove_dependents(reads, |_| false);

@@ -28,7 +28,9 @@ fn may_have_literal(sql: &str) -> bool {
     sql.to_ascii_lowercase().contains("regclass")
 }
 
+/// `None` if it looks nothing up. That spares each `nextval('name'::regclass)`, which is bound to an id.
 fn default_meaning(sql: &str, column: &Column, catalog: &Catalog) -> Option<(Expr, Wording)> {
+    column.default.as_ref().filter(|it| it.contains(&|node| relation_looked_up(node).is_some()))?;
     let mut binder = Binder::new(catalog);
     let bound = binder.column_default(&read_expression(sql).ok()?, column).ok()?;
     Some((bound.fold(), binder.into_wording()))
@@ -74,12 +76,13 @@ impl Editor {
     fn rename_in_views(&mut self, renaming: &Renaming) {
         let mut waiting = BTreeSet::from_iter(self.catalog.views.keys().cloned());
         let mut changed = BTreeSet::new();
-        while let Some(first) = waiting.first() {
-            let mut view = self.catalog.views[first].clone();
-            while let Some(read) = view.views.iter().find(|it| waiting.contains(*it)) {
-                view = self.catalog.views[read].clone();
+        let mut path = Vec::new();
+        while let Some(name) = path.pop().or_else(|| waiting.pop_first()) {
+            let view = self.catalog.views[&name].clone();
+            if let Some(read) = view.views.iter().find_map(|it| waiting.take(it)) {
+                path.extend([name, read]);
+                continue;
             }
-            waiting.remove(&view.name);
             let sql = renaming.in_text(&view.sql, |sql| Some(meaning(sql, &self.catalog)?.1));
             if sql.is_none() && view.views.is_disjoint(&changed) {
                 continue;
@@ -87,8 +90,8 @@ impl Editor {
             let mut view = View { sql: sql.unwrap_or(view.sql.clone()), ..View::clone(&view) };
             let meant = meaning(&view.sql, &self.catalog).map(|(query, _)| query.rel);
             renaming.in_bound(&mut view.query.rel, meant);
-            changed.insert(view.name.clone());
-            self.catalog.views.insert(view.name.clone(), Arc::new(view));
+            changed.insert(name.clone());
+            self.catalog.views.insert(name, Arc::new(view));
         }
     }
 
@@ -146,9 +149,9 @@ impl Editor {
             // The texts of what has been dropped are forgotten later.
             let Some(table) = new.tables.get(&id) else { continue };
             let column = &table.columns[at];
-            let meaning =
-                column.default.as_ref().and_then(|_| default_meaning(&text.sql, column, old));
-            if let Some(subject) = lost(self, meaning.map(|it| it.1)) {
+            if let Some(subject) =
+                lost(self, default_meaning(&text.sql, column, old).map(|it| it.1))
+            {
                 let default = format!("the default of {}.{}", table.name, column.name);
                 self.cascade(&subject, vec![default], cascade)?;
                 self.revise(id).columns[at].default = None;

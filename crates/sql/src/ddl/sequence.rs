@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tributary_schema::{Catalog, Identity, Sequence, SequenceId, TableId};
+use tributary_schema::{Catalog, Identity, Restart, Sequence, SequenceId, TableId};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult, Type, Value};
 
@@ -21,19 +21,20 @@ fn number(option: &pg::DefElem) -> SqlResult<i64> {
     option_text(option)?.parse().map_err(out_of_range)
 }
 
-/// The catalog in which `next` is the next value of a sequence.
-pub fn restart_sequence(catalog: &Catalog, name: &str, next: i64) -> SqlResult<Catalog> {
+/// The catalog in which a sequence goes on from elsewhere.
+pub fn restart_sequence(catalog: &Catalog, name: &str, restart: Restart) -> SqlResult<Catalog> {
     let Some(old) = catalog.sequence_named(name) else {
         bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
     };
     let mut editor = Editor::new(catalog);
-    editor.restart(old, next);
+    editor.restart(old, restart);
     Ok(editor.finish())
 }
 
 impl Editor {
     /// The sequence gets a new id, which voids the numbers that nodes have taken in advance.
-    fn restart(&mut self, old: &Sequence, start: i64) {
+    fn restart(&mut self, old: &Sequence, Restart { next: start, is_called }: Restart) {
+        self.catalog.note_restart(old, is_called);
         let id = SequenceId(self.catalog.next_id());
         self.catalog.sequences.remove(&old.id);
         self.catalog.sequences.insert(id, Arc::new(Sequence { id, start, ..old.clone() }));
@@ -71,9 +72,11 @@ impl Editor {
                 break;
             };
             match option.defname.as_str() {
-                "restart" if option.arg.is_none() => self.restart(&sequence, sequence.first),
+                "restart" if option.arg.is_none() => {
+                    self.restart(&sequence, Restart::at(sequence.first))
+                }
                 "restart" if self.catalog.sequence_range(&sequence).contains(&number(option)?) => {
-                    self.restart(&sequence, number(option)?)
+                    self.restart(&sequence, Restart::at(number(option)?))
                 }
                 "restart" => {
                     bail!(
@@ -87,6 +90,12 @@ impl Editor {
                         sequence.identity.is_some(),
                         "changing the owner of an identity's sequence",
                     )])?;
+                    // Or else it would pass for that of a `serial`, and take its column's type.
+                    if owner != sequence.owner
+                        && self.catalog.sequence_type(&sequence) == Type::Int8
+                    {
+                        self.catalog.declare_sequence_type(name, Some(Type::Int8));
+                    }
                     self.catalog.sequences.insert(
                         sequence.id,
                         Arc::new(Sequence { owner, ..Sequence::clone(&sequence) }),

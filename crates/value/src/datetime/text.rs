@@ -305,10 +305,15 @@ pub fn lacks_zone(text: &str) -> bool {
 }
 
 pub fn parse_interval(text: &str) -> SqlResult<Interval> {
+    let mut is_in_range = true;
     let parts = match text.strip_prefix('P') {
         Some(rest) => iso_parts(rest),
-        None => worded_parts(&text.trim_ascii().to_ascii_lowercase()),
+        None => worded_parts(&text.trim_ascii().to_ascii_lowercase(), &mut is_in_range),
     };
+    if !is_in_range {
+        let message = format!("interval field value out of range: \"{text}\"");
+        return Err(SqlError::new(SqlState(*b"22015"), message));
+    }
     Interval::from_parts(parts.ok_or_else(|| SqlError::invalid_text(Type::Interval, text))?)
 }
 
@@ -326,7 +331,7 @@ fn add(total: &mut [i128; 3], sign: i64, parts: [i128; 3]) {
 }
 
 /// Reads `1 year -2.5 days 03:00 ago`, or SQL's `1-2 3 04:05:06`. No unit may come twice.
-fn worded_parts(text: &str) -> Option<[i128; 3]> {
+fn worded_parts(text: &str, is_in_range: &mut bool) -> Option<[i128; 3]> {
     let (text, ago) = text.strip_suffix(" ago").map_or((text, 1), |text| (text, -1));
     let mut cursor = Cursor(text.trim_ascii_end());
     cursor.eat("@");
@@ -337,13 +342,16 @@ fn worded_parts(text: &str) -> Option<[i128; 3]> {
         let after_digits = cursor.skip_spaces().0.trim_start_matches(|c: char| c.is_ascii_digit());
         let parts = if cursor.at_clock() {
             used.extend([HOUR, MINUTE, SECOND, 1000, 1].map(Unit::Time));
-            [0, 0, cursor.clock().filter(|(_, valid)| *valid)?.0]
+            let (micros, is_valid) = cursor.clock()?;
+            *is_in_range &= is_valid;
+            [0, 0, micros]
         } else if after_digits.starts_with('-') {
             used.push(Unit::Months(1));
             let (years, months) = (cursor.number()?, cursor.eat("-").then(|| cursor.number())??);
             // Or else a date would pass for years and months, less some seconds.
             let is_whole = !cursor.0.starts_with('-');
-            [(months < 12 && is_whole).then_some(years * 12 + months)?.into(), 0, 0]
+            *is_in_range &= months < 12;
+            [is_whole.then_some(years * 12 + months)?.into(), 0, 0]
         } else {
             cursor.amount(|cursor| {
                 let unit = match cursor.skip_spaces().take(|c| c.is_ascii_alphabetic()) {

@@ -219,7 +219,7 @@ fn check_ranges(pattern: &str) -> SqlResult<()> {
     Ok(())
 }
 
-/// The library allows spaces between braces, and repeats a repetition. PostgreSQL takes a brace that no
+/// The library allows spaces between braces, and repeats a repetition or an anchor. PostgreSQL takes a brace that no
 /// digit follows for itself, and rejects the rest.
 fn check_quantifiers(pattern: &str) -> SqlResult<()> {
     let invalid = |problem| {
@@ -241,7 +241,12 @@ fn check_quantifiers(pattern: &str) -> SqlResult<()> {
             }
         }
         in_a_row = if matches!(token, "*" | "+" | "?" | "{") { in_a_row + 1 } else { 0 };
-        if in_a_row > 1 + usize::from(token == "?") {
+        let repeats_anchor =
+            matches!(token, "^" | "$" | r"\A") && rest.starts_with(['*', '+', '?', '{']);
+        // A brace that is no bound is refused next.
+        let is_brace =
+            rest.strip_prefix('{').is_some_and(|it| !it.starts_with(|c: char| c.is_ascii_digit()));
+        if in_a_row > 1 + usize::from(token == "?") || repeats_anchor && !is_brace {
             return invalid("quantifier operand invalid");
         }
     }

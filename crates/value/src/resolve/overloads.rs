@@ -520,7 +520,6 @@ impl Table<'_> {
         self.add("gen_random_uuid", &[], Uuid, RandomUuid);
         self.add("current_user current_role session_user user", &[], Name, CurrentUser);
         self.add("current_database current_catalog", &[], Name, CurrentDatabase);
-        self.add("current_schema", &[], Name, Recipe::Constant("public".into()));
         self.add("current_setting", &[Text], Text, CurrentSetting);
         self.add("current_setting", &[Text, Bool], Text, CurrentSetting);
         self.add("set_config", &[Text, Text, Bool], Text, SetConfig);

@@ -24,6 +24,16 @@ fn format_type(mut args: Vec<Expr>) -> Expr {
     Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::FormatType)), args)
 }
 
+fn current_schemas(mut args: Vec<Expr>) -> Expr {
+    let path = vec![Expr::Const("search_path".into())];
+    args.push(Expr::Call(Function::Ambient(AmbientCall::CurrentSetting), path));
+    Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::CurrentSchemas)), args)
+}
+
+fn current_schema(_: Vec<Expr>) -> Expr {
+    Expr::Call(Function::Subscript, vec![current_schemas(vec![Expr::FALSE]), int(1)])
+}
+
 fn subscripts<const FIRST: i64>(args: Vec<Expr>) -> Expr {
     let length = Expr::Call(Function::Array(ArrayOp::Length), args);
     let subtract = Function::Math(crate::function::MathOp::Subtract, Int4);
@@ -51,7 +61,8 @@ impl Table<'_> {
         self.add("pg_get_expr", &[Text, Oid, Bool], Text, Recipe::Argument);
         self.add("pg_get_userbyid", &[Oid], Name, UserName);
         self.add("pg_encoding_to_char", &[Int4], Name, EncodingName);
-        self.add("current_schemas", &[Bool], Array(Element::Name), CurrentSchemas);
+        self.add("current_schemas", &[Bool], Array(Element::Name), Recipe::Custom(current_schemas));
+        self.add("current_schema", &[], Name, Recipe::Custom(current_schema));
         self.add("quote_ident", &[Text], Text, QuoteIdentifier);
         self.add("quote_literal", &[Text], Text, QuoteLiteral);
         self.absent_objects();
