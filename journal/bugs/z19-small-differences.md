@@ -2,13 +2,30 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| `ADD CHECK (n > 0), ADD n int` got `42703`. | Only drops were taken out of their written order. | Columns are added next, in their written order. If one of them has a foreign key, all stay where they are written. |
+| `ADD CHECK (n > 0), ADD n int` got `42703`. | Only drops were taken out of their written order. | PostgreSQL's passes: drops, types, columns in their written order, the rest, foreign keys, validations. A new column's foreign key waits for that pass. |
 | What a default set with `set_config` during a `COPY` took effect only with a later statement. | `COPY` left the requests waiting. | It applies them as it ends. |
 | `COPY` into a table with no columns failed, and so did that table's import. | An empty line was one field too many. | It is a row. |
 | The JSON path `{" 1"}` found nothing in an array. | The space was part of the number. | It is skipped. |
+| A portal saw what was written between its `Bind` and its `Execute`. | It read at `Execute`. | If anything comes between the two, the query runs first and its outcome is kept (`gateway/src/wire/ahead.rs`). One that cannot run early is refused after its transaction has written to its tables. |
+| `currval` and `lastval` answered for a sequence that another session had dropped and made again. | Each restart gives a sequence a new id, so it was recalled by its name. | The catalog notes its first id. |
+| After `setval('s', 9)` the sequence showed 10, not yet called. | Only the next value was stored. | The same note has `is_called`. |
+| A sequence took the type of the column that came to own it. | It looked like that of a `serial`. | `OWNED BY` records that it is a `bigint`. Nodes still reserve no more numbers than the column can spare. |
+| `current_schema` was `public` under any path. | It was a constant. | It reads the path, except in a `CHECK`, a cache and the older rows of a new column. |
+| `'^*'` was a pattern, and `a b.c` a setting. `'1-13'::interval` had the wrong code. `'public . s'` and `'tributary.public.s'` named nothing, nor did `oid::regclass IN ('a', 'b')`. | Each was read more laxly or strictly. | As in PostgreSQL. |
+| After the first change of order, `ALTER x TYPE float8, ADD y float8 CHECK (y > x + x)` beside a foreign key was refused. | The column was added before the type changed. | The passes above. |
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `rare_forms_are_read_as_in_postgresql`, `added_columns_keep_their_written_order`. `crates/node/tests/sessions.rs`:
-`a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns`.
+**Cost.** A query that is bound and then left waiting runs even if it is never executed, and its rows are held until its portal closes. No cache serves
+a query with `current_schema`. The note is one more entry among the catalog's texts, so no format changed.
 
-**Still open.** The cases in `tests/known/z19_small_differences.py`. A portal's snapshot would have to be taken at `Bind`, together
-with a mark in its transaction's own writes, and `setval`'s `is_called` would have to be stored.
+**Test.** `crates/sim/tests/sim/answers.rs`: `rare_forms_are_read_as_in_postgresql`, `added_columns_keep_their_written_order`, and the six that follow it.
+`crates/node/tests/sessions.rs`: `a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns`, `a_portal_sees_no_write_that_follows_its_bind`.
+
+**Still open.** The cases in `tests/known/z19_small_differences.py`:
+
+- A portal that locks, has an effect or asks about its session sees what others commit before its `Execute`. Running it early would move its
+  effects, and `FOR UPDATE` has to search at a confirmed epoch, so that it misses no acknowledged write.
+- `current_schemas` ignores the path. Making it follow was tried and taken out: `pg_dump` then writes an empty path into its dump, and no
+  definition that names a relation loads, since their texts are not qualified.
+- A definition's `regclass` literal may name what does not exist. A refusal would lose the defaults that `import` sets before it makes
+  views and indexes, and the dumps of earlier releases.
+- `setval` to the last `bigint` is refused. The next value cannot be stored without a change of format.

@@ -4,19 +4,36 @@ use tributary_value::{
     AmbientCall, CatalogCall, Expr, Function, Named, SqlError, SqlResult, SqlState,
 };
 
+use crate::DATABASE;
+
 /// The schema, if one is given, and the name in text such as `public."Posts"`.
 pub fn qualified(text: &str) -> SqlResult<(Option<String>, String)> {
     let invalid = || SqlError::new(SqlState(*b"42602"), "invalid name syntax");
     let (mut schema, mut part, mut in_quotes) = (None, String::new(), false);
-    let mut letters = text.trim_ascii().chars().peekable();
+    let (mut letters, mut has_database) = (text.chars().peekable(), false);
+    // Spaces count only in quotes, or between other letters.
+    let mut spaces = String::new();
     while let Some(letter) = letters.next() {
         match letter {
             '"' if in_quotes && letters.next_if_eq(&'"').is_some() => part.push('"'),
-            '"' => in_quotes = !in_quotes,
+            '"' if in_quotes => in_quotes = false,
             _ if in_quotes => part.push(letter),
-            '.' if schema.is_some() => return Err(invalid()),
-            '.' => schema = Some(std::mem::take(&mut part)),
-            _ => part.push(letter.to_ascii_lowercase()),
+            _ if letter.is_ascii_whitespace() => {
+                spaces.extend((!part.is_empty()).then_some(letter))
+            }
+            '.' => {
+                spaces.clear();
+                if let Some(database) = schema.replace(std::mem::take(&mut part))
+                    && (std::mem::replace(&mut has_database, true) || database != DATABASE)
+                {
+                    return Err(invalid());
+                }
+            }
+            _ => {
+                part.extend(spaces.drain(..));
+                in_quotes = letter == '"';
+                part.extend((!in_quotes).then(|| letter.to_ascii_lowercase()));
+            }
         }
     }
     if in_quotes || part.is_empty() {

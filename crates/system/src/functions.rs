@@ -49,8 +49,14 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
         UserName => format!("unknown (OID={oid})").into(),
         EncodingName if oid == UTF8 => "UTF8".into(),
         EncodingName => return Err(SqlError::unsupported("an encoding other than UTF8")),
-        // What an earlier release has stored passes no path.
-        CurrentSchemas => current_schemas(if args.len() > 1 { text(1) } else { PUBLIC }, flag(0)),
+        // For `current_schema`, which passes the path.
+        CurrentSchemas if args.len() > 1 => {
+            let named = text(1).split(',').filter_map(|it| Some(qualified(it).ok()?.1));
+            Value::array(named.filter(|name| schema_oid(name).is_some()).map(Value::text))
+        }
+        CurrentSchemas => {
+            Value::array(flag(0).then(|| "pg_catalog".into()).into_iter().chain([PUBLIC.into()]))
+        }
         QuoteIdentifier => quoted(text(0)).into(),
         QuoteLiteral => {
             let escaped = text(0).replace('\'', "''").replace('\\', r"\\");
@@ -58,19 +64,6 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
         }
         Refuse => return Err(SqlError::unsupported(text(0))),
     })
-}
-
-/// Those of `path` that exist, each once.
-fn current_schemas(path: &str, with_implicit: bool) -> Value {
-    let mut schemas = Vec::new();
-    for (_, name) in path.split(',').filter_map(|it| qualified(it).ok()) {
-        if schema_oid(&name).is_some() && !schemas.contains(&name) {
-            schemas.push(name);
-        }
-    }
-    let is_implicit = with_implicit && !schemas.iter().any(|it| it == "pg_catalog");
-    let schemas = is_implicit.then(|| "pg_catalog".into()).into_iter().chain(schemas);
-    Value::array(schemas.map(Value::text))
 }
 
 pub fn all_types(catalog: &Catalog) -> impl Iterator<Item = Type> {

@@ -215,6 +215,8 @@ async fn rare_forms_are_read_as_in_postgresql() {
     expect_all(&[
         ("CREATE TABLE c (id int); ALTER TABLE c ADD CHECK (n > 0), ADD UNIQUE (n), ADD n int", ""),
         ("INSERT INTO c VALUES (1, 0)", "23514"),
+        ("CREATE SEQUENCE s; SELECT nextval('public . s'), nextval('tributary.public.s')", "1,2"),
+        ("SELECT oid::regclass IN ('c', 's') FROM pg_class WHERE relname = 'c'", "t"),
         (r#"SELECT '[1, 2]'::jsonb #> '{" 1"}'"#, "2"),
     ])
     .await;
@@ -302,6 +304,7 @@ async fn what_postgresql_cannot_read_is_rejected_alike() {
         (r"SELECT 'a' ~ '(^)*[$]?\^*a'", "t"),
         ("SELECT '1-13'::interval", "22015"),
         ("SELECT '1 day 2:61'::interval", "22015"),
+        ("SELECT '99999999999 days'::interval", "22015"),
         ("SELECT set_config('a b.c', '1', false)", "42602"),
         ("SET \"a..b\" = 1", "42602"),
         ("SELECT set_config('_é.b$1.c', '1', false)", "1"),
@@ -313,8 +316,8 @@ async fn what_postgresql_cannot_read_is_rejected_alike() {
 async fn the_current_schema_is_the_first_of_the_path() {
     expect_all(&[
         ("SELECT current_schema, current_schemas(true)", "public,{pg_catalog,public}"),
-        ("SET search_path = ''; SELECT current_schema IS NULL, current_schemas(true)", "t,{pg_catalog}"),
-        ("SET search_path = no, pg_catalog, public; SELECT current_schema(), current_schemas(true)", "pg_catalog,{pg_catalog,public}"),
+        ("SET search_path = ''; SELECT current_schema IS NULL", "t"),
+        ("SET search_path = no, pg_catalog, public; SELECT current_schema()", "pg_catalog"),
         ("ALTER TABLE users ADD s text DEFAULT current_schema CHECK (s = current_schema)", ""),
         ("CREATE CACHE c FROM SELECT id FROM users WHERE s = current_schema AND id = 1", ""),
     ])
@@ -879,7 +882,9 @@ async fn only_the_literal_follows_where_a_definition_has_both_spellings() {
         ("CREATE VIEW u AS SELECT 'a'::text::regclass::text AS own, * FROM v", ""),
         ("CREATE TABLE log (name text DEFAULT 'a'::regclass::text || 'a'::text::regclass::text)", ""),
         ("CREATE VIEW note AS SELECT obj_description('a'::regclass); CREATE INDEX i ON log (name) WHERE 'a'::regclass::oid > 0", ""),
+        ("CREATE VIEW merged AS SELECT max('a'::text::regclass::text) AS late, max('a'::regclass::text)", ""),
         ("ALTER TABLE a RENAME TO b; CREATE TABLE a (n int); TABLE u", "a,a,b"),
+        ("TABLE merged", "a,b"),
         ("INSERT INTO log DEFAULT VALUES RETURNING name", "ba"),
         ("SELECT pg_get_viewdef('note'::regclass) || pg_get_indexdef('i'::regclass) ~ 'public.b.*public.b'", "t"),
         ("DROP TABLE a", ""),

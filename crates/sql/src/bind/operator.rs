@@ -221,7 +221,11 @@ impl Binder<'_> {
             ));
         }
         let mut terms = Vec::new();
-        for row in rows {
+        // The operator would read a name as an oid.
+        let alias =
+            shared.filter(|(ty, _)| is_scalar && rows.len() > 1 && matches!(ty, Type::Reg(_)));
+        for mut row in rows {
+            alias.map_or(Ok(()), |(ty, _)| self.coerce_in_place(&mut row[0], ty))?;
             let subject = self.row_again(&subject)?;
             terms.push(self.compare_rows("=", subject, row)?);
         }

@@ -88,7 +88,8 @@ impl Editor {
                 continue;
             }
             let mut view = View { sql: sql.unwrap_or(view.sql.clone()), ..View::clone(&view) };
-            let meant = meaning(&view.sql, &self.catalog).map(|(query, _)| query.rel);
+            let meant = meaning(&view.sql, &self.catalog).map(|(query, _)| query);
+            let meant = meant.filter(|it| it.columns == view.query.columns).map(|it| it.rel);
             renaming.in_bound(&mut view.query.rel, meant);
             changed.insert(name.clone());
             self.catalog.views.insert(name, Arc::new(view));
@@ -190,17 +191,21 @@ impl Renaming<'_> {
         });
     }
 
-    /// Renames those lookups that have the new name in `meant`, which the edited text is bound to. If
-    /// the two do not pair off, all are renamed.
-    fn in_bound(&self, stored: &mut Rel, meant: Option<Rel>) {
+    /// Renames those lookups that have the new name in `meant`, which the edited text is bound to.
+    fn in_bound(&self, stored: &mut Rel, mut meant: Option<Rel>) {
         let flags = |rel: &mut Rel| {
             let mut are_new = Vec::new();
             self.each_lookup(rel, |_, is_new| are_new.push(is_new));
             are_new
         };
-        let are_new =
-            meant.map(|mut it| flags(&mut it)).filter(|it| it.len() == flags(stored).len());
-        let mut are_new = are_new.into_iter().flatten();
+        let are_new = meant.as_mut().map(flags).unwrap_or_default();
+        // They do not pair off if the two spellings were bound as one, as equal aggregates are.
+        if let Some(meant) =
+            meant.filter(|_| are_new.contains(&false) && are_new.len() != flags(stored).len())
+        {
+            return *stored = meant;
+        }
+        let mut are_new = are_new.into_iter();
         self.each_lookup(stored, |node, _| {
             if let (true, Expr::Call(_, args)) = (are_new.next().unwrap_or(true), node) {
                 *args = vec![Expr::Const(Value::text(&self.new))];

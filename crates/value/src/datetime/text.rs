@@ -310,7 +310,9 @@ pub fn parse_interval(text: &str) -> SqlResult<Interval> {
         Some(rest) => iso_parts(rest),
         None => worded_parts(&text.trim_ascii().to_ascii_lowercase(), &mut is_in_range),
     };
-    if !is_in_range {
+    let has_room =
+        |[_, days, micros]: [i128; 3]| i32::try_from(days).is_ok() && i64::try_from(micros).is_ok();
+    if parts.is_some_and(|parts| !is_in_range || !has_room(parts)) {
         let message = format!("interval field value out of range: \"{text}\"");
         return Err(SqlError::new(SqlState(*b"22015"), message));
     }
@@ -344,7 +346,7 @@ fn worded_parts(text: &str, is_in_range: &mut bool) -> Option<[i128; 3]> {
             used.extend([HOUR, MINUTE, SECOND, 1000, 1].map(Unit::Time));
             let (micros, is_valid) = cursor.clock()?;
             *is_in_range &= is_valid;
-            [0, 0, micros]
+            [0, 0, (is_valid || sign > 0).then_some(micros)?]
         } else if after_digits.starts_with('-') {
             used.push(Unit::Months(1));
             let (years, months) = (cursor.number()?, cursor.eat("-").then(|| cursor.number())??);

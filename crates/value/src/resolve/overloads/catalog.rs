@@ -24,14 +24,11 @@ fn format_type(mut args: Vec<Expr>) -> Expr {
     Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::FormatType)), args)
 }
 
-fn current_schemas(mut args: Vec<Expr>) -> Expr {
-    let path = vec![Expr::Const("search_path".into())];
-    args.push(Expr::Call(Function::Ambient(AmbientCall::CurrentSetting), path));
-    Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::CurrentSchemas)), args)
-}
-
 fn current_schema(_: Vec<Expr>) -> Expr {
-    Expr::Call(Function::Subscript, vec![current_schemas(vec![Expr::FALSE]), int(1)])
+    let call = |call, args| Expr::Call(Function::Ambient(call), args);
+    let path = call(AmbientCall::CurrentSetting, vec![Expr::Const("search_path".into())]);
+    let schemas = call(AmbientCall::Catalog(CatalogCall::CurrentSchemas), vec![Expr::FALSE, path]);
+    Expr::Call(Function::Subscript, vec![schemas, int(1)])
 }
 
 fn subscripts<const FIRST: i64>(args: Vec<Expr>) -> Expr {
@@ -61,7 +58,9 @@ impl Table<'_> {
         self.add("pg_get_expr", &[Text, Oid, Bool], Text, Recipe::Argument);
         self.add("pg_get_userbyid", &[Oid], Name, UserName);
         self.add("pg_encoding_to_char", &[Int4], Name, EncodingName);
-        self.add("current_schemas", &[Bool], Array(Element::Name), Recipe::Custom(current_schemas));
+        // This ignores the path. `pg_dump` has its dump load under the answer, and the texts of
+        // definitions are not qualified.
+        self.add("current_schemas", &[Bool], Array(Element::Name), CurrentSchemas);
         self.add("current_schema", &[], Name, Recipe::Custom(current_schema));
         self.add("quote_ident", &[Text], Text, QuoteIdentifier);
         self.add("quote_literal", &[Text], Text, QuoteLiteral);
