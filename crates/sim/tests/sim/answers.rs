@@ -319,7 +319,7 @@ async fn the_current_schema_is_the_first_of_the_path() {
         ("SET search_path = ''; SELECT current_schema IS NULL", "t"),
         ("SET search_path = no, pg_catalog, public; SELECT current_schema()", "pg_catalog"),
         ("ALTER TABLE users ADD s text DEFAULT current_schema CHECK (s = current_schema)", ""),
-        ("CREATE CACHE c FROM SELECT id FROM users WHERE s = current_schema AND id = 1", ""),
+        ("CREATE CACHE c AS SELECT id FROM users WHERE s = current_schema AND id = $1", ""),
     ])
     .await;
 }
@@ -657,7 +657,7 @@ async fn a_select_list_runs_a_subquery_where_it_reaches_it() {
         ("CREATE SEQUENCE s; CREATE TABLE t (n bigint, m bigint); INSERT INTO t VALUES (1), (2)".into(), ""),
         ("SELECT set_config('a.x', (SELECT max(n)::text FROM t), true)".into(), "2"),
         ("SELECT set_config('a.x', '1', true), (SELECT n FROM t WHERE n = current_setting('a.x')::int)".into(), "1,1"),
-        ("SELECT set_config('a.' || n, 'v', true), (SELECT current_setting('a.2', true)) FROM generate_series(1, 2) n".into(), "v,null v,null"),
+        ("SELECT set_config('a.n' || n, 'v', true), (SELECT current_setting('a.n2', true)) FROM generate_series(1, 2) n".into(), "v,null v,null"),
         ("SELECT nextval('s'), (SELECT currval('s')) FROM t ORDER BY n".into(), "0A000"),
         ("SELECT current_setting('a.c', true), (SELECT set_config('A.c', '1', true))".into(), "null,1"),
         ("SET a.f = 1; SELECT (SELECT current_setting('a.f')), set_config('a.f', '2', true), (SELECT current_setting('a.f'))".into(), "1,2,2"),
@@ -900,13 +900,14 @@ async fn a_regclass_literal_depends_on_what_it_names() {
         ("i", "DROP INDEX i"),
         ("i", "DROP TABLE t"),
         ("i", "ALTER TABLE t DROP n"),
+        ("u", "ALTER TABLE t DROP n"),
         ("t_n_key", "ALTER TABLE t DROP CONSTRAINT t_n_key"),
         ("t_id_seq", "DROP TABLE t"),
         ("s", "DROP SEQUENCE s"),
         ("v", "DROP VIEW v"),
     ] {
         let all = "BEGIN; CREATE TABLE t (id serial, n int UNIQUE); CREATE INDEX i ON t (n); CREATE SEQUENCE s;
-            CREATE VIEW v AS SELECT 1; CREATE TABLE log (name text)";
+            CREATE UNIQUE INDEX u ON t (n, id); CREATE VIEW v AS SELECT 1; CREATE TABLE log (name text)";
         let left = "SELECT count(*) FROM pg_class, pg_attribute WHERE attrelid = oid
             AND (relname IN ('x', 'y', 'z') OR relname = 'log' AND atthasdef)";
         for user in [

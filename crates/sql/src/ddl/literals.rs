@@ -124,6 +124,8 @@ impl Editor {
 
     /// After a drop. Refuses it if a literal names what has gone, or else drops what has that literal.
     pub(super) fn drop_literals(&mut self, cascade: bool) -> SqlResult<()> {
+        // Or else the text of an index would keep its name in use.
+        self.forget_dropped();
         let before = Editor::new(&self.original);
         // What goes may be named in turn.
         while self.drop_some_literals(&before, cascade)? {}
@@ -147,8 +149,7 @@ impl Editor {
         }
         for (&(id, at), text) in new.texts.defaults.iter().filter(|it| may_have_literal(&it.1.sql))
         {
-            // The texts of what has been dropped are forgotten later.
-            let Some(table) = new.tables.get(&id) else { continue };
+            let table = &new.tables[&id];
             let column = &table.columns[at];
             if let Some(subject) =
                 lost(self, default_meaning(&text.sql, column, old).map(|it| it.1))
@@ -159,9 +160,7 @@ impl Editor {
                 return Ok(true);
             }
         }
-        for (name, index) in
-            new.texts.indexes.iter().filter(|it| new.tables.contains_key(&it.1.table))
-        {
+        for (name, index) in new.texts.indexes.iter() {
             let wording = |sql: &str| index_wording(sql, old.tables.get(&index.table)?, old);
             if let Some(subject) =
                 expressions(&mut index.clone()).find_map(|it| lost(self, wording(it)))
