@@ -14,6 +14,7 @@
 mod cacheless;
 mod outage;
 mod register;
+mod roll;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -30,6 +31,7 @@ use self::cacheless::Cacheless;
 use self::outage::Outage;
 pub use self::outage::Withheld;
 use self::register::Register;
+use self::roll::Enrolment;
 use crate::messages::Barrier;
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
@@ -81,13 +83,16 @@ struct Inner {
     register: Register,
     outage: Outage,
     cacheless: Cacheless,
+    roll: Enrolment,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
         let (covered, epoch, register, outage, cacheless) = Default::default();
         let started = Instant::now();
-        let inner = Inner { host, cluster, started, covered, epoch, register, outage, cacheless };
+        let roll = Enrolment::new(cluster.newest(), cluster.catalog().upstream.is_some());
+        let inner =
+            Inner { host, cluster, started, covered, epoch, register, outage, cacheless, roll };
         Freshness(Arc::new(inner))
     }
 
@@ -214,7 +219,7 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.watch_for_outages(), self.watch_for_caches());
+        tokio::join!(renew, self.watch_for_outages(), self.watch_for_caches(), self.keep_roll());
     }
 
     async fn renew(&self) {

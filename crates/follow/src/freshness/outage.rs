@@ -6,9 +6,9 @@
 //! acknowledged, and all that it will within a lease's time. Most members would not do. One that is
 //! silent may be cut off from the rest, and acknowledging commits.
 //!
-//! A member that has just started, or has left, cannot answer for what it acknowledged before. The node
-//! that asks has to know that it shows all of that: by a barrier, or by promises that still held then.
-//! One that has left may still be running, so a node that is being drained makes sure that it has not.
+//! A member that has just started, or has left, cannot answer for what it acknowledged before, and the
+//! process that did may still be running. The [roll](super::roll) and a barrier settle both. A node that
+//! starts in an outage can have neither, and is believed only if the promises of all still held then.
 //!
 //! Invariant: a commit is acknowledged only once every promise whose epoch lacks it has run out.
 
@@ -34,8 +34,6 @@ const SUSPICIOUS: Duration = Duration::from_millis(400);
 const PING_PATIENCE: Duration = Duration::from_millis(450);
 /// Between pings, so that a PostgreSQL that is struggling gets few from each node.
 const PING_PAUSE: Duration = Duration::from_millis(100);
-/// For the sequencer to say that a node is still a member. It outlasts an election.
-const MEMBER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The caches lack a commit, and may be read without it while PostgreSQL is lost.
 #[derive(Debug)]
@@ -47,12 +45,8 @@ pub struct Outage {
     /// Whether the node is behind and its last ping succeeded, and whether that failed.
     is_reached: AtomicBool,
     is_lost: AtomicBool,
-    /// Until when the promises of all members hold.
+    /// Until when the promises of all members hold, or last held in this outage.
     agreed_until: AtomicU64,
-    /// The latest that this has been. The node's epoch shows all that was acknowledged by then.
-    vouched_until: AtomicU64,
-    /// How many members have left, and when this node found that the last had.
-    departures: Mutex<(usize, LocalTime)>,
     /// Until when PostgreSQL counts as there, because a session has heard from it although pings fail.
     heard_until: AtomicU64,
     promises: Mutex<Promises>,
@@ -94,25 +88,22 @@ impl Outage {
 struct Promises {
     /// When it heard of the last commit that it has acknowledged, or is about to.
     last_commit: Option<LocalTime>,
-    /// Whether the cluster was following when it started, so that it may have forgotten some.
-    has_past: bool,
     /// When it made the last. Its start counts as one: those from before are forgotten, and other
     /// nodes may be counting on all members' promises without having heard of a new member.
     last_made: LocalTime,
 }
 
 impl Promises {
-    /// For a node whose `epoch` shows what was committed before `covered`.
-    fn offer(&self, covered: LocalTime, epoch: Epoch, uptime: Duration) -> Option<Promise> {
-        let has_forgotten = self.has_past && covered == LocalTime::default();
-        let is_shown = self.last_commit.is_none_or(|last| last < covered);
-        is_shown.then(|| Promise { epoch, uptime: has_forgotten.then_some(uptime) })
+    /// For a node whose `epoch` shows what was committed before `covered`. It gives its `uptime` if
+    /// that may not be all that earlier processes of its name acknowledge.
+    fn offer(&self, covered: LocalTime, epoch: Epoch, uptime: Option<Duration>) -> Option<Promise> {
+        self.last_commit.is_none_or(|last| last < covered).then_some(Promise { epoch, uptime })
     }
 }
 
 impl Promise {
-    /// Whether what its maker may have forgotten is shown by a node that lacks only what was
-    /// acknowledged in the last `unvouched`.
+    /// Whether what its maker may have forgotten is shown by a node whose last promises from all ran
+    /// out `unvouched` ago. A barrier would not do: an earlier process may have gone on after it.
     fn suffices(&self, unvouched: Duration) -> bool {
         // Clocks run at slightly different rates, which adds up in a long outage.
         self.uptime.is_none_or(|uptime| unvouched < uptime - uptime / 100)
@@ -154,21 +145,7 @@ impl Freshness {
         if !left.is_zero() {
             sleep(left).await;
         }
-        if is_shown() { Ok(()) } else { self.confirm_membership().await }
-    }
-
-    /// A drained node is retired once it is silent, and is then asked for no promise. If that comes after
-    /// this call, the rest need a barrier from later still.
-    async fn confirm_membership(&self) -> Result<(), Withheld> {
-        let cluster = &self.0.cluster;
-        let is_draining = || cluster.membership().node(cluster.node_id()).map(|it| it.draining);
-        if is_draining() == Some(false) {
-            return Ok(());
-        }
-        match timeout(MEMBER_PATIENCE, cluster.confirmed()).await {
-            Ok(Ok(_)) if is_draining().is_some() => Ok(()),
-            _ => Err(Withheld),
-        }
+        if is_shown() { Ok(()) } else { self.confirm_membership(committed).await }
     }
 
     fn members(&self) -> Vec<NodeId> {
@@ -176,7 +153,6 @@ impl Freshness {
     }
 
     pub(super) fn make_promises(&self) {
-        self.0.outage.promises.lock().has_past = self.0.cluster.catalog().upstream.is_some();
         let this = self.clone();
         self.0.host.on_request(move |_, AskPromise { members }, responder| {
             // A node that has not heard of every member would not ask them all.
@@ -193,40 +169,25 @@ impl Freshness {
         }
         let mut promises = self.0.outage.promises.lock();
         // In this order, since the epoch is raised first.
+        let uptime = (!self.shows_its_past()).then(|| self.0.host.uptime());
         let (covered, epoch) = (self.covered(), Epoch(self.0.epoch.load(Acquire)));
-        let promise = promises.offer(covered, epoch, self.0.host.uptime())?;
+        let promise = promises.offer(covered, epoch, uptime)?;
         promises.last_made = self.now();
         Some(promise)
-    }
-
-    /// This node's epoch shows all that any node had acknowledged before then.
-    fn vouched_until(&self) -> LocalTime {
-        self.covered().max(LocalTime(self.0.outage.vouched_until.load(Acquire)))
-    }
-
-    /// Returns when a member was last found to have left.
-    fn note_departures(&self) -> LocalTime {
-        let membership = self.0.cluster.membership();
-        let gone = membership.next_node_id().0 as usize - 1 - membership.nodes().len();
-        let mut departures = self.0.outage.departures.lock();
-        if departures.0 != gone {
-            *departures = (gone, self.now());
-        }
-        departures.1
     }
 
     /// Asks every member for a promise, and takes in their epochs.
     async fn seek_agreement(&self) {
         let Inner { host, cluster, outage, .. } = &*self.0;
         let (asked, members) = (self.now(), self.members());
-        if self.vouched_until() <= self.note_departures() {
+        if self.covered() == LocalTime::default() || !self.shows_the_retired() {
             return;
         }
         let ask = async |id: &NodeId| {
             let address = cluster.membership().address(*id).cloned().ok_or(())?;
             let question = AskPromise { members: members.clone() };
             let promise = host.call(&address, question, LEASE).await.ok().flatten();
-            let unvouched = self.now().since(self.vouched_until());
+            let unvouched = self.now().since(LocalTime(outage.agreed_until.load(Acquire)));
             let Promise { epoch, .. } = promise.filter(|it| it.suffices(unvouched)).ok_or(())?;
             cluster.wait_settled(epoch).await;
             self.0.epoch.fetch_max(epoch.0, Release);
@@ -235,7 +196,6 @@ impl Freshness {
         let answers: FuturesUnordered<_> = members.iter().map(ask).collect();
         // Otherwise the last promises hold until they run out. A member may only be slow, or be new.
         if let Ok(Ok(())) = timeout(PING_PATIENCE, answers.try_collect()).await {
-            outage.vouched_until.store(asked.plus(LEASE).0, Release);
             outage.agreed_until.store(asked.plus(LEASE).0, Release);
         }
     }
@@ -248,7 +208,6 @@ impl Freshness {
         let mut connection = None;
         loop {
             sleep(PING_PAUSE).await;
-            self.note_departures();
             let upstream = cluster.catalog().upstream.clone();
             lag.set(if upstream.is_some() { self.lag().as_secs_f64() } else { 0.0 });
             let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
@@ -325,8 +284,7 @@ mod tests {
 
     #[test]
     fn a_node_that_joins_in_an_outage_is_believed_if_the_rest_agreed_when_it_started() {
-        let joiner = Promises { has_past: true, ..Promises::default() };
-        let promise = joiner.offer(NEVER, Epoch(0), 3 * LEASE).unwrap();
+        let promise = Promises::default().offer(NEVER, Epoch(0), Some(3 * LEASE)).unwrap();
         // The last promises still hold, or ran out after it started.
         assert!(promise.suffices(Duration::ZERO) && promise.suffices(2 * LEASE));
         // Before it started, it may have acknowledged what nobody vouches for.
@@ -334,17 +292,9 @@ mod tests {
     }
 
     #[test]
-    fn a_node_answers_for_its_past_if_it_has_none_or_has_passed_a_barrier() {
-        for (has_past, covered) in [(false, NEVER), (true, LocalTime(1))] {
-            let promises = Promises { has_past, ..Promises::default() };
-            assert!(promises.offer(covered, Epoch(7), LEASE).unwrap().suffices(Duration::MAX));
-        }
-    }
-
-    #[test]
     fn a_promise_needs_a_barrier_from_after_the_last_commit() {
         let promises = Promises { last_commit: Some(LocalTime(5)), ..Promises::default() };
-        let epoch = |covered| promises.offer(covered, Epoch(7), LEASE).map(|it| it.epoch);
+        let epoch = |covered| promises.offer(covered, Epoch(7), None).map(|it| it.epoch);
         assert_eq!([NEVER, LocalTime(5), LocalTime(6)].map(epoch), [None, None, Some(Epoch(7))]);
     }
 }

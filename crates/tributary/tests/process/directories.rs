@@ -15,10 +15,10 @@ use crate::cluster::{Cluster, Ports, succeed, tributary};
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A process that ends with the test.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Running {
-    fn signal(&self, signal: Signal) {
+    pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
 }
@@ -46,7 +46,7 @@ fn status_of(address: &str, path: &str, host: &str) -> Option<u16> {
 }
 
 /// The arguments of a node on these ports, and its HTTP address.
-fn node_on(ports: &Ports, data_dir: &Path) -> (String, String) {
+pub fn node_on(ports: &Ports, data_dir: &Path) -> (String, String) {
     let [sql, peer, http] = [0, 1, 2].map(|i| format!("127.0.0.1:{}", ports.base + i));
     let dir = data_dir.display();
     (format!("node --threads 2 --data-dir {dir} --sql {sql} --peer {peer} --http {http}"), http)

@@ -11,6 +11,7 @@ mod history;
 mod migrations;
 mod operations;
 mod relay;
+mod roll;
 #[cfg(target_os = "linux")]
 mod silence;
 mod tampered;

@@ -8,11 +8,11 @@ use tributary_testkit::Postgres;
 use super::{Pair, answer, run, until};
 use crate::cluster::{Cluster, connect, succeed, tributary};
 
-const READ: &str = "SELECT n FROM t WHERE id = 1";
-const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+pub const READ: &str = "SELECT n FROM t WHERE id = 1";
+pub const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
     CREATE CACHE c AS SELECT n FROM t WHERE id = $1";
 
-fn tool(cluster: &Cluster, arguments: &str) -> Command {
+pub fn tool(cluster: &Cluster, arguments: &str) -> Command {
     tributary(&format!("{arguments} --peer {}", cluster.describe(0, "peer")))
 }
 
@@ -358,7 +358,7 @@ async fn an_outage_does_not_hide_the_commit_of_a_node_that_has_left() {
     .await;
 }
 
-async fn until_forgotten(cluster: &Cluster, peer: &str) {
+pub async fn until_forgotten(cluster: &Cluster, peer: &str) {
     until("the node to be forgotten", async || {
         let status = tool(cluster, "status").output().unwrap();
         status.status.success() && !String::from_utf8_lossy(&status.stdout).contains(peer)

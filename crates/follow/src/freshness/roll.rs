@@ -1,0 +1,239 @@
+//! The *roll*, by which PostgreSQL tells a process that the cluster has gone on without it.
+//!
+//! A node that is cut off may be drained and retired, or another machine may take its name. Nobody
+//! asks it for a [promise](super::outage) after that, and no node can tell it so. But it commits
+//! nothing without PostgreSQL. So the rest write it there, in the comment on the publication.
+//!
+//! A commit that the caches lack is acknowledged only if the sequencer or the roll has since said that
+//! this process is a member. The rest do without a process only once they have struck it off the roll,
+//! and a barrier has then passed. That barrier shows all that it ever acknowledges.
+//!
+//! Invariant: whoever is struck off stays so, for as long as the copies' lineage lasts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use tributary_epoch::{Epoch, NodeId};
+use tributary_schema::Server;
+use tributary_upstream::{Connection, literal};
+use tributary_value::SqlResult;
+
+use super::{Freshness, Inner, LEASE, LocalTime, SHORT_WAIT, Withheld};
+use crate::{slot_name, upstream_of};
+
+/// For a word from the sequencer or from PostgreSQL. It outlasts an election.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Between looks at whether there is anything to strike off. That reads only memory.
+const CHECK: Duration = Duration::from_millis(50);
+/// After a failure, so that a PostgreSQL that is struggling gets few connections from each node.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Who is struck off.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Roll {
+    retired: BTreeSet<NodeId>,
+    /// The epoch at which each node last started. That strikes off its earlier processes.
+    started: BTreeMap<NodeId, Epoch>,
+}
+
+impl Roll {
+    fn admits(&self, node: NodeId, started: Epoch) -> bool {
+        !self.retired.contains(&node) && self.started.get(&node).is_none_or(|it| *it <= started)
+    }
+
+    /// It takes nothing back, so a process that is itself struck off can do no harm by it.
+    fn with(mut self, retired: &BTreeSet<NodeId>, node: NodeId, started: Epoch) -> Roll {
+        self.retired.extend(retired);
+        let latest = self.started.entry(node).or_insert(started);
+        *latest = started.max(*latest);
+        self
+    }
+
+    async fn read(connection: &mut Connection, publication: &str) -> SqlResult<Roll> {
+        let sql = format!(
+            "SELECT description FROM pg_description JOIN pg_publication p ON p.oid = objoid
+             WHERE classoid = 'pg_publication'::regclass AND pubname = '{publication}'"
+        );
+        let comment = connection.query_row(&sql).await?;
+        Ok(comment.and_then(|[it]| serde_json::from_str(&it).ok()).unwrap_or_default())
+    }
+}
+
+/// What this process knows of the roll.
+pub struct Enrolment {
+    started: Epoch,
+    /// Whether the cluster was following then, so that an earlier process may have had this name.
+    has_past: bool,
+    struck: Mutex<Option<Struck>>,
+    /// The roll admitted this process at some time after this. It is locked while the roll is read.
+    admitted: tokio::sync::Mutex<LocalTime>,
+}
+
+impl Enrolment {
+    pub fn new(started: Epoch, has_past: bool) -> Enrolment {
+        let (struck, admitted) = Default::default();
+        Enrolment { started, has_past, struck, admitted }
+    }
+
+    fn note_struck(&self, lineage: &str, retired: usize, now: LocalTime) {
+        let mut struck = self.struck.lock();
+        let earlier = struck.take().filter(|it| it.lineage == lineage).map_or(now, |it| it.earlier);
+        *struck = Some(Struck { lineage: lineage.into(), earlier, retired: (retired, now) });
+    }
+}
+
+/// What this process has made sure of. Another lineage may come with another roll.
+struct Struck {
+    lineage: String,
+    /// Since when its earlier processes have been struck off.
+    earlier: LocalTime,
+    /// How many retired nodes are, and since when.
+    retired: (usize, LocalTime),
+}
+
+impl Freshness {
+    /// Fails unless this process was still a member at some time after it had `committed`.
+    pub(super) async fn confirm_membership(&self, committed: LocalTime) -> Result<(), Withheld> {
+        let cluster = &self.0.cluster;
+        let by_sequencer = async {
+            cluster.confirmed().await.is_ok()
+                && cluster.membership().node(cluster.node_id()).is_some()
+        };
+        let by_roll = async {
+            if !cluster.is_cut_off() {
+                sleep(SHORT_WAIT).await;
+            }
+            self.is_on_the_roll(committed).await
+        };
+        tokio::select! {
+            biased;
+            Ok(true) = timeout(PATIENCE, by_sequencer) => Ok(()),
+            Ok(true) = timeout(PATIENCE, by_roll) => Ok(()),
+            else => Err(Withheld),
+        }
+    }
+
+    /// One reading does for all earlier commits, and those of a node that is cut off wait a second
+    /// anyway. So it opens about one connection a second.
+    async fn is_on_the_roll(&self, committed: LocalTime) -> bool {
+        let Inner { cluster, roll, .. } = &*self.0;
+        let mut admitted = roll.admitted.lock().await;
+        while *admitted <= committed {
+            let (asked, catalog) = (self.now(), cluster.catalog());
+            let read = async {
+                let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
+                Roll::read(&mut connection, &slot_name(cluster.id())).await
+            };
+            match read.await {
+                Ok(read) if read.admits(cluster.node_id(), roll.started) => *admitted = asked,
+                Ok(_) => return false,
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+        true
+    }
+
+    /// Whether this node's epoch shows all that earlier processes of its name ever acknowledge.
+    pub(super) fn shows_its_past(&self) -> bool {
+        !self.0.roll.has_past || self.has_barrier_since(|struck| Some(struck.earlier))
+    }
+
+    /// The same of all retired nodes.
+    pub(super) fn shows_the_retired(&self) -> bool {
+        let count = self.count_retired();
+        let since = |it: &Struck| (it.retired.0 == count).then_some(it.retired.1);
+        count == 0 || self.has_barrier_since(since)
+    }
+
+    fn has_barrier_since(&self, moment: impl FnOnce(&Struck) -> Option<LocalTime>) -> bool {
+        self.struck(moment).is_some_and(|moment| moment < self.covered())
+    }
+
+    /// Looks at what has been struck off in this lineage.
+    fn struck<T>(&self, look: impl FnOnce(&Struck) -> Option<T>) -> Option<T> {
+        let (catalog, struck) = (self.0.cluster.catalog(), self.0.roll.struck.lock());
+        let lineage = &catalog.upstream.as_ref()?.lineage;
+        struck.as_ref().filter(|it| it.lineage == *lineage).and_then(look)
+    }
+
+    fn count_retired(&self) -> usize {
+        let membership = self.0.cluster.membership();
+        membership.next_node_id().0 as usize - 1 - membership.nodes().len()
+    }
+
+    fn retired(&self) -> BTreeSet<NodeId> {
+        let membership = self.0.cluster.membership();
+        let all = (1..membership.next_node_id().0).map(NodeId);
+        all.filter(|id| membership.node(*id).is_none()).collect()
+    }
+
+    /// Strikes off whoever this node knows to be gone. It never ends.
+    pub(super) async fn keep_roll(&self) {
+        let Inner { cluster, roll, .. } = &*self.0;
+        let mut last_error = None;
+        loop {
+            let count = self.count_retired();
+            let is_due =
+                (roll.has_past || count > 0) && self.struck(|it| Some(it.retired.0)) != Some(count);
+            // While the lineage is blank, the publication may be missing.
+            let upstream = cluster.catalog().upstream.clone();
+            let Some(upstream) = upstream.filter(|it| is_due && !it.lineage.is_empty()) else {
+                sleep(CHECK).await;
+                continue;
+            };
+            let retired = self.retired();
+            let struck = timeout(PATIENCE, self.strike(&upstream.server, &retired)).await;
+            if let Ok(Ok(())) = struck {
+                roll.note_struck(&upstream.lineage, retired.len(), self.now());
+                self.is_flowing(LEASE).await;
+                continue;
+            }
+            if let Ok(Err(error)) = struck
+                && last_error.replace(error.state) != Some(error.state)
+            {
+                tracing::warn!(%error, "cannot comment on the publication, which reads in an outage need");
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn strike(&self, server: &Server, retired: &BTreeSet<NodeId>) -> SqlResult<()> {
+        let Inner { cluster, roll, .. } = &*self.0;
+        let (publication, key) = (slot_name(cluster.id()), cluster.id() as i64);
+        let mut connection = Connection::open(server).await?;
+        // Nodes take turns, and one that is paused loses its own.
+        let begin = format!(
+            "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '2s';
+             SET LOCAL lock_timeout = '3s'; SELECT pg_advisory_xact_lock('{key}'::int8)"
+        );
+        connection.query(&begin).await?;
+        let old = Roll::read(&mut connection, &publication).await?;
+        let new = old.clone().with(retired, cluster.node_id(), roll.started);
+        if new != old {
+            let text = literal(&serde_json::to_string(&new).expect("its keys are numbers"));
+            connection.query(&format!("COMMENT ON PUBLICATION {publication} IS {text}")).await?;
+        }
+        connection.query("COMMIT").await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_is_struck_off_cannot_put_itself_back() {
+        let (node, none) = (NodeId(2), BTreeSet::new());
+        let roll = Roll::default().with(&[NodeId(4)].into(), node, Epoch(9));
+        let text = serde_json::to_string(&roll).unwrap();
+        assert_eq!(text, r#"{"retired":[4],"started":{"2":9}}"#);
+        let roll: Roll = serde_json::from_str(&text).unwrap();
+        let roll = roll.with(&none, node, Epoch(3)).with(&none, NodeId(4), Epoch(20));
+        assert!(!roll.admits(node, Epoch(3)) && !roll.admits(NodeId(4), Epoch(20)));
+        assert!(roll.admits(node, Epoch(9)) && roll.admits(node, Epoch(10)));
+        assert!(roll.admits(NodeId(1), Epoch(1)));
+    }
+}
