@@ -39,7 +39,8 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - In front of a PostgreSQL, any node's failure [holds commits once](bugs/f9-a-stalled-node-kept-its-lease.md), for up to a second, and a time zone whose rules differ in any year
   [is relayed](bugs/a-cache-had-other-time-zone-rules-than-postgresql.md).
 - In front of a PostgreSQL, caches are served through its outage [only while every node agrees](bugs/x40-caches-lacked-acknowledged-commits.md), so not beside a node that is down, nor after a slow restart.
-  A commit that the outage catches is not acknowledged. The first start after an upgrade [copies every table again](bugs/a-new-slot-overlooked-a-migration.md).
+  A commit that the outage catches is not acknowledged, nor is one through a cut-off node that [cannot ask PostgreSQL](bugs/x41-a-drained-node-went-on-acknowledging.md) whether it is a member.
+  The first start after an upgrade [copies every table again](bugs/a-new-slot-overlooked-a-migration.md).
 - A role that may only read [cannot import](bugs/import-by-a-reader-left-out-generated-columns.md) another role's table whose generated column uses a function, type or collation that is not built in.
 - A node [reads its whole store](bugs/x90-up-beside-unread-damage.md) before it is `up`, and serves meanwhile. With 1.9 GB in memory that took 2.6 s, where it was 1 s. On a disk it takes longer.
 - If most nodes' logs are [cut short, missing](bugs/z21-logs-that-all-fell-short-went-on.md) or older than their stores, the cluster stops until it is given `--accept-data-loss`, even if another node has everything.

@@ -28,16 +28,26 @@ Last, a node that was paused for the whole life of the last cache did not know t
 a voter that knew the cache gives no word, until every node has heard of that or lost its lease. Nodes also note each change of the catalog, having overlooked a cache that lasted under 0.2 s.
 
 A drained node is retired once it is silent, though it may only be cut off. It then acknowledged a commit that the rest served an outage without, in both of two runs.
-Now a node that is being drained acknowledges a commit that the caches lack only once the sequencer has confirmed that it is still a member.
-One that was cut off before it was drained cannot know, and that stays a known issue. To the rest it looks like a dead machine that is being replaced, and to itself like the last
-node that is running. So a fix would have to end outage reads for good once a dead node has been replaced, or stop all writes through a node that is alone.
+[A roll in PostgreSQL](x41-a-drained-node-went-on-acknowledging.md) has since settled that, and the part of this that rested on a barrier alone.
 
-**What is left, and why no fix keeps reads through a crash.** Take two runs that are alike until some moment. In one, PostgreSQL's machine then dies. In the
-other, it is cut off from every node, and a client of its own commits. Every node receives the same in both, which is nothing, so all answer alike:
-either both runs are served, and the second is stale, or neither is. Only a change to what PostgreSQL does would tell them apart: it would have to stop
-committing once it has lost the nodes, as it does for a synchronous standby. That would make its commits depend on the caches, which following promises never to do.
-Serving only while connections are refused, as opposed to unanswered, gives up on a machine that has died. It is also no proof, since a proxy or a firewall
-refuses for a server that is running, and a standby may have been promoted. So this stays a known issue.
+**What is left.** While PostgreSQL is running but cut off from every node, caches lack what is written straight to it. Such an answer is whole, goes only forward and has every commit
+that a member acknowledged, but it is over a second old. `tests/known/x40_a_postgresql_that_is_cut_off_counts_as_stopped.py` shows it.
+
+**Why no fix keeps reads through an outage.** A node can go only by what it receives. For each way in which PostgreSQL stops, there is one in which it goes on committing, and
+the nodes receive the same. The last two rows were tried on PostgreSQL 15.
+
+| the nodes receive | PostgreSQL has stopped | PostgreSQL goes on committing |
+| --- | --- | --- |
+| nothing | Its machine has died. | Packets are dropped. |
+| closed connections, and then refusals | It was killed. | A proxy in front of it has died, as in the script. |
+| `57P01`, and then refusals | It was shut down. | It was restarted on another port, as for maintenance. Or its sessions were ended, behind a firewall that rejects new ones. |
+
+So in each row either both runs are served, and the second is stale, or neither is. To serve only after a refusal, or only after `57P01`, would give up crashes and leave the bug in the rows
+below. Even the last row cannot be kept: a notice of shutdown says that PostgreSQL is stopping, and not that it stays stopped. The only rule with no stale answer serves no outage at all, and
+`caches_come_back_after_each_loss` requires an answer three seconds after a shutdown.
+
+Nor can PostgreSQL help, as it does with the roll. A node asks before it acknowledges, and PostgreSQL's own clients ask nobody. It would have to stop committing once it has lost
+the nodes, as it does for a synchronous standby. That would make its commits depend on the caches, which following promises never to do. So this stays a known issue.
 
 **Why every member, and not most.** A member that is dead looks to the rest like one that is cut off from them and still has PostgreSQL. To that one,
 the rest look dead. So either it acknowledges no commit, or they serve no outage without it. The first would stop all writes through the last node
@@ -60,7 +70,6 @@ For two outages, in the same file, `a_reply_at_the_end_of_one_outage_does_not_st
 
 **Cost.** Each commit through a node that cannot reach most voters waits a second, and so may those in a node's first second or the one after an outage.
 Caches are not served through an outage if a node is down, is cut off or takes over a second to be restarted too, or if they were already lacking an acknowledged commit.
-A commit through a drained node that is cut off is made, but its session ends some seconds later without an answer.
 For a second after the last cache has gone, relayed reads wait as commits do.
 Each node sends each voter five small messages a second, or ten while there is no cache.
 `follow.enter`, `follow.vacancy`, `follow.promise` and `follow.cacheless` replace the request `follow.reach`.

@@ -1,0 +1,32 @@
+# In front of a PostgreSQL, a node that was drained while cut off went on acknowledging commits
+
+**How it showed.** A node was cut off, drained by way of another, and left running. It acknowledged a commit. The rest then lost PostgreSQL, and their
+caches answered without that commit. A machine whose name another had taken did the same.
+
+**Cause.** Caches are served through an outage only if [every member agrees](x40-caches-lacked-acknowledged-commits.md). Such a process is no member,
+and no node can tell it so. To the rest it looks like a dead machine, and to itself like the last node that is running.
+
+**Fix.** It commits nothing without PostgreSQL, so that is where it is told. The comment on the publication is a *roll* of the nodes that are retired,
+and of the epoch at which each node last started (`follow/src/freshness/roll.rs`).
+
+- A commit that the caches lack is acknowledged only if the sequencer, or else the roll, has since said that this process is a member.
+- No outage is served without a process until it has been struck off the roll, and a barrier has then passed.
+
+So whatever it acknowledges was committed before it was struck off, and the caches have that. Entries are only ever added or raised, so a process that is struck off
+cannot put itself back. The roll is written again for each lineage, since a new publication or a promoted standby may lack it.
+
+Two simpler rules were passed over. If a node acknowledged nothing without the sequencer, the last one that is running would take no writes, though PostgreSQL is well.
+If the rest waited for the word of every node that was ever drained, replacing one dead machine would end reads in outages for good.
+
+A node that starts *during* an outage can strike off nobody. It is still believed if all agreed when it started, and no member has reached PostgreSQL since. An earlier process of its
+name could then commit only to a PostgreSQL that is running but cut off from every member, which is [the case that stays open](x40-caches-lacked-acknowledged-commits.md).
+
+**Test.** In `crates/tributary/tests/process/follow/roll.rs`: `a_node_that_is_drained_while_it_is_cut_off_acknowledges_no_commit`,
+`a_machine_that_is_replaced_while_it_is_cut_off_acknowledges_no_commit`, `a_roll_that_is_lost_with_the_publication_is_written_again` and
+`no_outage_is_served_without_a_node_that_could_not_be_struck_off`. `a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_an_outage` holds what worked before.
+
+**Cost.** A commit that the caches lack also waits for one answer from the sequencer. A node that is cut off asks PostgreSQL instead, on a connection of its own. With 40 writers
+on such a node that was one connection a second, and the median commit took 1.002 s, as before. If it cannot log in for five seconds, as when PostgreSQL has no connection to spare,
+the commit is made and its session ends.
+Each node connects once more when it starts, and when a node is retired. An outage that begins before it has, or before the next barrier, is not served.
+Nor is any after a restart or a drain, if Tributary's role does not own the publication. The nodes log that. No message or stored format has changed.
