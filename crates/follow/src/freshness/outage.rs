@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use tributary_epoch::{Epoch, NodeId};
 use tributary_schema::Server;
 use tributary_upstream::{Connection, is_listening};
-use tributary_value::{SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::{Freshness, Inner, LEASE, LocalTime, RETRY};
 use crate::messages::{AskPromise, Promise};
@@ -246,11 +246,13 @@ async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
     };
     match reply {
         Ok(Ok(connection)) => kept.replace(connection).is_none(),
-        Ok(Err(error)) => {
-            !matches!(error.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
-        }
+        Ok(Err(error)) => !is_outage(&error),
         Err(_) => false,
     }
+}
+
+pub(super) fn is_outage(error: &SqlError) -> bool {
+    matches!(error.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
 }
 
 #[cfg(test)]

@@ -21,6 +21,7 @@ use tributary_schema::Server;
 use tributary_upstream::{Connection, literal};
 use tributary_value::SqlResult;
 
+use super::outage::is_outage;
 use super::{Freshness, Inner, LEASE, LocalTime, SHORT_WAIT, Withheld};
 use crate::{slot_name, upstream_of};
 
@@ -30,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const CHECK: Duration = Duration::from_millis(50);
 /// After a failure, so that a PostgreSQL that is struggling gets few connections from each node.
 const PAUSE: Duration = Duration::from_millis(500);
+/// That doubles up to this while PostgreSQL refuses the comment, since it logs each attempt.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Who is struck off.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -173,7 +176,7 @@ impl Freshness {
     /// Strikes off whoever this node knows to be gone. It never ends.
     pub(super) async fn keep_roll(&self) {
         let Inner { cluster, roll, .. } = &*self.0;
-        let mut last_error = None;
+        let mut pause = PAUSE;
         loop {
             let count = self.count_retired();
             let is_due =
@@ -186,17 +189,19 @@ impl Freshness {
             };
             let retired = self.retired();
             let struck = timeout(PATIENCE, self.strike(&upstream.server, &retired)).await;
-            if let Ok(Ok(())) = struck {
-                roll.note_struck(&upstream.lineage, retired.len(), self.now());
-                self.is_flowing(LEASE).await;
-                continue;
+            match struck {
+                Ok(Ok(())) => {
+                    roll.note_struck(&upstream.lineage, retired.len(), self.now());
+                    pause = PAUSE;
+                    self.is_flowing(LEASE).await;
+                }
+                Ok(Err(error)) if !is_outage(&error) => {
+                    tracing::warn!(%error, "cannot comment on the publication; caches may not be served in an outage");
+                    sleep(pause).await;
+                    pause = LONGEST_PAUSE.min(2 * pause);
+                }
+                _ => sleep(PAUSE).await,
             }
-            if let Ok(Err(error)) = struck
-                && last_error.replace(error.state) != Some(error.state)
-            {
-                tracing::warn!(%error, "cannot comment on the publication, which reads in an outage need");
-            }
-            sleep(PAUSE).await;
         }
     }
 
