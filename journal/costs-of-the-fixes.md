@@ -34,6 +34,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A `COPY` in batches [is paced](bugs/k8-a-copy-emptied-the-caches.md). One large write [adds up to 12 MiB](bugs/k5-a-large-write-evicted-other-keys.md) to what every node is sent.
 - A miss of a cache that sorts children by a column of their parents [reads more](bugs/k3-one-update-took-a-cache-away.md): about 2 s for a key with 30,000 parents, where it took under 0.1 s.
   A [sorted list](bugs/k20-herd-in-sorted-lists.md) misses twice on each node, and not once in the cluster.
+- A refusal for overload waits until [the other nodes have been asked](bugs/a-key-was-refused-while-another-node-had-it.md) for the key.
 - One part in 32 of `--cache-memory` is kept free for the keys of nodes that are away.
 - Statements have [a budget of memory](bugs/s3-one-client-exhausted-memory.md), each and together. A drained node [works again](bugs/d11-drained-nodes-took-replicas-again.md) only with an empty directory.
 - In front of a PostgreSQL, any node's failure [holds commits once](bugs/f9-a-stalled-node-kept-its-lease.md), for up to a second, and a time zone whose rules differ in any year

@@ -187,6 +187,11 @@ impl Residents {
         self.table.pin().get(&key.hash).is_some_and(|resident| resident.is_of(key))
     }
 
+    /// [`Self::contains`], but for keys that share a hash.
+    pub fn has_hash(&self, hash: u64) -> bool {
+        self.table.pin().get(&hash).is_some_and(|resident| !resident.parking.is_dead())
+    }
+
     pub fn find(&self, key: &Key) -> Option<Arc<Resident>> {
         self.table.pin().get(&key.hash).filter(|resident| resident.is_of(key)).cloned()
     }

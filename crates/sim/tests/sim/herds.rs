@@ -253,6 +253,48 @@ async fn a_resident_key_is_not_refused_while_misses_are() {
     assert!(refused.get() > 100);
 }
 
+/// A node that has restarted owns keys of which only the others have copies.
+#[tokio::test(start_paused = true)]
+async fn a_key_that_only_another_node_than_its_owner_has_is_not_refused() {
+    let stage = &with_cache(Layout::default(), ONE).await;
+    let cold = format!("{} AND v.voter <> $1", ONE.replace("$1", "1"));
+    stage.run(&format!("CREATE CACHE cold AS {cold}")).await;
+    stage.run(&format!("CREATE CACHE many AS {MANY}")).await;
+    let keys = (2..32).map(|key| ONE.replace("$1", &key.to_string()));
+    let lists = (1..10).map(|n| MANY.replace("$1", &format!("'{{{n}0,{n}1}}'")));
+    let reads = Vec::from_iter(keys.chain(lists));
+    for read in reads.iter().cycle().take(30 * reads.len()) {
+        stage.on(1, read).await;
+    }
+    stage.fleet.stop(0).await;
+    stage.fleet.boot(0);
+    stage.fleet.until_healthy().await;
+    sleep(15_000 * MS).await;
+    stage.fleet.network.set_stalls(Stalls { work: 2 * MS, ..Stalls::default() });
+    let refused = &Cell::new(0);
+    let flood = async |client: i64| {
+        let mut connection = stage.fleet.connect(0).unwrap();
+        for key in (1..).map(|n| n * 2000 + client) {
+            if connection.execute(&cold, &[Value::Int(key)]).await.is_err() {
+                refused.set(refused.get() + 1);
+            }
+            sleep(MS).await;
+        }
+    };
+    let read = async {
+        while refused.get() < 100 {
+            sleep(10 * MS).await;
+        }
+        let (mut reader, mut errors) = (stage.fleet.connect(0).unwrap(), Vec::new());
+        for read in &reads {
+            errors.extend(reader.execute(read, &[]).await.err().map(|it| (read, it.message)));
+        }
+        assert_eq!(errors, []);
+    };
+    tokio::select! { biased; () = read => {} _ = join_all((0..300).map(flood)) => {} }
+    assert!(refused.get() > 200);
+}
+
 /// A write is acknowledged before the readers' node hears that it has settled.
 #[tokio::test(start_paused = true)]
 async fn a_shared_reading_without_the_cache_shows_what_others_have_written() {

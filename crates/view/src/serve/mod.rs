@@ -5,6 +5,7 @@
 
 mod budget;
 mod commons;
+mod elsewhere;
 mod fill;
 mod filler;
 mod forward;
@@ -24,6 +25,7 @@ use tributary_shard::ReadError;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::budget::is_want_of_room;
+use self::elsewhere::Elsewhere;
 pub use self::filler::FillFlight;
 use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
@@ -47,6 +49,7 @@ pub struct Misses {
     keeping: Arc<Keeping>,
     filler: Arc<Filler>,
     forwarder: Forwarder,
+    elsewhere: Elsewhere,
 }
 
 impl Misses {
@@ -55,7 +58,8 @@ impl Misses {
         let filler = Arc::new(Filler::new(keeping.clone(), budget));
         keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
         Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
-        Self { forwarder: Forwarder::start(keeping.clone(), filler.clone()), keeping, filler }
+        let forwarder = Forwarder::start(keeping.clone(), filler.clone());
+        Self { forwarder, elsewhere: Elsewhere::start(keeping.clone()), keeping, filler }
     }
 
     pub fn refiller(&self, budget: usize) -> Refiller {
@@ -71,13 +75,49 @@ impl Misses {
     }
 
     async fn answer(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {
-        match List::of(request.cache, request.args) {
-            Some(list) => Box::pin(list.answer(self, request, out)).await,
-            None => self.answer_key(request, request.earliest(&self.keeping.cluster), out).await,
+        let (epoch, start) = (request.earliest(&self.keeping.cluster), out.len());
+        let Some(list) = List::of(request.cache, request.args) else {
+            return self.answer_key(request, epoch, out).await;
+        };
+        match Box::pin(list.answer(self, request, out)).await {
+            Err(error) if is_overload(&error) => {
+                out.truncate(start);
+                Box::pin(self.answer_if_resident(request, epoch, out)).await.ok_or(error)?
+            }
+            answer => answer,
         }
     }
 
     async fn answer_key(
+        &self,
+        request: &Request<'_>,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> SqlResult<Answer> {
+        match self.ask_owner_or_fill(request, epoch, out).await {
+            Err(error) if is_overload(&error) => {
+                Box::pin(self.answer_if_resident(request, epoch, out)).await.ok_or(error)?
+            }
+            answer => answer,
+        }
+    }
+
+    /// A key that any node has is owed an answer, however little time there is for misses.
+    async fn answer_if_resident(
+        &self,
+        request: &Request<'_>,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<SqlResult<Answer>> {
+        let key = Key::new(request.cache, request.args);
+        if !self.elsewhere.has(&key).await && !self.keeping.residents.contains(&key) {
+            return None;
+        }
+        let standing = Standing { is_owed: true.into(), ..Standing::default() };
+        Some(self.filler.read_here(request, &key, epoch, &standing, out).await)
+    }
+
+    async fn ask_owner_or_fill(
         &self,
         request: &Request<'_>,
         epoch: Epoch,

@@ -1,0 +1,85 @@
+//! Finding out whether any other node has a key, before its reader is refused for overload.
+//!
+//! Each node keeps what it finds worth its own memory, so a copy can outlast its owner's result, and no
+//! node knows of it. All are asked, about many keys at once.
+//!
+//! Invariant: a node makes at most one such call in each [`SPACING`], on average, however many reads it refuses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use tributary_host::{Lane, Message, Request, Responder};
+
+use crate::Keeping;
+use crate::resident::Key;
+
+const SPACING: Duration = Duration::from_millis(1);
+/// A node that is silent for this long is taken to have none of them.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// The hashes of some keys.
+#[derive(Serialize, Deserialize)]
+struct WhichAreResident(Vec<u64>);
+
+impl Message for WhichAreResident {
+    const NAME: &'static str = "view.which_are_resident";
+    const LANE: Lane = Lane::Reads;
+}
+
+impl Request for WhichAreResident {
+    /// Their places in the question.
+    type Response = Vec<usize>;
+}
+
+/// A key's hash, and whom to tell if it is found.
+type Wanted = (u64, oneshot::Sender<()>);
+
+/// A client's read waits for each that is queued.
+pub(super) struct Elsewhere(mpsc::UnboundedSender<Wanted>);
+
+impl Elsewhere {
+    /// Also starts answering the other nodes.
+    pub fn start(keeping: Arc<Keeping>) -> Self {
+        let (host, residents) = (keeping.host.clone(), keeping.residents.clone());
+        host.on_request(move |_, WhichAreResident(hashes), responder: Responder<_>| {
+            responder
+                .reply((0..hashes.len()).filter(|at| residents.has_hash(hashes[*at])).collect())
+        });
+        let (sender, mut queue) = mpsc::unbounded_channel();
+        host.spawn(async move {
+            let mut batch = Vec::new();
+            while queue.recv_many(&mut batch, usize::MAX).await > 0 {
+                keeping.host.spawn(ask_all(keeping.clone(), std::mem::take(&mut batch)));
+                let others = keeping.cluster.membership().live_nodes().len().saturating_sub(1);
+                sleep(SPACING * others as u32).await;
+            }
+        });
+        Self(sender)
+    }
+
+    pub async fn has(&self, key: &Key) -> bool {
+        let (sender, found) = oneshot::channel();
+        self.0.send((key.hash, sender)).is_ok() && found.await.is_ok()
+    }
+}
+
+async fn ask_all(keeping: Arc<Keeping>, batch: Vec<Wanted>) {
+    let Keeping { host, cluster, .. } = &*keeping;
+    let (hashes, mut readers): (Vec<_>, Vec<_>) =
+        batch.into_iter().map(|(hash, reader)| (hash, Some(reader))).unzip();
+    let (membership, patience) = (cluster.membership().clone(), PATIENCE + cluster.leeway());
+    let others = membership.live_nodes().iter().filter(|node| **node != cluster.node_id());
+    let mut calls: FuturesUnordered<_> = others
+        .filter_map(|node| membership.address(*node))
+        .map(|node| host.call(node, WhichAreResident(hashes.clone()), patience))
+        .collect();
+    while let Some(places) = calls.next().await {
+        let found = places.into_iter().flatten().filter_map(|at| readers.get_mut(at)?.take());
+        found.for_each(|reader| _ = reader.send(()));
+    }
+}

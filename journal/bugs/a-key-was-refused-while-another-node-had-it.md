@@ -1,0 +1,15 @@
+# A key was refused for overload while another node had it
+
+**How it showed.** With full caches, `tributary bench overload` missed its bar that no resident key is refused. That was [put down to evictions](scenarios-could-not-fail.md).
+A trace of each watched key on each node showed otherwise: in two runs, 107 of 115 and 197 of 226 refused reads were of keys that some node held for the whole of the read.
+
+**Cause.** Each node decides by itself what to keep, so a key's owner can evict it, or restart, while the others keep their copies. A reader looked only on its own node and at the owner.
+
+**Fix.** Before a read is refused for overload, all other nodes are asked whether they have its key (`view/src/serve/elsewhere.rs`). If one has, the read is
+[owed](k7-resident-keys-refused-beside-misses.md) its answer. In two more runs, none of 216 refused reads was of a key that any node held throughout: 190 were nowhere, and 26 came or went during the read.
+The bar is unchanged. It counts those too, so it can still be missed when memory is short.
+
+**Test.** `crates/sim/tests/sim/herds.rs`: `a_key_that_only_another_node_than_its_owner_has_is_not_refused`.
+
+**Cost.** A refusal comes one round trip later, and up to a millisecond more for each node of the cluster, or 250 ms if a node is silent and not yet down. The questions go in batches,
+so an overloaded node makes up to a thousand more calls a second. That was not measured on a large cluster. There is a new message.
