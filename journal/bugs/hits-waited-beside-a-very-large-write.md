@@ -22,4 +22,4 @@ longer within their default timeout. A fix has the node send the keys that it ho
 **Cost.** All writes wait for up to 3 s behind a very large one. If a node fails just then, they wait longer than the usual 160 ms: 184 ms for a pause in the test, and never over
 200 ms after its last word, but 530 ms for a node that speaks and cannot hear.
 A node behind a narrow link now goes on hearing heartbeats, so it stays up. Each large write holds up the others for as long as that node needs, if that is under 3 s. At 20 kB/s or less it can also
-come to [set the pace](x12-overload-made-results-stale.md), and writes then wait 3 to 4.5 s again and again while large ones keep coming.
+come to [set the pace](x12-overload-made-results-stale.md), [within bounds](a-narrow-link-stopped-all-writes.md).

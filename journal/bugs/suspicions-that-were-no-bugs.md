@@ -6,5 +6,9 @@
   It was not reproduced, also by [transactions that were aimed at it](../checks.md#aimed-by-hand-at-0230988).
 - **Statements hung for 7 s when following.** A killed process [took that long to close its sockets](../following.md), on a starved machine. It was not reproduced.
 - **The farewell's second rule, and recovery with five voters, had no test.** They have now, in `crates/replica/src/tests/recovery.rs`, and hold. Each test loses a write if its rule is waived.
+- **With 30% of the packets between nodes lost, a pool missed a write.** Its node had been cut off, for a fraction of a second. A lost packet holds up a connection for 200 ms or more, and if that happens to
+  the frame and to the warning by way of a third node, nothing can tell the node in time. On real processes with 10% and 30% loss, all 9 misses were of writes that had been sent 167 ms or more before. In the simulator,
+  with losses as such delays, all 73 were on a node that had heard nothing of the write's epoch, and that had had no warning or was out of touch. [The page on pools](../../docs/connections.md#pools) now says how brief a cut is enough.
+  `where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_a_write` is the test.
 
 Another suspicion, PostgreSQL's "could not map filenode", [was a bug](a-new-slot-overlooked-a-migration.md).

@@ -9,7 +9,11 @@
 //! One batch of writes may keep it from hearing anything for seconds, and it is then marked down. It
 //! *calls out* to the root meanwhile, as no dead or paused node does, and so is still waited for.
 //!
-//! Invariant: a node that catches up as soon as it wakes from a stall sets no pace.
+//! Writers that time out come back with more, so waiting does not help a node that is too far behind.
+//! Writes go on without that one for as long as it is.
+//!
+//! Invariant: a node that catches up as soon as it wakes from a stall sets no pace, and the pace holds up no
+//! epoch for longer than [`LONGEST_BATCH`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,6 +33,8 @@ const PROBATION: Duration = Duration::from_secs(10);
 /// A node that calls out for longer than this is taken to be cut off, in one direction. The writes that
 /// waited for it are then still answered within a statement's default timeout.
 pub(super) const LONGEST_BATCH: Duration = Duration::from_secs(4);
+/// A node may be further behind than this for one batch only. A write that searches waits for two epochs.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Warnings are a heartbeat apart, so this is seconds of them.
 const MOST_TIMED: usize = 64;
 
@@ -41,6 +47,8 @@ struct Lag {
     timed: VecDeque<(Epoch, Instant)>,
     late_since: Option<Instant>,
     sets_pace_until: Option<Instant>,
+    /// The arrival of the first epoch that it lacked for [`LONGEST_HOLD`].
+    long_batch: Option<Instant>,
 }
 
 impl Lag {
@@ -77,6 +85,12 @@ impl Lag {
         now < self.spoke + SILENCE
     }
 
+    /// Takes when the first epoch that it lacks arrived at the root.
+    fn is_within_reach(&mut self, arrived: Instant, now: Instant) -> bool {
+        now < arrived + LONGEST_HOLD
+            || now < *self.long_batch.get_or_insert(arrived) + LONGEST_BATCH
+    }
+
     fn holds_up_writes(&self, now: Instant) -> bool {
         let patience = if self.is_speaking(now) { LONGEST_BATCH } else { CUT_OFF };
         self.sets_pace(now) && now < self.reached.1 + patience
@@ -84,17 +98,29 @@ impl Lag {
 }
 
 #[derive(Default)]
-pub(super) struct Laggards(BTreeMap<NodeId, Lag>);
+pub(super) struct Laggards {
+    by_id: BTreeMap<NodeId, Lag>,
+    /// When the epochs arrived, by the last of each batch. The first also stands for all before it.
+    arrivals: VecDeque<(Epoch, Instant)>,
+}
 
 impl Laggards {
+    pub fn arrived(&mut self, epoch: Epoch, now: Instant) {
+        while self.arrivals.get(1).is_some_and(|(_, at)| *at + LONGEST_BATCH <= now) {
+            self.arrivals.pop_front();
+        }
+        self.arrivals.push_back((epoch, now));
+    }
+
     /// Begins to time a node that is being warned on account of `done`.
     pub fn time(&mut self, node: NodeId, done: Epoch, now: Instant) {
-        let lag = self.0.entry(node).or_insert_with(|| Lag {
+        let lag = self.by_id.entry(node).or_insert_with(|| Lag {
             reached: (Epoch(0), now),
             spoke: now,
             timed: VecDeque::new(),
             late_since: None,
             sets_pace_until: None,
+            long_batch: None,
         });
         if lag.timed.len() < MOST_TIMED && done > lag.reached.0 {
             lag.timed.push_back((done, now));
@@ -102,23 +128,23 @@ impl Laggards {
     }
 
     pub fn note_progress(&mut self, node: NodeId, newest: Epoch, now: Instant) {
-        if let Some(lag) = self.0.get_mut(&node) {
+        if let Some(lag) = self.by_id.get_mut(&node) {
             lag.note(newest, now);
         }
     }
 
     pub fn note_call(&mut self, node: NodeId, now: Instant) {
-        self.0.entry(node).and_modify(|lag| lag.spoke = now);
+        self.by_id.entry(node).and_modify(|lag| lag.spoke = now);
     }
 
     pub fn is_pace_set(&self, now: Instant) -> bool {
-        self.0.values().any(|lag| lag.sets_pace(now))
+        self.by_id.values().any(|lag| lag.sets_pace(now))
     }
 
     /// The newest epoch of `account` that all have who set the pace. A node that is marked slow, or
-    /// is down and silent, or has stopped getting anywhere, holds up nobody.
+    /// is down and silent, or has stopped getting anywhere, or is too far behind, holds up nobody.
     pub fn paced(&mut self, account: &Account, membership: &Membership, now: Instant) -> Epoch {
-        self.0.retain(|node, lag| {
+        self.by_id.retain(|node, lag| {
             let is_covered = account.covers.contains(*node);
             if is_covered {
                 (lag.reached, lag.late_since) = ((lag.reached.0.max(account.done), now), None);
@@ -130,7 +156,28 @@ impl Laggards {
             let counts = runs && !membership.is_slow(*node);
             counts && (!is_covered || lag.sets_pace(now))
         });
-        let pacers = self.0.values().filter(|it| it.holds_up_writes(now));
-        pacers.map(|lag| lag.reached.0).fold(account.done, Epoch::min)
+        let pacers = self.by_id.values_mut().filter(|it| it.holds_up_writes(now));
+        let awaited = pacers.filter_map(|lag| {
+            let next = self.arrivals.partition_point(|(epoch, _)| *epoch <= lag.reached.0);
+            let arrived = self.arrivals.get(next).map_or(now, |(_, at)| *at);
+            lag.is_within_reach(arrived, now).then_some(lag.reached.0)
+        });
+        awaited.fold(account.done, Epoch::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_waited_for_over_one_long_batch_and_then_only_briefly() {
+        let (mut laggards, start) = (Laggards::default(), Instant::now());
+        laggards.time(NodeId(1), Epoch(1), start);
+        let lag = laggards.by_id.get_mut(&NodeId(1)).unwrap();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        for (arrived, now, expected) in [(0, 3, true), (0, 4, false), (5, 6, true), (5, 8, false)] {
+            assert_eq!(lag.is_within_reach(at(arrived), at(now)), expected);
+        }
     }
 }

@@ -310,6 +310,9 @@ impl Relay {
         if state.epoch > self.newest {
             self.children.arrived(state.epoch, now);
             self.pace.arrived(state.epoch, now);
+            if self.leading {
+                self.laggards.arrived(state.epoch, now);
+            }
             if frames.frames().iter().any(|frame| is_burden(frame, &state.schema)) {
                 self.children.grant_respite(state.epoch, now);
                 self.pace.grant_respite(state.epoch, now);

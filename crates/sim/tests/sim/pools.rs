@@ -556,6 +556,89 @@ async fn a_node_that_keeps_going_deaf_does_not_hold_up_writes_for_ever() {
     tokio::select! { biased; () = go_on => {} () = flap => {} }
 }
 
+/// Three nodes, of which the sequencer's leader or one that leads nothing has `rate` bytes a second each way.
+/// Returns how many writes on the others failed in each ten seconds. One in ten searches.
+async fn failures_beside_a_narrow_link(is_root: bool, rate: u32, writers: u32) -> [usize; 4] {
+    let stage = stage(3).await;
+    stage.run("CREATE CACHE v AS SELECT count(*) FROM votes WHERE thread = $1").await;
+    sleep(10_000 * MS).await;
+    let (fleet, membership) = (&stage.fleet, stage.fleet.membership().unwrap());
+    let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+    let idle = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+    let narrow = if is_root { root(fleet) } else { idle };
+    let (own, others) = (fleet.address(narrow), [1, 2].map(|it| (narrow + it) % 3));
+    for other in others.map(|it| fleet.address(it)) {
+        fleet.network.narrow_link(&other, &own, 1000 * MS / rate);
+        fleet.network.narrow_link(&own, &other, 1000 * MS / rate);
+    }
+    let (started, failures, rows) = (Instant::now(), &RefCell::new([0; 4]), &Cell::new(0));
+    let write = async |id: u32| {
+        let mut writer = fleet.connect(others[id as usize % 2]).unwrap();
+        sleep(1000 * MS * id / writers).await;
+        while let period @ ..4 = started.elapsed().as_secs() as usize / 10 {
+            let first = rows.replace(rows.get() + 40);
+            let sql = match id % 10 {
+                0 => format!("UPDATE threads SET score = {first} WHERE author = {id}"),
+                _ => {
+                    format!("INSERT INTO votes SELECT {first} + n, 0 FROM generate_series(1, 40) n")
+                }
+            };
+            let has_failed = writer.execute(&sql, &[]).await.is_err();
+            failures.borrow_mut()[period] += usize::from(has_failed);
+            sleep(1000 * MS).await;
+        }
+    };
+    join_all((0..writers).map(write)).await;
+    failures.take()
+}
+
+/// Writers that timed out sent more, so a node that set the pace fell ever further behind.
+#[tokio::test(start_paused = true)]
+async fn writes_go_on_without_a_node_whose_link_is_too_narrow_for_them() {
+    for writers in [15, 20, 30, 60] {
+        let failures = failures_beside_a_narrow_link(false, 5000, writers).await;
+        // One that searches waits for two epochs, so the node's one long batch may be too much for it.
+        let searchers = writers.div_ceil(10) as usize;
+        assert!(failures.iter().sum::<usize>() <= searchers, "{failures:?} of {writers} writers");
+    }
+}
+
+/// An open bug, in the README's known issues. Its heartbeats get through, so no other is elected.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "writes still fail")]
+async fn writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them() {
+    let failures = failures_beside_a_narrow_link(true, 5000, 30).await;
+    assert!(failures[3] == 0, "writes still fail after half a minute: {failures:?}");
+}
+
+/// Any node may lose a frame and its warnings. It has then been cut off for as long as writes wait.
+#[tokio::test(start_paused = true)]
+async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_a_write() {
+    let stage = stage(3).await;
+    let fleet = &stage.fleet;
+    let mut connections = [0, 1, 2].map(|node| fleet.connect(node).unwrap());
+    fleet.network.set_conditions(Conditions { loss: 0.3, ..NETWORK });
+    let (mut sent, mut misses) = (BTreeMap::new(), 0);
+    for turn in 0..3000 {
+        sleep(MS).await;
+        let started = Instant::now();
+        let Ok(written) = connections[turn % 3].execute(WRITE, &[]).await else { continue };
+        let epoch = connections[turn % 3].epoch();
+        sent.insert(epoch, started);
+        for (node, reader) in connections.iter_mut().enumerate() {
+            let cluster = fleet.node(node).unwrap().cluster;
+            let (newest, asked) = (cluster.newest(), Instant::now());
+            if reader.execute(CACHED, &[]).await.is_ok_and(|it| it.rows < written.rows) {
+                let first_lacked = sent.range(newest.next()..).next();
+                let waited = asked - *first_lacked.expect("it had the write").1;
+                assert!(waited >= 160 * MS, "node {node} was given {waited:?} for {epoch:?}");
+                misses += 1;
+            }
+        }
+    }
+    assert!(misses > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_pipeline_of_hits_lets_other_connections_have_turns() {
     let stage = stage(3).await;
