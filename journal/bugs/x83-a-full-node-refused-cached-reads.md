@@ -12,4 +12,8 @@ Portals could keep 256 such statements alive on each connection, whatever the no
 
 **Cost.** A full node parses what it then refuses, and parses such a query again after DDL.
 
-**What is left.** A query that takes 128 KiB even without its tree is still refused: one of 400 columns was answered, and one of 800 was not. So is a text of over 32 KiB. That needs a quota for each role.
+**What is left.** A query that takes 128 KiB even without its tree is still refused: one of 500 columns was answered, and one of 600 was not. So is a text of over 32 KiB, a list of 3,000 literals,
+and an array parameter of 10,000 numbers. A message of over 128 KiB ends its connection.
+
+A further reserve for cached reads would only move that line. A read needs room as it arrives and as it is parsed, before anyone knows that a cache serves it, and a client can hold such room with
+half a message. It can also keep cached statements of its own. Exempting a few megabytes on each of 10,000 connections would let it exhaust the machine instead. It takes a quota for each role, or ending the connections that hold most.
