@@ -13,8 +13,7 @@ grace of about 0.1 s ran out, so the epoch settled without its results, and no r
 to no purpose, where that node used to be marked down. Now a child that has outlasted a respite gets no other until it has taken a burden in that time
 (`writes_wait_only_once_for_a_node_that_is_too_slow_for_any_large_one`).
 
-**Still open.** On a network so slow that a node needs more than those 3 s to learn the keys, its hits wait as before, and after 4 s it evicts the source's results. Writes cannot wait
-longer within their default timeout. A fix has the node send the keys that it holds, if those are fewer. `hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys` is the expected failure.
+A node that needs more than those 3 s to learn the keys [now says which it reads](a-slow-link-cost-a-node-its-keys.md).
 
 **Test.** `crates/sim/tests/sim/burdens.rs`: `hits_go_on_while_a_node_asks_which_keys_a_write_changed`, `a_local_commit_shows_within_a_second_beside_a_write_whose_keys_are_asked_for` and
 `a_large_write_does_not_wait_long_for_a_node_that_has_failed`.

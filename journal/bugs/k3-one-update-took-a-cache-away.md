@@ -10,7 +10,7 @@ too much for one log entry. So the source lapsed, and the cache was built again 
 parent and its children is made in memory, from a window of each parent's children (`plan/src/children.rs`). Older caches are planned again at the first start.
 The same readers now wait 12 ms at most, and none is refused.
 
-Still open: a write that stores hundreds of megabytes on one shard makes a source lapse, which evicts keys that nothing touched.
+A write that stores hundreds of megabytes on one shard [now seldom evicts](x50-a-write-that-stored-too-much-took-a-caches-keys.md) keys that nothing touched.
 An index that lags past what is kept [no longer does](x50-a-lagging-index-took-its-caches-keys.md).
 
 **Test.** `crates/sim/tests/sim/sweeps.rs`, `a_change_to_a_row_that_orders_many_leaves_other_keys_resident`. The plan is `pinned_first` in `crates/plan/tests/plans.sql`.

@@ -14,9 +14,7 @@ Few random seeds let an index lag so far. So seeds were also run on a build whos
 a snapshot's first read raised its session past the snapshot when it went on uncached. Its rows were right, and it now leaves the session where it was. Any fill that fails for the plan's own
 reasons could do that: `snapshots.rs`, `a_snapshot_that_begins_at_a_key_that_cannot_be_filled_is_of_the_sessions_epoch`.
 
-**Still open.** A source that *lapses*, because one write would store hundreds of megabytes for it on a shard, still gets a new id (`tests/known/x50_*`). A spare cannot
-help there. The write's changes were never worked out, so results do not know which keys it touched, and a row that is too large for the source is too large for its spare.
-A fix has to give up single keys, in frames, pulls, lookups and mirrors alike. That was not attempted.
+A write that would store too much for a source is [another bug](x50-a-write-that-stored-too-much-took-a-caches-keys.md).
 
 **Cost.** The index takes twice the room while it is mended, and each write derives it twice. A shard's log has a new command, and its store a new record, which an
 earlier release cannot read. Neither is written unless an index is mended.

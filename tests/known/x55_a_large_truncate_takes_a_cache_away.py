@@ -5,7 +5,7 @@ is built again. Meanwhile its query runs uncached. No answer is wrong.
 
 The keys should stay resident: "Reads of cached keys are never blocked by eviction or rebuilds."
 
-Cause: as for x50, crates/shard/src/machine/lapse.rs gives up the whole source, and shard/src/service/renew.rs gives it and its caches new ids.
+Cause: crates/shard/src/machine/lapse.rs gives up the whole source, and shard/src/service/renew.rs gives it and its caches new ids.
 """
 from k_support import *
 

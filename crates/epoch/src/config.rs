@@ -40,11 +40,14 @@ pub struct Naming {
     /// The most that are listed for one write or report, at eight bytes each in a frame. Whoever
     /// wants to know more has to ask the shard.
     pub listed: usize,
+    /// The most steps for one source's changes, if its keys can be named without them. The replicas
+    /// of a shard must agree on it. The entry has a limit of its own.
+    pub derived: u64,
 }
 
 impl Default for Naming {
     fn default() -> Naming {
-        Naming { noticed: 1024, listed: 1536 << 10 }
+        Naming { noticed: 1024, listed: 1536 << 10, derived: u64::MAX }
     }
 }
 

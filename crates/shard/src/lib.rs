@@ -11,6 +11,7 @@ mod machine;
 mod messages;
 mod protocol;
 mod service;
+mod sieve;
 mod snapshot;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -22,4 +23,5 @@ pub use machine::{
 };
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};
+pub use sieve::Sieve;
 pub use snapshot::{Purpose, Snapshot};

@@ -15,7 +15,7 @@ use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
 use crate::{
     Extract, KeyChanges, KeyRange, Labelled, Locks, Page, Prepare, ReadClass, ReadFailure, Request,
-    Selection, Target, WriteResult,
+    Selection, Sieve, Target, WriteResult,
 };
 
 /// The bytes that `value` takes in a message or a log.
@@ -66,10 +66,11 @@ pub(crate) enum Question {
         selection: Selection,
         room: usize,
     },
-    /// Which keys of `source` the span changed.
+    /// Which keys of `source` the span changed, of those that pass `among`.
     Keys {
         span: Span,
         source: SourceId,
+        among: Sieve,
     },
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{
-    ClusterTime, Epoch, Position, ShardId, Span, Split, Transaction, Unresolved,
+    ClusterTime, Epoch, Position, Roster, ShardId, Span, Split, Transaction, Unresolved,
 };
 pub use tributary_schema::KeyChanges;
 use tributary_schema::{
@@ -391,6 +391,25 @@ pub enum Selection {
 }
 
 impl Selection {
+    /// Whether it may take in one of these `keys` of `source`.
+    pub(crate) fn meets(&self, source: SourceId, keys: &Roster) -> bool {
+        match self {
+            Selection::Keys(ours) => ours
+                .iter()
+                .any(|(it, key)| *it == source && keys.contains(KeyHash::of(source, key))),
+            Selection::Named { hashes, sources } => {
+                sources.contains(&source)
+                    || hashes.iter().any(|(it, hash)| *it == source && keys.contains(*hash))
+            }
+            Selection::Hashes { sources, range } => {
+                let all = keys.hashes();
+                let first = all.get(all.partition_point(|it| it.shard_hash() < *range.start()));
+                sources.contains(&source)
+                    && first.is_some_and(|it| range.contains(&it.shard_hash()))
+            }
+        }
+    }
+
     /// Whether it may take in a key of `source`.
     pub(crate) fn reads(&self, source: SourceId) -> bool {
         match self {
@@ -469,4 +488,7 @@ pub enum ReadFailure {
     /// The request makes no sense, or one of its expressions failed.
     #[error("{}", .0.message)]
     Error(SqlError),
+    /// No replica would do better, but the tables can be read instead.
+    #[error("a write changed too much of the source to derive")]
+    Untold,
 }

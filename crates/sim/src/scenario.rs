@@ -5,6 +5,7 @@
 //! Those from [`CRAMPED`] on make a few results take the paths that otherwise need very many.
 //! From [`STRAINED`] on, ordinary changes are also too much work, so that results are computed afresh.
 //! From [`BELATED`] on, many fills are old when they are kept, and tables are truncated.
+//! From [`UNTOLD`] on, ordinary writes are too much to derive, so that only their keys are named.
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ const UPHEAVALS: u64 = 1_000_000_000;
 const CRAMPED: u64 = 2_000_000_000;
 const STRAINED: u64 = 3_000_000_000;
 const BELATED: u64 = 4_000_000_000;
+const UNTOLD: u64 = 5_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -59,6 +61,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            UNTOLD.. => scenario.into_untold(seed, dice),
             BELATED.. => scenario.into_belated(dice),
             STRAINED.. => scenario.into_cramped(dice).with_few_named(seed).into_strained(dice),
             CRAMPED.. => scenario.into_cramped(dice).with_few_named(seed),
@@ -101,7 +104,7 @@ impl Scenario {
         let config = &mut self.layout.config;
         let (noticed, listed) =
             [(1024, 1 << 20), (0, 1 << 20), (1, 1 << 20), (2, 64), (1, 3)][seed as usize % 5];
-        config.cluster.epochs.naming = Naming { noticed, listed };
+        config.cluster.epochs.naming = Naming { noticed, listed, ..Naming::default() };
         config.thresholds.pull_patience = Duration::from_millis([0, 2, 40][seed as usize % 3]);
         if seed.is_multiple_of(7) {
             config.thresholds.longest_debt = Duration::from_millis(5);
@@ -141,7 +144,7 @@ impl Scenario {
     fn into_belated(mut self, dice: &mut Dice) -> Scenario {
         let Layout { shards, config, .. } = &mut self.layout;
         (*shards, config.cache_memory) = (dice.pick(&[1, 1, 2, 4]), 8 << 20);
-        config.cluster.epochs.naming = Naming { noticed: 1, listed: 1 << 20 };
+        config.cluster.epochs.naming = Naming { noticed: 1, listed: 1 << 20, ..Naming::default() };
         config.thresholds.pull_patience = Duration::from_millis(dice.pick(&[0, 40, 40]));
         (self.is_belated, self.hash_mask, self.loads_in_bulk) = (true, 0, false);
         // One that reads no users, one that shows their names, and any other.
@@ -150,6 +153,20 @@ impl Scenario {
         (self.duration, self.clients) = (dice.millis(2000..4000), 6 + dice.below(8));
         self.rest_millis = dice.pick(&[10, 30]);
         self
+    }
+
+    /// Any of the other kinds. A narrow row takes about 700 steps, so with the least some are never stored.
+    fn into_untold(self, seed: u64, dice: &mut Dice) -> Scenario {
+        let mut scenario = match seed % 4 {
+            0 => self,
+            1 => self.into_upheaval(dice),
+            2 => self.into_cramped(dice).with_few_named(seed),
+            _ => self.into_belated(dice),
+        };
+        let naming = &mut scenario.layout.config.cluster.epochs.naming;
+        naming.derived = dice.pick(&[650, 750, 900, 1200, 2000, 4000]);
+        scenario.layout.config.thresholds.sieve_bytes = dice.pick(&[0, 16, 1024]);
+        scenario
     }
 
     fn into_strained(mut self, dice: &mut Dice) -> Scenario {

@@ -81,6 +81,8 @@ pub struct Thresholds {
     /// A result whose changes take more of the meter's steps than these while a write waits for
     /// them, or eight times as many otherwise, is computed afresh.
     pub most_steps: u64,
+    /// The most that a node sends of the keys that it reads, when it asks which of them a write changed.
+    pub sieve_bytes: usize,
     /// A test holds the maintainer still for so long before each step.
     pub before_steps: Duration,
 }
@@ -97,6 +99,7 @@ impl Default for Thresholds {
             pull_patience: Duration::from_millis(40),
             longest_debt: Duration::from_secs(4),
             most_steps: 1 << 25,
+            sieve_bytes: 128 << 10,
             before_steps: Duration::ZERO,
         }
     }

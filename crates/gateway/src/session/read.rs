@@ -204,10 +204,11 @@ impl Reader<'_> {
         Ok(self.served(served))
     }
 
-    /// Whether the fill may have been refused because an index of its cache is being mended, or because
-    /// the cache has gone. Without a snapshot, the statement starts again for that.
+    /// Whether the fill may have been refused because a source of its cache is being mended or refilled, or
+    /// because the cache has gone. Without a snapshot, the statement starts again for that.
     fn lacks_source(&self, cached: &CachedRead, error: &SqlError) -> bool {
-        if matches!(cached.at, At::Exactly(_)) && *error == ReadError::Gone.into() {
+        let is_gone = matches!(cached.at, At::Exactly(_)) && *error == ReadError::Gone.into();
+        if is_gone || *error == ReadError::Untold.into() {
             return true;
         }
         let (catalog, mut sources) =

@@ -9,7 +9,7 @@ use tributary_schema::{KeyHash, SourceId};
 
 use super::{Fetcher, ReadClass, ReadError};
 use crate::messages::{Answer, Question};
-use crate::{KeyChanges, Selection};
+use crate::{KeyChanges, Selection, Sieve};
 
 /// The size of a portion that needs no more time than any bulky read.
 pub(super) const USUAL_ROOM: usize = 8 << 20;
@@ -99,8 +99,9 @@ pub(super) async fn keys(
     fetcher: &Fetcher,
     span: &Span,
     source: SourceId,
+    among: Sieve,
 ) -> Result<Vec<KeyHash>, ReadError> {
-    let question = Question::Keys { span: span.clone(), source };
+    let question = Question::Keys { span: span.clone(), source, among };
     match fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?.remove(0) {
         Answer::Keys(hashes) => Ok(hashes),
         _ => Err(ReadError::Unavailable),

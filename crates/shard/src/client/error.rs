@@ -24,6 +24,9 @@ pub enum ReadError {
     /// An expression of an ad-hoc definition failed.
     #[error("{}", .0.message)]
     Sql(SqlError),
+    /// The tables can be read instead.
+    #[error("a cache is catching up with a very large write")]
+    Untold,
 }
 
 impl From<ReadError> for SqlError {

@@ -147,6 +147,7 @@ impl Fetcher {
 fn verdict(unanswered: Unanswered) -> Result<Option<ReadError>, ReadError> {
     match unanswered {
         Unanswered::Failed(ReadFailure::Owed) => Err(ReadError::Owed),
+        Unanswered::Failed(ReadFailure::Untold) => Err(ReadError::Untold),
         Unanswered::Failed(ReadFailure::Gone) => Err(ReadError::Gone),
         Unanswered::Failed(ReadFailure::Error(error)) => Err(ReadError::Sql(error)),
         Unanswered::Failed(ReadFailure::TooOld) => Ok(Some(ReadError::TooOld)),

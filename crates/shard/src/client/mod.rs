@@ -56,7 +56,7 @@ pub use self::scan::Scan;
 use self::write::{Claims, Replacement, Writer};
 pub use self::write::{Commit, Written};
 use crate::service::{self, Admission, Service};
-use crate::{KeyChanges, KeyRange, Op, Selection};
+use crate::{KeyChanges, KeyRange, Op, Selection, Sieve};
 
 /// Who a read is for, which decides how it is counted and whether it may be shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,13 +181,14 @@ impl Shards {
         changes::of_advance(&self.0.fetcher, advance, wanted)
     }
 
-    /// Asks which keys of `source` may differ across `span`. Some may be named twice.
+    /// Asks which keys of `source` may differ across `span`, of those that pass `among`. Some may be named twice.
     pub fn changed_keys(
         &self,
         span: &Span,
         source: SourceId,
+        among: Sieve,
     ) -> impl Future<Output = Result<Vec<KeyHash>, ReadError>> {
-        changes::keys(&self.0.fetcher, span, source)
+        changes::keys(&self.0.fetcher, span, source, among)
     }
 
     /// Pulls what `span` changed of `selection`, without looking at notices.

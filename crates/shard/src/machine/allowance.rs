@@ -29,6 +29,9 @@ const SHARE_OF_BYTE: u64 = 4 * STEPS_PER_BYTE;
 
 /// The most that deriving sources may cost in one entry: a few of them after the largest write.
 pub(super) const DERIVING: u64 = 2 << 30;
+/// And naming the keys of those that it was not enough for, which is several times cheaper. As
+/// much again is for doing that without their filters.
+const LISTING: u64 = 1 << 30;
 /// Enough for a thousand narrow rows.
 const LEAST_DERIVING: u64 = 2 << 20;
 /// A step of a backfill ends early after this much, however few rows that was.
@@ -107,26 +110,43 @@ fn carried(op: &Op) -> usize {
 }
 
 /// What is left for deriving the sources. A write never fails on account of a cache, so a source
-/// that would take more [lapses](super::lapse) instead. Each is sure of a little, so that it does
-/// not lapse only because another table's was costly in the same entry.
+/// that would take more has its changes left [untold](super::untold), or [lapses](super::lapse). Each
+/// is sure of a little, so that it does not fail only because another table's was costly in the same entry.
 pub(super) struct Effort {
     steps: u64,
+    /// Without the sources' filters, and with them.
+    listing: [u64; 2],
     fan_out: usize,
 }
 
 impl Default for Effort {
     fn default() -> Self {
-        Self { steps: DERIVING, fan_out: FAN_OUT }
+        Self { steps: DERIVING, listing: [LISTING; 2], fan_out: FAN_OUT }
     }
 }
 
 impl Effort {
-    /// Runs one source's part under a meter. `derive` counts down how many rows it may fan out to.
-    pub fn run<T>(&mut self, derive: impl FnOnce(&mut usize) -> T) -> T {
-        let mut meter = Meter::new(self.steps.max(LEAST_DERIVING));
-        self.fan_out = self.fan_out.max(LEAST_FAN_OUT);
-        let output = meter.run(|| derive(&mut self.fan_out));
-        self.steps = self.steps.saturating_sub(meter.used());
+    /// Runs one source's part under a meter, of at `most` so many steps. `derive` counts down how many
+    /// rows it may fan out to.
+    pub fn run<T>(&mut self, most: u64, derive: impl FnOnce(&mut usize) -> T) -> T {
+        Self::spend(&mut self.steps, &mut self.fan_out, most, derive)
+    }
+
+    /// The same for naming its keys.
+    pub fn list<T>(&mut self, is_filtered: bool, list: impl FnOnce(&mut usize) -> T) -> T {
+        Self::spend(&mut self.listing[usize::from(is_filtered)], &mut self.fan_out, u64::MAX, list)
+    }
+
+    fn spend<T>(
+        steps: &mut u64,
+        fan_out: &mut usize,
+        most: u64,
+        work: impl FnOnce(&mut usize) -> T,
+    ) -> T {
+        let mut meter = Meter::new((*steps).max(LEAST_DERIVING).min(most));
+        *fan_out = (*fan_out).max(LEAST_FAN_OUT);
+        let output = meter.run(|| work(fan_out));
+        *steps = steps.saturating_sub(meter.used());
         output
     }
 }

@@ -13,7 +13,7 @@ use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 use super::allowance::{Allowance, Effort};
 use super::derive;
 use super::edits::{Edit, Edited, Edits, HotRows};
-use super::lapse::Following;
+use super::lapse::{Following, Missed};
 use super::layout::{Private, decode, encode};
 use super::log::Record;
 use super::reader::Shared;
@@ -141,8 +141,9 @@ impl<'a> Applier<'a> {
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;
-        let mut following =
-            Following { status, edits: &mut edits, effort: &mut self.effort, lapsed: Vec::new() };
+        let (effort, most_derived, missed) =
+            (&mut self.effort, self.shared.most_derived, Missed::default());
+        let mut following = Following { status, edits: &mut edits, effort, most_derived, missed };
         following.follow_all(
             derivers,
             layout,
@@ -155,7 +156,8 @@ impl<'a> Applier<'a> {
             },
         )?;
         halves.follow(&mut following)?;
-        let lapsed = following.lapsed;
+        let mut missed = following.missed;
+        self.record.untold.append(&mut missed.untold);
         let mut writes = commands.iter().flatten().flat_map(|request| &request.writes);
         self.record.loading |= writes.any(|ops| ops.first().is_some_and(|op| op.loading));
         let edits = edits.finish();
@@ -166,9 +168,7 @@ impl<'a> Applier<'a> {
         if self.keep(edits, Some(&self.shared.undo)) || outcomes.any(disturbs_a_row) {
             self.state.status.visible = self.position;
         }
-        if !lapsed.is_empty() {
-            self.lapse(&lapsed);
-        }
+        self.give_up(missed);
         let position = self.state.status.visible;
         Ok(results.into_iter().map(|results| Applied::Written { position, results }).collect())
     }

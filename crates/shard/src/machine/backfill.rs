@@ -14,7 +14,7 @@ use tributary_store::{KeyRange, Order, Reader, Result};
 
 use super::State;
 use super::apply::Applier;
-use super::derive::{Deriver, tallies};
+use super::derive::{Deriver, Filled, tallies};
 use super::edits::Edits;
 use super::layout::{Layout, just_after};
 use super::status::Stage;
@@ -42,16 +42,25 @@ impl Applier<'_> {
         let State { status, derivers, hot, .. } = &mut *self.state;
         let unready = derivers.in_order(status.unready.iter());
         let next = unready.iter().find_map(|it| match &status.sources[&it.source.id].stage {
-            Stage::Filling { through } => Some((it, through)),
+            Stage::Filling { through } => Some((it, through, false)),
+            Stage::Refilling { through } => Some((it, through, true)),
             _ => None,
         });
-        let Some((deriver, through)) = next else { return self.fill_half(most) };
+        let Some((deriver, through, is_again)) = next else { return self.fill_half(most) };
 
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let (id, step) = (deriver.source.id, Stride { through, most, at: self.position });
-        let Some((changes, stage)) = step.take(deriver, &self.shared.layout, &mut edits)? else {
-            self.lapse(&[id]);
-            return Ok(());
+        let steps = if is_again { self.shared.most_derived } else { u64::MAX };
+        let (id, step) = (deriver.source.id, Stride { through, most, steps, at: self.position });
+        let (changes, stage) = match step.take(deriver, &self.shared.layout, &mut edits)? {
+            Ok(taken) => taken,
+            Err(row) => {
+                if is_again {
+                    self.hollow(id, Stage::Stuck { row })
+                } else {
+                    self.lapse(&[id])
+                }
+                return Ok(());
+            }
         };
         if deriver.is_index() {
             self.record.changes.extend(changes);
@@ -60,7 +69,11 @@ impl Applier<'_> {
         // No moment from before the source is ready may read it, so these need no undo.
         let edits = edits.finish();
         self.keep(edits, None);
-        self.set_stage(id, stage);
+        if is_again {
+            self.note_refilled(id, stage)
+        } else {
+            self.set_stage(id, stage)
+        }
         Ok(())
     }
 
@@ -105,17 +118,19 @@ impl Applier<'_> {
 pub(super) struct Stride<'a> {
     pub through: &'a Option<Bytes>,
     pub most: usize,
+    /// The most for one row.
+    pub steps: u64,
     pub at: Position,
 }
 
 impl Stride<'_> {
-    /// Returns the changes, and the stage that they take the source to. `None` if it cannot go on.
+    /// Returns the changes, and the stage that they take the source to.
     pub fn take(
         self,
         deriver: &Deriver,
         layout: &Layout,
         edits: &mut Edits,
-    ) -> Result<Option<(Vec<KeyChanges>, Stage)>> {
+    ) -> Result<Filled<(Vec<KeyChanges>, Stage)>> {
         let mut range = deriver.base.range.clone();
         if let Some(through) = self.through {
             range.start = just_after(through).into();
@@ -127,11 +142,14 @@ impl Stride<'_> {
             full = rows.len() >= self.most || bytes >= CHUNK_BYTES;
             if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        let Some((filled, changes)) = deriver.fill(&rows, layout, edits)? else { return Ok(None) };
+        let (filled, changes) = match deriver.fill(&rows, self.steps, layout, edits)? {
+            Ok(filled) => filled,
+            Err(row) => return Ok(Err(row)),
+        };
         let stage = match rows[..filled].last().filter(|_| full || filled < rows.len()) {
             Some((last, _)) => Stage::Filling { through: Some(last.clone()) },
             None => Stage::Filled { at: self.at },
         };
-        Ok(Some((changes, stage)))
+        Ok(Ok((changes, stage)))
     }
 }

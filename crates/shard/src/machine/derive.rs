@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tributary_schema::{Amount, Catalog, Change, Definition, Input, Source, SourceKind};
+use tributary_epoch::Roster;
+use tributary_schema::{Amount, Catalog, Change, Definition, Input, KeyHash, Source, SourceKind};
 use tributary_store::{KeyRange, PREFIX_LEN, Result};
 use tributary_value::{Direction, Expr, Meter, Row, Scope, SqlResult, Value, key, meter, row};
 
@@ -28,6 +29,12 @@ const USUAL_WIDTH: usize = 16;
 
 /// Most of an input's bytes are stepped over, which is this many times quicker than copying them.
 const READ_DISCOUNT: usize = 8;
+
+/// What naming a row's key costs apart from its bytes, as so many more bytes.
+const LISTED_ROW: usize = ROW / 4;
+
+/// The error is the key of a base row that is too much by itself.
+pub(super) type Filled<T> = std::result::Result<T, Bytes>;
 
 /// A source, with its inputs looked up in the catalog.
 pub(super) struct Deriver {
@@ -121,6 +128,11 @@ impl Deriver {
         self.source.definition.kind == SourceKind::Index
     }
 
+    /// Whether its entries lie with its base rows, and change with them.
+    pub fn is_stored_here(&self) -> bool {
+        matches!(self.source.definition.kind, SourceKind::Summary | SourceKind::Scattered)
+    }
+
     pub fn inputs(&self) -> impl Iterator<Item = &Relation> {
         std::iter::once(&self.base).chain(&self.attachments)
     }
@@ -149,40 +161,83 @@ impl Deriver {
         fan_out: &mut usize,
     ) -> Result<Option<Vec<KeyChanges>>> {
         let Some(affected) = self.affected(stage, edits, fan_out)? else { return Ok(None) };
+        let Some(changes) = self.changes(&affected, edits)? else { return Ok(None) };
+        self.store(changes, layout, edits).map(Some)
+    }
+
+    /// What the edits do to the entries of some base rows, unless that is too much for the meter.
+    pub fn changes(
+        &self,
+        affected: &[Bytes],
+        edits: &mut Edits,
+    ) -> Result<Option<Vec<KeyChanges>>> {
         if affected.is_empty() {
             return Ok(Some(Vec::new()));
         }
         let mut deltas = Deltas::new(&self.source.definition);
         let (mut attached, mut row) = (Vec::new(), Row::with_capacity(USUAL_WIDTH));
         for key in affected {
-            let base = edits.versions(&key)?;
-            self.attach(&key, edits, &mut attached)?;
+            let base = edits.versions(key)?;
+            self.attach(key, edits, &mut attached)?;
             if self.revise(&base, &attached, &mut row, &mut deltas)?.is_err() {
                 return Ok(None);
             }
         }
-        self.store(deltas, layout, edits).map(Some)
+        Ok(Some(deltas.finish(&self.source)))
+    }
+
+    /// The keys under which those entries were or are. Neither their places nor their columns are made.
+    /// Unless it `is_filtered`, rows without an entry count too.
+    pub fn keys(
+        &self,
+        affected: &[Bytes],
+        is_filtered: bool,
+        edits: &mut Edits,
+    ) -> Result<Option<Roster>> {
+        let (mut deltas, mut hashes) = (Deltas::new(&self.source.definition), Vec::new());
+        let (mut attached, mut row) = (Vec::new(), Row::with_capacity(USUAL_WIDTH));
+        let versions: [fn(&Edit) -> &Option<Bytes>; 2] = [|edit| &edit.old, |edit| &edit.new];
+        for key in affected {
+            let base = edits.versions(key)?;
+            self.attach(key, edits, &mut attached)?;
+            let read = base.bytes() + attached.iter().map(Edit::bytes).sum::<usize>();
+            if meter::make(LISTED_ROW + read / READ_DISCOUNT).is_err() {
+                return Ok(None);
+            }
+            for version in versions {
+                row.clear();
+                if self.join(&base, &attached, version, &mut row)? {
+                    let Ok(has_entry) = deltas.locate_key(&row, is_filtered) else {
+                        return Ok(None);
+                    };
+                    hashes.extend(has_entry.then(|| KeyHash::of(self.source.id, &deltas.scratch)));
+                }
+            }
+        }
+        Ok(Some(Roster::new(hashes)))
     }
 
     /// Adds the entries of the first of some base rows that the source did not cover, as many as
-    /// make one short step, and says how many. `None` if one row alone is too much for an entry.
+    /// make one short step, and says how many. One row may take `most` steps, or what an entry may.
     pub fn fill(
         &self,
         rows: &[(Bytes, Bytes)],
+        most: u64,
         layout: &Layout,
         edits: &mut Edits,
-    ) -> Result<Option<(usize, Vec<KeyChanges>)>> {
-        let (mut deltas, mut meter) = (Deltas::new(&self.source.definition), Meter::new(DERIVING));
+    ) -> Result<Filled<(usize, Vec<KeyChanges>)>> {
+        let (mut deltas, mut used) = (Deltas::new(&self.source.definition), 0);
         let (mut attached, mut row, mut filled) = (Vec::new(), Row::new(), 0);
-        while let Some((key, stored)) = rows.get(filled).filter(|_| meter.used() < FILLING_STEPS) {
+        while let Some((key, stored)) = rows.get(filled).filter(|_| used < FILLING_STEPS) {
             self.attach(key, edits, &mut attached)?;
             let base = Edit { old: None, new: Some(stored.clone()) };
+            let mut meter = Meter::new(most.min(DERIVING));
             if meter.run(|| self.revise(&base, &attached, &mut row, &mut deltas))?.is_err() {
-                return Ok(None);
+                return Ok(Err(key.clone()));
             }
-            filled += 1;
+            (filled, used) = (filled + 1, used + meter.used());
         }
-        Ok(Some((filled, self.store(deltas, layout, edits)?)))
+        Ok(Ok((filled, self.store(deltas.finish(&self.source), layout, edits)?)))
     }
 
     /// Takes away one base row's entry as it was, and adds it as it is. The inner error is the meter's.
@@ -209,7 +264,7 @@ impl Deriver {
     }
 
     /// The keys of the covered base rows whose entries may have changed, unless they are too many.
-    fn affected(
+    pub fn affected(
         &self,
         stage: &Stage,
         edits: &Edits,
@@ -284,9 +339,13 @@ impl Deriver {
         Ok(true)
     }
 
-    fn store(&self, deltas: Deltas, layout: &Layout, edits: &mut Edits) -> Result<Vec<KeyChanges>> {
-        let changes = deltas.finish(&self.source);
-        if matches!(self.source.definition.kind, SourceKind::Summary | SourceKind::Scattered) {
+    fn store(
+        &self,
+        changes: Vec<KeyChanges>,
+        layout: &Layout,
+        edits: &mut Edits,
+    ) -> Result<Vec<KeyChanges>> {
+        if self.is_stored_here() {
             changes.iter().try_for_each(|it| store(&self.source, it, layout, edits))?;
         }
         Ok(changes)
@@ -365,22 +424,30 @@ impl<'a> Deltas<'a> {
 
     /// Leaves the row's key and place in `scratch` and returns the key's length, if it has an entry.
     fn locate(&mut self, row: &[Value]) -> SqlResult<Option<usize>> {
-        if !passes(self.definition.filter.as_ref(), row)? {
+        if !self.locate_key(row, true)? {
             return Ok(None);
-        }
-        self.scratch.clear();
-        for expr in &self.definition.key {
-            let value = eval(expr, row)?;
-            if value.is_null() {
-                return Ok(None);
-            }
-            key::write(&mut self.scratch, &value, Direction::default());
         }
         let key_bytes = self.scratch.len();
         for sort in &self.definition.order {
             key::write(&mut self.scratch, &*eval(&sort.expr, row)?, sort.direction);
         }
         Ok(Some(key_bytes))
+    }
+
+    /// Leaves the row's key in `scratch`, and says whether it has an entry.
+    fn locate_key(&mut self, row: &[Value], is_filtered: bool) -> SqlResult<bool> {
+        if is_filtered && !passes(self.definition.filter.as_ref(), row)? {
+            return Ok(false);
+        }
+        self.scratch.clear();
+        for expr in &self.definition.key {
+            let value = eval(expr, row)?;
+            if value.is_null() {
+                return Ok(false);
+            }
+            key::write(&mut self.scratch, &value, Direction::default());
+        }
+        Ok(true)
     }
 
     fn finish(self, source: &Source) -> Vec<KeyChanges> {
@@ -404,7 +471,7 @@ impl<'a> Deltas<'a> {
 }
 
 /// One value of an entry, with the cost of storing it. A source's expressions fail only by costing
-/// too much. Nothing may stand in for the value then, so the source lapses.
+/// too much. Nothing may stand in for the value then, so none of the changes are kept.
 fn eval<'r>(expr: &Expr, row: &'r [Value]) -> SqlResult<Cow<'r, Value>> {
     let value = match expr {
         Expr::Column(column) if *column < row.len() => Cow::Borrowed(&row[*column]),

@@ -56,9 +56,7 @@ impl Reader {
                 ),
                 _ => return Err(nonsense("a source cannot be mirrored")),
             };
-            if replica.loses(source) {
-                return Err(ReadFailure::Behind);
-            }
+            replica.check_derived(source, &shape)?;
             let walk = Walk { replica, shape, columns: definition.key.len() };
             Ok((epoch, walk.extract(hashes)?))
         })

@@ -85,6 +85,7 @@ impl Applier<'_> {
             self.batch.delete_range(layout.space(dropped));
         }
         if sources.is_empty() {
+            self.lapse_needed_hollows();
             return Ok(());
         }
         for (id, source) in sources {
@@ -104,6 +105,7 @@ impl Applier<'_> {
         if added.any(|source| tallies(&source.definition).any(has_lapsed)) {
             self.lapse(&[]);
         }
+        self.lapse_needed_hollows();
         self.renew_division();
         self.fill_instantly()
     }

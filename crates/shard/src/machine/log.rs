@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
-use tributary_epoch::{Birth, Position, Transaction, TransactionId};
+use serde::{Deserialize, Deserializer, Serialize};
+use tributary_epoch::{Birth, Position, Roster, Transaction, TransactionId};
 use tributary_schema::{SourceId, TableId};
 
 use super::status::Locks;
@@ -38,6 +38,17 @@ pub(super) struct Record {
     pub birth: Option<Birth>,
     /// The sources whose changes are not known from here on.
     pub lapsed: Vec<SourceId>,
+    /// They are `prepared`'s, if there is one, and otherwise go with `changes`.
+    #[serde(deserialize_with = "unless_older")]
+    pub untold: Vec<Untold>,
+}
+
+/// The keys of a source whose changes were [too much to derive](super::untold).
+pub(super) type Untold = (SourceId, Roster);
+
+/// The records of earlier formats end before this field.
+fn unless_older<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Untold>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
 }
 
 /// What a transaction will do here if it commits.
@@ -64,6 +75,12 @@ impl Record {
             && self.backfilled.is_empty()
             && self.birth.is_none()
             && self.lapsed.is_empty()
+            && self.untold.is_empty()
+    }
+
+    /// What is untold of its plain writes.
+    pub fn plainly_untold(&self) -> &[Untold] {
+        if self.prepared.is_some() { &[] } else { &self.untold }
     }
 }
 
@@ -132,5 +149,18 @@ impl Records {
         self.bytes -= bytes;
         self.after = position;
         record
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::layout::{decode, encode};
+    use super::*;
+
+    #[test]
+    fn a_record_from_before_changes_could_be_untold_is_read() {
+        let stored = encode(&Record { lapsed: vec![SourceId(7)], ..Record::default() });
+        let older: Record = decode(&stored[..stored.len() - 1]).unwrap();
+        assert_eq!((older.lapsed, older.untold), (vec![SourceId(7)], Vec::new()));
     }
 }

@@ -70,9 +70,17 @@ impl<'a> AsOf<'a> {
         self.committed.iter().flat_map(|record| &record.prepared)
     }
 
-    /// Whether a transaction that has committed is about to make the source lapse.
-    pub fn loses(&self, source: SourceId) -> bool {
-        self.prepared().any(|prepared| prepared.lapsed.contains(&source))
+    /// Fails if a transaction that has committed is about to make the source lapse, or lacks the
+    /// changes to its stored entries.
+    pub fn check_derived(&self, source: SourceId, shape: &Shape) -> Answer<()> {
+        let mut untold = self.committed.iter().flat_map(|record| &record.untold);
+        if self.prepared().any(|prepared| prepared.lapsed.contains(&source)) {
+            Err(ReadFailure::Behind)
+        } else if matches!(shape, Shape::Stored(_)) && untold.any(|(id, _)| *id == source) {
+            Err(ReadFailure::Untold)
+        } else {
+            Ok(())
+        }
     }
 
     /// Fills in the windows at `slots`, which must be empty. After an error they are of no use.

@@ -38,6 +38,7 @@ mod split;
 mod status;
 mod transaction;
 mod undo;
+mod untold;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -45,7 +46,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
-use tributary_epoch::{ClusterTime, Epoch, Position};
+use tributary_epoch::{ClusterTime, Epoch, Naming, Position};
 use tributary_host::Address;
 use tributary_replica::{EntryId, GroupId, Haste, Machine};
 use tributary_store::{Batch, KeyRange, Result, Store};
@@ -114,9 +115,19 @@ impl ShardMachine {
     /// A replica of the shard that owns `hashes`, unless the store says that it has split. It
     /// answers nothing until it is loaded.
     pub fn new(group: GroupId, hashes: RangeInclusive<u32>, store: Arc<dyn Store>) -> Self {
+        Self::with_naming(group, hashes, store, Naming::default())
+    }
+
+    /// The same, if every replica has this `naming`.
+    pub fn with_naming(
+        group: GroupId,
+        hashes: RangeInclusive<u32>,
+        store: Arc<dyn Store>,
+        naming: Naming,
+    ) -> Self {
         let home = *hashes.start();
-        let shared = Arc::new(Shared::new(store, Layout::new(group, hashes, home)));
-        Self { shared, state: State::default() }
+        let shared = Shared::new(store, Layout::new(group, hashes, home), naming.derived);
+        Self { shared: Arc::new(shared), state: State::default() }
     }
 
     /// For other threads to read it while it applies.

@@ -20,14 +20,16 @@ use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
 use super::layout::{Layout, Private, decode};
-use super::log::{Record, Tail};
+use super::log::{Record, Tail, Untold};
 use super::lookup::{AsOf, Sheet};
 use super::loss::KnownLosses;
 use super::report::ReportMaker;
 use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
-use crate::{KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Target, WriteResult};
+use crate::{
+    KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Sieve, Target, WriteResult,
+};
 
 /// How much of the change log one pull for an index reads.
 const PORTION_BYTES: usize = 4 << 20;
@@ -43,6 +45,8 @@ pub(super) type Answer<T> = Result<T, ReadFailure>;
 pub(super) struct Shared {
     pub store: Arc<dyn Store>,
     pub layout: Layout,
+    /// See [`Naming::derived`].
+    pub most_derived: u64,
     pub status: ArcSwap<Status>,
     pub undo: Undo,
     pub index_undo: Undo,
@@ -62,10 +66,11 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(store: Arc<dyn Store>, layout: Layout) -> Self {
+    pub fn new(store: Arc<dyn Store>, layout: Layout, most_derived: u64) -> Self {
         Self {
             store,
             layout,
+            most_derived,
             status: ArcSwap::default(),
             undo: Undo::new(UNDO_BYTES),
             index_undo: Undo::new(INDEX_UNDO_BYTES),
@@ -173,8 +178,8 @@ impl Reader {
                 check_whole(moment, status)?;
             }
             let replica = self.as_of(moment, status)?;
-            if matches!(target, Target::Source(id) if replica.loses(*id)) {
-                return Err(ReadFailure::Behind);
+            if let Target::Source(id) = target {
+                replica.check_derived(*id, &shape)?;
             }
             replica.fill_in(&shape, sheet, slots)
         })
@@ -240,7 +245,10 @@ impl Reader {
     /// What `span` changed of the selected keys: each key once, with at most one change for each
     /// place. `Gone` if one is of a source that has since been dropped, which its caller may not know.
     pub fn changes(&self, span: &Span, selection: &Selection) -> Answer<Vec<KeyChanges>> {
-        self.read_span(span, selection, |status, entries| {
+        self.read_span(span, selection, |status, entries, untold| {
+            if untold.iter().any(|(source, keys)| selection.meets(*source, keys)) {
+                return Err(ReadFailure::Untold);
+            }
             let selected = matcher(selection);
             let mut keys = BTreeMap::<_, Vec<&Change>>::new();
             for it in entries.iter().copied().flatten().filter(|it| selected(it.source, &it.key)) {
@@ -260,22 +268,31 @@ impl Reader {
 
     /// The keys of `source` that `span` changed, even if it changed them back. They may be millions, and
     /// every node waits for them, so nothing is netted.
-    pub(crate) fn changed_keys(&self, span: &Span, source: SourceId) -> Answer<Vec<KeyHash>> {
+    pub(crate) fn changed_keys(
+        &self,
+        span: &Span,
+        source: SourceId,
+        among: &Sieve,
+    ) -> Answer<Vec<KeyHash>> {
         let all = Selection::Named { hashes: Vec::new(), sources: vec![source] };
-        self.read_span(span, &all, |status, entries| {
+        self.read_span(span, &all, |status, entries, untold| {
             let changed = entries.iter().copied().flatten().filter(|it| it.source == source);
-            let hashes: Vec<_> = changed.map(|it| KeyHash::of(source, &it.key)).collect();
+            let untold = untold.iter().filter(|it| it.0 == source).flat_map(|it| it.1.hashes());
+            let changed = changed.map(|it| KeyHash::of(source, &it.key));
+            let mut hashes: Vec<_> = changed.chain(untold.copied()).collect();
             let is_gone = !hashes.is_empty() && !status.catalog.sources.contains_key(&source);
+            hashes.retain(|hash| among.passes(*hash));
             if is_gone { Err(ReadFailure::Gone) } else { Ok(hashes) }
         })
     }
 
-    /// Hands `read` what each entry of `span` changed, in order, unless a selected source lapsed in it.
+    /// Hands `read` what each entry of `span` changed, in order, and what they left untold. It fails if a
+    /// selected source lapsed there.
     fn read_span<T>(
         &self,
         span: &Span,
         selection: &Selection,
-        read: impl FnOnce(&Status, &[&[KeyChanges]]) -> Answer<T>,
+        read: impl FnOnce(&Status, &[&[KeyChanges]], &[&Untold]) -> Answer<T>,
     ) -> Answer<T> {
         let needed = span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare));
         self.serve(needed, |status| {
@@ -298,7 +315,10 @@ impl Reader {
             let mut entries: Vec<_> =
                 plain.iter().map(|it| (it.position, &it.changes)).chain(prepared).collect();
             entries.sort_by_key(|(position, _)| *position);
-            read(status, &Vec::from_iter(entries.into_iter().map(|(_, changes)| &changes[..])))
+            let entries = Vec::from_iter(entries.into_iter().map(|(_, changes)| &changes[..]));
+            let untold = plain.iter().flat_map(|it| it.plainly_untold());
+            let untold = untold.chain(prepares.iter().flat_map(|it| &it.untold));
+            read(status, &entries, &Vec::from_iter(untold))
         })
     }
 
@@ -483,7 +503,10 @@ pub(super) fn shape_at(id: SourceId, position: Position, status: &Status) -> Ans
         (SourceKind::Table, _) => Shape::source_in_table(source, &status.catalog),
         (SourceKind::Index, _) => Err(nonsense("an index cannot be read at a moment")),
         (_, Stage::Ready { at }) if *at <= position => Ok(Shape::Stored(source)),
-        _ => Err(ReadFailure::TooOld),
+        (_, Stage::Filling { .. } | Stage::Filled { .. }) => Err(ReadFailure::TooOld),
+        (_, Stage::Ready { .. } | Stage::Refilling { .. } | Stage::Stuck { .. }) => {
+            Err(ReadFailure::Untold)
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use tributary_epoch::{Naming, Notice, Notices, Position, Prepare, Report, Roster, Vote};
 use tributary_schema::{Catalog, Change, KeyHash, Source, SourceId, SourceKind};
 
-use super::log::Record;
+use super::log::{Record, Untold};
 use crate::KeyChanges;
 
 /// A report ends once it has this many changes, which also bounds a pull of its span.
@@ -71,6 +71,7 @@ impl ReportMaker {
 
     pub fn add(&mut self, record: Arc<Record>) -> ControlFlow<()> {
         self.changes += 1 + record.changes.iter().map(|it| it.changes.len()).sum::<usize>();
+        self.changes += record.untold.iter().map(|(_, keys)| keys.hashes().len()).sum::<usize>();
         let (position, splits) = (record.position, record.birth.is_some());
         self.records.push(record);
         if self.changes < MAX_CHANGES && !splits {
@@ -87,10 +88,11 @@ impl ReportMaker {
         let telling = Telling { catalog, inline, naming };
         let entries = records().map(|it| Entry { changes: &it.changes, loading: it.loading });
         let lapsed = records().flat_map(|it| &it.lapsed);
+        let untold = records().flat_map(|it| it.plainly_untold());
         Report {
             after: self.after,
             through: self.through,
-            notices: notices(&entries.collect::<Vec<_>>(), &bulk, lapsed, telling),
+            notices: notices(&entries.collect::<Vec<_>>(), &bulk, lapsed, untold, telling),
             votes: records().flat_map(|record| votes(record, telling)).collect(),
             resolved: records().flat_map(|it| it.resolved.iter().copied()).collect(),
             backfilled: records().flat_map(|it| it.backfilled.iter().copied()).collect(),
@@ -104,7 +106,7 @@ fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
         // All the shards' rosters come together in the frame that commits it.
         telling.naming.listed /= prepared.transaction.participants.len().max(1);
         let entry = Entry { changes: &prepared.changes, loading: record.loading };
-        let notices = notices(&[entry], &[], prepared.lapsed.iter(), telling);
+        let notices = notices(&[entry], &[], prepared.lapsed.iter(), record.untold.iter(), telling);
         let prepare = Some(Prepare { position: record.position, notices });
         Vote { transaction: prepared.transaction.clone(), prepare }
     });
@@ -149,9 +151,10 @@ fn notices<'a>(
     entries: &[Entry],
     bulk: &[SourceId],
     lapsed: impl Iterator<Item = &'a SourceId>,
+    untold: impl Iterator<Item = &'a Untold>,
     telling: Telling,
 ) -> Notices {
-    let Naming { noticed, listed: mut room } = telling.naming;
+    let Naming { noticed, listed: mut room, .. } = telling.naming;
     let (mut notices, mut riders, mut large, mut rosters) =
         <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
     for (source, mut keys) in by_key(entries.iter().copied(), noticed) {
@@ -190,6 +193,17 @@ fn notices<'a>(
         match rides {
             true => riders.push(changes),
             false => notices.push(Notice::Key { source: *source, hash: KeyHash::of(*source, key) }),
+        }
+    }
+    for &(source, ref keys) in untold {
+        let hashes = keys.hashes();
+        if hashes.len() <= noticed {
+            notices.extend(hashes.iter().map(|&hash| Notice::Key { source, hash }));
+        } else if let Some(left) = room.checked_sub(hashes.len()) {
+            room = left;
+            rosters.push((source, keys.clone()));
+        } else {
+            notices.push(Notice::All { source });
         }
     }
     notices.extend(lapsed.map(|&source| Notice::All { source }));

@@ -82,6 +82,7 @@ impl Applier<'_> {
             status.division = Some(Arc::new(Division { split, halves: BTreeMap::new() }));
             self.renew_division();
         }
+        self.lapse_needed_hollows();
         let State { status, voters, .. } = &*self.state;
         let ordered = status.division.as_ref().is_some_and(|it| it.split == split);
         if ordered && status.pending.is_empty() && !status.is_backfilling() && !voters.is_empty() {
@@ -120,8 +121,9 @@ impl Applier<'_> {
         });
         let Some((Half { side, layout, deriver }, through)) = next else { return Ok(()) };
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let (id, step) = (deriver.source.id, Stride { through, most, at: self.position });
-        let Some((_, stage)) = step.take(deriver, layout, &mut edits)? else {
+        let (id, step) =
+            (deriver.source.id, Stride { through, most, steps: u64::MAX, at: self.position });
+        let Ok((_, stage)) = step.take(deriver, layout, &mut edits)? else {
             self.lapse(&[id]);
             return Ok(());
         };

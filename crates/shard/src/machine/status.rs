@@ -99,13 +99,19 @@ pub enum Stage {
     Ready { at: Position },
     /// A write changed more of it than one entry may. It is of no use, and will be replaced.
     Lapsed,
+    /// It was ready, and has been [emptied](super::untold). Writes tell of all their changes, but
+    /// maintain only the base rows through this key.
+    Refilling { through: Option<Bytes> },
+    /// The same, but it holds nothing, and waits for a change to this base row, which is too much for it.
+    Stuck { row: Bytes },
 }
 
 impl Status {
     /// Whether [`Command::Backfill`](crate::Command::Backfill) has work to do.
     pub fn is_backfilling(&self) -> bool {
         let halves = self.division.iter().flat_map(|it| it.halves.values()).flatten();
-        self.unready.iter().map(|id| &self.sources[id].stage).chain(halves).any(Stage::is_filling)
+        let mut stages = self.unready.iter().map(|id| &self.sources[id].stage).chain(halves);
+        stages.any(|stage| matches!(stage, Stage::Filling { .. } | Stage::Refilling { .. }))
     }
 
     /// The oldest prepare that locks `hash`, or any hash if that is `None`.
@@ -155,10 +161,18 @@ impl Stage {
         matches!(self, Stage::Filling { .. })
     }
 
+    /// Whether its changes are told, although its entries are not all stored.
+    pub(super) fn is_hollow(&self) -> bool {
+        matches!(self, Stage::Refilling { .. } | Stage::Stuck { .. })
+    }
+
     /// Whether the source accounts for the base row with this key.
     pub(super) fn covers(&self, key: &[u8]) -> bool {
         match self {
-            Stage::Filling { through } => through.as_ref().is_some_and(|last| key <= &last[..]),
+            Stage::Filling { through } | Stage::Refilling { through } => {
+                through.as_ref().is_some_and(|last| key <= &last[..])
+            }
+            Stage::Stuck { .. } => false,
             _ => true,
         }
     }
@@ -168,7 +182,7 @@ impl Stage {
         match self {
             Stage::Filling { .. } | Stage::Lapsed => false,
             Stage::Filled { at } => *at < position,
-            Stage::Ready { .. } => true,
+            Stage::Ready { .. } | Stage::Refilling { .. } | Stage::Stuck { .. } => true,
         }
     }
 }

@@ -10,13 +10,13 @@
 use std::sync::Arc;
 
 use tributary_epoch::{Outcome, Position, Transaction, Unresolved};
-use tributary_schema::{SourceId, TableId};
+use tributary_schema::TableId;
 use tributary_store::Result;
 
 use super::allowance::Effort;
 use super::apply::Applier;
 use super::edits::{Edited, Edits, Wipe};
-use super::lapse::Following;
+use super::lapse::{Following, Missed};
 use super::layout::{Private, corrupt, encode, space_of};
 use super::log::{PreparedRows, Record};
 use super::status::{Pending, Stage};
@@ -61,13 +61,16 @@ impl Applier<'_> {
         }
 
         let (rows, wiped, mut changes) = (edits.images(), edits.wiped_tables(), Vec::new());
-        let mut following =
-            Following { status, edits: &mut edits, effort: &mut self.effort, lapsed: Vec::new() };
+        let (effort, most_derived, missed) =
+            (&mut self.effort, self.shared.most_derived, Missed::default());
+        let mut following = Following { status, edits: &mut edits, effort, most_derived, missed };
         let is_filled = |stage: &Stage| !stage.is_filling();
         following.follow_all(derivers, layout, is_filled, |_, _, found| changes.extend(found))?;
-        let lapsed = following.lapsed;
+        let Missed { lapsed, untold, emptied } = following.missed;
         // Otherwise the outcome has more to do than this did.
         let is_whole = lapsed.is_empty()
+            && untold.is_empty()
+            && emptied.is_empty()
             && wiped.is_empty()
             && status.division.is_none()
             && !status.is_backfilling();
@@ -79,6 +82,7 @@ impl Applier<'_> {
         );
         let pending = Pending { transaction: transaction.clone(), locks: locks.clone() };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
+        self.record.untold = untold;
         self.record.prepared = Some(PreparedRows {
             transaction: transaction.clone(),
             locks,
@@ -138,23 +142,22 @@ impl Applier<'_> {
             self.batch.put(self.shared.layout.private(note), encode(&true));
             return Ok(());
         }
-        let (edited, lapsed) = match rehearsal {
+        let (edited, missed) = match rehearsal {
             Some(Rehearsal { edited, .. }) => {
                 debug_assert!(self.derive(prepare)?.0.changes().eq(edited.changes()));
-                (edited, Vec::new())
+                (edited, Missed::default())
             }
             None => self.derive(prepare)?,
         };
         self.keep(edited, Some(&self.shared.undo));
-        if !lapsed.is_empty() {
-            self.lapse(&lapsed);
-        }
+        self.give_up(missed);
         Ok(())
     }
 
     /// What a prepare's rows do to the shard as it is now, and the sources that cannot follow them.
-    fn derive(&mut self, prepare: Position) -> Result<(Edited, Vec<SourceId>)> {
+    fn derive(&mut self, prepare: Position) -> Result<(Edited, Missed)> {
         let record = self.record_at(prepare)?;
+        let untold = record.iter().flat_map(|record| &record.untold).cloned().collect();
         let prepared = record.as_ref().and_then(|record| record.prepared.as_ref());
         let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
 
@@ -171,8 +174,9 @@ impl Applier<'_> {
             }
         }
         // It has an effort of its own, as the prepare had, however many outcomes share the entry.
-        let (effort, lapsed) = (&mut Effort::default(), prepared.lapsed.clone());
-        let mut following = Following { status, edits: &mut edits, effort, lapsed };
+        let (effort, most_derived) = (&mut Effort::default(), self.shared.most_derived);
+        let missed = Missed { lapsed: prepared.lapsed.clone(), untold, emptied: Vec::new() };
+        let mut following = Following { status, edits: &mut edits, effort, most_derived, missed };
         following.follow_all(
             derivers,
             layout,
@@ -186,8 +190,9 @@ impl Applier<'_> {
             },
         )?;
         halves.follow(&mut following)?;
-        let lapsed = following.lapsed;
-        Ok((edits.finish(), lapsed))
+        // Whatever goes untold only now was told by the prepare.
+        let missed = following.missed;
+        Ok((edits.finish(), missed))
     }
 
     fn record_at(&self, position: Position) -> Result<Option<Arc<Record>>> {

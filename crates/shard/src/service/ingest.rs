@@ -128,7 +128,7 @@ impl Pauses {
     const QUIET: Pauses = Pauses { published: QUIET_PAUSE, awaited: QUIET_PAUSE };
 }
 
-/// Frames or changes that an index needs are no longer kept anywhere.
+/// Frames or changes that an index needs are no longer kept anywhere, or were never derived.
 struct PastRetention;
 
 impl Ingester {
@@ -189,11 +189,12 @@ impl Ingester {
     fn report(&self, indexes: &[Ingesting], are_all: bool) {
         let ingestion = |Ingesting { source, progress, start, .. }: &Ingesting| {
             let debts = progress.debts.iter().map(|debt| Epoch(debt.epoch.0 - 1));
-            Ingestion {
-                source: *source,
-                label: progress.label,
-                needs: debts.fold(*start, Epoch::min),
-            }
+            // A broken one goes on from its spare's label, and may wait for that without end.
+            let needs = match progress.is_broken() {
+                true => self.context.cluster.settled(),
+                false => debts.fold(*start, Epoch::min),
+            };
+            Ingestion { source: *source, label: progress.label, needs }
         };
         let labels: Vec<_> = indexes.iter().map(ingestion).collect();
         self.labels.send_if_modified(|known| {
@@ -414,7 +415,7 @@ impl Ingester {
             let (portion, rest) =
                 match changes::pull_portion(&self.context.fetcher, next, selection).await {
                     Ok(pulled) => pulled,
-                    Err(ReadError::TooOld) => return Err(PastRetention),
+                    Err(ReadError::TooOld | ReadError::Untold) => return Err(PastRetention),
                     Err(_) => break,
                 };
             let bytes = encoded_size(&portion);

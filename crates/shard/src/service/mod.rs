@@ -194,7 +194,8 @@ impl ShardHost for Hosting {
     fn open(&mut self, shard: &ShardInfo, how: Opening) -> Group<ShardMachine> {
         let Service { host, cluster, .. } = &*self.service;
         let hashes = *shard.hashes.start()..=how.last_hash;
-        let machine = ShardMachine::new(shard.id.group(), hashes, self.store.clone());
+        let (store, naming) = (self.store.clone(), cluster.naming());
+        let machine = ShardMachine::with_naming(shard.id.group(), hashes, store, naming);
         let reader = machine.reader();
         if self.replicas.accepts_loss() {
             let cut = cluster.steering().reached(shard.id).unwrap_or_default();

@@ -267,7 +267,9 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
             (bytes, ..) if bytes > *room => Ok(Answer::Oversized(bytes)),
             (_, first, rest) => Ok(Answer::Portion(reader.changes(&first, selection)?, rest)),
         },
-        Question::Keys { span, source } => reader.changed_keys(span, *source).map(Answer::Keys),
+        Question::Keys { span, source, among } => {
+            reader.changed_keys(span, *source, among).map(Answer::Keys)
+        }
         Question::Fence { catalog, through } => {
             let Status { applied, visible, catalog: known, pending, .. } = &*reader.status();
             let resolved = applied >= through && pending.range(..=through).next().is_none();

@@ -4,7 +4,9 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_epoch::{ClusterTime, Epoch, Moment, Position, ShardId, Transaction, TransactionId};
+use tributary_epoch::{
+    ClusterTime, Epoch, Moment, Naming, Position, ShardId, Transaction, TransactionId,
+};
 use tributary_replica::{EntryId, GroupId, Machine};
 use tributary_schema::*;
 use tributary_shard::*;
@@ -21,7 +23,16 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(group: u32, hashes: RangeInclusive<u32>, store: Arc<MemoryStore>) -> Self {
-        let mut machine = ShardMachine::new(GroupId(group), hashes, store.clone());
+        Self::with_naming(group, hashes, store, Naming::default())
+    }
+
+    pub fn with_naming(
+        group: u32,
+        hashes: RangeInclusive<u32>,
+        store: Arc<MemoryStore>,
+        naming: Naming,
+    ) -> Self {
+        let mut machine = ShardMachine::with_naming(GroupId(group), hashes, store.clone(), naming);
         machine.load(EntryId::default()).unwrap();
         let reader = machine.reader();
         Self { store, machine, reader, batch: Batch::new(), last: EntryId::default() }

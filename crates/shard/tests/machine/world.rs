@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::prelude::*;
 use tributary_epoch::{
     ClusterTime, Epoch, Moment, Naming, Notice, Notices, Outcome, Position, Report, ShardId, Span,
@@ -63,6 +64,8 @@ pub struct World {
     undo_floor: Position,
     /// Spans and prepares through this may be too old.
     log_floor: Position,
+    /// Whether ordinary writes may be too much to derive.
+    is_strained: bool,
 }
 
 fn diff(old: &Tables, new: &Tables) -> Diff {
@@ -78,7 +81,8 @@ fn patch(tables: &mut Tables, diff: &Diff) {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, derived: u64) -> Self {
+        let naming = Naming { derived, ..Naming::default() };
         let mut tables = [table(1, 1, 3), table(2, 2, 4), table(3, 3, 4)];
         let condition = Expr::compare(Comparison::Ne, Expr::Column(2), Expr::Const(Value::Int(4)));
         tables[0].checks.push(Check { name: "not_four".into(), condition });
@@ -99,8 +103,8 @@ impl World {
         let (notices, tables, backfilled) = Default::default();
         Self {
             generator: Generator { rng: StdRng::seed_from_u64(seed), keys },
-            replica: Replica::new(1, HASHES, store),
-            twin: Replica::new(1, HASHES, Arc::new(MemoryStore::new())),
+            replica: Replica::with_naming(1, HASHES, store, naming),
+            twin: Replica::with_naming(1, HASHES, Arc::new(MemoryStore::new()), naming),
             catalog,
             tables: Tables::new(),
             uncut: VecDeque::new(),
@@ -112,6 +116,7 @@ impl World {
             votes: Vec::new(),
             undo_floor: start,
             log_floor: start,
+            is_strained: derived < u64::MAX,
         }
     }
 
@@ -131,6 +136,8 @@ impl World {
                 _ => self.restart(),
             }
             match self.generator.below(3) {
+                // Nothing is read in a turn that empties a source.
+                _ if self.is_strained => self.replica.end_turn(),
                 0 => self.replica.end_turn(),
                 1 => self.replica.write_batch(),
                 _ => {}
@@ -273,7 +280,11 @@ impl World {
         let after = self.reports.back().map_or(self.cut(), |report| report.through);
         let inline = [tributary_epoch::Config::INLINE_COUNT_BYTES, 2048][after.0 as usize % 2];
         let (noticed, listed) = [(1024, 1024), (2, 1024), (1, 4)][after.0 as usize % 3];
-        let report = self.replica.reader.report(after, inline, Naming { noticed, listed });
+        let report = self.replica.reader.report(
+            after,
+            inline,
+            Naming { noticed, listed, ..Naming::default() },
+        );
         self.reports.extend(report.unwrap());
     }
 
@@ -355,6 +366,11 @@ impl World {
             Err(ReadFailure::TooOld) if Self::needs(span) < self.log_floor => Vec::new(),
             changes => changes.unwrap(),
         };
+        let is_untold =
+            |span| self.replica.reader.changes(span, &selection) == Err(ReadFailure::Untold);
+        if self.is_strained && pulled.clone().any(is_untold) {
+            return;
+        }
         let debt = |era: &Era| {
             let notices = era.notices.iter().filter(|notice| notice.source() == source.id);
             let keys = notices.map(Notice::hash).collect();
@@ -406,7 +422,10 @@ impl World {
 
     fn some_source(&mut self, index: bool) -> Option<Arc<Source>> {
         let sources = self.catalog.sources.values();
+        let status = self.replica.reader.status();
         let sources = sources.filter(|it| (it.definition.kind == SourceKind::Index) == index);
+        let sources =
+            sources.filter(|it| !self.is_strained || status.sources[&it.id].stage != Stage::Lapsed);
         self.generator.pick(sources).cloned()
     }
 
@@ -440,11 +459,50 @@ impl World {
             || moment.committed.iter().any(|prepare| *prepare <= self.log_floor);
         match self.replica.reader.lookup(&target, moment, &ranges) {
             Err(ReadFailure::TooOld) if is_old => {}
+            Err(ReadFailure::Untold)
+                if self.is_strained && definition.kind != SourceKind::Table => {}
+            Err(ReadFailure::Behind) if self.is_strained && self.has_lapsed(&target) => {}
             windows => (windows.unwrap().iter().zip(&ranges))
                 .for_each(|(window, range)| model::check_window(window, range, &entries)),
         }
         if !is_old && definition.kind == SourceKind::Table {
             self.check_scan(&definition, moment, &entries);
+        }
+    }
+
+    /// A source does if it is hollow when another comes to read it.
+    fn has_lapsed(&self, target: &Target) -> bool {
+        let status = self.replica.reader.status();
+        matches!(target, Target::Source(id) if status.sources[id].stage == Stage::Lapsed)
+    }
+
+    /// Every key that differs has a notice. Its pull fails, or is right.
+    fn check_untold(&self, Source { id, definition }: &Source, at: usize) {
+        assert!(self.is_strained);
+        let Era { span, notices, .. } = &self.eras[at];
+        let (before, after) = (self.entries(definition, at - 1), self.entries(definition, at));
+        for key in before.keys().chain(after.keys()) {
+            let (key, hash) = (Bytes::copy_from_slice(key), KeyHash::of(*id, key));
+            let pull = |selection| self.replica.reader.changes(span, &selection);
+            let pulled = pull(Selection::Keys(vec![(*id, key.clone())]));
+            assert_eq!(
+                pull(Selection::Named { hashes: vec![(*id, hash)], sources: Vec::new() }),
+                pulled
+            );
+            if pulled == Err(ReadFailure::Untold) {
+                assert!(
+                    notices.iter().any(|it| !it.is_inline() && notices.may_name(it, *id, hash))
+                );
+                let range = hash.shard_hash()..=hash.shard_hash();
+                assert_eq!(pull(Selection::Hashes { sources: vec![*id], range }), pulled);
+                continue;
+            }
+            let mut rolled = before.clone();
+            for it in pulled.unwrap() {
+                assert!(notices.iter().any(|it| notices.may_name(it, *id, hash)));
+                model::roll(&mut rolled, definition, &it.key, &it.changes);
+            }
+            assert_eq!(rolled.get(&key[..]), after.get(&key[..]));
         }
     }
 
@@ -476,6 +534,7 @@ impl World {
         let pull = |selection| self.replica.reader.changes(span, &selection);
         let pulled = match pull(Selection::Named { hashes: Vec::new(), sources: vec![*id] }) {
             Err(ReadFailure::TooOld) => return assert!(Self::needs(span) < self.log_floor),
+            Err(ReadFailure::Untold) => return self.check_untold(&source, at),
             pulled => pulled.unwrap(),
         };
         let (mut by_pull, mut by_notice) = (before.clone(), before);
@@ -522,7 +581,11 @@ impl World {
         }
         let selection = Selection::Named { hashes: Vec::new(), sources: vec![source.id] };
         let mut entries = self.entries(&source.definition, from);
-        for it in self.replica.reader.changes(&span, &selection).unwrap() {
+        let pulled = self.replica.reader.changes(&span, &selection);
+        if self.is_strained && pulled == Err(ReadFailure::Untold) {
+            return;
+        }
+        for it in pulled.unwrap() {
             model::roll(&mut entries, &source.definition, &it.key, &it.changes);
         }
         assert_eq!(entries, self.entries(&source.definition, to));

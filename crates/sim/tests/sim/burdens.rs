@@ -76,9 +76,16 @@ async fn a_large_write_over_narrow_links_causes_no_election_and_holds_up_no_hit(
     }
 }
 
-/// With the node that holds the shard. The other takes two seconds to learn the keys of 12,000 rows.
+/// With the node that holds the shard. The other takes two seconds to learn the keys of 12,000 rows,
+/// as if it read too many keys to say which.
 async fn slow_to_ask() -> (Stage, usize) {
-    let mut layout = Layout { nodes: 2, replicas: 1, shards: 1, ..Layout::default() };
+    let mut layout = Layout::default();
+    layout.config.thresholds.sieve_bytes = 0;
+    behind_a_slow_link(layout).await
+}
+
+async fn behind_a_slow_link(layout: Layout) -> (Stage, usize) {
+    let mut layout = Layout { nodes: 2, replicas: 1, shards: 1, ..layout };
     layout.config.cluster.epochs.naming.listed = 100;
     let stage = stage(layout, 1).await;
     let holder = stage.fleet.membership().unwrap().shards().next().unwrap().replication.replicas[0];
@@ -94,10 +101,20 @@ async fn hits_go_on_while_a_node_asks_which_keys_a_write_changed() {
     assert!(longest < 50 * MS, "{longest:?}");
 }
 
+/// It would, if it were told of them all.
+#[tokio::test(start_paused = true)]
+async fn hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys() {
+    let (stage, holder) = behind_a_slow_link(Layout::default()).await;
+    let longest = longest_hit(&stage, holder, 32_000).await;
+    assert!(longest < 50 * MS, "{longest:?}");
+    stage.on(holder, "INSERT INTO votes SELECT n, 1 FROM generate_series(1, 32000) n").await;
+    stage.expect_resident(VOTES, "2").await;
+}
+
 /// An open bug, in the README's known issues. The writes cannot wait for longer, and go on without the node.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "hits took")]
-async fn hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys() {
+async fn hits_go_on_behind_a_slow_link_on_a_node_that_reads_too_many_keys_to_say_which() {
     let (stage, holder) = slow_to_ask().await;
     longest_hit(&stage, holder, 32_000).await;
 }

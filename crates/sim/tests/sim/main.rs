@@ -36,3 +36,4 @@ mod stage;
 mod stragglers;
 mod sweeps;
 mod ties;
+mod untold;

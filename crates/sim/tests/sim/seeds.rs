@@ -34,6 +34,13 @@ fn results_that_are_computed_afresh_change_no_answer() {
 }
 
 #[test]
+fn writes_whose_changes_go_untold_change_no_answer() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(5_000_000_000..5_000_000_040, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn fills_that_are_kept_late_and_truncations_change_no_answer() {
     let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
     run_all(4_000_000_310..4_000_000_410, None, threads, |it| failures.extend(it.failure()));

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use tributary_epoch::Epoch;
 use tributary_schema::{KeyHash, SourceId};
+use tributary_shard::Sieve;
 use tributary_value::row;
 
 use super::Maintainer;
@@ -82,6 +83,10 @@ impl Interest for Behind<'_> {
     /// No crowd's log needs any of this.
     fn has_crowd(&self, _: KeyHash) -> bool {
         false
+    }
+
+    fn sieve(&self, most_bytes: usize) -> Sieve {
+        Sieve::new(self.arrivals.keys.keys().copied(), self.arrivals.keys.len(), most_bytes)
     }
 }
 

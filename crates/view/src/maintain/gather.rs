@@ -6,7 +6,7 @@
 //! Invariant: of one key, either all the changes are gathered, in order, or all of them are late.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, MaybeDone, join_all, maybe_done};
@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Advance, Epoch, Frame, Notice};
 use tributary_schema::{KeyHash, SourceId};
-use tributary_shard::{KeyChanges, Shards};
+use tributary_shard::{KeyChanges, Shards, Sieve};
 
 use super::changes::Changes;
 use crate::Thresholds;
@@ -30,6 +30,8 @@ pub trait Interest: Sync {
     fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool;
     fn wants_source(&self, source: SourceId) -> bool;
     fn has_crowd(&self, hash: KeyHash) -> bool;
+    /// One that every wanted key passes.
+    fn sieve(&self, most_bytes: usize) -> Sieve;
 }
 
 /// Changes that are still on their way.
@@ -46,20 +48,22 @@ struct Part {
     changes: MaybeDone<BoxFuture<'static, Option<Vec<KeyChanges>>>>,
 }
 
-/// For each source of which an advance names no keys: those that changed, if that could be learned.
+/// For each source of which an advance names no keys: the wanted ones that changed and some others, if that could be learned.
 type Asked = Vec<(SourceId, Option<Vec<KeyHash>>)>;
 
 pub async fn gather(
     shards: &Shards,
     frames: &[Arc<Frame>],
     interest: &impl Interest,
-    Thresholds { pull_patience, longest_debt, .. }: Thresholds,
+    Thresholds { pull_patience, longest_debt, sieve_bytes, .. }: Thresholds,
 ) -> (Changes, Option<Late>) {
     let advances = || frames.iter().flat_map(|it| (0..it.advances.len()).map(move |at| (it, at)));
     let advances: Vec<_> = advances().collect();
+    let made = OnceLock::new();
+    let sieve = || made.get_or_init(|| interest.sieve(sieve_bytes)).clone();
     let asking = advances
         .iter()
-        .map(|(frame, at)| ask_keys(shards, &frame.advances[*at], interest, longest_debt));
+        .map(|(frame, at)| ask_keys(shards, &frame.advances[*at], interest, &sieve, longest_debt));
     let asking: Vec<_> = asking.collect();
     let (mut gathered, mut parts) = (Changes::default(), Vec::new());
     for (asked, (frame, at)) in join_all(asking).await.into_iter().zip(advances) {
@@ -94,11 +98,13 @@ pub async fn gather(
 
 /// Asks the shard about the sources for which a notice stands for every key. Each is asked by
 /// itself, since there is no answer for one that has lapsed. The step waits for this, and readers
-/// fill their keys meanwhile, since to give up is to evict every result of the source.
+/// fill their keys meanwhile, since to give up is to evict every result of the source. The `sieve` keeps
+/// the answer short.
 async fn ask_keys(
     shards: &Shards,
     advance: &Advance,
     interest: &impl Interest,
+    sieve: &(impl Fn() -> Sieve + Sync),
     patience: Duration,
 ) -> Asked {
     let whole = advance.notices.iter().filter(|it| matches!(it, Notice::All { .. }));
@@ -107,7 +113,7 @@ async fn ask_keys(
     sources.sort_unstable();
     sources.dedup();
     let ask = async |source| {
-        let hashes = timeout(patience, shards.changed_keys(&advance.span, source)).await;
+        let hashes = timeout(patience, shards.changed_keys(&advance.span, source, sieve())).await;
         (source, hashes.ok().and_then(Result::ok))
     };
     let asking: Vec<_> = sources.into_iter().map(ask).collect();

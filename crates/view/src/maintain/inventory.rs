@@ -387,6 +387,11 @@ impl Inventory {
         self.watched.get(&id).is_some() && !self.is_lost(id.0) && !self.lost_cells.contains(&id)
     }
 
+    /// Every key that a page shows, in no order, and how many they are.
+    pub fn watched_keys(&self) -> (impl Iterator<Item = KeyHash>, usize) {
+        (self.watched.keys().map(|(_, hash)| *hash), self.watched.len())
+    }
+
     /// How many slots of readable pages show a key.
     pub fn showings(&self, id: CellId) -> usize {
         self.watched.get(&id).map_or(0, |count| *count as usize)

@@ -76,6 +76,12 @@ impl Routes {
         self.readers(hash).next().is_some() || self.has_crowd(hash)
     }
 
+    /// Every key that [is read](Self::is_read), some several times, and how many that makes.
+    pub fn keys(&self) -> (impl Iterator<Item = KeyHash>, usize) {
+        let routed = self.routes.iter().map(|(hash, _)| *hash);
+        (routed.chain(self.crowds.keys().copied()), self.routes.len() + self.crowds.len())
+    }
+
     pub fn has_crowd(&self, hash: KeyHash) -> bool {
         self.crowds.contains_key(&hash)
     }

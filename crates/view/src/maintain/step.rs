@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, KeyHash, SourceId};
+use tributary_shard::Sieve;
 
 use super::Maintainer;
 use super::arrears::Behind;
@@ -98,6 +99,11 @@ impl Interest for Inventory {
 
     fn has_crowd(&self, hash: KeyHash) -> bool {
         self.routes.has_crowd(hash)
+    }
+
+    fn sieve(&self, most_bytes: usize) -> Sieve {
+        let ((routed, routes), (watched, cells)) = (self.routes.keys(), self.watched_keys());
+        Sieve::new(routed.chain(watched), routes + cells, most_bytes)
     }
 }
 

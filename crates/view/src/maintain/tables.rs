@@ -119,6 +119,11 @@ impl<K: Hash + Eq, V> Striped<K, V> {
         self.len
     }
 
+    /// In no order.
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.stripes.iter().flat_map(|stripe| stripe.keys())
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.stripes[self.stripe_of(key)].get(key)
     }

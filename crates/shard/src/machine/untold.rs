@@ -1,0 +1,152 @@
+//! Naming the keys that a write changes, when the changes themselves are too much for one entry.
+//!
+//! Those changes are *untold*. Their keys get notices like any others, but a pull of one fails, so
+//! only the results that read those are evicted. The source keeps its id, and later writes tell of their changes as
+//! usual, since those are derived from the inputs alone. What is stored is put right meanwhile:
+//! - A source that is read from its table stores nothing.
+//! - An index is [mended](super::mend) on the shards that cannot pull their part.
+//! - Any other is emptied here, and is *hollow* until it has been refilled in small steps.
+//!
+//! A miss that needs what is missing runs uncached. Nothing else could do without, so a source that a
+//! table's index, another source or a split needs [lapses](super::lapse) instead.
+//!
+//! Invariants: every key whose entries differ across an entry has its changes in the record, or is
+//! untold there. A hollow source is never read, and stores exactly the rows that its stage covers.
+
+use std::collections::BTreeSet;
+
+use tributary_epoch::{Position, Roster};
+use tributary_schema::{Definition, Input, Source, SourceId, SourceKind};
+use tributary_store::Result;
+
+use super::apply::Applier;
+use super::derive::{Deriver, tallies};
+use super::edits::HotRows;
+use super::lapse::Following;
+use super::layout::Layout;
+use super::status::{Stage, Status};
+use crate::KeyChanges;
+
+/// The stage that covers every row.
+const WHOLE: &Stage = &Stage::Ready { at: Position(0) };
+
+/// The tallies that these read.
+pub(super) fn tallies_of<'a>(derivers: impl Iterator<Item = &'a Deriver>) -> BTreeSet<SourceId> {
+    derivers.flat_map(|it| tallies(&it.source.definition)).collect()
+}
+
+/// Whether only caches need a source, and may be reading it. `read` has it if another source does.
+pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<SourceId>) -> bool {
+    let stage = &status.sources[&source.id].stage;
+    let table = match source.definition.base {
+        Input::Table { table, .. } => status.catalog.tables.get(&table),
+        Input::Tally(_) => None,
+    };
+    let is_index = table.is_some_and(|it| it.indexes.iter().any(|index| index.source == source.id));
+    // A split copies a scattered source within its space. And only one half would have the row.
+    let is_split = status.division.is_some()
+        && (source.definition.kind == SourceKind::Scattered
+            || matches!(stage, Stage::Stuck { .. }));
+    (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
+        && !(is_index || is_split || read.contains(&source.id))
+}
+
+impl Following<'_, '_> {
+    /// [`Following::follow`] for a source whose changes [may go untold](may_go_untold).
+    pub fn follow_or_list(
+        &mut self,
+        deriver: &Deriver,
+        stage: &Stage,
+        layout: &Layout,
+    ) -> Result<Vec<KeyChanges>> {
+        let id = deriver.source.id;
+        if self.missed.lapsed.contains(&id) {
+            return Ok(Vec::new());
+        } else if self.has_lost_input(deriver) {
+            self.missed.lapsed.push(id);
+            return Ok(Vec::new());
+        }
+        // An outcome does not try again what was too much for its prepare.
+        if self.missed.untold.iter().all(|(source, _)| *source != id) {
+            if let Some(changes) = self.try_to_derive(deriver, stage, layout)? {
+                return Ok(changes);
+            }
+            let Some(keys) = self.try_to_list(deriver)? else {
+                self.missed.lapsed.push(id);
+                return Ok(Vec::new());
+            };
+            self.missed.untold.push((id, keys));
+        }
+        self.missed.emptied.extend(deriver.is_stored_here().then_some(id));
+        Ok(Vec::new())
+    }
+
+    /// The filter may be what is costly, and it does no harm to name more keys than have changed.
+    fn try_to_list(&mut self, deriver: &Deriver) -> Result<Option<Roster>> {
+        let mut list = |is_filtered| {
+            self.effort.list(is_filtered, |fan_out| {
+                let affected = deriver.affected(WHOLE, self.edits, fan_out)?;
+                affected.map_or(Ok(None), |rows| deriver.keys(&rows, is_filtered, self.edits))
+            })
+        };
+        list(true)?.map_or_else(|| list(false), |keys| Ok(Some(keys)))
+    }
+
+    fn try_to_derive(
+        &mut self,
+        deriver: &Deriver,
+        stage: &Stage,
+        layout: &Layout,
+    ) -> Result<Option<Vec<KeyChanges>>> {
+        // A simulation learns what happened from such sources.
+        let Definition { key, attachments, tally, .. } = &deriver.source.definition;
+        let is_whole_table = key.is_empty() && attachments.is_empty() && tally.is_none();
+        let most = if is_whole_table { u64::MAX } else { self.most_derived };
+        self.effort.run(most, |fan_out| {
+            if !stage.is_hollow() {
+                return deriver.follow(stage, layout, self.edits, fan_out);
+            }
+            let Some(rows) = deriver.affected(WHOLE, self.edits, fan_out)? else { return Ok(None) };
+            let Some(changes) = deriver.changes(&rows, self.edits)? else { return Ok(None) };
+            let starts_again = match stage {
+                Stage::Stuck { row } => rows.contains(row),
+                _ => deriver.follow(stage, layout, self.edits, fan_out)?.is_none(),
+            };
+            self.missed.emptied.extend(starts_again.then_some(deriver.source.id));
+            Ok(Some(changes))
+        })
+    }
+}
+
+impl Applier<'_> {
+    /// Deletes a source's entries. `stage` covers no rows.
+    pub(super) fn hollow(&mut self, source: SourceId, stage: Stage) {
+        self.shared.close();
+        self.batch.delete_range(self.shared.layout.space(source.0));
+        self.state.hot = HotRows::default();
+        self.set_stage(source, stage);
+        self.lapse_needed_hollows();
+    }
+
+    /// Takes the stage that a step of a backfill has reached. Every pending prepare has its changes
+    /// for the source, or names it as untold, so it is ready at once.
+    pub(super) fn note_refilled(&mut self, source: SourceId, reached: Stage) {
+        if let Stage::Filling { through } = reached {
+            return self.set_stage(source, Stage::Refilling { through });
+        }
+        self.set_stage(source, Stage::Ready { at: self.position });
+        self.state.status.visible = self.position;
+    }
+
+    /// For whenever something may have come to need a hollow source.
+    pub(super) fn lapse_needed_hollows(&mut self) {
+        let status = &self.state.status;
+        let hollow = status.unready.iter().filter(|id| status.sources[*id].stage.is_hollow());
+        let mut needed: Vec<SourceId> = hollow.copied().collect();
+        if !needed.is_empty() {
+            let read = tallies_of(self.state.derivers.all().iter().map(|it| &**it));
+            needed.retain(|id| !may_go_untold(&status.catalog.sources[id], status, &read));
+            self.lapse(&needed);
+        }
+    }
+}
