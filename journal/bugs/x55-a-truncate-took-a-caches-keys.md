@@ -1,12 +1,20 @@
 # A `TRUNCATE` takes keys that it does not touch
 
-**This is still open** (`tests/known/x55_*`).
+**This is still open** for very large tables (`tests/known/x55_*`).
 
 **How it shows.** `TRUNCATE` of 100,000 votes evicted 10 of 10 resident keys, none of which showed any of them.
 
-**Cause.** Past 512 KiB on a shard, it deletes a range of keys without reading the rows. So nobody knows which keys of the table's sources have changed. They lapse, and their caches get new ids.
+**Cause.** Past 512 KiB on a shard, it deleted a range of keys without reading the rows. So nobody knew which keys of the table's sources had changed. They lapsed, and their caches got new ids.
 
-**Tried, and taken out.** A large write now [lists its keys](k5-a-large-write-evicted-other-keys.md), so `TRUNCATE` was made to delete row by row up to a much higher bound. With 32 MiB on each shard it kept every key
+**Fixed up to a bound.** The shard still deletes a range, but first reads up to 32 MiB of it, about 300,000 narrow rows, and [names their keys](x50-a-write-that-stored-too-much-took-a-caches-keys.md).
+It keeps no undo and logs no rows. Past that bound the sources lapse as before. So do those that attach the table, and those whose changes may not go untold.
+The tests are `a_large_truncation_evicts_only_the_keys_that_it_touches` in `crates/sim/tests/sim/untold.rs`, and `a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows` in `crates/shard/tests/machine/bounds.rs`.
+No random seed has a table so large, so a thousand seeds were also run on a build in which every `TRUNCATE` deletes a range.
+
+**Cost.** The shard takes no other write while it reads. `TRUNCATE` of a million votes under one cache took 0.6 s, and 0.04 s before, in a debug build on a busy machine. One that is past the bound
+reads its 32 MiB in vain. Its frame lists the keys, as for any large write.
+
+**Tried before, and taken out.** A large write now [lists its keys](k5-a-large-write-evicted-other-keys.md), so `TRUNCATE` was made to delete row by row up to a much higher bound. With 32 MiB on each shard it kept every key
 through 500,000 rows, but took 2 s, and 1,100,000 rows ran into the default timeout. With 48 MiB over all shards, 280,000 rows took 2.1 s in a debug build on a busy machine, and held up the shards' other writes
 meanwhile. A range of 500,000 takes 0.14 s in a release build. So it only moved the bound, and made a statement that always succeeds able to time out.
 

@@ -43,11 +43,14 @@ pub struct Naming {
     /// The most steps for one source's changes, if its keys can be named without them. The replicas
     /// of a shard must agree on it. The entry has a limit of its own.
     pub derived: u64,
+    /// The most bytes of the tables that it empties that an entry reads, to name their keys. The
+    /// replicas must agree on this too.
+    pub wiped: usize,
 }
 
 impl Default for Naming {
     fn default() -> Naming {
-        Naming { noticed: 1024, listed: 1536 << 10, derived: u64::MAX }
+        Naming { noticed: 1024, listed: 1536 << 10, derived: u64::MAX, wiped: 32 << 20 }
     }
 }
 

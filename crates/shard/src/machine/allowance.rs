@@ -117,11 +117,13 @@ pub(super) struct Effort {
     /// Without the sources' filters, and with them.
     listing: [u64; 2],
     fan_out: usize,
+    /// How many bytes have been read of tables that are emptied.
+    pub wiped: usize,
 }
 
 impl Default for Effort {
     fn default() -> Self {
-        Self { steps: DERIVING, listing: [LISTING; 2], fan_out: FAN_OUT }
+        Self { steps: DERIVING, listing: [LISTING; 2], fan_out: FAN_OUT, wiped: 0 }
     }
 }
 

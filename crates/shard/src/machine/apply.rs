@@ -141,9 +141,8 @@ impl<'a> Applier<'a> {
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;
-        let (effort, most_derived, missed) =
-            (&mut self.effort, self.shared.most_derived, Missed::default());
-        let mut following = Following { status, edits: &mut edits, effort, most_derived, missed };
+        let (effort, naming, missed) = (&mut self.effort, self.shared.naming, Missed::default());
+        let mut following = Following { status, edits: &mut edits, effort, naming, missed };
         following.follow_all(
             derivers,
             layout,

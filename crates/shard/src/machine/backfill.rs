@@ -49,7 +49,7 @@ impl Applier<'_> {
         let Some((deriver, through, is_again)) = next else { return self.fill_half(most) };
 
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
-        let steps = if is_again { self.shared.most_derived } else { u64::MAX };
+        let steps = if is_again { self.shared.naming.derived } else { u64::MAX };
         let (id, step) = (deriver.source.id, Stride { through, most, steps, at: self.position });
         let (changes, stage) = match step.take(deriver, &self.shared.layout, &mut edits)? {
             Ok(taken) => taken,

@@ -18,7 +18,7 @@ use tributary_store::{KeyRange, PREFIX_LEN, Result};
 use tributary_value::{Direction, Expr, Meter, Row, Scope, SqlResult, Value, key, meter, row};
 
 use super::allowance::{DERIVING, FAN_OUT_OF_ROW, FILLING_STEPS, ROW};
-use super::edits::{Edit, Edits};
+use super::edits::{Edit, Edits, Stored};
 use super::layout::{BucketId, Layout, corrupt};
 use super::ops::passes;
 use super::status::Stage;
@@ -186,19 +186,24 @@ impl Deriver {
         Ok(Some(deltas.finish(&self.source)))
     }
 
-    /// The keys under which those entries were or are. Neither their places nor their columns are made.
-    /// Unless it `is_filtered`, rows without an entry count too.
+    /// The keys under which those entries were or are, and those of the `wiped` base rows. Neither places nor
+    /// columns are made. Unless it `is_filtered`, rows without an entry count too.
     pub fn keys(
         &self,
         affected: &[Bytes],
+        wiped: &[Stored],
         is_filtered: bool,
         edits: &mut Edits,
     ) -> Result<Option<Roster>> {
         let (mut deltas, mut hashes) = (Deltas::new(&self.source.definition), Vec::new());
         let (mut attached, mut row) = (Vec::new(), Row::with_capacity(USUAL_WIDTH));
         let versions: [fn(&Edit) -> &Option<Bytes>; 2] = [|edit| &edit.old, |edit| &edit.new];
-        for key in affected {
-            let base = edits.versions(key)?;
+        let wiped = wiped.iter().map(|(key, row)| (key, Some(row)));
+        for (key, gone) in affected.iter().map(|key| (key, None)).chain(wiped) {
+            let base = match gone {
+                Some(row) => Edit { old: Some(row.clone()), new: None },
+                None => edits.versions(key)?,
+            };
             self.attach(key, edits, &mut attached)?;
             let read = base.bytes() + attached.iter().map(Edit::bytes).sum::<usize>();
             if meter::make(LISTED_ROW + read / READ_DISCOUNT).is_err() {

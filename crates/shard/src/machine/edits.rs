@@ -32,6 +32,9 @@ impl Edit {
     }
 }
 
+/// A key in the store, and its row.
+pub(super) type Stored = (Bytes, Bytes);
+
 pub(super) struct Wipe {
     pub table: TableId,
     pub range: KeyRange,
@@ -55,7 +58,7 @@ pub(super) struct Edits<'a> {
     edits: BTreeMap<Bytes, Edit>,
     /// What to put back if the current write fails: a key's new row, or `None` if it had no edit.
     trail: Vec<(Bytes, Option<Option<Bytes>>)>,
-    /// The tables whose stored rows are all deleted, under the edits. Those rows are never read.
+    /// The tables whose stored rows are all deleted, under the edits. No op reads those rows.
     wiped: Vec<Wipe>,
     /// How many of those the current write cannot take back.
     confirmed_wipes: usize,
@@ -175,6 +178,21 @@ impl<'a> Edits<'a> {
         self.below.scan(&range.start, &range.end, Order::Forward, &mut |key, row| {
             visit(Bytes::copy_from_slice(key), Bytes::copy_from_slice(row))
         })
+    }
+
+    /// The rows that a wipe of `range` deletes, unless `admit` turns one down. It is told the size of each.
+    pub fn wiped_rows(
+        &self,
+        range: &KeyRange,
+        mut admit: impl FnMut(usize) -> bool,
+    ) -> Result<Option<Vec<Stored>>> {
+        let (mut rows, mut is_whole) = (Vec::new(), true);
+        self.below.scan(&range.start, &range.end, Order::Forward, &mut |key, row| {
+            is_whole = admit(key.len() + row.len());
+            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(row)));
+            if is_whole { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(is_whole.then_some(rows))
     }
 
     /// The rows in `range`, unless `admit` turns one down. It is told the size of each that is read.

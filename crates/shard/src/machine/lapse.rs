@@ -9,6 +9,7 @@
 //! for all of its keys, and both a pull of that span and a lookup wait until the source is dropped,
 //! and then fail. So it does not matter that later writes leave it alone and send no notices.
 
+use tributary_epoch::Naming;
 use tributary_schema::SourceId;
 use tributary_store::Result;
 
@@ -20,7 +21,7 @@ use super::edits::Edits;
 use super::layout::Layout;
 use super::log::Untold;
 use super::status::{Stage, Status};
-use super::untold::{may_go_untold, tallies_of};
+use super::untold::{WipedRows, may_go_untold, tallies_of};
 use crate::KeyChanges;
 
 /// One pass of the sources over some edits.
@@ -28,8 +29,7 @@ pub(super) struct Following<'f, 'a> {
     pub status: &'f Status,
     pub edits: &'f mut Edits<'a>,
     pub effort: &'f mut Effort,
-    /// See [`Naming::derived`](tributary_epoch::Naming).
-    pub most_derived: u64,
+    pub naming: Naming,
     pub missed: Missed,
 }
 
@@ -43,8 +43,9 @@ pub(super) struct Missed {
 }
 
 impl Following<'_, '_> {
+    /// Whether nothing is known of how one of its attachments or tallies has changed.
     pub fn has_lost_input(&self, deriver: &Deriver) -> bool {
-        deriver.inputs().any(|input| self.edits.has_wiped(&input.range))
+        deriver.inputs().skip(1).any(|input| self.edits.has_wiped(&input.range))
             || tallies(&deriver.source.definition).any(|tally| self.missed.lapsed.contains(&tally))
     }
 
@@ -60,7 +61,8 @@ impl Following<'_, '_> {
         if is_idle || self.missed.lapsed.contains(&source.id) {
             return Ok(Vec::new());
         }
-        let changes = match stage.is_hollow() || self.has_lost_input(deriver) {
+        let is_wiped = self.edits.has_wiped(&deriver.base.range);
+        let changes = match is_wiped || stage.is_hollow() || self.has_lost_input(deriver) {
             true => None,
             false => self
                 .effort
@@ -92,8 +94,9 @@ impl Following<'_, '_> {
                 found(deriver, stage, self.follow(deriver, stage, layout)?);
             }
         }
+        let mut wiped = WipedRows::default();
         for (deriver, stage) in later {
-            found(deriver, stage, self.follow_or_list(deriver, stage, layout)?);
+            found(deriver, stage, self.follow_or_list(deriver, stage, layout, &mut wiped)?);
         }
         Ok(())
     }

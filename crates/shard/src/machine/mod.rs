@@ -126,7 +126,7 @@ impl ShardMachine {
         naming: Naming,
     ) -> Self {
         let home = *hashes.start();
-        let shared = Shared::new(store, Layout::new(group, hashes, home), naming.derived);
+        let shared = Shared::new(store, Layout::new(group, hashes, home), naming);
         Self { shared: Arc::new(shared), state: State::default() }
     }
 

@@ -45,8 +45,7 @@ pub(super) type Answer<T> = Result<T, ReadFailure>;
 pub(super) struct Shared {
     pub store: Arc<dyn Store>,
     pub layout: Layout,
-    /// See [`Naming::derived`].
-    pub most_derived: u64,
+    pub naming: Naming,
     pub status: ArcSwap<Status>,
     pub undo: Undo,
     pub index_undo: Undo,
@@ -66,11 +65,11 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(store: Arc<dyn Store>, layout: Layout, most_derived: u64) -> Self {
+    pub fn new(store: Arc<dyn Store>, layout: Layout, naming: Naming) -> Self {
         Self {
             store,
             layout,
-            most_derived,
+            naming,
             status: ArcSwap::default(),
             undo: Undo::new(UNDO_BYTES),
             index_undo: Undo::new(INDEX_UNDO_BYTES),

@@ -61,9 +61,8 @@ impl Applier<'_> {
         }
 
         let (rows, wiped, mut changes) = (edits.images(), edits.wiped_tables(), Vec::new());
-        let (effort, most_derived, missed) =
-            (&mut self.effort, self.shared.most_derived, Missed::default());
-        let mut following = Following { status, edits: &mut edits, effort, most_derived, missed };
+        let (effort, naming, missed) = (&mut self.effort, self.shared.naming, Missed::default());
+        let mut following = Following { status, edits: &mut edits, effort, naming, missed };
         let is_filled = |stage: &Stage| !stage.is_filling();
         following.follow_all(derivers, layout, is_filled, |_, _, found| changes.extend(found))?;
         let Missed { lapsed, untold, emptied } = following.missed;
@@ -174,9 +173,9 @@ impl Applier<'_> {
             }
         }
         // It has an effort of its own, as the prepare had, however many outcomes share the entry.
-        let (effort, most_derived) = (&mut Effort::default(), self.shared.most_derived);
+        let (effort, naming) = (&mut Effort::default(), self.shared.naming);
         let missed = Missed { lapsed: prepared.lapsed.clone(), untold, emptied: Vec::new() };
-        let mut following = Following { status, edits: &mut edits, effort, most_derived, missed };
+        let mut following = Following { status, edits: &mut edits, effort, naming, missed };
         following.follow_all(
             derivers,
             layout,

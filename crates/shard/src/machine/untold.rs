@@ -1,4 +1,5 @@
-//! Naming the keys that a write changes, when the changes themselves are too much for one entry.
+//! Naming the keys that a write changes, when the changes themselves are too much for one entry, or
+//! it empties the source's table.
 //!
 //! Those changes are *untold*. Their keys get notices like any others, but a pull of one fails, so
 //! only the results that read those are evicted. The source keeps its id, and later writes tell of their changes as
@@ -13,15 +14,16 @@
 //! Invariants: every key whose entries differ across an entry has its changes in the record, or is
 //! untold there. A hollow source is never read, and stores exactly the rows that its stage covers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use tributary_epoch::{Position, Roster};
 use tributary_schema::{Definition, Input, Source, SourceId, SourceKind};
-use tributary_store::Result;
+use tributary_store::{KeyRange, Result};
 
 use super::apply::Applier;
 use super::derive::{Deriver, tallies};
-use super::edits::HotRows;
+use super::edits::{HotRows, Stored};
 use super::lapse::Following;
 use super::layout::Layout;
 use super::status::{Stage, Status};
@@ -29,6 +31,9 @@ use crate::KeyChanges;
 
 /// The stage that covers every row.
 const WHOLE: &Stage = &Stage::Ready { at: Position(0) };
+
+/// What holding a row takes apart from its bytes.
+const WIPED_ROW: usize = size_of::<Stored>();
 
 /// The tallies that these read.
 pub(super) fn tallies_of<'a>(derivers: impl Iterator<Item = &'a Deriver>) -> BTreeSet<SourceId> {
@@ -51,6 +56,24 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<So
         && !(is_index || is_split || read.contains(&source.id))
 }
 
+/// The rows of the tables that some edits empty, by the start of each. `None` if they were too many.
+#[derive(Default)]
+pub(super) struct WipedRows(BTreeMap<Bytes, Option<Vec<Stored>>>);
+
+impl WipedRows {
+    fn read(&mut self, table: &KeyRange, following: &mut Following) -> Result<Option<&[Stored]>> {
+        if !self.0.contains_key(&table.start) {
+            let (read, most) = (&mut following.effort.wiped, following.naming.wiped);
+            let rows = following.edits.wiped_rows(table, |bytes| {
+                *read += WIPED_ROW + bytes;
+                *read <= most
+            })?;
+            self.0.insert(table.start.clone(), rows);
+        }
+        Ok(self.0[&table.start].as_deref())
+    }
+}
+
 impl Following<'_, '_> {
     /// [`Following::follow`] for a source whose changes [may go untold](may_go_untold).
     pub fn follow_or_list(
@@ -58,6 +81,7 @@ impl Following<'_, '_> {
         deriver: &Deriver,
         stage: &Stage,
         layout: &Layout,
+        wiped: &mut WipedRows,
     ) -> Result<Vec<KeyChanges>> {
         let id = deriver.source.id;
         if self.missed.lapsed.contains(&id) {
@@ -68,10 +92,15 @@ impl Following<'_, '_> {
         }
         // An outcome does not try again what was too much for its prepare.
         if self.missed.untold.iter().all(|(source, _)| *source != id) {
-            if let Some(changes) = self.try_to_derive(deriver, stage, layout)? {
+            let keys = if self.edits.has_wiped(&deriver.base.range) {
+                let rows = wiped.read(&deriver.base.range, self)?;
+                rows.map_or(Ok(None), |rows| self.try_to_list(deriver, rows))?
+            } else if let Some(changes) = self.try_to_derive(deriver, stage, layout)? {
                 return Ok(changes);
-            }
-            let Some(keys) = self.try_to_list(deriver)? else {
+            } else {
+                self.try_to_list(deriver, &[])?
+            };
+            let Some(keys) = keys else {
                 self.missed.lapsed.push(id);
                 return Ok(Vec::new());
             };
@@ -82,11 +111,12 @@ impl Following<'_, '_> {
     }
 
     /// The filter may be what is costly, and it does no harm to name more keys than have changed.
-    fn try_to_list(&mut self, deriver: &Deriver) -> Result<Option<Roster>> {
+    fn try_to_list(&mut self, deriver: &Deriver, wiped: &[Stored]) -> Result<Option<Roster>> {
         let mut list = |is_filtered| {
             self.effort.list(is_filtered, |fan_out| {
                 let affected = deriver.affected(WHOLE, self.edits, fan_out)?;
-                affected.map_or(Ok(None), |rows| deriver.keys(&rows, is_filtered, self.edits))
+                affected
+                    .map_or(Ok(None), |rows| deriver.keys(&rows, wiped, is_filtered, self.edits))
             })
         };
         list(true)?.map_or_else(|| list(false), |keys| Ok(Some(keys)))
@@ -101,7 +131,7 @@ impl Following<'_, '_> {
         // A simulation learns what happened from such sources.
         let Definition { key, attachments, tally, .. } = &deriver.source.definition;
         let is_whole_table = key.is_empty() && attachments.is_empty() && tally.is_none();
-        let most = if is_whole_table { u64::MAX } else { self.most_derived };
+        let most = if is_whole_table { u64::MAX } else { self.naming.derived };
         self.effort.run(most, |fan_out| {
             if !stage.is_hollow() {
                 return deriver.follow(stage, layout, self.edits, fan_out);

@@ -7,6 +7,7 @@ use tributary_epoch::{
 };
 use tributary_schema::*;
 use tributary_shard::*;
+use tributary_store::MemoryStore;
 use tributary_value::{Comparison, Expr, Row, SqlState, Value, row};
 
 use crate::fixture::*;
@@ -68,8 +69,12 @@ fn renew(replica: &mut Replica) {
 }
 
 /// Many votes for thread 7. Source 3 counts them, 4 adds up the thread's weight for each, and 5
-/// reads 4.
+/// reads 4. They count as too many to read when they are truncated.
 fn crowded() -> (Replica, Table, Table) {
+    crowded_with(Naming { wiped: 1 << 20, ..Naming::default() })
+}
+
+fn crowded_with(naming: Naming) -> (Replica, Table, Table) {
     let (votes, threads) = (table(1, 2, 3), table(2, 1, 2));
     let attach = |input| vec![Attachment { input, key_length: 1, required: true }];
     let thread = Input::Table { table: threads.id, width: 2 };
@@ -81,7 +86,9 @@ fn crowded() -> (Replica, Table, Table) {
         ..rows_of(&threads, 1)
     };
     let sources = [tally_of(&votes, &[]), weighed, ranked];
-    let mut replica = Replica::with(&catalog(&[votes.clone(), threads.clone()], &sources));
+    let mut replica = Replica::with_naming(1, 0..=u32::MAX, Arc::new(MemoryStore::new()), naming);
+    replica
+        .commit(Command::Catalog(Arc::new(catalog(&[votes.clone(), threads.clone()], &sources))));
     replica.write(vec![insert(&threads, &[7, 1])]).unwrap();
     replica.write((0..MANY).map(|user| insert(&votes, &[7, user, 0])).collect()).unwrap();
     (replica, votes, threads)
@@ -173,6 +180,28 @@ fn a_prepared_truncation_shows_only_where_it_has_committed() {
         }
         assert_eq!(lapsed(&replica), [3, 4, 5].map(SourceId));
     }
+}
+
+/// Thread 8's vote is deleted before the truncation, 9's comes and goes, and 10's comes after it.
+#[test]
+fn a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows() {
+    let (mut replica, votes, _) = crowded_with(Naming::default());
+    let vote = |thread| insert(&votes, &[thread, 1, 0]);
+    replica.write(vec![vote(8)]).unwrap();
+    let (before, source) = (replica.last(), SourceId(3));
+    let remove = Op::new(&votes, Verb::Delete { key: ints(&[8, 1]), filter: None });
+    replica.write(vec![remove, vote(9), truncate(&votes), vote(7), vote(10)]).unwrap();
+    assert_eq!(lapsed(&replica), [4, 5].map(SourceId));
+    let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
+    let hash = |thread| KeyHash::of(source, &whole_key(&[thread]).key);
+    let is_named = |thread| notices.iter().any(|it| notices.may_name(it, source, hash(thread)));
+    assert_eq!(Vec::from_iter((1..20).filter(|it| is_named(*it))), [7, 8, 10]);
+    assert_eq!(pull(&replica, 3, &span(before, replica.last(), &[])), Err(ReadFailure::Untold));
+    assert_eq!(read(&replica, 3, &moment(replica.last())), Err(ReadFailure::Untold));
+    replica.restart();
+    replica.commit(Command::Backfill { rows: 10 });
+    assert_eq!(read(&replica, 3, &moment(replica.last())), Ok(vec![ints(&[7, 1])]));
+    assert_eq!(read(&replica, 3, &moment(before)), Err(ReadFailure::Untold));
 }
 
 /// A table whose row 1 has a text of 8 MiB in its second column.

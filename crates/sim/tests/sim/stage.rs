@@ -36,7 +36,11 @@ impl Stage {
 
     /// Each shard is on one node only, so most upqueries cross the network and take their time.
     pub async fn spread_out() -> Stage {
-        let stage = Stage::with(Layout { replicas: 1, shards: 6, ..Layout::default() }).await;
+        Stage::spread_out_from(Layout::default()).await
+    }
+
+    pub async fn spread_out_from(layout: Layout) -> Stage {
+        let stage = Stage::with(Layout { replicas: 1, shards: 6, ..layout }).await;
         let (delay, jitter) = (Duration::from_millis(1), Duration::from_millis(6));
         stage.fleet.network.set_conditions(Conditions { delay, jitter, ..Conditions::default() });
         stage

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
+use tributary_sim::Layout;
 
 use crate::stage::{EVICTIONS, Stage};
 
@@ -56,9 +57,21 @@ async fn a_change_to_a_row_that_orders_many_leaves_other_keys_resident() {
     assert_eq!(stage.total(EVICTIONS), evictions);
 }
 
+/// As [`Stage::spread_out`], but a shard reads only so much of a table that it empties.
+async fn reading_at_most(wiped: usize) -> Stage {
+    let mut layout = Layout::default();
+    layout.config.cluster.epochs.naming.wiped = wiped;
+    Stage::spread_out_from(layout).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_large_table_is_truncated_with_its_transaction() {
-    let stage = Stage::spread_out().await;
+    for wiped in [0, 32 << 20] {
+        truncates_with_its_transaction(reading_at_most(wiped).await).await;
+    }
+}
+
+async fn truncates_with_its_transaction(stage: Stage) {
     let [count, top] = with_a_large_board(&stage).await;
     stage.run("CREATE INDEX ON items (kind)").await;
     stage.run("BEGIN; TRUNCATE items; INSERT INTO items VALUES (1, 7, 1); COMMIT").await;
@@ -71,8 +84,13 @@ async fn a_large_table_is_truncated_with_its_transaction() {
 /// Each node has readers of resident keys, of missing ones, and of a query that has no cache.
 #[tokio::test(start_paused = true)]
 async fn reads_that_are_under_way_when_a_cache_is_built_again_are_answered() {
+    for wiped in [0, 32 << 20] {
+        answers_reads_beside_a_truncation(reading_at_most(wiped).await).await;
+    }
+}
+
+async fn answers_reads_beside_a_truncation(stage: Stage) {
     const UNCACHED: &str = "SELECT count(*) FROM boards b JOIN items i ON i.board = b.id + $1";
-    let stage = Stage::spread_out().await;
     with_a_large_board(&stage).await;
     let is_over = Cell::new(false);
     let read = async |reader: usize| {

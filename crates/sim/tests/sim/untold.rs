@@ -125,3 +125,48 @@ async fn a_write_of_too_many_rows_evicts_only_the_keys_that_it_touches() {
         }
     }
 }
+
+/// With several shards, one empties a range and the others delete row by row.
+#[tokio::test(start_paused = true)]
+async fn a_large_truncation_evicts_only_the_keys_that_it_touches() {
+    const SHOWN: &str = "SELECT id, (SELECT count(*) FROM t WHERE c = h.id) FROM threads h WHERE author = $1 ORDER BY id";
+    for shards in [1, 4] {
+        let stage = Stage::with(Layout { shards, ..Layout::default() }).await;
+        stage.run("CREATE TABLE t (a int, b int, c int, d int, PRIMARY KEY (a, b))").await;
+        stage.run("INSERT INTO t SELECT 9, n, 100 + n, 0 FROM generate_series(1, 20000) n").await;
+        stage.run("INSERT INTO t VALUES (2, 2, 2, 2), (3, 3, 3, 3), (9, 0, 9, 9)").await;
+        stage
+            .run("INSERT INTO threads VALUES (1, 1, 0), (2, 2, 0), (3, 3, 0), (4, 4, 0), (9, 9, 0)")
+            .await;
+        let queries = Vec::from_iter(QUERIES.iter().map(|it| it.0).chain([SHOWN]));
+        let of = |query: &str, key: i32| query.replace("$1", &key.to_string());
+        let mut unchanged = Vec::new();
+        for (n, query) in queries.iter().enumerate() {
+            stage.run(&format!("CREATE CACHE c{n} AS {query}")).await;
+            for key in [1, 2, 3, 4, 9] {
+                warm(&stage, &of(query, key), &stage.run(&of(query, key)).await).await;
+            }
+            unchanged.push(stage.run(&of(query, 1)).await);
+        }
+        stage
+            .run("BEGIN; TRUNCATE t; INSERT INTO t VALUES (3, 5, 3, 5), (4, 5, 4, 5); COMMIT")
+            .await;
+        for _ in 0..20 {
+            for (query, unchanged) in queries.iter().zip(&unchanged) {
+                stage.expect_resident(&of(query, 1), unchanged).await;
+                for (key, has_row) in [(2, false), (3, true), (4, true), (9, false)] {
+                    let expected = match (*query == SHOWN, has_row) {
+                        (true, _) => format!("{key},{}", u8::from(has_row)),
+                        (false, true) => "5".into(),
+                        (false, false) => unchanged.clone(),
+                    };
+                    stage.expect(&of(query, key), &expected).await;
+                }
+            }
+            sleep(50 * MS).await;
+        }
+        for query in &queries[..QUERIES.len()] {
+            warm(&stage, &of(query, 3), "5").await;
+        }
+    }
+}
