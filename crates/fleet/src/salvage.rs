@@ -2,10 +2,10 @@
 //!
 //! After such a loss the placement no longer says where a shard's rows are, so every node is asked
 //! what it holds. The best log that is left then goes on alone, if the seats that it remembers have
-//! been given up, or if it has no vote and the voters give way to it. A shard of which nothing is left
-//! is founded again, empty, so that the rest can be read.
+//! been given up. If it has no vote and the voters are still there, it gives them its log instead. A
+//! shard of which nothing is left is founded again, empty, so that the rest can be read.
 //!
-//! Invariant: neither happens without `--accept-data-loss`, nor while any node has not answered,
+//! Invariant: none of that happens without `--accept-data-loss`, nor while any node has not answered,
 //! other than a drained one that the shard has left. Only voters that give way and have been resumed
 //! excuse others too, since they would otherwise go on from a worse log.
 
@@ -114,6 +114,20 @@ impl Stock {
             2 * able.clone().count() > voters.len() && able.into_iter().any(|(_, it)| stands(it));
         (!can_elect).then_some(best)
     }
+
+    /// Whether most of the voters that `node` knows of may come to elect a leader without it. If any node
+    /// is still awaited, so may those that have not answered.
+    fn has_heirs(&self, membership: &Membership, shard: &ShardInfo, node: NodeId) -> bool {
+        let Some((_, own)) = self.of(shard.id).find(|(it, _)| *it == node) else { return false };
+        let (voters, is_whole) = (&own.remains.voters, self.is_whole(membership, shard));
+        let is_able = |voter: &NodeId| match self.0.get(voter) {
+            Some(held) => held.get(&shard.id).is_some_and(|it| it.remains.takes_entries),
+            None => !is_whole,
+        };
+        let nodes = voters.iter().filter_map(|it| Some(membership.node_at(it)?.id));
+        let votes = nodes.clone().any(|it| it == node);
+        !(votes && is_whole) && 2 * nodes.filter(is_able).count() > voters.len()
+    }
 }
 
 /// Tells others what this node holds. If a loss is accepted, it also acts on what they hold.
@@ -182,6 +196,10 @@ impl Salvager {
         let claimants = stock.of(id).filter(|(_, it)| it.claims).map(|(node, _)| node);
         if stock.stranded(membership, id).or_else(|| stock.founder(membership, shard)) != Some(me) {
             self.claims.lock().retain(|it| *it != id || self.alone.contains(it));
+        } else if stock.has(id) && stock.has_heirs(membership, shard, me) {
+            // It is an election, and needs no claim.
+            self.claims.lock().retain(|it| *it != id || self.alone.contains(it));
+            replicas.bequeath(id.group());
         } else if !self.claims.lock().insert(id) && claimants.eq([me]) {
             let news = match stock.has(id) {
                 true => "this shard goes on from this node's disk alone",

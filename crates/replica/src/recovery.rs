@@ -228,6 +228,12 @@ impl Recovery {
         self.reports.values().map(|report| report.last).max() > self.voters_logs().max()
     }
 
+    /// Whether only a loss keeps the survey from ending, and a log that ends at `last` is better than
+    /// any voter's.
+    pub fn awaits(&self, last: EntryId) -> bool {
+        self.obstacle() == Some(&Obstacle::Loss) && Some(last) > self.voters_logs().max()
+    }
+
     /// Where the logs end of the voters that have reported.
     fn voters_logs(&self) -> impl Iterator<Item = EntryId> {
         self.newest.with(Seat::Voter).filter_map(|node| Some(self.reports.get(node)?.last))

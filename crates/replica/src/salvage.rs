@@ -55,6 +55,11 @@ impl Replicas {
         self.salvageable(group).into_iter().for_each(|it| it.goes_alone.store(true, Relaxed));
     }
 
+    /// Has a replica that has no vote, and a better log than the voters, give them that log.
+    pub fn bequeath(&self, group: GroupId) {
+        self.salvageable(group).into_iter().for_each(|it| it.bequeaths.store(true, Relaxed));
+    }
+
     /// Lets a replica that was opened [from](Self::open_from) a later floor take a snapshot of this one.
     pub fn lower_floor(&self, group: GroupId, floor: u64) {
         self.salvageable(group).into_iter().for_each(|it| _ = it.floor.fetch_min(floor, Relaxed));

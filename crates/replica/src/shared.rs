@@ -172,6 +172,8 @@ pub struct Shared {
     pub founders: Mutex<Option<Vec<Address>>>,
     /// See [`Replicas::go_on_alone`](crate::Replicas::go_on_alone).
     pub goes_alone: AtomicBool,
+    /// See [`Replicas::bequeath`](crate::Replicas::bequeath).
+    pub bequeaths: AtomicBool,
     /// As of the last tick, and only while the group has no leader.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// The bytes that are committed and waiting for the machine.
@@ -220,6 +222,7 @@ impl Shared {
             opened_at: AtomicU64::new(0),
             founders: Mutex::default(),
             goes_alone: AtomicBool::new(false),
+            bequeaths: AtomicBool::new(false),
             logged: Mutex::default(),
             seats: Mutex::default(),
             obstacle: Mutex::default(),

@@ -71,7 +71,8 @@ impl Replica {
             && self.unsynced.is_empty()
             && self.restoring.is_none()
             && raft.raft_log.persisted == raft.raft_log.last_index()
-            && self.recovery.may_support(raft.term + 1, self.last_entry())
+            && (self.is_bequeathing()
+                || self.recovery.may_support(raft.term + 1, self.last_entry()))
     }
 
     fn patience(&self) -> usize {

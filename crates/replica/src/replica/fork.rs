@@ -32,8 +32,7 @@ impl Replica {
     /// If asked to, it unseats all others. As their leader it logs that first, as founders do, and
     /// then seats those that its goal names.
     pub(super) fn go_on_alone(&mut self) {
-        let is_idle = self.restoring.is_none() && !self.raft.raft.raft_log.has_next_entries();
-        if !is_idle || !self.group.goes_alone.swap(false, Relaxed) {
+        if !self.is_idle() || !self.group.goes_alone.swap(false, Relaxed) {
             return;
         }
         self.raft.raft.become_follower(self.leap(0), raft::INVALID_ID);

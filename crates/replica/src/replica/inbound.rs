@@ -25,7 +25,7 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// If a disk is from before its group grew, and the node knows of no witness, the only sign is that
 /// the others call. They do by their first election at the latest.
 const LONE_WAIT_TICKS: u64 = 12;
-/// After `tributary resume`, a better log has this long to go on alone. It takes a few seconds.
+/// After `tributary resume`, a better log has this long to be elected. It takes a few seconds.
 const GIVE_WAY_TICKS: u64 = 200;
 
 impl Replica {
@@ -138,6 +138,11 @@ impl Replica {
                 }
                 true
             }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if self.node.options.accepts_loss && self.recovery.awaits(theirs) =>
+            {
+                true
+            }
             // A pre-vote promises nothing, and its answer is how a candidate learns of our term.
             MessageType::MsgRequestPreVote => self.recovery.may_support(u64::MAX, theirs),
             MessageType::MsgRequestVote => self.recovery.may_support(message.term, theirs),
@@ -234,7 +239,7 @@ impl Replica {
     }
 
     /// Whether an accepted loss still keeps us from electing, since one without a vote has more left. It
-    /// will be told to [go on alone](crate::Replicas::go_on_alone). If an operator will not wait, that must be soon.
+    /// will be told to [bequeath](super::bequest) its log. If an operator will not wait, that must be soon.
     fn gives_way(&self, evidence: Evidence) -> bool {
         self.node.options.accepts_loss
             && matches!(evidence, Evidence::Reached(_))
@@ -277,7 +282,7 @@ impl Replica {
         if self.raft.snap().is_none() {
             return self.group.enqueue(Job::Settle { install: false });
         }
-        self.applied.membership = applied.membership.clone();
+        (self.applied.membership, self.true_seating) = (applied.membership.clone(), None);
         self.recovery.newest.learn(&applied.membership);
         self.meet_members();
         self.restoring = Some(applied);

@@ -103,7 +103,7 @@ impl Replica {
 
     /// How far the log falls short of where the group is known to have got, if that is accepted.
     fn lost_entries(&self) -> u64 {
-        if !self.node.options.accepts_loss {
+        if !self.node.options.accepts_loss || self.is_bequeathing() {
             return 0;
         }
         match self.group.goal.lock().as_ref().map(|goal| goal.evidence) {
@@ -142,13 +142,16 @@ impl Replica {
         if stuck && self.applied.membership.with(Seat::Voter).count() > 1 {
             return self.step_down();
         }
+        // The heirs of a bequest survey until they have its whole log.
+        let is_bequeathing = self.is_bequeathing();
         for (&id, peer) in &mut self.peers {
             let progress = self.raft.raft.mut_prs().get_mut(id);
             if progress.as_ref().is_none_or(|progress| progress.state != ProgressState::Snapshot) {
                 peer.transfer = None;
             }
             // It cannot help to commit, so it is no reason to stay in office.
-            if let Some(progress) = progress.filter(|_| peer.standing == Standing::Surveying) {
+            let is_no_help = peer.standing == Standing::Surveying && !is_bequeathing;
+            if let Some(progress) = progress.filter(|_| is_no_help) {
                 progress.recent_active = false;
             }
         }

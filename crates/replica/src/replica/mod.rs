@@ -5,6 +5,7 @@
 //! proposes (`lead`), and how a replica goes (`release`, `farewell`). Nothing here waits: writes and messages
 //! go into the driver's [`Turn`], and committed entries to the applier.
 
+mod bequest;
 mod election;
 mod farewell;
 mod fork;
@@ -67,6 +68,8 @@ pub struct Replica {
     meetings: u64,
     /// The last entry handed to the applier, and the membership as of then.
     applied: Applied,
+    /// The applied membership, while a [`bequest`] has put another in its place.
+    true_seating: Option<Seating>,
     /// The entry of the membership that a tick last found applied, and the first tick that did.
     reseated: (EntryId, u64),
     /// Every other member, and any stranger heard from lately, by Raft id.
@@ -194,6 +197,7 @@ impl Replica {
             farewells: Default::default(),
             meetings: 0,
             applied: Applied { entry, membership },
+            true_seating: None,
             reseated: Default::default(),
             peers: BTreeMap::new(),
             surveyors: Vec::new(),
@@ -233,6 +237,7 @@ impl Replica {
         self.complain();
         self.take_founders();
         self.go_on_alone();
+        self.begin_bequest();
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
             peer.acknowledged = None;
@@ -331,6 +336,11 @@ impl Replica {
 
     fn is_leader(&self) -> bool {
         self.raft.raft.state == StateRole::Leader
+    }
+
+    /// Whether the applier has been handed all that is committed.
+    fn is_idle(&self) -> bool {
+        self.restoring.is_none() && !self.raft.raft.raft_log.has_next_entries()
     }
 
     fn address(&self) -> &Address {

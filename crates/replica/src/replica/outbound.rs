@@ -32,6 +32,7 @@ impl Replica {
         if self.raft.has_ready() {
             self.handle_ready(turn)?;
         }
+        self.end_bequest()?;
         self.attend_to_surveys(turn);
         self.campaign_if_due();
         let log = &self.raft.raft.raft_log;
@@ -185,6 +186,7 @@ impl Replica {
     /// Switches Raft to `next`. That is one change, except for a replica that knew no membership.
     pub(super) fn reseat(&mut self, next: &Seating) -> Result<()> {
         let previous = std::mem::replace(&mut self.applied.membership, next.clone());
+        self.true_seating = None;
         let gains = |seat, change| {
             let seats = &previous.seats;
             next.with(seat)

@@ -410,11 +410,58 @@ async fn a_better_log_that_is_cut_off_after_a_resume_does_not_go_on_alone() {
     }
 }
 
-/// An open bug, in the README's known issues. The voters do not learn that it has gone on.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two leaders")]
 async fn a_better_log_that_is_cut_off_just_as_it_goes_on_alone_is_the_only_leader() {
     cut_off_the_best_log(30 * SECOND).await;
+}
+
+/// The cut comes at each stage from its election on. What the voters take meanwhile outlasts its return,
+/// and it is not erased unless they have its rows.
+#[tokio::test(start_paused = true)]
+async fn voters_outlast_a_better_log_that_is_cut_off_while_it_gives_them_its_entries() {
+    for millis in [0, 1, 2, 4, 8, 16, 50, 100, 200, 400, 800] {
+        let (stage, [voter, leaver]) = leave_the_best_log_without_a_vote(0).await;
+        let (fleet, missing) = (&stage.fleet, (0..9).find(|it| ![voter, leaver].contains(it)));
+        run_all_but(&stage, missing).await;
+        let logged = || fleet.node(leaver)?.replicas.logged(ShardId(1).group());
+        let cut = async {
+            let before = logged();
+            while logged() == before {
+                sleep(SECOND / 1000).await;
+            }
+            sleep(Duration::from_millis(millis)).await;
+            fleet.network.isolate(&fleet.address(leaver));
+        };
+        _ = timeout(60 * SECOND, join(fleet.resume_service(voter), cut)).await.unwrap();
+        run_all_but(&stage, missing).await;
+        let remains = fleet.node(leaver).unwrap().replicas.remains().unwrap();
+        let leads = remains.get(&ShardId(1).group()).is_some_and(|it| it.leads);
+        assert!(!leads, "it leads while it is cut off, after {millis} ms");
+        stage.on(voter, "INSERT INTO threads VALUES (1000, 0, 0)").await;
+        fleet.network.heal();
+        sleep(20 * SECOND).await;
+        let failures = fleet.network.take_failures();
+        assert!(failures.iter().all(|(node, _)| *node == fleet.address(leaver)), "{failures:?}");
+        let rows = stage.on(voter, "SELECT count(*) FROM threads").await;
+        assert_eq!(rows, if failures.is_empty() { "601" } else { "301" }, "after {millis} ms");
+    }
+}
+
+/// The voters survey until they have it, which takes far longer than a leader may go without a majority.
+#[tokio::test(start_paused = true)]
+async fn a_better_log_reaches_the_voters_by_a_slow_snapshot() {
+    let mut layout = Layout { nodes: 9, shards: 1, ..Layout::default() };
+    (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+    let mut stage = Stage::with(layout).await;
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+    sleep(SECOND).await;
+    let (leaver, disk) = move_a_replica(&stage, 0).await;
+    holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
+    stage.fleet.swap_disk(leaver, disk);
+    let replicas = &mut stage.fleet.layout.config.replicas;
+    (replicas.snapshot_chunk_bytes, replicas.snapshot_bytes_per_second) = (512, 4096);
+    restart_all(&mut stage, true).await;
+    assert_eq!(stage.run("SELECT count(*) FROM threads").await, "300");
 }
 
 /// The shard goes on without the best log, and takes some writes before that returns.
