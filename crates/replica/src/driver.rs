@@ -15,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 use tributary_host::{Address, Host, Responder};
 use tributary_store::{Result, Store};
 
+use crate::leaps::Leap;
 use crate::notes::Notes;
 use crate::recovery::Report;
 use crate::replica::Replica;
@@ -46,6 +47,7 @@ pub enum Event {
         from: Address,
         term: u64,
         applied: Applied,
+        leaps: Vec<Leap>,
         responder: Responder<Chunk>,
     },
     SnapshotSent {
@@ -295,8 +297,10 @@ impl Driver {
                     self.with_same(&group, |replica, turn| replica.flushed(index, turn));
                 }
             }
-            Event::Staged { group, from, term, applied, responder } => {
-                self.with_same(&group, |replica, _| replica.offer_snapshot(&from, term, applied));
+            Event::Staged { group, from, term, applied, leaps, responder } => {
+                self.with_same(&group, |replica, _| {
+                    replica.offer_snapshot(&from, term, applied, &leaps)
+                });
                 responder.reply(true);
             }
             Event::SnapshotSent { group, to, transfer, arrived } => {

@@ -18,6 +18,7 @@ mod apply;
 mod driver;
 mod format;
 mod handle;
+mod leaps;
 mod log;
 mod machine;
 mod membership;

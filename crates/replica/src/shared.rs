@@ -13,6 +13,7 @@ use tributary_store::Store;
 
 use crate::apply::{Applier, Job};
 use crate::driver::Event;
+use crate::leaps::Leap;
 use crate::rounds::Company;
 use crate::{EntryId, Goal, GroupId, Haste, Log, Obstacle, Options, ProposeError, Status};
 
@@ -186,6 +187,8 @@ pub struct Shared {
     pub seats: Mutex<Option<Vec<Address>>>,
     /// The committed entries at which other groups began. It has all of those through `written`.
     pub births: Mutex<BTreeSet<EntryId>>,
+    /// All of those through `written`, oldest first.
+    pub leaps: Mutex<Vec<Leap>>,
     queue: Mutex<Queue>,
     pub applier: Applier,
     events: mpsc::UnboundedSender<Event>,
@@ -229,6 +232,7 @@ impl Shared {
             backlog: AtomicUsize::new(0),
             written: AtomicU64::new(0),
             births: Mutex::default(),
+            leaps: Mutex::default(),
             queue: Mutex::default(),
             applier,
             events,

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tributary_store::{Batch, Error, KeyRange, Order, Result, Store};
 
+use crate::leaps::Leap;
 use crate::snapshot::{self, Applied, Chunk};
 use crate::{EntryId, GroupId, format};
 
@@ -20,6 +21,7 @@ const STAGING: &[u8] = &[1];
 const MANIFEST: &[u8] = &[1, 0];
 const CHUNKS: &[u8] = &[1, 1];
 const BIRTHS: &[u8] = &[2];
+const LEAPS: &[u8] = &[3];
 
 /// Written in the same batch as what it describes.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +87,31 @@ impl OwnKeys {
 
     pub fn put_births(self, births: &BTreeSet<EntryId>, batch: &mut Batch) {
         batch.put(self.key(BIRTHS), format::encode(births));
+    }
+
+    pub fn leaps(self, store: &dyn Store) -> Result<Vec<Leap>> {
+        Ok(self.read(store, LEAPS)?.unwrap_or_default())
+    }
+
+    pub fn put_leaps(self, leaps: &[Leap], batch: &mut Batch) {
+        batch.put(self.key(LEAPS), format::encode(&leaps));
+    }
+
+    pub fn delete_leaps(self, batch: &mut Batch) {
+        batch.delete(self.key(LEAPS));
+    }
+
+    /// Unlike the other keys, these are part of a snapshot.
+    pub fn range_of_leaps(self) -> KeyRange {
+        KeyRange::prefix(&self.key(LEAPS))
+    }
+
+    /// Those of the snapshot that is staged, which begins with them.
+    pub fn staged_leaps(self, store: &dyn Store) -> Result<Vec<Leap>> {
+        let pairs = store.get(&self.chunk_key(0))?.and_then(snapshot::unpack);
+        let pairs = pairs.ok_or_else(|| self.damaged())?;
+        let leaps = pairs.first().filter(|(key, _)| *key == self.key(LEAPS));
+        leaps.map_or(Ok(Vec::new()), |(_, bytes)| format::decode(bytes))
     }
 
     pub fn put_record(self, record: &Record, batch: &mut Batch) {

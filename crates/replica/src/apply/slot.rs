@@ -16,6 +16,7 @@ use super::replay::Replay;
 use super::{AnyMachine, Job, Role};
 
 use crate::driver::Event;
+use crate::leaps::Leap;
 use crate::membership::{Seat, Seating};
 use crate::replica::Replica;
 use crate::shared::{Node, Shared};
@@ -75,6 +76,7 @@ impl Slot {
             machine,
         };
         *slot.group.births.lock() = slot.own_keys.births(&*slot.node.store)?;
+        *slot.group.leaps.lock() = slot.own_keys.leaps(&*slot.node.store)?;
         slot.load(&mut state)?;
         slot.seat();
 
@@ -158,7 +160,9 @@ impl Slot {
                 self.publish_status();
             }
             Some(Job::Capture(reply)) => {
-                let (ranges, reader) = (self.machine.ranges(), self.node.store.snapshot());
+                let (mut ranges, reader) = (self.machine.ranges(), self.node.store.snapshot());
+                // The last range is read first.
+                ranges.extend(self.has_leapt().then(|| self.own_keys.range_of_leaps()));
                 _ = reply.send(Capture { applied: self.applied.clone(), ranges, reader });
             }
             Some(Job::Stage(from, chunk, responder)) => self.stage(from, *chunk, responder)?,
@@ -187,6 +191,11 @@ impl Slot {
             self.node.metrics.commands.add(count as u64);
             answers.extend(job.waiters.into_iter().zip(replies));
             bytes += job.cost;
+            if let Some(leap) = Leap::between(self.applied.entry, job.entry) {
+                let mut leaps = self.group.leaps.lock();
+                leaps.push(leap);
+                self.own_keys.put_leaps(&leaps, &mut batch);
+            }
             self.applied.entry = job.entry;
             if let Some(membership) = job.membership {
                 self.applied.membership = membership;
@@ -210,6 +219,10 @@ impl Slot {
             self.publish_status();
         }
         Ok(())
+    }
+
+    fn has_leapt(&self) -> bool {
+        !self.group.leaps.lock().is_empty()
     }
 
     fn seat(&mut self) {
@@ -286,8 +299,8 @@ impl Slot {
             return Ok(());
         };
         self.incoming = Incoming::Staged;
-        let group = self.group.clone();
-        self.node.after_flush(Event::Staged { group, from, term, applied, responder });
+        let (group, leaps) = (self.group.clone(), self.own_keys.staged_leaps(&*self.node.store)?);
+        self.node.after_flush(Event::Staged { group, from, term, applied, leaps, responder });
         Ok(())
     }
 
@@ -302,6 +315,9 @@ impl Slot {
     fn unload(&mut self) -> Batch {
         let mut batch = Batch::new();
         self.machine.ranges().into_iter().for_each(|range| batch.delete_range(range));
+        if self.has_leapt() {
+            self.own_keys.delete_leaps(&mut batch);
+        }
         self.machine.unload();
         batch
     }
@@ -328,6 +344,7 @@ impl Slot {
         self.incoming = Incoming::Nothing;
         self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
         self.write_with_record(batch)?;
+        *self.group.leaps.lock() = self.own_keys.leaps(&*self.node.store)?;
         self.machine.load(self.applied.entry)?;
         self.seat();
         self.node.metrics.snapshots.increment();

@@ -5,7 +5,8 @@
 //! entries of one index and term to be the same, and checks none below its commit index.
 //!
 //! So a survey that ends in one of those ways *leaps* to a term that the missing replica cannot have
-//! reached, and a follower holds the leader's entries against those that it has committed.
+//! reached, and a follower holds the leader's entries against those that it has committed. After an
+//! accepted loss it does the same with a snapshot's [leaps](crate::leaps).
 //!
 //! Invariant: a replica that has committed an entry which its leader lacks stops its node, and keeps
 //! that entry. It may be the only copy of a write.
@@ -16,7 +17,9 @@ use raft::Storage as _;
 
 use super::Replica;
 use crate::EntryId;
+use crate::leaps::LOSS_LEAP;
 use crate::membership::Seating;
+use crate::recovery::Evidence;
 
 /// More elections than can have succeeded unknown to all who have reported.
 pub(super) const LEAST_LEAP: u64 = 1 << 16;
@@ -26,7 +29,15 @@ const LEAP_SPREAD: u64 = 1 << 20;
 impl Replica {
     /// The term to adopt, in place of the highest that was reported.
     pub(super) fn leap(&self, reported: u64) -> u64 {
-        reported.max(self.raft.raft.term) + LEAST_LEAP + self.node.host.random() % LEAP_SPREAD
+        let from = reported.max(self.raft.raft.term);
+        let least = match self.group.goal.lock().as_ref().map(|it| it.evidence) {
+            // What the sequencer loses is made up for.
+            _ if self.group.urgent || !self.node.options.accepts_loss => from + LEAST_LEAP,
+            // The lost entries may be from after an earlier loss.
+            Some(Evidence::Reached(known)) => from.max(known.term) + LOSS_LEAP,
+            _ => from + LOSS_LEAP,
+        };
+        least + self.node.host.random() % LEAP_SPREAD
     }
 
     /// If asked to, it unseats all others. As their leader it logs that first, as founders do, and

@@ -14,6 +14,7 @@ use tributary_host::Address;
 use super::{MAX_UNSYNCED_TURNS, Peer, Replica, SILENCE_TICKS};
 use crate::apply::Job;
 use crate::driver::Turn;
+use crate::leaps::Leap;
 use crate::membership::raft_id;
 use crate::recovery::{Disk, Report, Rule};
 use crate::snapshot::Applied;
@@ -261,8 +262,9 @@ impl Replica {
     }
 
     /// Shows Raft a snapshot that is staged and flushed.
-    pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied) {
-        if term >= self.raft.raft.term && self.stops_at_fork([applied.entry].into_iter()) {
+    pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied, leaps: &[Leap]) {
+        let theirs = leaps.iter().map(|leap| leap.to).chain([applied.entry]);
+        if term >= self.raft.raft.term && self.stops_at_fork(theirs) {
             return self.group.enqueue(Job::Settle { install: false });
         }
         let is_too_old = self.group.needs_snapshot(self.applied.entry)

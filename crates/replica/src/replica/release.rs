@@ -11,7 +11,8 @@
 //!
 //! No replica releases itself, or is released by another that has left. If the members have all lost
 //! their disks since, those that left have the only copies. For the same reason, one that missed a
-//! [leap](super::fork) is first held against a member's log, as far as that goes back.
+//! [leap](super::fork) is first held against a member's log, as far as that goes back. After
+//! an accepted loss it is released only if the group's [leaps](crate::leaps) show that it has nothing more.
 //!
 //! Invariant: a released replica acknowledges nothing more. If a leader with an old goal seats it
 //! again, it is only a member that is away.
@@ -25,6 +26,7 @@ use super::Replica;
 use super::fork::LEAST_LEAP;
 use crate::EntryId;
 use crate::driver::Turn;
+use crate::leaps::Leap;
 use crate::recovery::Evidence;
 use crate::wire::{Body, Envelope, Standing};
 
@@ -51,6 +53,18 @@ impl Replica {
 
     pub(super) fn answer_spare(&self, spare: &Address, theirs: EntryId, turn: &mut Turn) {
         let Some(entry) = self.release_for(spare) else { return };
+        if theirs.index > 0 && Leap::between(theirs, entry).is_some() {
+            let missed =
+                self.group.leaps.lock().iter().find(|it| it.to.term > theirs.term).copied();
+            match missed {
+                Some(Leap { to, .. }) if to.index <= theirs.index => {
+                    return self.tell(spare.clone(), Body::Fork(to), turn);
+                }
+                Some(Leap { from, .. }) if theirs.term <= from.term => {}
+                // It is of another history altogether, or we have yet to apply the leap.
+                _ => return,
+            }
+        }
         let has_leapt = |ours: EntryId| theirs.index > 0 && ours.term >= theirs.term + LEAST_LEAP;
         let answer = match self.committed_by(theirs.index) {
             Some(ours) if has_leapt(ours) => Body::Fork(ours),

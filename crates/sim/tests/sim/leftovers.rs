@@ -497,13 +497,86 @@ async fn a_better_log_that_returns_after_the_shard_went_on_without_it_is_not_era
     expect_a_late_log_to_be_kept(layout, 1).await;
 }
 
-/// An open bug, in the README's known issues. Nothing is left to show that the two logs have parted.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the only copy was erased")]
 async fn a_better_log_is_not_erased_although_the_shard_has_discarded_that_part_of_its_own() {
     let mut layout = Layout::default();
     (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
     expect_a_late_log_to_be_kept(layout, 20).await;
+}
+
+/// The shard goes on from the older disk of one voter, and discards its log, before the two others return.
+/// One has the lost rows. The other is older still, and so has nothing to stop for.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_replaces_a_late_voter_only_if_that_has_nothing_that_the_shard_lost() {
+    for has_lost_rows in [true, false] {
+        let mut layout = Layout { nodes: 5, shards: 1, ..Layout::default() };
+        (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+        let mut stage = Stage::with(layout).await;
+        let [voter, blank, late] = holders(&stage, ShardId(1))[..] else { panic!("it has three") };
+        let mut disks = Vec::new();
+        for first in [1, 301, 601] {
+            let rows = format!("generate_series({first}, {first} + 299)");
+            stage.run(&format!("INSERT INTO threads SELECT i, 0, 0 FROM {rows} i")).await;
+            sleep(SECOND).await;
+            disks.push([voter, late].map(|node| stage.fleet.copy_disk(node)));
+        }
+        stage.fleet.empty_disk(blank);
+        stage.fleet.swap_disk(voter, disks[1][0].image());
+        stage.fleet.swap_disk(late, disks[if has_lost_rows { 2 } else { 0 }][1].image());
+        stage.fleet.layout.config.replicas.accepts_loss = true;
+        stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
+        stage.forget_epoch();
+        run_all_but(&stage, Some(late)).await;
+        stage.fleet.resume_service(voter).await.unwrap();
+        assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "600");
+        for _ in 0..20 {
+            stage.on(voter, "UPDATE threads SET score = score + 1").await;
+            sleep(SECOND).await;
+        }
+        // What shows the loss outlives the flag, and a restart.
+        stage.fleet.layout.config.replicas.accepts_loss = false;
+        stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
+        run_all_but(&stage, Some(late)).await;
+        stage.fleet.resume_service(voter).await.unwrap();
+        stage.fleet.boot(late);
+        sleep(20 * SECOND).await;
+        let failures = stage.fleet.network.take_failures();
+        let has_stopped = failures.iter().any(|(_, why)| why.contains("Two histories"));
+        assert_eq!((has_stopped, failures.len()), (has_lost_rows, has_lost_rows.into()));
+        assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "600");
+    }
+}
+
+/// Its rows are all in the log that the shard went on from, though that has been discarded since.
+#[tokio::test(start_paused = true)]
+async fn a_late_spare_that_has_nothing_that_the_shard_lost_is_released() {
+    let mut layout = Layout { nodes: 9, shards: 1, ..Layout::default() };
+    (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+    let mut stage = Stage::with(layout).await;
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+    let (leaver, disk) = move_a_replica(&stage, 0).await;
+    let [voter, a, b] = holders(&stage, ShardId(1))[..] else { panic!("it has three") };
+    sleep(SECOND).await;
+    let older = stage.fleet.copy_disk(voter);
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+    [a, b].into_iter().for_each(|node| stage.fleet.empty_disk(node));
+    stage.fleet.swap_disk(voter, older);
+    stage.fleet.swap_disk(leaver, disk);
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
+    stage.forget_epoch();
+    run_all_but(&stage, Some(leaver)).await;
+    stage.fleet.resume_service(voter).await.unwrap();
+    for _ in 0..20 {
+        stage.on(voter, "UPDATE threads SET score = score + 1").await;
+        sleep(SECOND).await;
+    }
+    stage.fleet.boot(leaver);
+    sleep(20 * SECOND).await;
+    let failures = stage.fleet.network.take_failures();
+    assert!(failures.iter().all(|(_, why)| why.contains("retired")), "{failures:?}");
+    let remains = stage.fleet.node(leaver).unwrap().replicas.remains().unwrap();
+    assert!(!remains.contains_key(&ShardId(1).group()));
 }
 
 /// The leader of the sequencer, or else of the only shard, dies, and its replica is rebuilt elsewhere.
