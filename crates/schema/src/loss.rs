@@ -33,6 +33,7 @@ impl Catalog {
             let uniques = table.uniques.iter().map(|it| (table.id, Constraint::Unique(it.claims)));
             catalog.unvalidated.extend(uniques);
             catalog.texts.constraints.insert(place("claims"), self.version.to_string());
+            catalog.texts.constraints.insert(place("duplicates"), String::new());
             catalog.doubt_plans();
         }
         catalog
@@ -49,7 +50,13 @@ impl Catalog {
             && self.doubt_of_claims().is_some()
     }
 
-    /// Records that they have been.
+    /// Whether a loss may have left several rows with one value of the `UNIQUE` that has these claims.
+    pub fn may_have_duplicates(&self, table: TableId, claims: TableId) -> bool {
+        self.unvalidated.contains(&(table, Constraint::Unique(claims)))
+            && self.texts.constraints.contains_key(&place("duplicates"))
+    }
+
+    /// Records that claims have been mended.
     pub fn end_doubt_of_claims(&mut self) {
         self.texts.constraints.remove(&place("claims"));
     }

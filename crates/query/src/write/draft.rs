@@ -5,7 +5,8 @@
 //! *pinned* to the value that was read only if something else was worked out from it: a claim, a
 //! new key, a joined row, or a `RETURNING` that the client is given before the commit.
 //!
-//! Invariant: in any state in which the ops succeed, every row has exactly its claims.
+//! Invariant: in any state in which the ops succeed, every row has exactly its claims. Of the rows that an
+//! accepted loss has left with one value, one has the claim.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tributary_value::{
 
 use super::direct::{on_duplicate, resolve_reached, resolve_set};
 use super::enforce::{Changes, Enforcer, Views};
+use super::link::rows_having;
 use super::{Affected, Kind, PreparedWrite, RowWrite, Size, Target, delete_all, with_claims};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
@@ -168,6 +170,8 @@ struct Writer<'a> {
     assurance: Assurance,
     /// The rows that it has fetched or written, by encoded key.
     known: BTreeMap<(TableId, Vec<u8>), Option<Row>>,
+    /// The values that it has given up and that other rows may have too, by claims table and encoding.
+    vacated: BTreeMap<TableId, BTreeMap<Vec<u8>, Row>>,
     draft: Draft,
     /// The bytes of the rows that are moving to other keys, and are not yet in the draft.
     waiting: usize,
@@ -209,8 +213,8 @@ impl<'a> Writer<'a> {
         tables: &'a Overlaid<'a>,
         assurance: Assurance,
     ) -> Self {
-        let (known, draft, waiting, sent) = Default::default();
-        Self { write, params, statement, tables, assurance, known, draft, waiting, sent }
+        let (known, vacated, draft, waiting, sent) = Default::default();
+        Self { write, params, statement, tables, assurance, known, vacated, draft, waiting, sent }
     }
 
     fn table(&self) -> &'a Arc<Table> {
@@ -356,6 +360,9 @@ impl<'a> Writer<'a> {
     }
 
     async fn admit(&mut self, arrivals: Vec<Arrival<'a>>) -> SqlResult<()> {
+        if !self.vacated.is_empty() {
+            Box::pin(self.pass_claims_on()).await?;
+        }
         self.prefetch(&arrivals).await?;
         for arrival in arrivals {
             let (taken, Arrival { table, row }) = (self.occupant(&arrival).is_some(), arrival);
@@ -541,8 +548,40 @@ impl<'a> Writer<'a> {
     fn release(&mut self, claims: &Table, claim: Row) {
         let key = pick(&claim, &claims.key);
         let filter = conjoin(pins(&claim, key.len()..claim.len()));
+        if self.statement.catalog.may_have_duplicates(self.table().id, claims.id) {
+            self.vacated.entry(claims.id).or_default().insert(key::encode(&key), key.clone());
+        }
         self.edit(claims, key::encode(&key), None, false);
         self.draft.ops.push(Op::new(claims, Verb::Delete { key, filter }));
+    }
+
+    /// Keeps each vacated value taken if another row has it. No row can come to have it meanwhile, so one
+    /// search is enough. The heir is pinned, and its claim is written unless a third row has that.
+    async fn pass_claims_on(&mut self) -> SqlResult<()> {
+        let (table, target) = (self.table(), &self.write.target);
+        for (unique, claims) in target.uniques() {
+            let Some(mut values) = self.vacated.remove(&claims.id) else { continue };
+            let columns = Vec::from_iter(unique.columns.iter().copied().map(Expr::Column));
+            let search = rows_having(table, &columns, &Vec::from_iter(values.values()));
+            let rows = self.statement.query(&search, &[], self.tables).await?;
+            self.tables.take_guards();
+            for row in rows {
+                let now = self.known.get(&(table.id, encoded_key(table, &row)));
+                let Some(row) = now.cloned().unwrap_or(Some(row)) else { continue };
+                let Some(claim) = target.claim(unique, &row) else { continue };
+                let key = encoded_key(claims, &claim);
+                if values.remove(&key).is_some() {
+                    let same = conjoin(pins(&row, unique.columns.iter().copied()));
+                    self.draft.ops.push(guard(table, pick(&row, &table.key), same, 1));
+                    let insert =
+                        Verb::Insert { row: claim.clone(), on_duplicate: OnDuplicate::Nothing };
+                    self.draft.ops.push(Op::new(claims, insert));
+                    self.edit(claims, key, Some(claim), false);
+                }
+                self.pace().await?;
+            }
+        }
+        Ok(())
     }
 
     async fn insert(&mut self, rows: Vec<Row>, on_conflict: Option<&OnConflict>) -> SqlResult<()> {

@@ -172,30 +172,7 @@ impl Link {
 
     /// The rows that have one of `references`, which are distinct, and at most `limit` of them.
     pub fn children(&self, references: &[&Row], limit: Option<i64>) -> Rel {
-        let width = self.child.columns.len();
-        let table = Box::new(Rel::Table { table: self.child.id, width });
-        let constants = |row: &&Row| row.iter().cloned().map(Expr::Const).collect::<Vec<_>>();
-        let equals = |values: Vec<Expr>, shift: usize| {
-            let own = self.reference.iter().map(|it| it.clone().map_columns(|at| at + shift));
-            Expr::all(own.zip(values).map(|(own, it)| Expr::compare(Comparison::Eq, own, it)))
-        };
-        let rows = references.iter().map(constants);
-        let rel = match references {
-            [only] => Rel::Filter { input: table, condition: equals(constants(only), 0) },
-            few if few.len() <= FEW_PARENTS && self.columns.len() == 1 => {
-                let condition = Expr::Or(rows.map(|values| equals(values, 0)).collect());
-                Rel::Filter { input: table, condition }
-            }
-            _ => {
-                let count = self.columns.len();
-                let left = Box::new(Rel::Values { rows: rows.collect(), width: count });
-                let on = equals((0..count).map(Expr::Column).collect(), count);
-                let join =
-                    Rel::Join { kind: JoinKind::Inner, left, right: table, on, lateral: false };
-                let columns = (count..count + width).map(Expr::Column).collect();
-                Rel::Project { input: Box::new(join), columns }
-            }
-        };
+        let rel = rows_having(&self.child, &self.reference, references);
         match limit.map(|limit| Expr::Const(Value::Int(limit))) {
             None => rel,
             limit => Rel::Limit { input: Box::new(rel), limit, offset: None },
@@ -238,4 +215,31 @@ fn show(table: &Table, columns: &[usize], values: &[Value]) -> String {
     let names: Vec<_> = columns.clone().map(|column| &*column.name).collect();
     let texts: Vec<_> = columns.zip(values).flat_map(|(it, v)| wire::to_text(v, it.ty)).collect();
     format!("({})=({})", names.join(", "), texts.join(", "))
+}
+
+/// The rows of `table` for which `terms` equal one of `values`, which are distinct.
+pub(super) fn rows_having(table: &Table, terms: &[Expr], values: &[&Row]) -> Rel {
+    let width = table.columns.len();
+    let table = Box::new(Rel::Table { table: table.id, width });
+    let constants = |row: &&Row| row.iter().cloned().map(Expr::Const).collect::<Vec<_>>();
+    let equals = |row: Vec<Expr>, shift: usize| {
+        let own = terms.iter().map(|it| it.clone().map_columns(|at| at + shift));
+        Expr::all(own.zip(row).map(|(own, it)| Expr::compare(Comparison::Eq, own, it)))
+    };
+    let rows = values.iter().map(constants);
+    match values {
+        [only] => Rel::Filter { input: table, condition: equals(constants(only), 0) },
+        few if few.len() <= FEW_PARENTS && terms.len() == 1 => {
+            let condition = Expr::Or(rows.map(|row| equals(row, 0)).collect());
+            Rel::Filter { input: table, condition }
+        }
+        _ => {
+            let count = terms.len();
+            let left = Box::new(Rel::Values { rows: rows.collect(), width: count });
+            let on = equals((0..count).map(Expr::Column).collect(), count);
+            let join = Rel::Join { kind: JoinKind::Inner, left, right: table, on, lateral: false };
+            let columns = (count..count + width).map(Expr::Column).collect();
+            Rel::Project { input: Box::new(join), columns }
+        }
+    }
 }

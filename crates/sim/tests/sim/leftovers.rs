@@ -637,9 +637,8 @@ async fn a_spare_of_a_sequencer_that_has_been_rebuilt_is_released() {
     expect_release(&stage, spare, GroupId(0)).await;
 }
 
-/// An open bug, in the README's known issues. Only one of the rows that share a value has its claim.
+/// Only one of the rows that share a value has its claim.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "was taken again")]
 async fn a_value_that_a_loss_has_duplicated_stays_taken_while_a_row_has_it() {
     let script = "UPDATE people SET email = email + 100; UPDATE people SET email = 159 - email";
     let (mut stage, _) = lose(spread(), 0, script).await;
@@ -651,6 +650,48 @@ async fn a_value_that_a_loss_has_duplicated_stays_taken_while_a_row_has_it() {
         stage.run(&format!("DELETE FROM people WHERE id = {id}")).await;
         let again = stage.try_on(0, &format!("INSERT INTO people VALUES ({id}, 0, {email})")).await;
         assert!(again.is_err(), "{email} was taken again");
+    }
+}
+
+/// Each pair of rows gives its value up in another way, one row at a time, or both at once.
+#[tokio::test(start_paused = true)]
+async fn a_value_that_a_loss_has_duplicated_is_free_just_when_its_last_row_gives_it_up() {
+    let script = "UPDATE people SET email = email + 100; UPDATE people SET email = 159 - email";
+    for way in [
+        "DELETE FROM people WHERE id = ?",
+        "UPDATE people SET email = 500 + id WHERE id = ?",
+        "UPDATE people SET email = NULL, id = 500 + id WHERE id = ?",
+        "INSERT INTO people VALUES (?, 0, NULL) ON CONFLICT (id) DO UPDATE SET email = NULL",
+        "BEGIN; UPDATE people SET team = team + 1 WHERE id = ?; DELETE FROM people WHERE id = ?; COMMIT",
+    ] {
+        let (mut stage, _) = lose(spread(), 0, script).await;
+        restart_all(&mut stage, true).await;
+        sleep(10 * SECOND).await;
+        let give_up = async |id: &str| {
+            while let Err(error) = stage.try_on(0, &way.replace('?', id)).await {
+                assert_eq!(error.state, SqlState::REFUSED, "{way}: {error}");
+            }
+        };
+        let twice = "SELECT min(id), max(id), email FROM people GROUP BY email HAVING count(*) > 1";
+        let twice = stage.run(twice).await;
+        assert!(twice.split(' ').count() >= 4);
+        for (turn, row) in twice.split(' ').enumerate() {
+            let row = Vec::from_iter(row.split(','));
+            let (first, second, email) = (row[turn % 2], row[1 - turn % 2], row[2]);
+            let take = format!("INSERT INTO people VALUES (1000 + {email}, 0, {email})");
+            match turn % 4 {
+                0 | 1 => {
+                    give_up(first).await;
+                    let error = stage.try_on(0, &take).await.err().map(|it| it.state);
+                    assert_eq!(error, Some(SqlState::UNIQUE_VIOLATION), "{way}");
+                    give_up(second).await;
+                }
+                2 => _ = join(give_up(first), give_up(second)).await,
+                _ => _ = stage.run(&format!("DELETE FROM people WHERE email = {email}")).await,
+            }
+            stage.on(0, &take).await;
+        }
+        stage.run("ALTER TABLE people VALIDATE CONSTRAINT people_email_key").await;
     }
 }
 
