@@ -10,6 +10,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tributary_host::Lane;
 
+use crate::leaps::Leap;
 use crate::membership::Seating;
 use crate::recovery::Report;
 use crate::{EntryId, GroupId, Postmark};
@@ -81,6 +82,8 @@ pub enum Body {
     },
     /// The meeting that a farewell must name, or `None` if there is no more to say.
     Echo(Option<u64>),
+    /// Comes before a release, if the group has accepted a loss since the entry that was named.
+    Leap(Leap),
 }
 
 /// The kinds that cross the network. A kind's number on the wire is its place here.

@@ -6,7 +6,7 @@
 //!
 //! So a survey that ends in one of those ways *leaps* to a term that the missing replica cannot have
 //! reached, and a follower holds the leader's entries against those that it has committed. After an
-//! accepted loss it does the same with a snapshot's [leaps](crate::leaps).
+//! accepted loss it also holds its whole log against the group's [leaps](crate::leaps).
 //!
 //! Invariant: a replica that has committed an entry which its leader lacks stops its node, and keeps
 //! that entry. It may be the only copy of a write.
@@ -17,7 +17,7 @@ use raft::Storage as _;
 
 use super::Replica;
 use crate::EntryId;
-use crate::leaps::LOSS_LEAP;
+use crate::leaps::{LOSS_LEAP, Leap};
 use crate::membership::Seating;
 use crate::recovery::Evidence;
 
@@ -67,8 +67,19 @@ impl Replica {
             Ok(ours) => entry.term != ours,
         };
         let fork = theirs.find(|entry| entry.index <= log.committed && differs(entry));
-        let Some(EntryId { index, .. }) = fork else { return false };
-        self.has_departed = true;
+        fork.map(|entry| self.stop_at(entry.index)).is_some()
+    }
+
+    /// Whether the group went on at one of these from a worse log than ours. If so, the node stops. Our
+    /// further entries may have been acknowledged, although a crash has made us forget their commit.
+    pub(super) fn stops_at_leap(&mut self, mut leaps: impl Iterator<Item = Leap>) -> bool {
+        let last = self.last_entry();
+        let missed = leaps.find(|it| last > it.from && Leap::between(it.from, last).is_none());
+        missed.map(|leap| self.stop_at(leap.to.index)).is_some()
+    }
+
+    fn stop_at(&mut self, index: u64) {
+        (self.has_departed, self.has_stopped) = (true, true);
         self.node.host.fail(format!(
             "group {} went on without this node from a disk that was old or empty, and has another \
              entry {index} than this node committed. This data directory may have the only copy of \
@@ -76,6 +87,5 @@ impl Replica {
              see \"Two histories\" in the runbook",
             self.group.id.0
         ));
-        true
     }
 }

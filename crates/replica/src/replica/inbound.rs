@@ -41,6 +41,10 @@ impl Replica {
                 self.stops_at_fork([entry].into_iter());
                 return;
             }
+            Body::Leap(leap) => {
+                self.stops_at_leap([leap].into_iter());
+                return;
+            }
             Body::Release(entry, births) => return self.take_release(entry, &births),
             Body::Raft(_) if self.released || self.has_departed => return,
             _ => {}
@@ -78,7 +82,7 @@ impl Replica {
             }
             Body::Echo(meeting) if for_this_boot => self.take_echo(id, meeting, turn),
             Body::Report(_) | Body::Barrier(_) | Body::Farewell { .. } | Body::Echo(_) => {}
-            Body::Spare(_) | Body::Fork(_) | Body::Release(..) => {}
+            Body::Spare(_) | Body::Fork(_) | Body::Leap(_) | Body::Release(..) => {}
         }
         if matches!(envelope.standing, Standing::Surveying | Standing::CatchingUp) {
             self.raise_barrier(id, turn);
@@ -90,7 +94,9 @@ impl Replica {
             let previous = EntryId { term: message.log_term, index: message.index };
             let entries =
                 message.entries.iter().map(|it| EntryId { term: it.term, index: it.index });
-            if self.stops_at_fork(entries.chain([previous])) {
+            let steps = [previous].into_iter().chain(entries.clone()).zip(entries.clone());
+            let leaps = steps.filter_map(|(from, to)| Leap::between(from, to));
+            if self.stops_at_fork(entries.chain([previous])) || self.stops_at_leap(leaps) {
                 return;
             }
             self.farewells.forget();
@@ -264,7 +270,9 @@ impl Replica {
     /// Shows Raft a snapshot that is staged and flushed.
     pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied, leaps: &[Leap]) {
         let theirs = leaps.iter().map(|leap| leap.to).chain([applied.entry]);
-        if term >= self.raft.raft.term && self.stops_at_fork(theirs) {
+        if term >= self.raft.raft.term
+            && (self.stops_at_fork(theirs) || self.stops_at_leap(leaps.iter().copied()))
+        {
             return self.group.enqueue(Job::Settle { install: false });
         }
         let is_too_old = self.group.needs_snapshot(self.applied.entry)

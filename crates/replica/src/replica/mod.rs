@@ -63,6 +63,8 @@ pub struct Replica {
     released: bool,
     /// It has said farewell, and takes no further part.
     has_departed: bool,
+    /// It has met a [`fork`], and must not be erased.
+    has_stopped: bool,
     farewells: farewell::Farewells,
     /// How many times a peer's boot has been news.
     meetings: u64,
@@ -194,6 +196,7 @@ impl Replica {
             trusted_since: None,
             released: false,
             has_departed: false,
+            has_stopped: false,
             farewells: Default::default(),
             meetings: 0,
             applied: Applied { entry, membership },

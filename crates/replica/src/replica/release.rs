@@ -60,7 +60,9 @@ impl Replica {
                 Some(Leap { to, .. }) if to.index <= theirs.index => {
                     return self.tell(spare.clone(), Body::Fork(to), turn);
                 }
-                Some(Leap { from, .. }) if theirs.term <= from.term => {}
+                Some(leap) if theirs.term <= leap.from.term => {
+                    self.tell(spare.clone(), Body::Leap(leap), turn);
+                }
                 // It is of another history altogether, or we have yet to apply the leap.
                 _ => return,
             }
@@ -94,7 +96,11 @@ impl Replica {
     }
 
     pub(super) fn take_release(&mut self, entry: EntryId, births: &BTreeSet<EntryId>) {
-        if entry >= self.last_entry() && !self.owes_a_birth(births) && self.group.release() {
+        if !self.has_stopped
+            && entry >= self.last_entry()
+            && !self.owes_a_birth(births)
+            && self.group.release()
+        {
             self.released = true;
             self.step_down();
         }

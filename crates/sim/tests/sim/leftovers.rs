@@ -547,6 +547,38 @@ async fn a_snapshot_replaces_a_late_voter_only_if_that_has_nothing_that_the_shar
     }
 }
 
+/// A power cut has taken its store back, so only its log has the lost rows, and not that they were committed.
+/// It returns as a voter, or after its replica has been rebuilt elsewhere.
+#[tokio::test(start_paused = true)]
+async fn a_late_log_is_kept_although_it_has_forgotten_what_it_committed() {
+    for is_replaced in [false, true] {
+        let mut layout = Layout { nodes: 5, shards: 1, ..Layout::default() };
+        layout.config.replicas.flush_bytes = 32 << 20;
+        layout.config.cluster.rebuild_after = if is_replaced { 2 * SECOND } else { 900 * SECOND };
+        let mut stage = Stage::with(layout).await;
+        let [voter, blank, late] = holders(&stage, ShardId(1))[..] else { panic!("it has three") };
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+        sleep(SECOND).await;
+        let older = stage.fleet.copy_disk(voter);
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+        sleep(SECOND).await;
+        stage.fleet.members().into_iter().for_each(|node| stage.fleet.cut_power(node));
+        stage.fleet.empty_disk(blank);
+        stage.fleet.swap_disk(voter, older);
+        stage.fleet.layout.config.replicas.accepts_loss = true;
+        stage.forget_epoch();
+        run_all_but(&stage, Some(late)).await;
+        stage.fleet.resume_service(voter).await.unwrap();
+        run_all_but(&stage, Some(late)).await;
+        assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "300");
+        assert_eq!(holders(&stage, ShardId(1)).contains(&late), !is_replaced);
+        stage.fleet.boot(late);
+        sleep(20 * SECOND).await;
+        let failures = stage.fleet.network.take_failures();
+        assert!(failures.iter().any(|(_, why)| why.contains("Two histories")), "{is_replaced}");
+    }
+}
+
 /// Its rows are all in the log that the shard went on from, though that has been discarded since.
 #[tokio::test(start_paused = true)]
 async fn a_late_spare_that_has_nothing_that_the_shard_lost_is_released() {
