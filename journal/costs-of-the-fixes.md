@@ -46,6 +46,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A node [reads its whole store](bugs/x90-up-beside-unread-damage.md) before it is `up`, and serves meanwhile. With 1.9 GB in memory that took 2.6 s, where it was 1 s. On a disk it takes longer.
 - If most nodes' logs are [cut short, missing](bugs/z21-logs-that-all-fell-short-went-on.md) or older than their stores, the cluster stops until it is given `--accept-data-loss`, even if another node has everything.
 - After an accepted loss, [all caches and indexes are built again](bugs/indexes-outlived-an-accepted-loss.md), and writes that need a `UNIQUE` get `40001` meanwhile. A cluster that accepted one under an earlier version does that once.
+  While a `UNIQUE` is then not valid, [giving up a value scans the table](bugs/duplicated-value-was-freed.md). A node that was missing [stops if its log is the better](bugs/late-log-was-erased-after-a-loss.md), even by writes that were never acknowledged.
 - Writes [wait for up to 3 s](bugs/hits-waited-beside-a-very-large-write.md) behind a very large one, and for up to 4 s for [a lagging node that goes deaf](bugs/x12-overload-made-results-stale.md).
   They take [one more round trip](bugs/p9-cutoffs-named-no-clock.md) just after the sequencer's election. One across shards [gets `40001` at once](bugs/z1-a-lost-shard-stopped-the-others.md) when one of them is lost.
 - An index that lagged [takes twice the room](bugs/x50-a-lagging-index-took-its-caches-keys.md) while it is mended. Beside `--cache-memory`, a node may hold 32 MiB of

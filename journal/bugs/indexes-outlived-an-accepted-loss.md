@@ -8,7 +8,7 @@ lookups, refused values that no row had, and let in values that one had.
 **Fix.** Once a shard has written its loss off and made its lost splits again, its leader has every source filled again, every `UNIQUE` marked as not valid, and the caches planned
 without them (`schema/src/loss.rs`, `shard/src/service/loss.rs`). The shard answers only at epochs from then on. A sequencer that is rebuilt under the flag does the same.
 One node then deletes the claims that no row makes, writes the missing ones, and marks each constraint as valid again (`gateway/src/claims.rs`). If rows of different times
-now share a value, the constraint stays not valid. One of them has the claim, so the value is free again once that one goes. Foreign keys are not checked again: no read relies on one.
+now share a value, the constraint stays not valid. One of them has the claim, and [passes it on](duplicated-value-was-freed.md). Foreign keys are not checked again: no read relies on one.
 
 At first writes went on meanwhile. On five real nodes, 17 of 300 duplicates were let in just after the restart, and `ON CONFLICT (email)` got `42P10`. Now a shard takes no write
 until its loss is noted, and a statement that reads, takes or refers to a claim gets `40001` until the claims are mended. So does a write that was on its way (`epoch/src/revocations.rs`).
@@ -16,7 +16,6 @@ until its loss is noted, and a statement that reads, takes or refers to a claim 
 **Test.** `crates/sim/tests/sim/leftovers.rs`: `an_index_agrees_with_its_table`, `a_unique_constraint_agrees_with_its_table` and
 `rows_that_now_break_a_unique_constraint_are_all_found_and_no_more_are_let_in`. Also
 `everything_agrees_with_the_tables_after_a_loss_under_load`, `no_write_is_judged_by_claims_that_have_yet_to_be_mended` and `claims_are_mended_whatever_ddl_runs_meanwhile`.
-The value that is freed is still open: `a_value_that_a_loss_has_duplicated_stays_taken_while_a_row_has_it` is expected to fail.
 `an_index_has_none_of_the_rows_that_a_parent_gives_up` passes without the fix too, so no test shows that the note must wait for lost splits.
 
 **Cost.** After a loss, all caches and indexes are built again, and writes that need a `UNIQUE` are refused until every one has been mended, which reads their tables and claims.

@@ -328,12 +328,20 @@ async fn no_write_is_judged_by_claims_that_have_yet_to_be_mended() {
 /// The only shard has 600 rows on the disk of a node that it has left, and 300 on a voter's. Returns the
 /// voter and that node, with all nodes stopped.
 async fn leave_the_best_log_without_a_vote(ticks: u32) -> (Stage, [usize; 2]) {
-    let mut stage = Stage::with(Layout { nodes: 9, shards: 1, ..Layout::default() }).await;
+    leave_the_best_log_in(Layout::default(), 0, ticks).await
+}
+
+async fn leave_the_best_log_in(layout: Layout, updates: u32, ticks: u32) -> (Stage, [usize; 2]) {
+    let mut stage = Stage::with(Layout { nodes: 9, shards: 1, ..layout }).await;
     stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
     sleep(SECOND).await;
     let voter = holders(&stage, ShardId(1))[0];
     let older = stage.fleet.copy_disk(voter);
     stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+    for _ in 0..updates {
+        stage.run("UPDATE threads SET score = score + 1").await;
+        sleep(SECOND / 10).await;
+    }
     let (leaver, disk) = move_a_replica(&stage, ticks).await;
     holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
     stage.fleet.swap_disk(voter, older);
@@ -419,14 +427,24 @@ async fn a_better_log_that_is_cut_off_just_as_it_goes_on_alone_is_the_only_leade
 /// and it is not erased unless they have its rows.
 #[tokio::test(start_paused = true)]
 async fn voters_outlast_a_better_log_that_is_cut_off_while_it_gives_them_its_entries() {
-    for millis in [0, 1, 2, 4, 8, 16, 50, 100, 200, 400, 800] {
-        let (stage, [voter, leaver]) = leave_the_best_log_without_a_vote(0).await;
+    let by_entries = [0, 2, 8, 50, 200, 800].map(|millis| (false, millis));
+    for (by_snapshot, millis) in
+        by_entries.into_iter().chain([0, 1000, 2000, 3000, 5000].map(|it| (true, it)))
+    {
+        let mut layout = Layout::default();
+        if by_snapshot {
+            (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+        }
+        let (mut stage, [voter, leaver]) =
+            leave_the_best_log_in(layout, if by_snapshot { 20 } else { 0 }, 0).await;
+        let replicas = &mut stage.fleet.layout.config.replicas;
+        (replicas.snapshot_chunk_bytes, replicas.snapshot_bytes_per_second) = (512, 8192);
         let (fleet, missing) = (&stage.fleet, (0..9).find(|it| ![voter, leaver].contains(it)));
         run_all_but(&stage, missing).await;
         let logged = || fleet.node(leaver)?.replicas.logged(ShardId(1).group());
         let cut = async {
-            let before = logged();
-            while logged() == before {
+            // Its first entry as leader is in a far later term.
+            while logged().is_none_or(|last| last.term < 1000) {
                 sleep(SECOND / 1000).await;
             }
             sleep(Duration::from_millis(millis)).await;
@@ -443,7 +461,8 @@ async fn voters_outlast_a_better_log_that_is_cut_off_while_it_gives_them_its_ent
         let failures = fleet.network.take_failures();
         assert!(failures.iter().all(|(node, _)| *node == fleet.address(leaver)), "{failures:?}");
         let rows = stage.on(voter, "SELECT count(*) FROM threads").await;
-        assert_eq!(rows, if failures.is_empty() { "601" } else { "301" }, "after {millis} ms");
+        let has_stopped = failures.iter().any(|(_, why)| why.contains("Two histories"));
+        assert_eq!(rows, if has_stopped { "301" } else { "601" }, "after {millis} ms");
     }
 }
 
@@ -454,7 +473,10 @@ async fn a_better_log_reaches_the_voters_by_a_slow_snapshot() {
     (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
     let mut stage = Stage::with(layout).await;
     stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
-    sleep(SECOND).await;
+    for _ in 0..20 {
+        stage.run("UPDATE threads SET score = score + 1").await;
+        sleep(SECOND / 10).await;
+    }
     let (leaver, disk) = move_a_replica(&stage, 0).await;
     holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
     stage.fleet.swap_disk(leaver, disk);
