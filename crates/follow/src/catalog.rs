@@ -57,11 +57,9 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
 
 /// The same without any copy, and so without any cache in use.
 pub fn emptied(catalog: &Catalog) -> SqlResult<Catalog> {
+    upstream_of(catalog)?;
     let mut next = catalog.clone();
-    upstream_mut(&mut next)?.tables.clear();
-    next.tables.retain(|_, table| table.hidden);
-    next.caches.clear();
-    next.drop_unused_sources();
+    next.drop_copies();
     Ok(next)
 }
 

@@ -26,6 +26,7 @@ pub struct NotedLoss {
 
 impl Catalog {
     /// This catalog with every source to be filled again, and no read or plan that relies on a `UNIQUE`.
+    /// Tables that are copies of a PostgreSQL's are copied again.
     pub fn after_loss(&self) -> Catalog {
         let sources = Vec::from_iter(self.sources.keys().copied());
         let mut catalog = self.with_sources_renewed(&sources).unwrap_or_else(|| self.clone());
@@ -36,6 +37,7 @@ impl Catalog {
             catalog.texts.constraints.insert(place("duplicates"), String::new());
             catalog.doubt_plans();
         }
+        catalog.disown_copies();
         catalog
     }
 

@@ -4,10 +4,11 @@
 //! What was asked for is kept here, and so outlives whatever takes a cache out of use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Secret, TableId};
+use crate::{Catalog, Secret, TableId};
 
 /// The PostgreSQL that a cluster follows, and which of its tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +40,26 @@ impl Upstream {
     /// Names the running server that the follower last read.
     pub fn incarnation(&self) -> &str {
         self.fingerprint.split('/').next().unwrap_or_default()
+    }
+}
+
+impl Catalog {
+    /// Lets go of every copy of a PostgreSQL's tables, and so takes every cache of those out of use.
+    pub fn drop_copies(&mut self) {
+        let Some(upstream) = &mut self.upstream else { return };
+        Arc::make_mut(upstream).tables.clear();
+        self.tables.retain(|_, table| table.hidden);
+        self.caches.clear();
+        self.drop_unused_sources();
+    }
+
+    /// The same for copies that no longer agree with the position. Any follower loses its term, and the
+    /// next finds no lineage to go on with.
+    pub(crate) fn disown_copies(&mut self) {
+        self.drop_copies();
+        if let Some(upstream) = self.upstream.as_mut().map(Arc::make_mut) {
+            (upstream.term, upstream.lineage) = (0, String::new());
+        }
     }
 }
 

@@ -1,5 +1,8 @@
 //! The copies hold one prefix of one history, whatever becomes of the follower or of PostgreSQL.
 
+use std::fs;
+use std::process::Command;
+
 use tokio_postgres::SimpleQueryMessage;
 use tributary_testkit::Postgres;
 
@@ -82,6 +85,32 @@ async fn a_postgresql_that_is_put_back_is_copied_again_and_one_that_restarts_is_
         run(&admin, "SELECT pg_switch_wal()").await;
         pair.cluster.up();
         agree(&pair).await;
+    }
+}
+
+/// Each node has the only replicas of its shards, and goes back in turn. The position is not on all.
+#[tokio::test]
+async fn a_shard_that_has_lost_writes_is_copied_again() {
+    const SUM: &str = "SELECT sum(n) FROM t";
+    let pair = Pair::prepare(3, "").await;
+    let (cluster, url) = (&pair.cluster, pair.upstream_url("follower"));
+    succeed(cluster.up_command().args(["--follow", &url, "--shards", "6", "--replicas", "1"]));
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0);
+                 INSERT INTO t SELECT generate_series(1, 100)";
+    run(&pair.through(0, "app").await, &format!("{table}; CREATE CACHE c AS {SUM}")).await;
+    pair.agree(&pair.through(0, "app").await, SUM).await;
+    for node in 0..3 {
+        let disk = cluster.describe(node, "data_dir");
+        cluster.down();
+        succeed(Command::new("cp").args(["-a", &disk, &format!("{disk}.old")]));
+        cluster.up();
+        run(&pair.direct("app").await, "UPDATE t SET n = n + 1").await;
+        pair.agree(&pair.through(0, "app").await, SUM).await;
+
+        cluster.down();
+        fs::remove_dir_all(&disk).and_then(|()| fs::rename(format!("{disk}.old"), &disk)).unwrap();
+        succeed(cluster.up_command().env("TRIBUTARY_ACCEPT_DATA_LOSS", "true"));
+        pair.agree(&pair.through(0, "app").await, SUM).await;
     }
 }
 
