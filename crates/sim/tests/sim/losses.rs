@@ -290,6 +290,23 @@ async fn the_other_shards_can_be_copied_out_when_one_has_no_disk_left() {
     }
 }
 
+/// Every start under the flag takes a shard to a far later term, which blank disks know nothing of.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_starts_again_empty_after_earlier_losses_has_all_its_nodes_come_up() {
+    let mut stage = Stage::with(Layout { nodes: 7, shards: 3, ..Layout::default() }).await;
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    for _ in 0..4 {
+        let fleet = &stage.fleet;
+        fleet.members().into_iter().for_each(|node| fleet.kill(node));
+        fleet.members().into_iter().for_each(|node| fleet.boot(node));
+        timeout(LONG, fleet.until_healthy()).await.unwrap();
+    }
+    stage.forget_epoch();
+    stage.run(FILL).await;
+    let lost = holders(&stage, ShardId(1));
+    empty_and_salvage(stage, lost).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_last_disk_can_be_copied_out_when_the_sequencer_has_none_left() {
     let stage = Stage::with(Layout { nodes: 4, ..Layout::default() }).await;
