@@ -510,3 +510,78 @@ These scripts ran on `e1dfe1e`, and found no lost write, wrong answer or crash:
 
 Three earlier runs had faults of their own. Seed 1 of the lists used a `numeric` `NaN`, which Tributary refuses, so its tables differed from PostgreSQL's. In 45001 and 45002 (with 64 KiB for caches) a query divided by zero
 and ended each snapshot before its reads were compared with each other; all else in those two was right. The relay to a PostgreSQL was only read.
+
+## `873faef`
+
+A release build, with new seeds, by a sixth checker who had written none of the server. **Of 23 runs, 20 kept every promise that they judge.** The other three ran out of CPU, as explained below,
+and none showed a lost write or a wrong answer. No seed was repeated. Three ran at a time on eight cores, beside compilers and the scripts below. The outside checker was mended as before.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 45101 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 31 | kept |
+| outside | 45102 | 5 | 45 | `--search` | 31 | kept |
+| history | 45103 | 3 | 45 | `--follow --joins --foreign-keys` | 31 | kept |
+| history | 45104 | 12 | 45 | `--traps --foreign-keys` | 97 | **Heals, Enough** |
+| outside | 45105 | 1 | 30 | `--search --faults proc,io,power` | 187 | kept |
+| history | 45106 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 198 | kept |
+| history | 45107 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 260 | kept |
+| outside | 45108 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 253 | kept |
+| history | 45109 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 255 | kept |
+| history | 45110 | 5 | 45 | `--follow --joins --fault storm` | 230 | kept |
+| outside | 45111 | 12 | 40 | `--search` | 211 | kept |
+| history | 45112 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 195 | kept |
+| history | 45113 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 168 | kept |
+| outside | 45114 | 3 | 40 | `--search --rude` | 154 | kept |
+| history | 45115 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 142 | **Enough** |
+| history | 45116 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 191 | kept |
+| history | 45117 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 220 | kept |
+| outside | 45118 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 226 | kept |
+| history | 45119 | 3 | 30 | `--follow --joins --fault cut-postgres` | 238 | kept |
+| history | 45120 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 228 | kept |
+| history | 45121 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 229 | kept |
+| history | 45122 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 216 | kept |
+| history | 45123 | 40 | 60 | `--joins` | 172 | **Did not start** |
+
+Freshness was at most 96 ms at p99, and 117 ms in front of a PostgreSQL. Writes resumed within 1.26 s of the loss of a node, and within 1.77 s in front of a PostgreSQL. All 22 backups succeeded, and were right.
+
+- **Seed 45104** began no fault, since one of the two writers of the trap `truncate` got no write through in 120 s. A write of one row took 0.25 s, so each transaction with a `TRUNCATE` took about 6 s, and the next followed at once.
+  Of those 19, 17 were refused. The writers that waited for them were refused too, as they may be.
+- **Seed 45115** made none of the two truncations that it needs. It tried nine, which took 3.6 to 10 s each, and four of them met a shard without a majority. It kept every other promise.
+- **Seed 45123** never got past `init`. An odd seed sends all that nodes say through proxies in the checker, on two threads, and a proxy ends at the first connection that it cannot accept. On 40 nodes they need
+  10,000 of the 20,000 descriptors that a process may have here. With 24 busy loops on the same cores, no node had joined after 48 s, and the checker held up to 19,500 (45129). Without proxies, all 40 served beside those loops (45130).
+  So the checker most likely ran out of descriptors, which the failed run did not record. Those two runs were cut off then, and not judged.
+
+To see whether `TRUNCATE` had become easier to starve, debug builds of `7cc4fff` and `873faef` ran side by side with twelve busy loops, twice (45132 and 45134: 5 nodes, 45 s, `--fault none --foreign-keys --joins --migrations`).
+They committed 36 of 41 truncations and 41 of 46, and all four runs kept every promise. The three failed runs' options then ran once each, with new seeds and no other work on their cores:
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 45124 | 12 | 45 | `--traps --foreign-keys` | 68 | kept |
+| history | 45125 | 40 | 60 | `--joins` | 42 | kept |
+| history | 45127 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 68 | kept |
+
+### Aimed by hand at `873faef`
+
+These aim at what had changed since `7cc4fff`, and at how those changes meet. Most compare cached and indexed queries with what scans of the same snapshot give, under writes and DDL.
+*Eager* is a debug build that mends indexes at random, 50 entries to a step, computes most results afresh, and hardly waits for a pull.
+
+| seed | nodes | what | verdict |
+| --- | --- | --- | --- |
+| 45206 | 7 | a loss accepted in front of a PostgreSQL, of the shard with the follower's position | kept |
+| 45210 | 7 | the same, of another shard | **A cached sum was wrong for good.** [Fixed](bugs/a-loss-left-followed-copies-wrong.md), and then right with this seed |
+| 45233 twice, 45234, 45235 | 7 | with that fix, 17 such losses under writes, each with a kill as the cluster recovered | every answer was right. In all but 45235, **two nodes never came up** after the fourth loss. [Fixed](bugs/a-second-loss-kept-nodes-recovering.md) |
+| | 7 | a shard's three disks emptied, with no PostgreSQL: seven times after at most one earlier start under the flag, and once after four | the last showed that same bug |
+| 45203, 45204, 45205 | 3, 5, 1 | 8 accepted losses, with old, empty and missing disks or logs; six with DDL, splits and kills. Then each `UNIQUE` value, a restart, and a backup and restore | kept |
+| 45213 | 5 | eager: 3 more of those | kept |
+| 45211, 45212 | 3, 5 | eager: 21,400 comparisons and 27,100 sums over lists, beside 467 spares, 35,400 refills, and 33 kills, pauses, splits or emptied disks | kept |
+| 45141 | 5 | eager: the outside checker, 60 s, `--search` | kept |
+| 45142 | 3 | eager: the history check, 60 s, `--joins --traps sum,search` | kept |
+| 45231 | 3 | a shard away while over 2 GiB of changes passed, so that the release build had to restore an index | kept |
+| 45232 | 4 | 22,316 reads, cached or not, beside 65 large `TRUNCATE`s | kept. Only reads in snapshots were refused |
+| 45201 | 1 | 40 kills or stops, many during a split. In 26, the `store`, the `raft` or a mark was then old, empty or missing | it had every row, or did not serve until the right part was put back |
+| | 1, 3 | every `store` missing, and `init` run | the nodes stopped, and had every row once it was put back |
+| 45202 | 1, 3 | 12 clusters, all killed before, during and just after `init` | kept |
+| 45226 | 1 | costly statements and new clients on a polling node, three times | kept. No thread stayed confined |
+| 45221, 45222, 45224, 45225 | 1 to 5 | `cad0be8` stopped under load and a split, and this build started on its directories | kept. The first two then failed by the script's own mistake: it loaded a dump into Tributary, which refuses `ADD IDENTITY` |
+| 45227 to 45230 | 1 to 7 | the same from `7cc4fff`, twice after it had accepted a loss | kept |
+| 45223 | 5 | the same from `cad0be8`, after it had accepted a loss | **Indexes still disagreed with their tables.** That version kept no record of a loss, so no later one can know of it. Its runbook said to copy the tables out, and [operations](../docs/operations.md#rolling-restart) now does too |
