@@ -569,7 +569,7 @@ These aim at what had changed since `7cc4fff`, and at how those changes meet. Mo
 | --- | --- | --- | --- |
 | 45206 | 7 | a loss accepted in front of a PostgreSQL, of the shard with the follower's position | kept |
 | 45210 | 7 | the same, of another shard | **A cached sum was wrong for good.** [Fixed](bugs/a-loss-left-followed-copies-wrong.md), and then right with this seed |
-| 45233 twice, 45234, 45235 | 7 | with that fix, 17 such losses under writes, each with a kill as the cluster recovered | every answer was right. In all but 45235, **two nodes never came up** after the fourth loss. [Fixed](bugs/a-second-loss-kept-nodes-recovering.md) |
+| 45233 twice, 45234, 45235 | 7 | with that fix, 17 such losses under writes, each with a kill as the cluster recovered | every answer was right. In all but 45235, **two nodes never came up** after the fourth loss. [Fixed](bugs/a-second-loss-kept-nodes-recovering.md), and both seeds then recovered five times |
 | | 7 | a shard's three disks emptied, with no PostgreSQL: seven times after at most one earlier start under the flag, and once after four | the last showed that same bug |
 | 45203, 45204, 45205 | 3, 5, 1 | 8 accepted losses, with old, empty and missing disks or logs; six with DDL, splits and kills. Then each `UNIQUE` value, a restart, and a backup and restore | kept |
 | 45213 | 5 | eager: 3 more of those | kept |
