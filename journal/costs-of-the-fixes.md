@@ -1,7 +1,20 @@
 # What the fixes since `cad0be8` cost
 
 Searching writes, row locks and `REPEATABLE READ` now take about a millisecond more, and an upgrade needs all nodes stopped. Each [bug's file](bugs) has its own cost; this page gathers those
-that most users will meet. **Throughput has not been measured again**, and the profile that guides release builds is still that of `cad0be8`.
+that most users will meet. Throughput and the p99 of writes did not change by more than runs differ.
+
+## Throughput
+
+`tributary bench --generator-cores 14 --duration 20 --check-keys 3000`, each commit with its own generator and a profile of its own code. They took turns on an idle 32-core virtual machine, and these are all the runs.
+
+| | `cad0be8` | `13f548e` |
+| --- | --- | --- |
+| reads/s/core | 25,540, **22,249**, 11,067 | 23,168, **22,716**, 21,362 |
+| write p99, ms | 28.1, **23.2**, 20.9 | 20.5, 22.1, **21.2** |
+| hits, % | 87.4, 87.3, 87.1 | 87.1, 86.8, 87.1 |
+| stale or wrong answers | 0 | 0 |
+
+In the third run of `cad0be8` the machine's CPUs waited 52 s for their host, and under 2 s in every other. Without that run, the later commit's mean is 6% lower, and the ranges still overlap.
 
 ## Time
 
@@ -51,7 +64,9 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
   They take [one more round trip](bugs/p9-cutoffs-named-no-clock.md) just after the sequencer's election. One across shards [gets `40001` at once](bugs/z1-a-lost-shard-stopped-the-others.md) when one of them is lost.
 - An index that lagged [takes twice the room](bugs/x50-a-lagging-index-took-its-caches-keys.md) while it is mended. Beside `--cache-memory`, a node may hold 32 MiB of
   [shared lookups](bugs/k20-herd-in-lists-that-cannot-be-split.md) and 128 MiB of [changes for a slow maintainer](bugs/k5-keys-left-a-starved-node.md).
-- On an overloaded node, [a client that has just joined](bugs/x13-a-crash-churned-the-survivors.md) waits up to four times as long as it did.
+- On an overloaded node, [clients that have just joined](bugs/x13-a-crash-churned-the-survivors.md) wait up to four times as long as they did, if they are the most. A busy worker keeps to its share of the cores:
+  beside two programs that never sleep, a p99 rose from 1.4–3.2 ms to 4.7–5.3, and a fifth fewer costly statements finished.
+- A read that [a rebuild overtakes](bugs/x55-reads-under-way-got-40001.md) is tried for two seconds before it gets `40001`.
 - DDL and `COPY` [obey a `statement_timeout`](bugs/ddl-and-copy-ignored-the-timeout.md) that the client has set. A backup that cannot succeed [takes minutes to say so](bugs/backups-failed-in-storms.md).
 
 ## Formats
