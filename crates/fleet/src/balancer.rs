@@ -16,6 +16,9 @@ use crate::{Config, Splitting, placement};
 
 /// How often placement is reconsidered for what shards weigh, and a split may start.
 const WEIGH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a drained node may be down before it is retired, which ends it and its clients' sessions.
+/// One that is running has by then come back, or knows that it is cut off.
+const RETIRE_AFTER: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Balancer {
     rebuild_after: Duration,
@@ -24,12 +27,15 @@ pub(crate) struct Balancer {
     /// The last input for which the placement found nothing to do.
     planned: Option<(Arc<Membership>, BTreeSet<NodeId>)>,
     next_weighing: Instant,
+    /// Since when the membership has shown each node as down. Before that it could not object.
+    shown_down: BTreeMap<NodeId, Instant>,
 }
 
 impl Balancer {
     pub fn new(&Config { rebuild_after, splitting, .. }: &Config) -> Balancer {
         let (growth, next_weighing) = (Growth::default(), Instant::now());
-        Balancer { rebuild_after, splitting, growth, planned: None, next_weighing }
+        let shown_down = BTreeMap::new();
+        Balancer { rebuild_after, splitting, growth, planned: None, next_weighing, shown_down }
     }
 }
 
@@ -44,6 +50,8 @@ impl Placer for Balancer {
         down_since: &BTreeMap<NodeId, Instant>,
         now: Instant,
     ) -> Vec<Amendment> {
+        self.shown_down.retain(|node, shown| down_since.get(node).is_some_and(|it| it <= shown));
+        down_since.keys().for_each(|node| _ = self.shown_down.entry(*node).or_insert(now));
         let lost = down_since.iter().filter(|(_, since)| now - **since >= self.rebuild_after);
         let lost: BTreeSet<_> = lost.map(|(node, _)| *node).collect();
         if now >= self.next_weighing {
@@ -58,9 +66,11 @@ impl Placer for Balancer {
         if self.planned.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, membership) && it.1 == lost) {
             return Vec::new();
         }
-        let amendments = placement::plan(membership, &lost, &self.growth.weights(membership));
-        amendments.iter().for_each(|amendment| tracing::info!(?amendment, "placement"));
+        let mut amendments = placement::plan(membership, &lost, &self.growth.weights(membership));
         self.planned = amendments.is_empty().then(|| (membership.clone(), lost));
+        let is_gone = |node| self.shown_down.get(&node).is_some_and(|it| now - *it >= RETIRE_AFTER);
+        amendments.retain(|it| !matches!(*it, Amendment::Retire(node) if !is_gone(node)));
+        amendments.iter().for_each(|amendment| tracing::info!(?amendment, "placement"));
         amendments
     }
 }

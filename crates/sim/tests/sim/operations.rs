@@ -117,6 +117,42 @@ async fn a_drained_node_that_has_set_its_disk_aside_takes_no_replicas() {
     }
 }
 
+/// Cuts a drained node off until the sequencer has all but given up on it, or has just done so.
+async fn expect_to_outlast_short_cuts(latency: Duration) {
+    let stage = Stage::with(Layout { nodes: 6, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+    tributary_fleet::drain(&operator, &fleet.address(0), NodeId(6)).await.unwrap();
+    (0..5).for_each(|node| fleet.slow_disk(node, latency));
+    let mut was_down = false;
+    for millis in (600..1500).step_by(50) {
+        fleet.network.isolate(&fleet.address(5));
+        sleep(Duration::from_millis(millis)).await;
+        fleet.network.heal();
+        for _ in 0..1000 {
+            was_down |= !fleet.membership().unwrap().is_live(NodeId(6));
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(fleet.network.failures(), [], "after a cut of {millis} ms");
+    }
+    assert!(was_down);
+    (0..5).for_each(|node| fleet.slow_disk(node, Duration::ZERO));
+    insert(&stage, 5).await;
+    fleet.kill(5);
+    sleep(Duration::from_secs(3)).await;
+    assert!(fleet.membership().unwrap().node(NodeId(6)).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_that_is_cut_off_for_a_moment_goes_on_serving() {
+    expect_to_outlast_short_cuts(Duration::ZERO).await;
+}
+
+/// It cannot object to being called down until that is committed.
+#[tokio::test(start_paused = true)]
+async fn a_slow_sequencer_gives_a_drained_node_as_long_to_come_back() {
+    expect_to_outlast_short_cuts(Duration::from_secs(2)).await;
+}
+
 /// The node dies as a learner, and the move to it is called off.
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_as_a_drain_ends_leaves_nobody_waiting_for_that_node() {
