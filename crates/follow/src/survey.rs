@@ -26,6 +26,8 @@ pub struct Probe {
     pub flushed: Lsn,
     /// Changes if the publication is dropped, or what it publishes is altered.
     pub publication: String,
+    /// The publication's, which holds the [roll](crate::freshness::Roll).
+    pub comment: String,
     pub fingerprint: String,
 }
 
@@ -85,10 +87,10 @@ impl Surveyor {
         let names: Vec<_> = tables.iter().map(|name| literal(name)).collect();
         let sql =
             format!("EXECUTE {what}(ARRAY[{}]::name[], {})", names.join(","), self.publication);
-        let [snapshot, inserted, flushed, publication, fingerprint, rest] =
+        let [snapshot, inserted, flushed, publication, comment, fingerprint, rest] =
             self.connection.query_one(&sql).await?;
         let (snapshot, inserted, flushed) =
             (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
-        Ok((Probe { snapshot, inserted, flushed, publication, fingerprint }, rest))
+        Ok((Probe { snapshot, inserted, flushed, publication, comment, fingerprint }, rest))
     }
 }

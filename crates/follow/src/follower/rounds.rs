@@ -29,6 +29,7 @@ use super::superseded;
 use super::tables::Tables;
 use crate::catalog;
 use crate::freshness::LEASE;
+use crate::freshness::Roll;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
@@ -55,6 +56,8 @@ pub struct Follower {
     node: Arc<Node>,
     surveyor: Surveyor,
     publication: String,
+    /// On the publication, as it was last probed.
+    comment: String,
     stream: Stream,
     slot: Slot,
     /// As the shards have it.
@@ -96,6 +99,7 @@ impl Follower {
             barriers: Barriers::open(&node.desk),
             backlog: Backlog::new(position.mark.clone(), pending, now),
             slot: Slot::new(),
+            comment: String::new(),
             reconciled: None,
             must_unpublish: false,
             last_probe: None,
@@ -248,6 +252,7 @@ impl Follower {
                 let probe = promptly(self.surveyor.probe(&names)).await?;
                 if probe.fingerprint == upstream.fingerprint
                     && probe.publication == self.publication
+                    && probe.comment == self.comment
                 {
                     return Ok((probe, catalog));
                 }
@@ -256,6 +261,11 @@ impl Follower {
             if probe.publication != self.publication {
                 return Err(SqlError::refused("the publication was altered or dropped"));
             }
+            // Starting again makes a new term, at which every node checks the roll.
+            if !Roll::parse(&probe.comment).includes(&Roll::parse(&self.comment)) {
+                return Err(SqlError::refused("the comment on the publication was altered"));
+            }
+            self.comment.clone_from(&probe.comment);
             if let Some(catalog) = self.reconcile(&catalog, &probe, &survey).await? {
                 return Ok((probe, catalog));
             }

@@ -26,12 +26,14 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch, LONGEST_DISSENT};
 use tributary_host::Host;
+use tributary_schema::Server;
 
 use self::cacheless::Cacheless;
 use self::outage::Outage;
 pub use self::outage::Withheld;
 use self::register::Register;
 use self::roll::Enrolment;
+pub(crate) use self::roll::Roll;
 use crate::messages::Barrier;
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
@@ -90,7 +92,7 @@ impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
         let (covered, epoch, register, outage, cacheless) = Default::default();
         let started = Instant::now();
-        let roll = Enrolment::new(cluster.newest(), cluster.catalog().upstream.is_some());
+        let roll = Enrolment::new(cluster.newest(), cluster.catalog().version > 0);
         let inner =
             Inner { host, cluster, started, covered, epoch, register, outage, cacheless, roll };
         Freshness(Arc::new(inner))
@@ -146,9 +148,9 @@ impl Freshness {
         self.epoch_after(moment)
     }
 
-    /// Returns once no node's caches can hide what has been committed: because they show it, or
-    /// because they have stopped being read. If it fails, the commit must not be acknowledged.
-    pub async fn await_everywhere(&self) -> Result<(), Withheld> {
+    /// Returns once no node's caches can hide what has been committed on `server`: because they show it,
+    /// or because they have stopped being read. If it fails, the commit must not be acknowledged.
+    pub async fn await_everywhere(&self, server: &Server) -> Result<(), Withheld> {
         self.note_reply();
         let committed = self.now();
         // Settling leaves behind a node that has stalled or is cut off, whose lease may still run.
@@ -161,7 +163,7 @@ impl Freshness {
             _ = timeout(LEASE, shown_by_all) => {}
             () = self.until_no_lease_is_held() => {}
         }
-        self.keep_promises(committed).await
+        self.keep_promises(committed, server).await
     }
 
     /// Returns once the caches show all that has been committed by now, which may be never.
@@ -236,15 +238,18 @@ impl Freshness {
 mod tests {
     use std::sync::atomic::AtomicBool;
 
-    use tributary_schema::{Catalog, Server, Tls, Wanted};
+    use tributary_schema::{Catalog, Tls, Wanted};
     use tributary_shard::testing::{Setup, TestCluster, TestNode};
 
     use super::*;
 
-    fn with_a_cache(catalog: &Catalog) -> Catalog {
+    fn nowhere() -> Server {
         let (host, port, database, user, password) = Default::default();
-        let server = Server { host, port, database, user, password, tls: Tls::Disable };
-        let mut catalog = crate::catalog::begin(catalog, server);
+        Server { host, port, database, user, password, tls: Tls::Disable }
+    }
+
+    fn with_a_cache(catalog: &Catalog) -> Catalog {
+        let mut catalog = crate::catalog::begin(catalog, nowhere());
         let (sql, tables, problem) = Default::default();
         let upstream = Arc::make_mut(catalog.upstream.as_mut().unwrap());
         upstream.caches.insert("c".into(), Wanted { sql, tables, problem });
@@ -285,7 +290,7 @@ mod tests {
 
         // No ping is sent here, so the commit also waits for a verdict on PostgreSQL.
         let began = Instant::now();
-        nodes[0].await_everywhere().await.unwrap();
+        nodes[0].await_everywhere(&nowhere()).await.unwrap();
         assert!(began.elapsed().as_millis() < 900, "{:?}", began.elapsed());
     }
 }

@@ -103,10 +103,11 @@ impl Promises {
 
 impl Promise {
     /// Whether what its maker may have forgotten is shown by a node whose last promises from all ran
-    /// out `unvouched` ago. A barrier would not do: an earlier process may have gone on after it.
-    fn suffices(&self, unvouched: Duration) -> bool {
+    /// out `unvouched` ago, if it has had any in this outage. A barrier would not do: an earlier
+    /// process may have gone on after it.
+    fn suffices(&self, unvouched: Option<Duration>) -> bool {
         // Clocks run at slightly different rates, which adds up in a long outage.
-        self.uptime.is_none_or(|uptime| unvouched < uptime - uptime / 100)
+        self.uptime.is_none_or(|uptime| unvouched.is_some_and(|it| it < uptime - uptime / 100))
     }
 }
 
@@ -124,7 +125,11 @@ impl Freshness {
     ///
     /// An outage that begins under load always catches some commit on its way to the caches. To
     /// acknowledge that would stop all reads. Its session has lost PostgreSQL anyway, so it is ended.
-    pub(super) async fn keep_promises(&self, committed: LocalTime) -> Result<(), Withheld> {
+    pub(super) async fn keep_promises(
+        &self,
+        committed: LocalTime,
+        server: &Server,
+    ) -> Result<(), Withheld> {
         let Outage { is_reached, is_lost, promises, .. } = &self.0.outage;
         let is_shown = || self.covered() > committed;
         let verdict = async {
@@ -145,7 +150,7 @@ impl Freshness {
         if !left.is_zero() {
             sleep(left).await;
         }
-        if is_shown() { Ok(()) } else { self.confirm_membership(committed).await }
+        if is_shown() { Ok(()) } else { self.confirm_membership(committed, server).await }
     }
 
     fn members(&self) -> Vec<NodeId> {
@@ -187,7 +192,8 @@ impl Freshness {
             let address = cluster.membership().address(*id).cloned().ok_or(())?;
             let question = AskPromise { members: members.clone() };
             let promise = host.call(&address, question, LEASE).await.ok().flatten();
-            let unvouched = self.now().since(LocalTime(outage.agreed_until.load(Acquire)));
+            let agreed_until = outage.agreed_until.load(Acquire);
+            let unvouched = (agreed_until > 0).then(|| self.now().since(LocalTime(agreed_until)));
             let Promise { epoch, .. } = promise.filter(|it| it.suffices(unvouched)).ok_or(())?;
             cluster.wait_settled(epoch).await;
             self.0.epoch.fetch_max(epoch.0, Release);
@@ -288,9 +294,16 @@ mod tests {
     fn a_node_that_joins_in_an_outage_is_believed_if_the_rest_agreed_when_it_started() {
         let promise = Promises::default().offer(NEVER, Epoch(0), Some(3 * LEASE)).unwrap();
         // The last promises still hold, or ran out after it started.
-        assert!(promise.suffices(Duration::ZERO) && promise.suffices(2 * LEASE));
+        assert!(promise.suffices(Some(Duration::ZERO)) && promise.suffices(Some(2 * LEASE)));
         // Before it started, it may have acknowledged what nobody vouches for.
-        assert!(!promise.suffices(3 * LEASE) && !promise.suffices(4 * LEASE));
+        assert!(!promise.suffices(Some(3 * LEASE)) && !promise.suffices(Some(4 * LEASE)));
+        assert!(!promise.suffices(None));
+    }
+
+    #[test]
+    fn a_node_that_answers_for_its_past_is_always_believed() {
+        let promise = Promises::default().offer(NEVER, Epoch(7), None).unwrap();
+        assert!(promise.suffices(Some(Duration::MAX)) && promise.suffices(None));
     }
 
     #[test]

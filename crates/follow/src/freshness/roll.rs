@@ -8,7 +8,10 @@
 //! this process is a member. The rest do without a process only once they have struck it off the roll,
 //! and a barrier has then passed. That barrier shows all that it ever acknowledges.
 //!
-//! Invariant: whoever is struck off stays so, for as long as the copies' lineage lasts.
+//! PostgreSQL may lose the comment, to a restore or to an administrator. Either begins a new term of the
+//! follower, and at each term every node makes sure that the roll still has what it wrote.
+//!
+//! Invariant: no node takes a process back onto the roll, unless the sequencer says that it is a member.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,13 +20,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tributary_epoch::{Epoch, NodeId};
-use tributary_schema::Server;
+use tributary_schema::{Server, Upstream};
 use tributary_upstream::{Connection, literal};
-use tributary_value::SqlResult;
+use tributary_value::{SqlError, SqlResult};
 
 use super::outage::is_outage;
 use super::{Freshness, Inner, LEASE, LocalTime, SHORT_WAIT, Withheld};
-use crate::{slot_name, upstream_of};
+use crate::slot_name;
 
 /// For a word from the sequencer or from PostgreSQL. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,13 +39,24 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Who is struck off.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Roll {
+pub struct Roll {
     retired: BTreeSet<NodeId>,
     /// The epoch at which each node last started. That strikes off its earlier processes.
     started: BTreeMap<NodeId, Epoch>,
 }
 
 impl Roll {
+    /// Any other comment strikes off nobody.
+    pub fn parse(comment: &str) -> Roll {
+        serde_json::from_str(comment).unwrap_or_default()
+    }
+
+    /// Whether it strikes off all that `other` does.
+    pub fn includes(&self, other: &Roll) -> bool {
+        self.retired.is_superset(&other.retired)
+            && other.started.iter().all(|(node, started)| self.started.get(node) >= Some(started))
+    }
+
     fn admits(&self, node: NodeId, started: Epoch) -> bool {
         !self.retired.contains(&node) && self.started.get(&node).is_none_or(|it| *it <= started)
     }
@@ -61,14 +75,14 @@ impl Roll {
              WHERE classoid = 'pg_publication'::regclass AND pubname = '{publication}'"
         );
         let comment = connection.query_row(&sql).await?;
-        Ok(comment.and_then(|[it]| serde_json::from_str(&it).ok()).unwrap_or_default())
+        Ok(comment.map(|[it]| Roll::parse(&it)).unwrap_or_default())
     }
 }
 
 /// What this process knows of the roll.
 pub struct Enrolment {
-    started: Epoch,
-    /// Whether the cluster was following then, so that an earlier process may have had this name.
+    started: Mutex<Epoch>,
+    /// Whether the cluster may have followed before then, and an earlier process have had this name.
     has_past: bool,
     struck: Mutex<Option<Struck>>,
     /// The roll admitted this process at some time after this. It is locked while the roll is read.
@@ -78,19 +92,23 @@ pub struct Enrolment {
 impl Enrolment {
     pub fn new(started: Epoch, has_past: bool) -> Enrolment {
         let (struck, admitted) = Default::default();
-        Enrolment { started, has_past, struck, admitted }
+        Enrolment { started: Mutex::new(started), has_past, struck, admitted }
     }
 
-    fn note_struck(&self, lineage: &str, retired: usize, now: LocalTime) {
+    fn note_struck(&self, Upstream { lineage, term, .. }: &Upstream, count: usize, now: LocalTime) {
         let mut struck = self.struck.lock();
-        let earlier = struck.take().filter(|it| it.lineage == lineage).map_or(now, |it| it.earlier);
-        *struck = Some(Struck { lineage: lineage.into(), earlier, retired: (retired, now) });
+        let old = struck.take().filter(|it| it.lineage == *lineage);
+        let earlier = old.as_ref().map_or(now, |it| it.earlier);
+        let retired = old.map(|it| it.retired).filter(|it| it.0 == count).unwrap_or((count, now));
+        *struck = Some(Struck { lineage: lineage.clone(), term: *term, earlier, retired });
     }
 }
 
 /// What this process has made sure of. Another lineage may come with another roll.
 struct Struck {
     lineage: String,
+    /// The follower's, when this was last checked.
+    term: u64,
     /// Since when its earlier processes have been struck off.
     earlier: LocalTime,
     /// How many retired nodes are, and since when.
@@ -99,39 +117,48 @@ struct Struck {
 
 impl Freshness {
     /// Fails unless this process was still a member at some time after it had `committed`.
-    pub(super) async fn confirm_membership(&self, committed: LocalTime) -> Result<(), Withheld> {
-        let cluster = &self.0.cluster;
-        let by_sequencer = async {
-            cluster.confirmed().await.is_ok()
-                && cluster.membership().node(cluster.node_id()).is_some()
-        };
+    pub(super) async fn confirm_membership(
+        &self,
+        committed: LocalTime,
+        server: &Server,
+    ) -> Result<(), Withheld> {
         let by_roll = async {
-            if !cluster.is_cut_off() {
+            if !self.0.cluster.is_cut_off() {
                 sleep(SHORT_WAIT).await;
             }
-            self.is_on_the_roll(committed).await
+            self.is_on_the_roll(committed, server).await
         };
         tokio::select! {
             biased;
-            Ok(true) = timeout(PATIENCE, by_sequencer) => Ok(()),
+            Ok(true) = timeout(PATIENCE, self.is_member()) => Ok(()),
             Ok(true) = timeout(PATIENCE, by_roll) => Ok(()),
             else => Err(Withheld),
         }
     }
 
+    /// By the word of the sequencer, which does not answer a process that has been replaced.
+    async fn is_member(&self) -> bool {
+        let cluster = &self.0.cluster;
+        cluster.confirmed().await.is_ok() && cluster.membership().node(cluster.node_id()).is_some()
+    }
+
     /// One reading does for all earlier commits, and those of a node that is cut off wait a second
     /// anyway. So it opens about one connection a second.
-    async fn is_on_the_roll(&self, committed: LocalTime) -> bool {
+    async fn is_on_the_roll(&self, committed: LocalTime, server: &Server) -> bool {
         let Inner { cluster, roll, .. } = &*self.0;
         let mut admitted = roll.admitted.lock().await;
         while *admitted <= committed {
             let (asked, catalog) = (self.now(), cluster.catalog());
+            // The catalog has the latest password, but sessions outlive `unfollow`.
+            let server = catalog.upstream.as_ref().map_or(server, |it| &it.server);
             let read = async {
-                let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
+                let mut connection = Connection::open(server).await?;
                 Roll::read(&mut connection, &slot_name(cluster.id())).await
             };
             match read.await {
-                Ok(read) if read.admits(cluster.node_id(), roll.started) => *admitted = asked,
+                Ok(read) if read.admits(cluster.node_id(), *roll.started.lock()) => {
+                    *admitted = asked
+                }
                 Ok(_) => return false,
                 Err(_) => sleep(PAUSE).await,
             }
@@ -179,11 +206,12 @@ impl Freshness {
         let mut pause = PAUSE;
         loop {
             let count = self.count_retired();
+            let checked = self.struck(|it| Some((it.term, it.retired.0)));
             let is_due =
-                (roll.has_past || count > 0) && self.struck(|it| Some(it.retired.0)) != Some(count);
+                |it: &Upstream| (roll.has_past || count > 0) && checked != Some((it.term, count));
             // While the lineage is blank, the publication may be missing.
             let upstream = cluster.catalog().upstream.clone();
-            let Some(upstream) = upstream.filter(|it| is_due && !it.lineage.is_empty()) else {
+            let Some(upstream) = upstream.filter(|it| is_due(it) && !it.lineage.is_empty()) else {
                 sleep(CHECK).await;
                 continue;
             };
@@ -191,7 +219,7 @@ impl Freshness {
             let struck = timeout(PATIENCE, self.strike(&upstream.server, &retired)).await;
             match struck {
                 Ok(Ok(())) => {
-                    roll.note_struck(&upstream.lineage, retired.len(), self.now());
+                    roll.note_struck(&upstream, retired.len(), self.now());
                     pause = PAUSE;
                     self.is_flowing(LEASE).await;
                 }
@@ -209,6 +237,14 @@ impl Freshness {
         let Inner { cluster, roll, .. } = &*self.0;
         let (publication, key) = (slot_name(cluster.id()), cluster.id() as i64);
         let mut connection = Connection::open(server).await?;
+        let (node, mut started) = (cluster.node_id(), *roll.started.lock());
+        let found = Roll::read(&mut connection, &publication).await?;
+        if found.admits(node, started)
+            && found.includes(&Roll::default().with(retired, node, started))
+        {
+            return Ok(());
+        }
+        *roll.struck.lock() = None;
         // Nodes take turns, and one that is paused loses its own.
         let begin = format!(
             "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '2s';
@@ -216,12 +252,24 @@ impl Freshness {
         );
         connection.query(&begin).await?;
         let old = Roll::read(&mut connection, &publication).await?;
-        let new = old.clone().with(retired, cluster.node_id(), roll.started);
+        let mut new = old.clone().with(retired, node, started);
+        if !new.admits(node, started) {
+            // Nobody can write the roll meanwhile. So if this is the member, the roll is of a history
+            // that the cluster has lost, as when its disks are put back.
+            if !self.is_member().await {
+                return Err(SqlError::refused("the comment says that this node is no member"));
+            }
+            started = new.started[&node].next();
+            new.started.insert(node, started);
+            new.retired.remove(&node);
+        }
         if new != old {
             let text = literal(&serde_json::to_string(&new).expect("its keys are numbers"));
             connection.query(&format!("COMMENT ON PUBLICATION {publication} IS {text}")).await?;
         }
-        connection.query("COMMIT").await.map(drop)
+        connection.query("COMMIT").await?;
+        *roll.started.lock() = started;
+        Ok(())
     }
 }
 
@@ -240,5 +288,20 @@ mod tests {
         assert!(!roll.admits(node, Epoch(3)) && !roll.admits(NodeId(4), Epoch(20)));
         assert!(roll.admits(node, Epoch(9)) && roll.admits(node, Epoch(10)));
         assert!(roll.admits(NodeId(1), Epoch(1)));
+    }
+
+    #[test]
+    fn a_roll_includes_only_those_that_it_may_have_grown_from() {
+        let roll = Roll::parse(r#"{"retired":[4],"started":{"2":9}}"#);
+        let others = [
+            (r#"{"retired":[4,5],"started":{"1":3,"2":10}}"#, true),
+            (r#"{"retired":[4],"started":{"2":8}}"#, false),
+            (r#"{"retired":[4],"started":{}}"#, false),
+            (r#"{"retired":[],"started":{"2":9}}"#, false),
+            ("for the caches", false),
+        ];
+        for (comment, is_included) in others {
+            assert_eq!(Roll::parse(comment).includes(&roll), is_included, "{comment}");
+        }
     }
 }

@@ -4,6 +4,8 @@ pg_current_snapshot(),
 pg_current_wal_insert_lsn(),
 pg_current_wal_flush_lsn(),
 (SELECT concat(oid, '.', xmin) FROM pg_publication WHERE pubname = $2),
+(SELECT obj_description(oid, 'pg_publication') FROM pg_publication
+ WHERE pubname = $2 AND has_table_privilege('pg_description', 'SELECT')),
 INCARNATION || '/' || md5(concat_ws('|',
     (SELECT string_agg(concat_ws('.', c.oid, c.xmin,
         (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),

@@ -332,7 +332,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             let (start, is_between_messages) = (self.out.0.len(), self.replies.passing == 0);
             let taken = self.take_replies();
             if std::mem::take(&mut self.is_owed)
-                && let Err(Withheld) = Box::pin(self.freshness().await_everywhere()).await
+                && let Err(Withheld) =
+                    Box::pin(self.freshness().await_everywhere(self.server)).await
             {
                 self.out.take_back(start);
                 self.last_words = None;
