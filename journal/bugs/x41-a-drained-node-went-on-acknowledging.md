@@ -21,12 +21,26 @@ If the rest waited for the word of every node that was ever drained, replacing o
 A node that starts *during* an outage can strike off nobody. It is still believed if all agreed when it started, and no member has reached PostgreSQL since. An earlier process of its
 name could then commit only to a PostgreSQL that is running but cut off from every member, which is [the case that stays open](x40-caches-lacked-acknowledged-commits.md).
 
+**Attempts to break it** found five faults, each with a test in the same file as those below.
+
+| fault | fix | test |
+| --- | --- | --- |
+| A new process that had struck off nobody believed itself, if it had been slow to join. It served an outage without a commit that the machine it replaced had acknowledged. | Such a process is believed only after all nodes have agreed in this outage. | `no_outage_is_served_by_a_machine_that_could_not_strike_off_the_one_it_replaced` |
+| An administrator's own comment erased the roll for good. So could putting PostgreSQL back to a snapshot. | Each node checks the roll whenever the follower starts, and the follower starts again if the roll has shrunk. | `a_roll_that_is_lost_to_another_comment_is_written_again` |
+| A process that started between `unfollow` and `follow` never struck off the one before it. | It does so unless the catalog was still new when it started. | `a_machine_that_is_replaced_between_two_followings_acknowledges_no_commit` |
+| After `unfollow`, a node that was cut off had no PostgreSQL to ask, and ended each session that committed. | It asks the session's. | `a_session_that_outlives_the_following_commits_through_the_last_node` |
+| Epochs go back with the cluster's disks, and the roll then refused a member that was cut off. | A process that the sequencer confirms puts itself back, above every earlier one. That is the one entry that is ever taken back. | `a_member_is_not_held_to_the_roll_of_a_history_that_is_lost` |
+
+From the loss of the comment until it is written again, a process that was struck off is admitted. Its commit is hidden only if the rest also lose PostgreSQL before the next barrier.
+Two clusters on one database, an event trigger that logs the `COMMENT`, and a PostgreSQL that was put back to a snapshot did no harm.
+
 **Test.** In `crates/tributary/tests/process/follow/roll.rs`: `a_node_that_is_drained_while_it_is_cut_off_acknowledges_no_commit`,
 `a_machine_that_is_replaced_while_it_is_cut_off_acknowledges_no_commit`, `a_roll_that_is_lost_with_the_publication_is_written_again` and
 `no_outage_is_served_without_a_node_that_could_not_be_struck_off`. `a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_an_outage` holds what worked before.
 
 **Cost.** A commit that the caches lack also waits for one answer from the sequencer. A node that is cut off asks PostgreSQL instead, on a connection of its own. With 40 writers
 on such a node that was one connection a second, and the median commit took 1.002 s, as before. If it cannot log in for five seconds, as when PostgreSQL has no connection to spare,
-the commit is made and its session ends.
+the commit is made and its session ends. So it is if Tributary's role may not read `pg_description`.
 Each node connects once more when it starts, and when a node is retired. An outage that begins before it has, or before the next barrier, is not served.
+From then on it also connects whenever the follower starts. The follower reads the comment with each probe.
 Nor is any after a restart or a drain, if Tributary's role does not own the publication. The nodes log that. No message or stored format has changed.
