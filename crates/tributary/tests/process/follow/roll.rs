@@ -2,6 +2,8 @@
 //!
 //! It is cut off by never running while the others do.
 
+use std::fs::{read_dir, read_to_string};
+use std::ops::Range;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -17,6 +19,20 @@ use crate::directories::{Running, node_on};
 
 /// This long after a paused node is marked down, nothing more is sent to it.
 const LAST_NEWS: Duration = Duration::from_secs(3);
+
+/// Returns once none of their threads runs. On a busy machine, some go on for a while after the signal.
+async fn pause(pair: &Pair, nodes: Range<usize>) {
+    nodes.clone().for_each(|node| pair.cluster.signal(node, Signal::STOP));
+    for node in nodes {
+        let threads = format!("/proc/{}/task", pair.cluster.describe(node, "pid"));
+        until("the node to stop", async || {
+            let threads = read_dir(&threads).into_iter().flatten().flatten();
+            let mut states = threads.flat_map(|it| read_to_string(it.path().join("stat")));
+            states.all(|it| it.contains(") T "))
+        })
+        .await;
+    }
+}
 
 /// The fields of a node's line in the status, which begins with its id.
 fn status_of(pair: &Pair, node: usize) -> Option<Vec<String>> {
@@ -117,7 +133,7 @@ async fn reader(pair: &Pair, node: usize) -> Client {
 async fn expect_no_acknowledgement(pair: &Pair, writer: Client, wake: impl FnOnce()) {
     let admin = pair.direct("postgres").await;
     reader(pair, 0).await;
-    (0..3).for_each(|node| pair.cluster.signal(node, Signal::STOP));
+    pause(pair, 0..3).await;
     wake();
     let said = answer(&writer, "UPDATE t SET n = 1").await;
     (0..3).for_each(|node| pair.cluster.signal(node, Signal::CONT));
@@ -126,7 +142,7 @@ async fn expect_no_acknowledgement(pair: &Pair, writer: Client, wake: impl FnOnc
 
 /// Commits through node 2 while no other is running.
 async fn expect_acknowledgement(pair: &Pair, writer: &Client) {
-    (0..2).for_each(|node| pair.cluster.signal(node, Signal::STOP));
+    pause(pair, 0..2).await;
     // It then holds no lease, and no voter's word.
     sleep(Duration::from_secs(1)).await;
     let said = answer(writer, "UPDATE t SET n = 0 RETURNING n").await;
@@ -139,7 +155,7 @@ async fn expect_no_outage_served(pair: &Pair, writer: Client, wake: impl FnOnce(
     let admin = pair.direct("postgres").await;
     let readers = [reader(pair, 0).await, reader(pair, 2).await];
     run(&admin, "BEGIN; LOCK pg_enum").await;
-    (0..3).for_each(|node| pair.cluster.signal(node, Signal::STOP));
+    pause(pair, 0..3).await;
     wake();
     run(&writer, "UPDATE t SET n = 1").await;
     pair.postgres.stop();
