@@ -4,12 +4,18 @@
 
 **Cause.** It [set the pace](x12-overload-made-results-stale.md), and was waited for as long as it took some epoch every four seconds, however old that epoch was. Writers that timed out sent more, so it fell further behind.
 
-**Fix.** The wait goes by the age of the first epoch that the node lacks (`epoch/src/relay/laggards.rs`). That may reach four seconds once, and after that two, since a write that searches waits twice.
-A node that is further behind holds up nobody. It gets another long wait only once it has kept up for ten seconds, or has been down or slow. The 72 workloads of that earlier fix still stay under 0.7 s.
+**Fix.** The wait goes by the age of the first epoch that the node lacks (`epoch/src/relay/laggards.rs`). That may reach four seconds. A node that is further behind holds up nobody.
 
 **Test.** `crates/sim/tests/sim/pools.rs`: `writes_go_on_without_a_node_whose_link_is_too_narrow_for_them`.
 
-**Cost.** The reads of a node that is left behind wait for it to catch up, or get `40001`, until it counts as cut off.
+**Cost.** The reads of a node that is left behind wait for it to catch up, or get `40001`, until it counts as cut off. Under such load it soon does, with or without this fix, and then answers from the past.
+
+**A first version let go too soon.** After one long wait it allowed only two seconds, since a write that searches waits twice. But a node that is let go falls behind without bound.
+With 650 writers whose every batch took a node three seconds, its lag went from 0.95 s to 22 s, although no write had been failing.
+The test is `writes_wait_for_a_node_that_takes_seconds_over_every_batch`.
+
+**Still open: searches time out** while each epoch is held for between two and a half and four seconds, as they did before. The first version cured that, at the price of stale results.
+Their first wait is for `Cluster::confirmed`, on which much else relies, and was left alone. `a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds` is the expected failure.
 
 **Still open: the narrow node leads.** A leader sends each write to its followers, and the sequencer's sends each frame. If that is more than its link carries, those writes time out.
 Heartbeats have a connection of their own, so no other node need be elected. In the simulator, writes on three nodes still failed after 100 s; on five they went on after 20.

@@ -10,7 +10,8 @@
 //! *calls out* to the root meanwhile, as no dead or paused node does, and so is still waited for.
 //!
 //! Writers that time out come back with more, so waiting does not help a node that is too far behind.
-//! Writes go on without that one for as long as it is.
+//! Writes go on without that one for as long as it is. It then falls behind without bound, so it is not
+//! let go any sooner.
 //!
 //! Invariant: a node that catches up as soon as it wakes from a stall sets no pace, and the pace holds up no
 //! epoch for longer than [`LONGEST_BATCH`].
@@ -33,8 +34,6 @@ const PROBATION: Duration = Duration::from_secs(10);
 /// A node that calls out for longer than this is taken to be cut off, in one direction. The writes that
 /// waited for it are then still answered within a statement's default timeout.
 pub(super) const LONGEST_BATCH: Duration = Duration::from_secs(4);
-/// A node may be further behind than this for one batch only. A write that searches waits for two epochs.
-const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Warnings are a heartbeat apart, so this is seconds of them.
 const MOST_TIMED: usize = 64;
 
@@ -47,8 +46,6 @@ struct Lag {
     timed: VecDeque<(Epoch, Instant)>,
     late_since: Option<Instant>,
     sets_pace_until: Option<Instant>,
-    /// The arrival of the first epoch that it lacked for [`LONGEST_HOLD`].
-    long_batch: Option<Instant>,
 }
 
 impl Lag {
@@ -85,12 +82,6 @@ impl Lag {
         now < self.spoke + SILENCE
     }
 
-    /// Takes when the first epoch that it lacks arrived at the root.
-    fn is_within_reach(&mut self, arrived: Instant, now: Instant) -> bool {
-        now < arrived + LONGEST_HOLD
-            || now < *self.long_batch.get_or_insert(arrived) + LONGEST_BATCH
-    }
-
     fn holds_up_writes(&self, now: Instant) -> bool {
         let patience = if self.is_speaking(now) { LONGEST_BATCH } else { CUT_OFF };
         self.sets_pace(now) && now < self.reached.1 + patience
@@ -120,7 +111,6 @@ impl Laggards {
             timed: VecDeque::new(),
             late_since: None,
             sets_pace_until: None,
-            long_batch: None,
         });
         if lag.timed.len() < MOST_TIMED && done > lag.reached.0 {
             lag.timed.push_back((done, now));
@@ -156,28 +146,11 @@ impl Laggards {
             let counts = runs && !membership.is_slow(*node);
             counts && (!is_covered || lag.sets_pace(now))
         });
-        let pacers = self.by_id.values_mut().filter(|it| it.holds_up_writes(now));
-        let awaited = pacers.filter_map(|lag| {
-            let next = self.arrivals.partition_point(|(epoch, _)| *epoch <= lag.reached.0);
-            let arrived = self.arrivals.get(next).map_or(now, |(_, at)| *at);
-            lag.is_within_reach(arrived, now).then_some(lag.reached.0)
-        });
-        awaited.fold(account.done, Epoch::min)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_is_waited_for_over_one_long_batch_and_then_only_briefly() {
-        let (mut laggards, start) = (Laggards::default(), Instant::now());
-        laggards.time(NodeId(1), Epoch(1), start);
-        let lag = laggards.by_id.get_mut(&NodeId(1)).unwrap();
-        let at = |seconds| start + Duration::from_secs(seconds);
-        for (arrived, now, expected) in [(0, 3, true), (0, 4, false), (5, 6, true), (5, 8, false)] {
-            assert_eq!(lag.is_within_reach(at(arrived), at(now)), expected);
-        }
+        let is_within_reach = |reached: &Epoch| {
+            let next = self.arrivals.partition_point(|(epoch, _)| epoch <= reached);
+            self.arrivals.get(next).is_none_or(|(_, arrived)| now < *arrived + LONGEST_BATCH)
+        };
+        let pacers = self.by_id.values().filter(|it| it.holds_up_writes(now));
+        pacers.map(|lag| lag.reached.0).filter(is_within_reach).fold(account.done, Epoch::min)
     }
 }

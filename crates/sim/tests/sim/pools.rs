@@ -419,7 +419,10 @@ async fn a_local_commit_is_not_acknowledged_while_only_its_shard_knows_of_it() {
 /// A node that cannot take frames as fast as they come hears each later than the last. Returns the longest
 /// time from a write's reply until that node has its epoch.
 async fn longest_lag(commit: &str, writers: u32) -> Duration {
-    let stage = stage(3).await;
+    longest_lag_on(&stage(3).await, commit, writers, 4 * writers * MS).await
+}
+
+async fn longest_lag_on(stage: &Stage, commit: &str, writers: u32, rest: Duration) -> Duration {
     let (fleet, root) = (&stage.fleet, root(&stage.fleet));
     // One that leads would hold up the writes by that alone.
     let membership = fleet.membership().unwrap();
@@ -437,7 +440,7 @@ async fn longest_lag(commit: &str, writers: u32) -> Duration {
             }
         }
     };
-    // Each write costs it 5 ms, and one is offered every 4.
+    // Each write costs it 5 ms, and one is offered every 4 to begin with.
     let write = async |id: u32| {
         let mut writer = fleet.connect(root).unwrap();
         writer.execute(&format!("SET synchronous_commit = {commit}"), &[]).await.unwrap();
@@ -450,7 +453,7 @@ async fn longest_lag(commit: &str, writers: u32) -> Duration {
                 laggard.wait_epoch(epoch).await;
                 since.elapsed()
             }));
-            sleep(4 * writers * MS).await;
+            sleep(rest).await;
         }
     };
     tokio::select! {
@@ -476,6 +479,34 @@ async fn writes_wait_for_a_node_that_falls_ever_further_behind() {
 async fn writes_wait_for_a_node_that_takes_seconds_over_one_batch() {
     let longest = longest_lag("on", 375).await;
     assert!(longest < 1000 * MS, "a write reached the node after {longest:?}");
+}
+
+/// Each of its batches takes it about three seconds. Once let go, it was over twenty behind.
+#[tokio::test(start_paused = true)]
+async fn writes_wait_for_a_node_that_takes_seconds_over_every_batch() {
+    for (writers, rest) in [(550, 1000), (650, 1000), (650, 1400)] {
+        let longest = longest_lag_on(&stage(3).await, "on", writers, rest * MS).await;
+        assert!(longest < 1000 * MS, "{longest:?} with {writers} writers");
+    }
+}
+
+/// An open bug, in the README's known issues. It waits for two epochs, one after the other.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "searches timed out")]
+async fn a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds() {
+    let (stage, failures) = (&stage(3).await, &Cell::new(0));
+    stage.run("INSERT INTO threads VALUES (2, 2, 2)").await;
+    let search = async {
+        let mut writer = stage.fleet.connect(root(&stage.fleet)).unwrap();
+        loop {
+            let sql = "UPDATE threads SET score = score + 1 WHERE author = 2";
+            let has_failed = writer.execute(sql, &[]).await.is_err();
+            failures.update(|it| it + usize::from(has_failed));
+            sleep(1000 * MS).await;
+        }
+    };
+    tokio::select! { biased; _ = longest_lag_on(stage, "on", 750, 1000 * MS) => {} () = search => {} }
+    assert!(failures.get() == 0, "{} searches timed out", failures.get());
 }
 
 /// Only a node that is still heard from is waited for after it has been marked down.
@@ -597,7 +628,7 @@ async fn failures_beside_a_narrow_link(is_root: bool, rate: u32, writers: u32) -
 async fn writes_go_on_without_a_node_whose_link_is_too_narrow_for_them() {
     for writers in [15, 20, 30, 60] {
         let failures = failures_beside_a_narrow_link(false, 5000, writers).await;
-        // One that searches waits for two epochs, so the node's one long batch may be too much for it.
+        // One that searches waits for two epochs, so it may time out before the node is let go.
         let searchers = writers.div_ceil(10) as usize;
         assert!(failures.iter().sum::<usize>() <= searchers, "{failures:?} of {writers} writers");
     }
