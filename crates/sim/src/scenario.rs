@@ -6,6 +6,7 @@
 //! From [`STRAINED`] on, ordinary changes are also too much work, so that results are computed afresh.
 //! From [`BELATED`] on, many fills are old when they are kept, and tables are truncated.
 //! From [`UNTOLD`] on, ordinary writes are too much to derive, so that only their keys are named.
+//! From [`SWAMPED`] on, nodes have more misses than time, and refuse some.
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ const CRAMPED: u64 = 2_000_000_000;
 const STRAINED: u64 = 3_000_000_000;
 const BELATED: u64 = 4_000_000_000;
 const UNTOLD: u64 = 5_000_000_000;
+const SWAMPED: u64 = 6_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -61,6 +63,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            SWAMPED.. => scenario.into_swamped(dice),
             UNTOLD.. => scenario.into_untold(seed, dice),
             BELATED.. => scenario.into_belated(dice),
             STRAINED.. => scenario.into_cramped(dice).with_few_named(seed).into_strained(dice),
@@ -167,6 +170,18 @@ impl Scenario {
         naming.derived = dice.pick(&[650, 750, 900, 1200, 2000, 4000]);
         scenario.layout.config.thresholds.sieve_bytes = dice.pick(&[0, 16, 1024]);
         scenario
+    }
+
+    /// Many readers, slow fills, and little room, so that each node keeps other keys.
+    fn into_swamped(mut self, dice: &mut Dice) -> Scenario {
+        let Layout { nodes, replicas, config, .. } = &mut self.layout;
+        (*nodes, *replicas) = (dice.pick(&[3, 3, 4]), 3);
+        config.cache_memory = dice.pick(&[24 << 10, 64 << 10, 256 << 10]);
+        self.stalls.work = Duration::from_millis(dice.pick(&[4, 10]));
+        (self.clients, self.rest_millis) = (*nodes * dice.pick(&[30, 50]), 10);
+        (self.duration, self.write_share) = (dice.millis(3000..5000), 0.03);
+        (self.scale.threads, self.loads_in_bulk) = (80, false);
+        self
     }
 
     fn into_strained(mut self, dice: &mut Dice) -> Scenario {

@@ -253,12 +253,44 @@ async fn a_resident_key_is_not_refused_while_misses_are() {
     assert!(refused.get() > 100);
 }
 
+async fn with_cold_cache(stage: &Stage) -> String {
+    let cold = format!("{} AND v.voter <> $1", ONE.replace("$1", "1"));
+    stage.run(&format!("CREATE CACHE cold AS {cold}")).await;
+    cold
+}
+
+/// The first node must answer all `reads`, while it refuses a flood of misses of `cold`.
+async fn read_beside_a_flood(stage: &Stage, cold: &str, reads: &[String]) {
+    stage.fleet.network.set_stalls(Stalls { work: 2 * MS, ..Stalls::default() });
+    let refused = &Cell::new(0);
+    let flood = async |client: i64| {
+        let mut connection = stage.fleet.connect(0).unwrap();
+        for key in (1..).map(|n| n * 2000 + client) {
+            if connection.execute(cold, &[Value::Int(key)]).await.is_err() {
+                refused.set(refused.get() + 1);
+            }
+            sleep(MS).await;
+        }
+    };
+    let read = async {
+        while refused.get() < 100 {
+            sleep(10 * MS).await;
+        }
+        let (mut reader, mut errors) = (stage.fleet.connect(0).unwrap(), Vec::new());
+        for read in reads {
+            errors.extend(reader.execute(read, &[]).await.err().map(|it| (read, it.message)));
+        }
+        assert_eq!(errors, []);
+    };
+    tokio::select! { biased; () = read => {} _ = join_all((0..300).map(flood)) => {} }
+    assert!(refused.get() > 200);
+}
+
 /// A node that has restarted owns keys of which only the others have copies.
 #[tokio::test(start_paused = true)]
 async fn a_key_that_only_another_node_than_its_owner_has_is_not_refused() {
     let stage = &with_cache(Layout::default(), ONE).await;
-    let cold = format!("{} AND v.voter <> $1", ONE.replace("$1", "1"));
-    stage.run(&format!("CREATE CACHE cold AS {cold}")).await;
+    let cold = with_cold_cache(stage).await;
     stage.run(&format!("CREATE CACHE many AS {MANY}")).await;
     let keys = (2..32).map(|key| ONE.replace("$1", &key.to_string()));
     let lists = (1..10).map(|n| MANY.replace("$1", &format!("'{{{n}0,{n}1}}'")));
@@ -270,29 +302,29 @@ async fn a_key_that_only_another_node_than_its_owner_has_is_not_refused() {
     stage.fleet.boot(0);
     stage.fleet.until_healthy().await;
     sleep(15_000 * MS).await;
-    stage.fleet.network.set_stalls(Stalls { work: 2 * MS, ..Stalls::default() });
-    let refused = &Cell::new(0);
-    let flood = async |client: i64| {
-        let mut connection = stage.fleet.connect(0).unwrap();
-        for key in (1..).map(|n| n * 2000 + client) {
-            if connection.execute(&cold, &[Value::Int(key)]).await.is_err() {
-                refused.set(refused.get() + 1);
+    read_beside_a_flood(stage, &cold, &reads).await;
+}
+
+/// No node has these lists whole, and the other two each have one of their parts.
+#[tokio::test(start_paused = true)]
+async fn a_list_whose_cheap_parts_only_other_nodes_have_is_not_refused() {
+    for order in ["", "ORDER BY v.thread DESC"] {
+        let many = format!("{MANY} {order}");
+        let stage = &with_cache(Layout::default(), &many).await;
+        let cold = with_cold_cache(stage).await;
+        let list =
+            |first: usize, second: usize| many.replace("$1", &format!("'{{{first},{second}}}'"));
+        // The first node only learns that parts are cheap.
+        for (node, thread) in
+            (0..3).flat_map(|node| (0..10).map(move |n| (node, 100 * node + 2 * n + 2)))
+        {
+            for other in 0..20 {
+                stage.on(node, &list(thread, 100 * node + 50 + other)).await;
             }
-            sleep(MS).await;
         }
-    };
-    let read = async {
-        while refused.get() < 100 {
-            sleep(10 * MS).await;
-        }
-        let (mut reader, mut errors) = (stage.fleet.connect(0).unwrap(), Vec::new());
-        for read in &reads {
-            errors.extend(reader.execute(read, &[]).await.err().map(|it| (read, it.message)));
-        }
-        assert_eq!(errors, []);
-    };
-    tokio::select! { biased; () = read => {} _ = join_all((0..300).map(flood)) => {} }
-    assert!(refused.get() > 200);
+        let reads = Vec::from_iter((0..10).map(|n| list(102 + 2 * n, 202 + 2 * n)));
+        read_beside_a_flood(stage, &cold, &reads).await;
+    }
 }
 
 /// A write is acknowledged before the readers' node hears that it has settled.

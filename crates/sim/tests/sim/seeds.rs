@@ -48,6 +48,13 @@ fn fills_that_are_kept_late_and_truncations_change_no_answer() {
 }
 
 #[test]
+fn overload_changes_no_answer() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(6_000_000_000..6_000_000_016, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_seed_replays_identically() {
     for seed in 1000..1012 {
         assert_eq!(run(seed, None), run(seed, None));

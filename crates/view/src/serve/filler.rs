@@ -94,6 +94,12 @@ pub struct Standing {
     pub leads: AtomicBool,
 }
 
+impl Standing {
+    pub fn new(is_owed: bool) -> Self {
+        Self { is_owed: is_owed.into(), leads: false.into() }
+    }
+}
+
 /// The duty to fill a key at one epoch.
 struct Claim<'a> {
     key: &'a Key,

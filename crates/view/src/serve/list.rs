@@ -12,7 +12,7 @@
 //! Invariant: the parts of an answer are all exact at one epoch.
 
 use bytes::BytesMut;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tributary_epoch::Epoch;
 use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
@@ -34,6 +34,8 @@ pub struct List<'a> {
     position: usize,
     /// Without repeats.
     elements: Vec<&'a Value>,
+    /// Whether each part has been found on some node, so that none may be refused for overload.
+    is_owed: bool,
 }
 
 impl<'a> List<'a> {
@@ -44,7 +46,7 @@ impl<'a> List<'a> {
         if shown_range(&plan.ranking, args).ok()?.start > 0 {
             return None;
         }
-        Some(Self { args, position, elements: sorted_distinct(all) })
+        Some(Self { args, position, elements: sorted_distinct(all), is_owed: false })
     }
 
     /// The arguments of each part.
@@ -108,6 +110,36 @@ impl List<'_> {
         Ok(Answer { served: Served { epoch, rows: union.rows }, was_resident: !union.has_missed })
     }
 
+    /// A list that has been refused is owed an answer if any node has it whole, or each part is on some node.
+    pub(super) async fn answer_if_resident(
+        self,
+        misses: &Misses,
+        request: &Request<'_>,
+        out: &mut BytesMut,
+    ) -> Option<SqlResult<Answer>> {
+        let (whole, epoch) =
+            (Key::new(request.cache, request.args), request.earliest(&misses.keeping.cluster));
+        Some(tokio::select! {
+            biased;
+            true = misses.is_resident(&whole) => {
+                misses.filler.read_here(request, &whole, epoch, &Standing::new(true), out).await
+            }
+            true = self.are_parts_resident(misses, request.cache) => {
+                Self { is_owed: true, ..self }.answer(misses, request, out).await
+            }
+            else => return None,
+        })
+    }
+
+    /// One part is asked about first, so that a flood of long, cold lists makes short questions.
+    async fn are_parts_resident(&self, misses: &Misses, cache: &CacheHandle) -> bool {
+        let keys = self.parts().map(|args| Key::new(cache, &args));
+        let mut absent = keys.filter(|key| !misses.keeping.residents.contains(key));
+        let Some(first) = absent.next() else { return true };
+        let is_resident = |key| async move { misses.is_resident(&key).await };
+        is_resident(first).await && !join_all(absent.map(is_resident)).await.contains(&false)
+    }
+
     /// Keeps the list whole, if it keeps coming back. One that has to be sorted is kept sooner.
     fn adopt(&self, misses: &Misses, request: &Request, whole: &Key, cost: Saving, bytes: usize) {
         let Keeping { policy, residents, .. } = &*misses.keeping;
@@ -137,10 +169,11 @@ impl List<'_> {
         let mut missing =
             self.read_parts_here(&misses.keeping.residents, request, epoch, &mut union, out);
         let is_alone = |(_, key): &mut (Row, Key)| {
-            request.cache.fill_cost.has_costly_parts() || filler.has(key)
+            self.is_owed || request.cache.fill_cost.has_costly_parts() || filler.has(key)
         };
         let alone: Vec<_> = missing.extract_if(.., is_alone).map(|(args, _)| args).collect();
-        let latest = ask_for_parts(misses, request, &alone, epoch, &mut union, out).await?;
+        let latest =
+            ask_for_parts(misses, request, (&alone, self.is_owed), epoch, &mut union, out).await?;
         if latest > epoch {
             return Ok(Err(latest));
         }
@@ -157,7 +190,7 @@ impl List<'_> {
                 (true, union.has_costly_part || cost.is_costly());
         }
         let exactly = Request { at: At::Exactly(epoch), ..*request };
-        ask_for_parts(misses, &exactly, &left, epoch, &mut union, out).await?;
+        ask_for_parts(misses, &exactly, (&left, self.is_owed), epoch, &mut union, out).await?;
         Ok(Ok(union))
     }
 
@@ -192,7 +225,7 @@ fn is_sorted(cache: &CacheHandle) -> bool {
 async fn ask_for_parts(
     misses: &Misses,
     request: &Request<'_>,
-    parts: &[Row],
+    (parts, is_owed): (&[Row], bool),
     epoch: Epoch,
     union: &mut Union,
     out: &mut BytesMut,
@@ -202,7 +235,7 @@ async fn ask_for_parts(
         let answer = if request.cache.fill_cost.has_costly_parts() {
             misses.answer_key(&part, epoch, &mut rows).await
         } else {
-            let (key, standing) = (Key::new(request.cache, args), Standing::default());
+            let (key, standing) = (Key::new(request.cache, args), Standing::new(is_owed));
             misses.filler.read_here(&part, &key, epoch, &standing, &mut rows).await
         };
         Ok((answer?, rows))

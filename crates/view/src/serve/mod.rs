@@ -75,14 +75,14 @@ impl Misses {
     }
 
     async fn answer(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {
-        let (epoch, start) = (request.earliest(&self.keeping.cluster), out.len());
+        let start = out.len();
         let Some(list) = List::of(request.cache, request.args) else {
-            return self.answer_key(request, epoch, out).await;
+            return self.answer_key(request, request.earliest(&self.keeping.cluster), out).await;
         };
         match Box::pin(list.answer(self, request, out)).await {
             Err(error) if is_overload(&error) => {
                 out.truncate(start);
-                Box::pin(self.answer_if_resident(request, epoch, out)).await.ok_or(error)?
+                Box::pin(list.answer_if_resident(self, request, out)).await.ok_or(error)?
             }
             answer => answer,
         }
@@ -110,11 +110,16 @@ impl Misses {
         out: &mut BytesMut,
     ) -> Option<SqlResult<Answer>> {
         let key = Key::new(request.cache, request.args);
-        if !self.elsewhere.has(&key).await && !self.keeping.residents.contains(&key) {
+        if !self.is_resident(&key).await {
             return None;
         }
-        let standing = Standing { is_owed: true.into(), ..Standing::default() };
-        Some(self.filler.read_here(request, &key, epoch, &standing, out).await)
+        Some(self.filler.read_here(request, &key, epoch, &Standing::new(true), out).await)
+    }
+
+    /// On any node. It may be let in here while the others are asked.
+    async fn is_resident(&self, key: &Key) -> bool {
+        let is_here = || self.keeping.residents.contains(key);
+        is_here() || self.elsewhere.has(key).await || is_here()
     }
 
     async fn ask_owner_or_fill(
