@@ -10,6 +10,13 @@
 
 **Second fix.** After each drop, the texts that are left are bound again, and one whose literal names what has gone refuses the drop, or goes with `CASCADE`. That covers indexes, sequences and views, also those that go with a table, a column or a constraint. A rename binds the edited text, and changes only the stored lookups that have the new name there. Both work from the texts, so they hold for definitions of earlier releases, and for an index's expressions. A view also depends on a sequence that it reads, and `pg_depend` lists a view's sequences.
 
-**Cost.** A drop or a rename binds each definition whose text has the word `regclass`. Unlike in PostgreSQL, a literal may still name what does not exist yet, since the dumps of earlier releases rely on that.
+**Third fix.** A literal could still name what had never existed, and the dump then did not load either. A new view, default or index is now refused for that, as in
+PostgreSQL. The dumps of earlier releases name what they make later, and so does `import`. Every dump turns `check_function_bodies` off, and now `import` does, so that setting skips
+the check. `restore` runs no DDL. Definitions that are stored already are left alone: see [z19](z19-small-differences.md).
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_regclass_literal_follows_a_rename`, `only_the_literal_follows_where_a_definition_has_both_spellings`, `a_regclass_literal_depends_on_what_it_names`. `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`.
+**Tried against it.** Drops of tables, columns, sequences and views beside such literals, and beside `'t'::text::regclass` and `to_regclass`, were compared with PostgreSQL. None was refused
+that it allows.
+
+**Cost.** A drop or a rename binds each definition whose text has the word `regclass`.
+
+**Test.** `crates/sim/tests/sim/answers.rs`: `a_regclass_literal_follows_a_rename`, `only_the_literal_follows_where_a_definition_has_both_spellings`, `a_regclass_literal_depends_on_what_it_names`, `a_regclass_literal_has_to_name_something`. `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`, `an_import_keeps_a_default_that_names_a_view`.

@@ -13,19 +13,31 @@
 | `current_schema` was `public` under any path. | It was a constant. | It reads the path, except in a `CHECK`, a cache and the older rows of a new column. |
 | `'^*'` was a pattern, and `a b.c` a setting. `'1-13'::interval` had the wrong code. `'public . s'` and `'tributary.public.s'` named nothing, nor did `oid::regclass IN ('a', 'b')`. | Each was read more laxly or strictly. | As in PostgreSQL. |
 | After the first change of order, `ALTER x TYPE float8, ADD y float8 CHECK (y > x + x)` beside a foreign key was refused. | The column was added before the type changed. | The passes above. |
+| `ADD n int, ALTER n TYPE bigint` was accepted, and so were drops of what the same statement adds. | They went early only if their subject was there already. | A command's kind alone decides its pass. |
+| `nextval` of `'no.s'`, of `''` and of a table, and `'2020-13-02'::interval`, had the wrong codes. | One error stood for several. | As in PostgreSQL. |
+| After the change to portals, one that was bound to 150 MB had each later `Bind` refused, and eight took the node's room for all results. | Rows that were read ahead had no bound but the node's. | What would pass the connection's 128 MiB is thrown away, and read again at `Execute`. |
+| After the change to `current_schema`, it was `tributary` under the path `tributary, public`, so tools looked for their tables there. | The system's schema has the user's name. | It is skipped. |
 
 **Cost.** A query that is bound and then left waiting runs even if it is never executed, and its rows are held until its portal closes. No cache serves
 a query with `current_schema`. The note is one more entry among the catalog's texts, so no format changed.
 
 **Test.** `crates/sim/tests/sim/answers.rs`: `rare_forms_are_read_as_in_postgresql`, `added_columns_keep_their_written_order`, and the six that follow it.
-`crates/node/tests/sessions.rs`: `a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns`, `a_portal_sees_no_write_that_follows_its_bind`.
+`crates/node/tests/sessions.rs`: `a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns`, `a_portal_sees_no_write_that_follows_its_bind`,
+`a_result_that_no_portal_may_hold_waits_for_its_execute`.
+
+**Tried against it.** 6,500 random exchanges of `Bind`, `Execute` with and without a limit, `Flush`, `Sync`, `Close`, writes and savepoints, at each isolation
+level, were compared with PostgreSQL message for message. They differed by the refusal above, and in the second case below. A timeout of an early run is told at `Execute`, and a
+cancellation at once. The ways in which tools ask for `current_schema` gave PostgreSQL's answers.
 
 **Still open.** The cases in `tests/known/z19_small_differences.py`:
 
 - A portal that locks, has an effect or asks about its session sees what others commit before its `Execute`. Running it early would move its
-  effects, and `FOR UPDATE` has to search at a confirmed epoch, so that it misses no acknowledged write.
+  effects, and `FOR UPDATE` has to search at a confirmed epoch, so that it misses no acknowledged write. So does one that is too large to keep. A portal
+  that was bound after it may then show an earlier state.
+- A portal with `FOR UPDATE` and a limit goes on giving rows that its own transaction has changed since its first `Execute`.
 - `current_schemas` ignores the path. Making it follow was tried and taken out: `pg_dump` then writes an empty path into its dump, and no
   definition that names a relation loads, since their texts are not qualified.
-- A definition's `regclass` literal may name what does not exist. A refusal would lose the defaults that `import` sets before it makes
-  views and indexes, and the dumps of earlier releases.
+- A definition's `regtype` or `regnamespace` literal may name nothing, and does not keep its enum from being dropped. A `regclass` literal may if an earlier
+  release left it, or `check_function_bodies` was off. A dump with any of these does not load. No fix was tried for the first two.
+- A name of three parts has the wrong code, `SET search_path = 'public, x'` is read as two names, and a pattern cannot start with `***=`.
 - `setval` to the last `bigint` is refused. The next value cannot be stored without a change of format.

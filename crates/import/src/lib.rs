@@ -65,6 +65,8 @@ pub async fn import(
     for lane in lanes {
         lane.target.batch_execute("SET tributary.copy_in_batches = on").await?;
     }
+    // Defaults are set before the views and indexes that they may name.
+    target.batch_execute("SET check_function_bodies = off").await?;
     source::share_snapshot(lanes, schema).await?;
     let tables = source::tables(source, schema).await?;
     let sequences = source::sequences(source, schema).await?;

@@ -370,6 +370,29 @@ async fn a_portal_sees_no_write_that_follows_its_bind() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_result_that_no_portal_may_hold_waits_for_its_execute() {
+    let (_network, nodes) = start(11).await;
+    let mut client = connect(&nodes[0]).await;
+    let table = "CREATE TABLE e (id int); INSERT INTO e VALUES (0)";
+    assert_eq!(state_of(&mut client, table).await, "");
+    assert_eq!(state_of(&mut client, "SET statement_timeout = 0; BEGIN").await, "");
+    // Together they are more than the node keeps for all results.
+    for portal in 0..8 {
+        let large = "SELECT repeat('x', 1000) FROM e, generate_series(1, 140000)";
+        bind(&mut client, &portal.to_string(), large).await;
+    }
+    bind(&mut client, "small", "TABLE e").await;
+    send(&mut client, b'S', "").await;
+    receive(&mut client, b"Z").await;
+    bind(&mut client, "", "SELECT 1").await;
+    assert_eq!(outcome_of(&mut client, "").await, "SELECT 1");
+    assert_eq!(outcome_of(&mut client, "7").await, "SELECT 140000");
+    assert_eq!(state_of(&mut client, "DELETE FROM e").await, "");
+    assert_eq!(outcome_of(&mut client, "small").await, "SELECT 1");
+    assert_eq!(outcome_of(&mut client, "0").await, "0A000");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_default_mode_is_only_for_later_transactions() {
     let (_network, nodes) = start(11).await;
     let mut client = connect(&nodes[0]).await;

@@ -39,7 +39,7 @@ pub use lease::{LEASED, Lease, LeaseId};
 pub use loss::{BEING_MENDED, NotedLoss};
 pub use map::Map;
 pub use mutation::*;
-pub use names::{public_name, qualified, relation_looked_up};
+pub use names::{no_relation, public_name, qualified, relation_looked_up};
 pub use pack::{Unpacked, pack};
 pub use plan::*;
 pub use rel::*;

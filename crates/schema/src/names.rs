@@ -48,6 +48,22 @@ pub fn public_name(text: &str) -> Option<String> {
     schema.is_none_or(|it| it == "public").then_some(name)
 }
 
+/// The error for a text that names no relation.
+pub fn no_relation(text: &str) -> SqlError {
+    const SCHEMAS: [&str; 4] = ["public", "pg_catalog", "information_schema", "tributary"];
+    match qualified(text) {
+        Err(error) => error,
+        Ok((Some(schema), _)) if !SCHEMAS.contains(&&*schema) => {
+            let message = format!("schema \"{schema}\" does not exist");
+            SqlError::new(SqlState::INVALID_SCHEMA_NAME, message)
+        }
+        Ok(_) => {
+            let message = format!("relation \"{}\" does not exist", text.replace('"', ""));
+            SqlError::new(SqlState::UNDEFINED_TABLE, message)
+        }
+    }
+}
+
 /// The relation that `expr` itself looks up, if a constant names it.
 pub fn relation_looked_up(expr: &Expr) -> Option<String> {
     const LOOKUP: AmbientCall = AmbientCall::Catalog(CatalogCall::Lookup(Named::Relation));

@@ -1,6 +1,6 @@
 //! The functions that read the catalog. As in PostgreSQL, most give null for an unknown oid.
 
-use tributary_schema::{Catalog, View, qualified};
+use tributary_schema::{Catalog, View, no_relation, qualified};
 use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value, meter};
 
 use crate::enums;
@@ -52,7 +52,9 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
         // For `current_schema`, which passes the path.
         CurrentSchemas if args.len() > 1 => {
             let named = text(1).split(',').filter_map(|it| Some(qualified(it).ok()?.1));
-            Value::array(named.filter(|name| schema_oid(name).is_some()).map(Value::text))
+            // Tributary's own is left out, since a path that has it means the user's, which PostgreSQL skips.
+            let exists = |name: &String| name != "tributary" && schema_oid(name).is_some();
+            Value::array(named.filter(exists).map(Value::text))
         }
         CurrentSchemas => {
             Value::array(flag(0).then(|| "pg_catalog".into()).into_iter().chain([PUBLIC.into()]))
@@ -140,14 +142,14 @@ fn required(named: Named, text: &str, catalog: &Catalog) -> SqlResult<i64> {
     if let Ok(oid) = text.parse::<u32>() {
         return Ok(oid.into());
     }
-    let (state, noun) = match named {
-        Named::Relation => (SqlState::UNDEFINED_TABLE, "relation"),
-        Named::Type => (SqlState::UNDEFINED_OBJECT, "type"),
-        Named::Schema => (SqlState::INVALID_SCHEMA_NAME, "schema"),
+    let missing = |state, noun| {
+        SqlError::new(state, format!("{noun} \"{}\" does not exist", text.replace('"', "")))
     };
-    let missing =
-        || SqlError::new(state, format!("{noun} \"{}\" does not exist", text.replace('"', "")));
-    lookup(named, text, catalog)?.ok_or_else(missing)
+    lookup(named, text, catalog)?.ok_or_else(|| match named {
+        Named::Relation => no_relation(text),
+        Named::Type => missing(SqlState::UNDEFINED_OBJECT, "type"),
+        Named::Schema => missing(SqlState::INVALID_SCHEMA_NAME, "schema"),
+    })
 }
 
 fn name_of(named: Named, oid: i64, catalog: &Catalog) -> SqlResult<Option<String>> {

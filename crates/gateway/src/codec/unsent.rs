@@ -96,6 +96,11 @@ impl Unsent {
         self.output = self.output.min(length >> 20);
     }
 
+    /// Gives back the room of rows that were moved out of the output, and not kept.
+    pub fn discarded(&mut self, bytes_in_portals: usize) {
+        self.room.shrink_to(self.output + (bytes_in_portals >> 20));
+    }
+
     #[inline]
     pub fn sent(&mut self, bytes_in_portals: impl FnOnce() -> usize) {
         self.output = 0;

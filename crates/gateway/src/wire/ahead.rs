@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use tributary_sql::Statement;
 use tributary_value::{AmbientCall, SqlError, SqlResult, SqlState};
 
-use super::portal::{Ahead, Portal, Portals, Stage};
+use super::portal::{Ahead, MAX_HELD_BYTES, Portal, Portals, Stage};
 use crate::Session;
 use crate::codec::{Tag, is_instant, messages};
 
@@ -41,8 +41,10 @@ pub async fn read_ahead(portals: &mut Portals, session: &mut Session) -> SqlResu
         return Ok(());
     }
     session.writer().undefer().await?;
-    while let Some(portal) = portals.first_unread() {
-        let outcome = match may_run_early(&portal.statement.0.statement) {
+    loop {
+        let held = portals.bytes();
+        let Some(portal) = portals.first_unread() else { return Ok(()) };
+        let mut outcome = match may_run_early(&portal.statement.0.statement) {
             true => Some(run_aside(portal, session).await),
             false => None,
         };
@@ -53,12 +55,15 @@ pub async fn read_ahead(portals: &mut Portals, session: &mut Session) -> SqlResu
         {
             return Err(error.clone());
         }
+        if matches!(&outcome, Some(Ok((rows, _))) if held + rows.len() > MAX_HELD_BYTES) {
+            outcome = None;
+            session.unsent.discarded(held);
+        }
         let mark = session.blocks.open.as_ref().map(|block| block.transaction.savepoint());
         let zone = session.caller.settings().zone().cloned();
         portal.stage = Stage::Overtaken(Box::new(Ahead { outcome, zone, mark }));
         session.caller.start_clock();
     }
-    Ok(())
 }
 
 /// At the `Execute` of a portal that was overtaken. It has then run, or can run now.

@@ -16,8 +16,8 @@ use crate::session::{Call, Held, Name, reads_tables};
 
 /// They are searched one by one, and clients seldom have more than one.
 const MAX_PORTALS: usize = 256;
-/// No more are opened while the open ones hold this much.
-const MAX_HELD_BYTES: usize = 128 << 20;
+/// No more are opened while the open ones hold this much, and no rows are kept ahead beyond it.
+pub const MAX_HELD_BYTES: usize = 128 << 20;
 /// A closed one keeps room for no more than this many.
 const KEPT_PARAMS: usize = 1024;
 
@@ -42,7 +42,8 @@ pub enum Stage {
 
 /// What was done for a query when something came between its `Bind` and its `Execute`.
 pub struct Ahead {
-    /// Its `DataRow` messages or its error. `None` if it has an effect or asks about the session, and so has to wait.
+    /// Its `DataRow` messages or its error. `None` if it has to wait: it has an effect, asks about
+    /// the session or gives too much to keep.
     pub outcome: Option<SqlResult<(Bytes, Tag)>>,
     /// The one in which they are printed.
     pub zone: Option<Zone>,

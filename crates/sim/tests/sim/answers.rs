@@ -185,7 +185,7 @@ async fn a_sequence_is_named_as_any_relation_is() {
         (r#"SELECT nextval('"public"."s"')"#, "2"),
         (r#"SELECT nextval('"public.s"')"#, "50"),
         (r#"CREATE SEQUENCE "a""b"; SELECT setval(' "a""b" ', 7)"#, "7"),
-        ("SELECT nextval('other.s')", "42P01"),
+        ("SELECT nextval('other.s')", "3F000"),
         ("CREATE TABLE t (id int); ALTER SEQUENCE s OWNED BY other.t.id", "3F000"),
     ])
     .await;
@@ -242,6 +242,12 @@ async fn the_commands_of_an_alter_table_run_in_passes() {
         ("ALTER TABLE f ADD a int REFERENCES f (b), ADD b int UNIQUE", ""),
         ("ALTER TABLE f VALIDATE CONSTRAINT k, ADD c int CONSTRAINT k REFERENCES f", ""),
         ("ALTER TABLE f ALTER x TYPE float8, ADD y float8 CHECK (y > x + x), ADD FOREIGN KEY (c) REFERENCES f", ""),
+        ("ALTER TABLE f ADD d int, ALTER d TYPE bigint", "42703"),
+        ("ALTER TABLE f ADD d int, DROP d", "42703"),
+        ("ALTER TABLE f ADD d int NOT NULL, ALTER d DROP NOT NULL", "42703"),
+        ("ALTER TABLE f ADD d int DEFAULT 1, ALTER d DROP DEFAULT", "42703"),
+        ("ALTER TABLE f ADD CONSTRAINT l CHECK (id > 0), DROP CONSTRAINT l", "42704"),
+        ("ALTER TABLE f ALTER d SET NOT NULL, ALTER d SET DEFAULT 1, ADD d int", ""),
     ])
     .await;
 }
@@ -303,6 +309,12 @@ async fn what_postgresql_cannot_read_is_rejected_alike() {
         ("SELECT 'a' ~ 'a${2}'", "2201B"),
         (r"SELECT 'a' ~ '(^)*[$]?\^*a'", "t"),
         ("SELECT '1-13'::interval", "22015"),
+        ("SELECT '2020-13-02'::interval", "22015"),
+        ("SELECT '2020-11-02'::interval", "22007"),
+        ("SELECT 'no.s'::regclass", "3F000"),
+        ("SELECT nextval('pg_catalog.s')", "42P01"),
+        ("SELECT nextval('')", "42602"),
+        ("SELECT nextval('users')", "42809"),
         ("SELECT '1 day 2:61'::interval", "22015"),
         ("SELECT '99999999999 days'::interval", "22015"),
         ("SELECT set_config('a b.c', '1', false)", "42602"),
@@ -317,6 +329,7 @@ async fn the_current_schema_is_the_first_of_the_path() {
     expect_all(&[
         ("SELECT current_schema, current_schemas(true)", "public,{pg_catalog,public}"),
         ("SET search_path = ''; SELECT current_schema IS NULL", "t"),
+        ("SET search_path = tributary, public; SELECT current_schema", "public"),
         ("SET search_path = no, pg_catalog, public; SELECT current_schema()", "pg_catalog"),
         ("ALTER TABLE users ADD s text DEFAULT current_schema CHECK (s = current_schema)", ""),
         ("CREATE CACHE c AS SELECT id FROM users WHERE s = current_schema AND id = $1", ""),
@@ -929,4 +942,27 @@ async fn a_regclass_literal_depends_on_what_it_names() {
         ("CREATE SEQUENCE e; CREATE VIEW f AS SELECT last_value FROM e; DROP SEQUENCE e", "2BP01"),
     ]);
     expect_all(&cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regclass_literal_has_to_name_something() {
+    expect_all(&[
+        ("CREATE VIEW v AS SELECT 'no'::regclass::text", "42P01"),
+        ("CREATE VIEW v AS SELECT 'v'::regclass::text", "42P01"),
+        ("CREATE VIEW v AS SELECT 'no.users'::regclass::text", "3F000"),
+        ("CREATE VIEW v AS SELECT ''::regclass::text", "42602"),
+        ("CREATE TABLE t (name text DEFAULT 'no'::regclass::text)", "42P01"),
+        ("CREATE TABLE t (name text DEFAULT 't'::regclass::text)", ""),
+        ("CREATE TABLE u (name text DEFAULT 'u_id_seq'::regclass::text, id serial)", ""),
+        ("ALTER TABLE t ALTER name SET DEFAULT 'pg_no'::regclass::text", "42P01"),
+        ("CREATE INDEX ON t (name) WHERE 'no'::regclass::oid > 0", "42P01"),
+        ("CREATE VIEW v AS SELECT 'pg_class'::regclass::text AS a, 'information_schema.tables'::regclass::text AS b,
+            '1259'::regclass::text AS c, 'users_pkey'::regclass::text AS d, 'no'::text::regclass::text AS e", ""),
+        // A dump of an earlier release may name what it makes later.
+        ("SET check_function_bodies = false; CREATE VIEW early AS SELECT 'late'::regclass::text, name FROM t;
+            ALTER TABLE t ALTER name SET DEFAULT 'late'::regclass::text", ""),
+        ("ALTER TABLE t RENAME name TO word; ALTER TABLE t ADD n int; CREATE VIEW w AS TABLE early", ""),
+        ("CREATE TABLE late (n int); INSERT INTO t DEFAULT VALUES; TABLE w", "late,late"),
+    ])
+    .await;
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Aggregate, AggregateFunction as Agg, Rel, SortKey, public_name};
+use tributary_schema::{
+    Aggregate, AggregateFunction as Agg, Rel, SortKey, no_relation, public_name,
+};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{
     AmbientCall, CatalogCall, Expr, Function, Named, SqlResult, SqlState, Type, Value,
@@ -157,7 +159,10 @@ impl Binder<'_> {
         let whole = || text.strip_prefix("public.").unwrap_or(&text).to_ascii_lowercase();
         let name = public_name(&text).unwrap_or_else(whole);
         let Some(sequence) = self.catalog.sequence_named(&name) else {
-            bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
+            if self.catalog.table_named(&name).is_some() || self.catalog.views.contains_key(&name) {
+                bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence");
+            }
+            return Err(no_relation(&text));
         };
         Ok(Expr::Const(Value::Int(sequence.id.0.into())))
     }

@@ -32,14 +32,17 @@ enum Pass {
 }
 
 impl Pass {
-    /// `None` if it runs before any foreign key is added.
-    fn of_late(command: &pg::AlterTableCmd) -> Option<Pass> {
+    fn of(command: &pg::AlterTableCmd) -> Pass {
         match command.subtype() {
-            Kind::AtAddConstraint if adds_foreign_key(command) => Some(Pass::ForeignKeys),
+            Kind::AtDropColumn | Kind::AtDropConstraint | Kind::AtDropNotNull => Pass::Drops,
+            Kind::AtColumnDefault if command.def.is_none() => Pass::Drops,
+            Kind::AtAlterColumnType => Pass::Types,
+            Kind::AtAddColumn => Pass::Columns,
+            Kind::AtAddConstraint if adds_foreign_key(command) => Pass::ForeignKeys,
             Kind::AtValidateConstraint | Kind::AtEnableTrigAll | Kind::AtDisableTrigAll => {
-                Some(Pass::Switches)
+                Pass::Switches
             }
-            _ => None,
+            _ => Pass::Others,
         }
     }
 }
@@ -51,16 +54,12 @@ impl Editor {
         };
         let width = self.table(id).columns.len();
         let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
-        commands.sort_by_cached_key(|command| self.pass_of(id, command));
+        commands.sort_by_cached_key(|command| Pass::of(command));
         let (early, late) =
-            commands.split_at(commands.partition_point(|it| Pass::of_late(it).is_none()));
+            commands.split_at(commands.partition_point(|it| Pass::of(it) < Pass::ForeignKeys));
         let mut keys = Vec::new();
         early.iter().try_for_each(|command| self.alter(id, command, &mut keys))?;
-        for key in std::mem::take(&mut keys) {
-            if key.column.is_some_and(|at| !self.table(id).columns[at].hidden) {
-                self.add_constraint(id, key)?;
-            }
-        }
+        keys.drain(..).try_for_each(|key| self.add_constraint(id, key))?;
         late.iter().try_for_each(|command| self.alter(id, command, &mut keys))?;
         if !self.pending.is_empty() {
             let added = width..self.table(id).columns.len();
@@ -81,29 +80,6 @@ impl Editor {
             return Err(error.with_hint("Use two statements."));
         }
         Ok(())
-    }
-
-    fn pass_of(&self, id: TableId, command: &pg::AlterTableCmd) -> Pass {
-        let has_column = self.table(id).column_named(&command.name).is_some();
-        match command.subtype() {
-            _ if self.is_early_drop(id, command) => Pass::Drops,
-            Kind::AtAlterColumnType if has_column => Pass::Types,
-            Kind::AtAddColumn => Pass::Columns,
-            _ => Pass::of_late(command).unwrap_or(Pass::Others),
-        }
-    }
-
-    /// PostgreSQL runs these first, wherever they are written.
-    fn is_early_drop(&self, id: TableId, command: &pg::AlterTableCmd) -> bool {
-        let has_column = self.table(id).column_named(&command.name).is_some();
-        match command.subtype() {
-            // It skips what is not there yet, and so leaves what the same statement adds.
-            Kind::AtDropColumn | Kind::AtDropConstraint if command.missing_ok => true,
-            Kind::AtDropColumn | Kind::AtDropNotNull => has_column,
-            Kind::AtColumnDefault => has_column && command.def.is_none(),
-            Kind::AtDropConstraint => self.has_constraint(id, &command.name),
-            _ => false,
-        }
     }
 
     /// PostgreSQL's `ALTER TABLE` also takes other relations.

@@ -105,7 +105,9 @@ impl Editor {
         }
         let mut reads = BTreeSet::new();
         let mut spell = |node: &Node| {
-            reads.extend(Binder::new(&self.catalog).conversion(node, table)?.columns());
+            let mut binder = Binder::new(&self.catalog);
+            reads.extend(binder.conversion(node, table)?.columns());
+            self.check_literals(&binder.into_wording().relation_literals)?;
             write_expression(node)
         };
         let predicate = index.where_clause.as_deref().map(&mut spell).transpose()?;

@@ -1,5 +1,5 @@
-//! The `regclass` literals of views, defaults and indexes. They follow a relation that is renamed, and
-//! depend on one that is dropped.
+//! The `regclass` literals of views, defaults and indexes. They have to name a relation, follow it if it
+//! is renamed, and depend on it if it is dropped.
 //!
 //! PostgreSQL reads such a literal once. Here it stays a name, both in the text and in what was bound.
 //! `'name'::text::regclass` is no such literal, but is bound alike, so only the text tells them apart.
@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use pg_query::protobuf::{ObjectType, Token};
 use tributary_schema::{
-    Catalog, Column, DefaultText, IndexKey, IndexText, Rel, Table, View, public_name,
-    relation_looked_up,
+    Catalog, Column, DefaultText, IndexKey, IndexText, Rel, SystemRelation, Table, View,
+    no_relation, public_name, qualified, relation_looked_up,
 };
+use tributary_value::resolve::postgres;
 use tributary_value::{Expr, SqlResult, Value};
 
 use super::Editor;
@@ -58,6 +59,22 @@ struct Renaming<'a> {
 }
 
 impl Editor {
+    /// For a new definition. With a literal that names nothing, no dump would load.
+    pub(super) fn check_literals(&self, literals: &[String]) -> SqlResult<()> {
+        for text in literals.iter().filter(|_| !self.names_ahead) {
+            let (schema, name) = qualified(text)?;
+            let system = schema.as_deref().unwrap_or("pg_catalog");
+            let exists = text.parse::<u32>().is_ok()
+                || SystemRelation::named(system, &name).is_some()
+                || system == "pg_catalog" && postgres::has(postgres::Kind::Relation, &name)
+                || schema.is_none_or(|it| it == "public") && self.is_relation(&name);
+            if !exists {
+                return Err(no_relation(text));
+            }
+        }
+        Ok(())
+    }
+
     /// After `rename` has been carried out.
     pub(super) fn rename_in_literals(&mut self, rename: &pg::RenameStmt) -> SqlResult<()> {
         let old = ast::relation_name(required(&rename.relation)?)?;

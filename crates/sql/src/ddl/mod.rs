@@ -42,6 +42,7 @@ pub struct Ddl {
     tag: &'static str,
     now: Option<Value>,
     zone: Option<Zone>,
+    names_ahead: bool,
 }
 
 impl Ddl {
@@ -71,7 +72,7 @@ impl Ddl {
             },
             _ => return None,
         };
-        Some(Ddl { parsed: parsed.clone(), tag, now: None, zone: None })
+        Some(Ddl { parsed: parsed.clone(), tag, now: None, zone: None, names_ahead: false })
     }
 
     /// For a session whose time zone is `zone`, or else UTC.
@@ -82,6 +83,11 @@ impl Ddl {
     /// With the timestamp that existing rows get in a new column whose default calls `now()`.
     pub fn at(&self, now: Value) -> Ddl {
         Ddl { now: Some(now), ..self.clone() }
+    }
+
+    /// With whether its `regclass` literals may name what is made later, as those of a dump may.
+    pub fn naming_ahead(self, names_ahead: bool) -> Ddl {
+        Ddl { names_ahead, ..self }
     }
 
     /// Whether it has to lock its tables, and so be a transaction even by itself. A foreign key cannot
@@ -113,8 +119,8 @@ pub struct Notice {
 }
 
 pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
-    let mut editor =
-        Editor { now: ddl.now.clone(), zone: ddl.zone.clone(), ..Editor::new(catalog) };
+    let Ddl { now, zone, names_ahead, .. } = ddl.clone();
+    let mut editor = Editor { now, zone, names_ahead, ..Editor::new(catalog) };
     let outcome = match &*ddl.parsed.syntax {
         Syntax::Postgres(N::CreateStmt(create)) => editor.create_table(create),
         Syntax::Postgres(N::IndexStmt(index)) => editor.create_index(index),
@@ -137,6 +143,7 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
         _ => unreachable!("`Ddl::new` admits only these"),
     };
     outcome.map_err(|error| ddl.parsed.locate(error))?;
+    editor.check_literals(&editor.named_by_defaults)?;
     if ddl.tag == "ALTER TABLE" {
         editor.keep_view_texts(catalog);
     }
@@ -156,6 +163,9 @@ struct Editor {
     now: Option<Value>,
     /// The session's. What the catalog keeps is bound in UTC all the same.
     zone: Option<Zone>,
+    names_ahead: bool,
+    /// The `regclass` literals of new defaults, which may name anything that the statement makes.
+    named_by_defaults: Vec<String>,
     notices: Vec<Notice>,
     /// What the existing rows of a table have yet to be checked against.
     pending: Vec<(TableId, Option<Constraint>, Task)>,
@@ -168,6 +178,8 @@ impl Editor {
             catalog: catalog.clone(),
             now: None,
             zone: None,
+            names_ahead: false,
+            named_by_defaults: Vec::new(),
             notices: Vec::new(),
             pending: Vec::new(),
         }

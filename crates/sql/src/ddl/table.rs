@@ -249,6 +249,7 @@ impl Editor {
         let default = node.map(|node| binder.column_default(node, column)).transpose()?;
         if let Some(node) = node {
             let ZoneUse { literal, computed: reads_zone } = binder.zone_use();
+            let literals = binder.into_wording().relation_literals;
             let construct = "a default with a timestamptz that has no offset";
             self.require_utc(literal, construct)?;
             // Each writer binds such a default again, and would read the literal in its own zone.
@@ -261,6 +262,7 @@ impl Editor {
             }
             let text = DefaultText { sql: spelling::enclose_default(sql)?, reads_zone };
             self.catalog.texts.defaults.insert((id, index), text);
+            self.named_by_defaults.extend(literals);
         }
         self.revise(id).columns[index].default = default.map(Expr::fold);
         Ok(())

@@ -134,6 +134,18 @@ async fn a_dump_loads_and_means_what_its_source_does() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_import_keeps_a_default_that_names_a_view() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
+    let (source, copy) = (connect(&url_of(&postgres)).await.unwrap(), cluster.connect(0).await);
+    let definitions = "CREATE VIEW v AS SELECT 1 AS n;
+        CREATE TABLE t (id int PRIMARY KEY, name text DEFAULT 'v'::regclass::text)";
+    source.batch_execute(definitions).await.unwrap();
+    succeed(&mut tributary(&format!("import {} --into {}", url_of(&postgres), cluster.url(0))));
+    let name = outcome(&copy, "INSERT INTO t VALUES (1) RETURNING name").await;
+    assert_eq!(name, Ok(vec![Some("v".into())]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_import_keeps_a_sequences_start_and_lists_a_partitions_own_constraints() {
     let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
     let (source, copy) = (connect(&url_of(&postgres)).await.unwrap(), cluster.connect(0).await);

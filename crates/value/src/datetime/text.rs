@@ -353,7 +353,7 @@ fn worded_parts(text: &str, is_in_range: &mut bool) -> Option<[i128; 3]> {
             // Or else a date would pass for years and months, less some seconds.
             let is_whole = !cursor.0.starts_with('-');
             *is_in_range &= months < 12;
-            [is_whole.then_some(years * 12 + months)?.into(), 0, 0]
+            [(is_whole || months >= 12).then_some(years * 12 + months)?.into(), 0, 0]
         } else {
             cursor.amount(|cursor| {
                 let unit = match cursor.skip_spaces().take(|c| c.is_ascii_alphabetic()) {
