@@ -234,6 +234,11 @@ impl Recovery {
         self.obstacle() == Some(&Obstacle::Loss) && Some(last) > self.voters_logs().max()
     }
 
+    /// Whether the evidence is of more than any voter has reported.
+    pub fn falls_short(&self, evidence: Evidence) -> bool {
+        self.voters_logs().max().is_some_and(|best| self.shows_loss(best, evidence))
+    }
+
     /// Where the logs end of the voters that have reported.
     fn voters_logs(&self) -> impl Iterator<Item = EntryId> {
         self.newest.with(Seat::Voter).filter_map(|node| Some(self.reports.get(node)?.last))

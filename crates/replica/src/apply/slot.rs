@@ -191,7 +191,10 @@ impl Slot {
             self.node.metrics.commands.add(count as u64);
             answers.extend(job.waiters.into_iter().zip(replies));
             bytes += job.cost;
-            if let Some(leap) = Leap::between(self.applied.entry, job.entry) {
+            // What the sequencer loses is made up for.
+            if let Some(leap) = Leap::between(self.applied.entry, job.entry)
+                && !self.group.urgent
+            {
                 let mut leaps = self.group.leaps.lock();
                 leaps.push(leap);
                 self.own_keys.put_leaps(&leaps, &mut batch);

@@ -34,7 +34,7 @@ impl Replica {
         }
         let voters = seating.with(Seat::Voter).chain([me]).cloned().collect();
         let seating = seating.clone();
-        self.raft.raft.become_follower(self.leap(0), raft::INVALID_ID);
+        self.raft.raft.become_follower(self.leap(0, true), raft::INVALID_ID);
         if let Err(error) = self.reseat(&Seating::founded_by(voters)) {
             return self.node.host.fail(error);
         }

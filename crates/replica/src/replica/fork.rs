@@ -5,8 +5,8 @@
 //! entries of one index and term to be the same, and checks none below its commit index.
 //!
 //! So a survey that ends in one of those ways *leaps* to a term that the missing replica cannot have
-//! reached, and a follower holds the leader's entries against those that it has committed. After an
-//! accepted loss it also holds its whole log against the group's [leaps](crate::leaps).
+//! reached, and a follower holds the leader's entries and the group's [leaps](crate::leaps) against those
+//! that it has committed. If a loss was accepted at one of them, it holds its whole log against that.
 //!
 //! Invariant: a replica that has committed an entry which its leader lacks stops its node, and keeps
 //! that entry. It may be the only copy of a write.
@@ -17,22 +17,33 @@ use raft::Storage as _;
 
 use super::Replica;
 use crate::EntryId;
-use crate::leaps::{LOSS_LEAP, Leap};
-use crate::membership::Seating;
+use crate::leaps::{LEAST_LEAP, LOSS_LEAP, Leap};
+use crate::membership::{Seat, Seating, raft_id};
 use crate::recovery::Evidence;
 
-/// More elections than can have succeeded unknown to all who have reported.
-pub(super) const LEAST_LEAP: u64 = 1 << 16;
 /// A leap is longer by a random number below this, so that two from the same term part as well.
 const LEAP_SPREAD: u64 = 1 << 20;
 
 impl Replica {
+    /// Whether it is for the survey that has just ended to accept a loss. If other voters have their
+    /// votes back, ours may be a mere restart. Its leap then deposes a leader, whose last entries were
+    /// never acknowledged and are no reason to stop.
+    pub(super) fn may_be_losing(&self) -> bool {
+        let voters = || self.recovery.newest.with(Seat::Voter);
+        let peers = voters().filter_map(|node| self.peers.get(&raft_id(node)));
+        let ahead = peers.filter(|peer| peer.has_surveyed).count();
+        let evidence = self.group.goal.lock().as_ref().map(|it| it.evidence).unwrap_or_default();
+        let is_in_doubt = self.recovery.has_excused() || self.recovery.falls_short(evidence);
+        ahead == 0 || is_in_doubt && 2 * ahead <= voters().count()
+    }
+
     /// The term to adopt, in place of the highest that was reported.
-    pub(super) fn leap(&self, reported: u64) -> u64 {
+    pub(super) fn leap(&self, reported: u64, may_be_losing: bool) -> u64 {
+        let is_loss = may_be_losing && self.node.options.accepts_loss;
         let from = reported.max(self.raft.raft.term);
         let least = match self.group.goal.lock().as_ref().map(|it| it.evidence) {
             // What the sequencer loses is made up for.
-            _ if self.group.urgent || !self.node.options.accepts_loss => from + LEAST_LEAP,
+            _ if self.group.urgent || !is_loss => from + LEAST_LEAP,
             // The lost entries may be from after an earlier loss.
             Some(Evidence::Reached(known)) => from.max(known.term) + LOSS_LEAP,
             _ => from + LOSS_LEAP,
@@ -46,7 +57,7 @@ impl Replica {
         if !self.is_idle() || !self.group.goes_alone.swap(false, Relaxed) {
             return;
         }
-        self.raft.raft.become_follower(self.leap(0), raft::INVALID_ID);
+        self.raft.raft.become_follower(self.leap(0, true), raft::INVALID_ID);
         if let Err(error) = self.reseat(&Seating::founded_by(vec![self.address().clone()])) {
             return self.node.host.fail(error);
         }
@@ -70,11 +81,12 @@ impl Replica {
         fork.map(|entry| self.stop_at(entry.index)).is_some()
     }
 
-    /// Whether the group went on at one of these from a worse log than ours. If so, the node stops. Our
+    /// Whether the group accepted at one of these a worse log than ours. If so, the node stops. Our
     /// further entries may have been acknowledged, although a crash has made us forget their commit.
     pub(super) fn stops_at_leap(&mut self, mut leaps: impl Iterator<Item = Leap>) -> bool {
         let last = self.last_entry();
-        let missed = leaps.find(|it| last > it.from && Leap::between(it.from, last).is_none());
+        let is_past = |from| Leap { from, to: last }.is_loss();
+        let missed = leaps.find(|it| it.is_loss() && last > it.from && !is_past(it.from));
         missed.map(|leap| self.stop_at(leap.to.index)).is_some()
     }
 

@@ -74,6 +74,8 @@ impl Replica {
             }
             Body::Report(report) if for_this_boot => {
                 self.recovery.record(from.clone(), report);
+                let has_surveyed = envelope.standing != Standing::Surveying;
+                self.peers.entry(id).and_modify(|peer| peer.has_surveyed |= has_surveyed);
                 self.heed_newest_membership();
             }
             Body::Barrier(barrier) if for_this_boot => self.recovery.set_barrier(barrier),
@@ -130,6 +132,7 @@ impl Replica {
             raft.msgs.retain(|message| message.to != id);
         }
         (peer.standing, peer.heard) = (standing, self.now);
+        peer.has_surveyed |= standing.is_staying();
         restarted
     }
 
@@ -236,7 +239,7 @@ impl Replica {
         let others = in_touch.map(|peer| &peer.address).chain(&witnesses);
         if let Some(mut term) = self.recovery.conclude(others, evidence, disk) {
             if (overlooks || self.recovery.has_excused()) && self.leader().is_none() {
-                term = self.leap(term);
+                term = self.leap(term, self.may_be_losing());
             }
             if term > self.raft.raft.term {
                 self.raft.raft.become_follower(term, raft::INVALID_ID);

@@ -111,6 +111,8 @@ struct Peer {
     freight: freight::Freight,
     /// It has been slow to save entries, and is not asked to lead before this tick.
     straggles_until: u64,
+    /// It has recovered, or its survey had ended when it reported its term.
+    has_surveyed: bool,
 }
 
 /// A snapshot on its way. Dropping this stops it.
@@ -148,6 +150,7 @@ impl Peer {
             transfer: None,
             freight: Default::default(),
             straggles_until: 0,
+            has_surveyed: false,
         }
     }
 

@@ -11,8 +11,8 @@
 //!
 //! No replica releases itself, or is released by another that has left. If the members have all lost
 //! their disks since, those that left have the only copies. For the same reason, one that missed a
-//! [leap](super::fork) is first held against a member's log, as far as that goes back. After
-//! an accepted loss it is released only if the group's [leaps](crate::leaps) show that it has nothing more.
+//! [leap](super::fork) is first held against a member's log and the group's [leaps](crate::leaps). After
+//! an accepted loss it is released only if those show that it has nothing more.
 //!
 //! Invariant: a released replica acknowledges nothing more. If a leader with an old goal seats it
 //! again, it is only a member that is away.
@@ -23,10 +23,9 @@ use std::sync::atomic::Ordering::Acquire;
 use tributary_host::Address;
 
 use super::Replica;
-use super::fork::LEAST_LEAP;
 use crate::EntryId;
 use crate::driver::Turn;
-use crate::leaps::Leap;
+use crate::leaps::{LEAST_LEAP, Leap};
 use crate::recovery::Evidence;
 use crate::wire::{Body, Envelope, Standing};
 
@@ -53,13 +52,13 @@ impl Replica {
 
     pub(super) fn answer_spare(&self, spare: &Address, theirs: EntryId, turn: &mut Turn) {
         let Some(entry) = self.release_for(spare) else { return };
-        if theirs.index > 0 && Leap::between(theirs, entry).is_some() {
-            let missed =
-                self.group.leaps.lock().iter().find(|it| it.to.term > theirs.term).copied();
-            match missed {
-                Some(Leap { to, .. }) if to.index <= theirs.index => {
-                    return self.tell(spare.clone(), Body::Fork(to), turn);
-                }
+        let mut missed = self.group.leaps.lock().clone();
+        missed.retain(|it| it.to.term > theirs.term);
+        if let Some(leap) = missed.first().filter(|it| it.to.index <= theirs.index) {
+            return self.tell(spare.clone(), Body::Fork(leap.to), turn);
+        }
+        if theirs.index > 0 && (Leap { from: theirs, to: entry }).is_loss() {
+            match missed.into_iter().find(Leap::is_loss) {
                 Some(leap) if theirs.term <= leap.from.term => {
                     self.tell(spare.clone(), Body::Leap(leap), turn);
                 }

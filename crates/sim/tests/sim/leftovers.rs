@@ -1,11 +1,13 @@
 //! After a loss has been accepted, nothing that was derived from the lost writes is left over.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::ShardId;
 use tributary_host::Address;
+use tributary_host::memory::Conditions;
 use tributary_replica::GroupId;
 use tributary_sim::{Disk, Layout};
 use tributary_value::SqlState;
@@ -599,6 +601,115 @@ async fn a_late_log_is_kept_although_it_has_forgotten_what_it_committed() {
         let failures = stage.fleet.network.take_failures();
         assert!(failures.iter().any(|(_, why)| why.contains("Two histories")), "{is_replaced}");
     }
+}
+
+/// A restarted replica may hear every report before the leader's first entries, and then deposes it.
+/// No disk is old, so the entries that only that leader has mean nothing.
+#[tokio::test(start_paused = true)]
+async fn crashes_under_load_stop_no_node_although_the_flag_was_left_on() {
+    for (jitter, loss) in [(SECOND / 40, 0.0), (SECOND / 20, 0.05)] {
+        let mut layout = Layout { shards: 8, ..Layout::default() };
+        layout.config.replicas.accepts_loss = true;
+        let stage = Stage::with(layout).await;
+        let (fleet, next) = (&stage.fleet, Cell::new(0));
+        fleet.network.set_conditions(Conditions { jitter, loss, ..Conditions::default() });
+        let write = async |node: usize| loop {
+            let id = next.replace(next.get() + 1);
+            if let Some(mut connection) = fleet.connect(node % 3) {
+                let sql = format!("INSERT INTO threads VALUES ({id}, 0, 0)");
+                _ = timeout(SECOND, connection.execute(&sql, &[])).await;
+            }
+            sleep(SECOND / 50).await;
+        };
+        let crash = async {
+            for round in 0..30 {
+                fleet.kill(round % 3);
+                sleep(SECOND / 20 * (round as u32 % 10)).await;
+                fleet.boot(round % 3);
+                sleep(2 * SECOND).await;
+                assert_eq!(fleet.network.take_failures(), [], "in round {round}");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = crash => {}
+            _ = join_all((0..12).map(write)) => {}
+        }
+    }
+}
+
+/// No loss is accepted: an operator says that an old disk is current, and the sequencer's are old too.
+/// The shard discards its log before the node returns, as a voter or after its replica was rebuilt elsewhere.
+#[tokio::test(start_paused = true)]
+async fn a_late_log_is_kept_long_after_a_resume_on_an_old_disk() {
+    for is_replaced in [false, true] {
+        let mut layout = Layout { nodes: 4, shards: 1, ..Layout::default() };
+        (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+        layout.config.cluster.rebuild_after = if is_replaced { 2 * SECOND } else { 900 * SECOND };
+        let stage = Stage::with(layout).await;
+        let fleet = &stage.fleet;
+        let [voter, _, late] = holders(&stage, ShardId(1))[..] else { panic!("it has three") };
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+        sleep(SECOND).await;
+        let old =
+            Vec::from_iter((0..4).filter(|it| *it != late).map(|it| (it, fleet.copy_disk(it))));
+        stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+        sleep(SECOND).await;
+        fleet.kill(late);
+        old.into_iter().for_each(|(node, disk)| fleet.swap_disk(node, disk));
+        stage.forget_epoch();
+        run_all_but(&stage, Some(late)).await;
+        fleet.resume_service(voter).await.unwrap();
+        for _ in 0..20 {
+            stage.on(voter, "UPDATE threads SET score = score + 1").await;
+            sleep(SECOND).await;
+        }
+        assert_eq!(stage.on(voter, "SELECT count(*) FROM threads").await, "300");
+        assert_eq!(holders(&stage, ShardId(1)).contains(&late), !is_replaced);
+        fleet.boot(late);
+        sleep(20 * SECOND).await;
+        let failures = fleet.network.take_failures();
+        let has_stopped = failures.iter().any(|(_, why)| why.starts_with("group 1 went on"));
+        assert!(has_stopped, "{is_replaced}: {failures:?}");
+    }
+}
+
+/// The shard and its child go back to before the split, which is then made again. The late node has
+/// a child of the same name, and of another birth.
+#[tokio::test(start_paused = true)]
+async fn a_late_child_of_a_split_that_was_lost_is_not_erased() {
+    let mut layout = Layout { nodes: 7, shards: 1, ..Layout::default() };
+    (layout.config.replicas.retained_bytes, layout.config.replicas.flush_bytes) = (0, 1024);
+    layout.config.cluster.rebuild_after = 2 * SECOND;
+    let mut stage = Stage::with(layout).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("splitter"));
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 300) i").await;
+    sleep(SECOND).await;
+    let old = Vec::from_iter((0..7).map(|it| fleet.copy_disk(it)));
+    let child = tributary_fleet::split(&operator, &fleet.address(0), ShardId(1)).await.unwrap();
+    sleep(30 * SECOND).await;
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(301, 600) i").await;
+    sleep(SECOND).await;
+    let (parents, children) = (holders(&stage, ShardId(1)), holders(&stage, child));
+    let late = *children.iter().find(|it| !parents.contains(it)).unwrap();
+    let better = fleet.copy_disk(late);
+    parents.iter().chain(&children).for_each(|node| fleet.swap_disk(*node, old[*node].image()));
+    restart_all(&mut stage, true).await;
+    let fleet = &stage.fleet;
+    fleet.swap_disk(late, better);
+    sleep(10 * SECOND).await;
+    for _ in 0..20 {
+        stage.on(parents[0], "UPDATE threads SET score = score + 1").await;
+        sleep(SECOND).await;
+    }
+    assert_eq!(stage.on(parents[0], "SELECT count(*) FROM threads").await, "300");
+    assert!(!holders(&stage, child).contains(&late));
+    fleet.network.take_failures();
+    fleet.boot(late);
+    sleep(20 * SECOND).await;
+    assert_eq!((fleet.network.take_failures(), fleet.ailment()), (Vec::new(), None));
+    assert!(fleet.node(late).unwrap().replicas.remains().unwrap().contains_key(&child.group()));
+    assert_eq!(stage.on(late, "SELECT count(*) FROM threads").await, "300");
 }
 
 /// Its rows are all in the log that the shard went on from, though that has been discarded since.
