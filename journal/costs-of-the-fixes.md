@@ -68,11 +68,18 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
   beside two programs that never sleep, a p99 rose from 1.4–3.2 ms to 4.7–5.3, and a fifth fewer costly statements finished.
 - A read that [a rebuild overtakes](bugs/x55-reads-under-way-got-40001.md) is tried for two seconds before it gets `40001`.
 - DDL and `COPY` [obey a `statement_timeout`](bugs/ddl-and-copy-ignored-the-timeout.md) that the client has set. A backup that cannot succeed [takes minutes to say so](bugs/backups-failed-in-storms.md).
+- A `TRUNCATE` [first reads up to 32 MiB on each shard](bugs/x55-a-truncate-took-a-caches-keys.md), which takes no other write meanwhile.
+- A read that is refused for overload [is so a round trip later](bugs/a-key-was-refused-while-another-node-had-it.md), once the other nodes have been asked for its key.
+- Writes wait at most 4 s for [a node whose link is too narrow](bugs/a-narrow-link-stopped-all-writes.md), which then counts as cut off. A drained node [is retired 1.5 s later](bugs/a-short-cut-ended-a-drained-node.md).
+- In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
+  a node that is cut off needs one more connection to acknowledge a commit. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
+- A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
+- A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). One that cannot, because it locks rows, gets `0A000` if its transaction writes to its table before `Execute`. No cache serves a query with `current_schema`.
 
 ## Formats
 
-- The peers' protocol went from 4 to 7, so all nodes are stopped for the upgrade.
-- Data directories went from format 3 to 6. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
+- The peers' protocol went from 4 to 8, so all nodes are stopped for the upgrade.
+- Data directories went from format 3 to 7. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
 - A store's directory has one more file, a twin of the log's end mark. `tributary restore` must be of the nodes' version.
 - A session's token is eight digits longer. Earlier ones are still taken.
 - Every node now keeps the catalog on its disk, with the roles' password verifiers.
