@@ -22,5 +22,7 @@ Meanwhile a miss that needs it runs uncached. Sources that would still lapse are
 **Test.** `crates/sim/tests/sim/untold.rs`, with the real limits and with low ones. `random_histories_agree_with_the_model_when_changes_go_untold`, in `crates/shard/tests/machine/`, holds a replica against the model.
 Seeds from 5,000,000,000 on make a write of a few rows too much.
 
+**Attacked.** Real processes were built so that some dozens of rows are too much. With kills and pauses, alone and in front of a PostgreSQL, no cached answer differed from the uncached one.
+
 **Cost.** Such a write also names its keys, at eight bytes each in the change log. The `INSERT` above took 23 s, and 26 s before, in a debug build on a busy machine, so that was not measurable. An index takes twice the room until it is mended.
 A pull that fails evicts the readers of all its keys, also those that a small write beside the large one touched. A shard's records have a new field, and its sources two new stages, which an earlier release cannot read. Older records are still read.

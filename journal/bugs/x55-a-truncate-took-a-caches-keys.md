@@ -11,6 +11,11 @@ It keeps no undo and logs no rows. Past that bound the sources lapse as before. 
 The tests are `a_large_truncation_evicts_only_the_keys_that_it_touches` in `crates/sim/tests/sim/untold.rs`, and `a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows` in `crates/shard/tests/machine/bounds.rs`.
 No random seed has a table so large, so a thousand seeds were also run on a build in which every `TRUNCATE` deletes a range.
 
+The bound is [less with many shards or caches](x55-a-truncate-timed-out.md).
+
+**Attacked.** Real processes answered 17 caches alike with and without them, in snapshots and at rest, around truncations of up to 500,000 rows, with kills and pauses.
+So they did in front of a PostgreSQL, where a `TRUNCATE` copies the table again and never comes this way.
+
 **Cost.** The shard takes no other write while it reads. `TRUNCATE` of a million votes under one cache took 0.6 s, and 0.04 s before, in a debug build on a busy machine. One that is past the bound
 reads its 32 MiB in vain. Its frame lists the keys, as for any large write.
 

@@ -119,11 +119,13 @@ pub(super) struct Effort {
     fan_out: usize,
     /// How many bytes have been read of tables that are emptied.
     pub wiped: usize,
+    /// And how many steps have gone into naming their keys.
+    wiped_steps: u64,
 }
 
 impl Default for Effort {
     fn default() -> Self {
-        Self { steps: DERIVING, listing: [LISTING; 2], fan_out: FAN_OUT, wiped: 0 }
+        Self { steps: DERIVING, listing: [LISTING; 2], fan_out: FAN_OUT, wiped: 0, wiped_steps: 0 }
     }
 }
 
@@ -137,6 +139,16 @@ impl Effort {
     /// The same for naming its keys.
     pub fn list<T>(&mut self, is_filtered: bool, list: impl FnOnce(&mut usize) -> T) -> T {
         Self::spend(&mut self.listing[usize::from(is_filtered)], &mut self.fan_out, u64::MAX, list)
+    }
+
+    /// The same if its table is emptied. All such sources together get what making so many `bytes` costs.
+    pub fn list_wiped<T>(&mut self, bytes: usize, list: impl FnOnce(&mut usize) -> T) -> T {
+        let all = (bytes as u64).saturating_mul(STEPS_PER_BYTE);
+        let mut left = all.saturating_sub(self.wiped_steps);
+        let most = left;
+        let output = Self::spend(&mut left, &mut self.fan_out, most, list);
+        self.wiped_steps = all - left;
+        output
     }
 
     fn spend<T>(

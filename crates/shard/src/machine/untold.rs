@@ -35,6 +35,17 @@ const WHOLE: &Stage = &Stage::Ready { at: Position(0) };
 /// What holding a row takes apart from its bytes.
 const WIPED_ROW: usize = size_of::<Stored>();
 
+/// A node may hold every shard. So all together do no more for an emptied table than this many may.
+const WIPING_SHARDS: u64 = 4;
+
+/// This shard's part of that, which is at most `bytes`.
+fn share_of_wiped(bytes: usize, layout: &Layout) -> usize {
+    const HASHES: u64 = 1 << 32;
+    let (first, last) = layout.hashes().into_inner();
+    let weight = ((u64::from(last - first) + 1) * WIPING_SHARDS).min(HASHES);
+    (bytes as u128 * u128::from(weight) / u128::from(HASHES)) as usize
+}
+
 /// The tallies that these read.
 pub(super) fn tallies_of<'a>(derivers: impl Iterator<Item = &'a Deriver>) -> BTreeSet<SourceId> {
     derivers.flat_map(|it| tallies(&it.source.definition)).collect()
@@ -61,9 +72,14 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<So
 pub(super) struct WipedRows(BTreeMap<Bytes, Option<Vec<Stored>>>);
 
 impl WipedRows {
-    fn read(&mut self, table: &KeyRange, following: &mut Following) -> Result<Option<&[Stored]>> {
+    fn read(
+        &mut self,
+        table: &KeyRange,
+        most: usize,
+        following: &mut Following,
+    ) -> Result<Option<&[Stored]>> {
         if !self.0.contains_key(&table.start) {
-            let (read, most) = (&mut following.effort.wiped, following.naming.wiped);
+            let read = &mut following.effort.wiped;
             let rows = following.edits.wiped_rows(table, |bytes| {
                 *read += WIPED_ROW + bytes;
                 *read <= most
@@ -93,12 +109,11 @@ impl Following<'_, '_> {
         // An outcome does not try again what was too much for its prepare.
         if self.missed.untold.iter().all(|(source, _)| *source != id) {
             let keys = if self.edits.has_wiped(&deriver.base.range) {
-                let rows = wiped.read(&deriver.base.range, self)?;
-                rows.map_or(Ok(None), |rows| self.try_to_list(deriver, rows))?
+                self.try_to_list_wiped(deriver, layout, wiped)?
             } else if let Some(changes) = self.try_to_derive(deriver, stage, layout)? {
                 return Ok(changes);
             } else {
-                self.try_to_list(deriver, &[])?
+                self.try_to_list(deriver)?
             };
             let Some(keys) = keys else {
                 self.missed.lapsed.push(id);
@@ -111,15 +126,29 @@ impl Following<'_, '_> {
     }
 
     /// The filter may be what is costly, and it does no harm to name more keys than have changed.
-    fn try_to_list(&mut self, deriver: &Deriver, wiped: &[Stored]) -> Result<Option<Roster>> {
+    fn try_to_list(&mut self, deriver: &Deriver) -> Result<Option<Roster>> {
         let mut list = |is_filtered| {
             self.effort.list(is_filtered, |fan_out| {
                 let affected = deriver.affected(WHOLE, self.edits, fan_out)?;
-                affected
-                    .map_or(Ok(None), |rows| deriver.keys(&rows, wiped, is_filtered, self.edits))
+                affected.map_or(Ok(None), |rows| deriver.keys(&rows, &[], is_filtered, self.edits))
             })
         };
         list(true)?.map_or_else(|| list(false), |keys| Ok(Some(keys)))
+    }
+
+    /// This gets far less effort, since emptying a table takes no time otherwise.
+    fn try_to_list_wiped(
+        &mut self,
+        deriver: &Deriver,
+        layout: &Layout,
+        wiped: &mut WipedRows,
+    ) -> Result<Option<Roster>> {
+        let most = share_of_wiped(self.naming.wiped, layout);
+        let Some(wiped) = wiped.read(&deriver.base.range, most, self)? else { return Ok(None) };
+        self.effort.list_wiped(most, |fan_out| {
+            let affected = deriver.affected(WHOLE, self.edits, fan_out)?;
+            affected.map_or(Ok(None), |rows| deriver.keys(&rows, wiped, true, self.edits))
+        })
     }
 
     fn try_to_derive(

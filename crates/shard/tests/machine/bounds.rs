@@ -1,5 +1,6 @@
 //! Entries that would be too much work: they fail, or their sources lapse, and the log goes on.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_epoch::{
@@ -8,7 +9,7 @@ use tributary_epoch::{
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::MemoryStore;
-use tributary_value::{Comparison, Expr, Row, SqlState, Value, row};
+use tributary_value::{Comparison, Expr, Row, SqlState, Value, key, row};
 
 use crate::fixture::*;
 
@@ -202,6 +203,32 @@ fn a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows() {
     replica.commit(Command::Backfill { rows: 10 });
     assert_eq!(read(&replica, 3, &moment(replica.last())), Ok(vec![ints(&[7, 1])]));
     assert_eq!(read(&replica, 3, &moment(before)), Err(ReadFailure::Untold));
+}
+
+/// How many of so many sources lapse when a shard with these hashes empties a table of about 2 MiB.
+fn lapsed_by_a_truncation(sources: usize, hashes: RangeInclusive<u32>) -> usize {
+    let (votes, naming) = (table(1, 2, 3), Naming { wiped: 3 * MIB, ..Naming::default() });
+    let is_here = |id: &i64| hashes.contains(&key::shard_hash_encoded(&whole_key(&[*id]).key));
+    let thread = (0..).find(is_here).unwrap();
+    let mut replica = Replica::with_naming(1, hashes, Arc::new(MemoryStore::new()), naming);
+    let catalog = catalog(std::slice::from_ref(&votes), &vec![tally_of(&votes, &[]); sources]);
+    replica.commit(Command::Catalog(Arc::new(catalog)));
+    replica.write((0..MANY / 2).map(|user| insert(&votes, &[thread, user, 0])).collect()).unwrap();
+    replica.write(vec![truncate(&votes)]).unwrap();
+    lapsed(&replica).len()
+}
+
+#[test]
+fn a_truncation_goes_through_its_rows_only_for_a_few_sources() {
+    assert_eq!(lapsed_by_a_truncation(3, 0..=u32::MAX), 0);
+    assert!(lapsed_by_a_truncation(20, 0..=u32::MAX) >= 14);
+}
+
+/// A node may hold them all.
+#[test]
+fn many_shards_together_read_no_more_of_a_truncated_table_than_a_few() {
+    assert_eq!(lapsed_by_a_truncation(1, 0..=u32::MAX / 4), 0);
+    assert_eq!(lapsed_by_a_truncation(1, 0..=u32::MAX / 16), 1);
 }
 
 /// A table whose row 1 has a text of 8 MiB in its second column.
