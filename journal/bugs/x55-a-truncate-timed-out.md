@@ -6,7 +6,7 @@ did another table's write. So did one of 2,200,000 rows on eight shards, under s
 **Cause.** The bound was on the bytes that one shard reads. But each source goes through all those rows again, and a node applies the `TRUNCATE` for each of its shards.
 
 **Fix.** All sources together get as many steps as making those bytes costs, which is enough for about three. The others lapse. And a shard with less than a quarter of the hashes gets
-a smaller bound, so that all shards together read at most 128 MiB (`shard/src/machine/untold.rs`). The 2,200,000 rows now take 1.6 s.
+a smaller bound, so that all shards together read at most 128 MiB (`shard/src/machine/untold.rs`). The 30 caches now take 0.5 s, and the 2,200,000 rows 1.6 s.
 
 **Test.** `crates/shard/tests/machine/bounds.rs`: `a_truncation_goes_through_its_rows_only_for_a_few_sources` and `many_shards_together_read_no_more_of_a_truncated_table_than_a_few`.
 
