@@ -26,3 +26,6 @@ Seeds from 5,000,000,000 on make a write of a few rows too much.
 
 **Cost.** Such a write also names its keys, at eight bytes each in the change log. The `INSERT` above took 23 s, and 26 s before, in a debug build on a busy machine, so that was not measurable. An index takes twice the room until it is mended.
 A pull that fails evicts the readers of all its keys, also those that a small write beside the large one touched. A shard's records have a new field, and its sources two new stages, which an earlier release cannot read. Older records are still read.
+
+**Attacked.** The shard's side was read for replicas that could differ, for reads at older moments, and for transactions, splits, DDL and losses beside a refill. Thousands of seeds with
+low thresholds, upheavals among them, gave no wrong answer. One bug was found: [an earlier release's log was replayed differently](an-earlier-log-was-replayed-by-new-rules.md).

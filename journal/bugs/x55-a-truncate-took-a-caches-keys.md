@@ -9,7 +9,8 @@
 **Fixed up to a bound.** The shard still deletes a range, but first reads up to 32 MiB of it, about 300,000 narrow rows, and [names their keys](x50-a-write-that-stored-too-much-took-a-caches-keys.md).
 It keeps no undo and logs no rows. Past that bound the sources lapse as before. So do those that attach the table, and those whose changes may not go untold.
 The tests are `a_large_truncation_evicts_only_the_keys_that_it_touches` in `crates/sim/tests/sim/untold.rs`, and `a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows` in `crates/shard/tests/machine/bounds.rs`.
-No random seed has a table so large, so a thousand seeds were also run on a build in which every `TRUNCATE` deletes a range.
+Seeds from 6,000,000,000 on delete a range for a table of a few rows, beside splits, moves and lost disks. So does `random_histories_agree_with_the_model_when_tables_are_wiped`,
+in plain writes and in transactions. Both fail if one row's key is left out.
 
 The bound is [less with many shards or caches](x55-a-truncate-timed-out.md).
 

@@ -46,11 +46,20 @@ pub struct Naming {
     /// The most bytes of the tables that it empties that an entry reads, to name their keys. The
     /// replicas must agree on this too.
     pub wiped: usize,
+    /// A table of at most so many bytes on a shard, usually a few thousand narrow rows, is emptied
+    /// row by row, so that its changes are told. And they must agree on this.
+    pub small_table: usize,
 }
 
 impl Default for Naming {
     fn default() -> Naming {
-        Naming { noticed: 1024, listed: 1536 << 10, derived: u64::MAX, wiped: 32 << 20 }
+        Naming {
+            noticed: 1024,
+            listed: 1536 << 10,
+            derived: u64::MAX,
+            wiped: 32 << 20,
+            small_table: 512 << 10,
+        }
     }
 }
 

@@ -327,10 +327,10 @@ pub enum Command {
     Refuse(Transaction),
     /// What epochs have decided. Repeats are harmless.
     Resolve(Vec<Unresolved>),
-    /// Ignored unless it is newer than the shard's. It drops what is gone and switches on new sources.
-    Catalog(Arc<Catalog>),
-    /// The same in short. Ignored unless the shard's catalog has the version `after`.
-    Amend {
+    /// [`Command::Catalog`] in the log of a release that left no changes untold.
+    EarlierCatalog(Arc<Catalog>),
+    /// And its [`Command::Amend`].
+    EarlierAmend {
         after: u64,
         delta: Arc<Delta>,
     },
@@ -354,6 +354,14 @@ pub enum Command {
     /// Makes a lost split again without its child, which lives on elsewhere. Its rows here are deleted.
     Cede(Split),
     Mend(Mend),
+    /// Ignored unless it is newer than the shard's. It drops what is gone and switches on new sources.
+    /// Either way, [changes may go untold](crate::Status::may_leave_untold) from here on.
+    Catalog(Arc<Catalog>),
+    /// The same in short. Ignored unless the shard's catalog has the version `after`.
+    Amend {
+        after: u64,
+        delta: Arc<Delta>,
+    },
 }
 
 /// The result of a [`Command`].

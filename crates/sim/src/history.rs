@@ -131,6 +131,13 @@ impl History {
         Some(places)
     }
 
+    /// What emptying a table would change.
+    pub fn deletions(&self, table: usize) -> impl Iterator<Item = RowChange> {
+        let rows =
+            self.rows.iter().filter(move |(place, (row, _))| place.0 == table && row.is_some());
+        rows.map(move |(_, (row, _))| RowChange { table, old: row.clone(), new: None })
+    }
+
     pub fn free_bit(&self, account: &Place) -> Option<u32> {
         (0..MARK_BITS).find(|bit| !self.adders.contains_key(&(account.clone(), *bit)))
     }

@@ -6,8 +6,9 @@
 //!
 //! Invariant: the history gets every epoch, whole and in order. The exception is one that passed
 //! retention while no node could be asked. The observer then compares whole tables to get past it.
+//! It does the same where a truncation has made one of its own sources lapse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tributary_epoch::{Epoch, FetchError, Frame, Notice, Span};
 use tributary_node::Node;
 use tributary_schema::{Catalog, SourceId};
-use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection};
+use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection, Shards};
 use tributary_value::{Expr, Row, row};
 
 use crate::Verdict;
@@ -32,6 +33,16 @@ pub fn create_cache(table: &Table) -> String {
     format!("CREATE CACHE all_{0} AS SELECT * FROM {0}", table.name)
 }
 
+fn sources(catalog: &Catalog) -> Vec<SourceId> {
+    let source = |table: &Table| {
+        let cache = catalog.cache_named(&format!("all_{}", table.name)).expect("it was made");
+        let whole_row: Vec<_> = (0..table.columns.len()).map(Expr::Column).collect();
+        assert_eq!(catalog.sources[&cache.sources[0]].definition.columns, whole_row);
+        cache.sources[0]
+    };
+    TABLES.iter().map(source).collect()
+}
+
 fn decode(bytes: &[u8]) -> Row {
     row::decode(bytes).expect("a shard stored it")
 }
@@ -40,6 +51,31 @@ fn decode(bytes: &[u8]) -> Row {
 struct Partial {
     wanted: Vec<Span>,
     changes: Vec<RowChange>,
+    /// The tables that some shard emptied without telling of their rows.
+    wiped: BTreeSet<usize>,
+}
+
+/// The changes of `span` to these sources, and the places in that list of those that left theirs untold.
+async fn pull_told(
+    shards: &Shards,
+    span: &Span,
+    sources: &[SourceId],
+) -> Result<(Vec<KeyChanges>, Vec<usize>), ReadError> {
+    let pull = |sources: &[SourceId]| {
+        shards.changes(span, Selection::Named { hashes: Vec::new(), sources: sources.to_vec() })
+    };
+    let (mut keys, mut untold) = (Vec::new(), Vec::new());
+    match pull(sources).await {
+        Err(ReadError::Untold) => {}
+        told => return Ok((told?, untold)),
+    }
+    for (at, answer) in join_all(sources.chunks(1).map(pull)).await.into_iter().enumerate() {
+        match answer {
+            Err(ReadError::Untold) => untold.push(at),
+            told => keys.extend(told?),
+        }
+    }
+    Ok((keys, untold))
 }
 
 pub struct Observer<'a> {
@@ -58,16 +94,9 @@ pub struct Observer<'a> {
 impl<'a> Observer<'a> {
     /// The tables must be empty at `epoch`.
     pub fn new(world: &'a World, catalog: &Catalog, epoch: Epoch) -> Self {
-        let source = |table: &Table| {
-            let cache = catalog.cache_named(&format!("all_{}", table.name)).expect("it was made");
-            let whole_row: Vec<_> = (0..table.columns.len()).map(Expr::Column).collect();
-            assert_eq!(catalog.sources[&cache.sources[0]].definition.columns, whole_row);
-            cache.sources[0]
-        };
-        let sources = TABLES.iter().map(source).collect();
         Observer {
             world,
-            sources,
+            sources: sources(catalog),
             taken: epoch,
             partial: BTreeMap::new(),
             turn: 0,
@@ -97,8 +126,12 @@ impl<'a> Observer<'a> {
             while let Some(first) =
                 self.partial.first_entry().filter(|it| it.get().wanted.is_empty())
             {
-                let (epoch, Partial { changes, .. }) = first.remove_entry();
-                self.world.history.borrow_mut().observe(epoch, changes)?;
+                let (epoch, Partial { mut changes, wiped, .. }) = first.remove_entry();
+                let mut history = self.world.history.borrow_mut();
+                // A truncation holds its table, so nothing else changes that in its epoch.
+                changes.retain(|it| !wiped.contains(&it.table) || it.new.is_some());
+                changes.extend(wiped.into_iter().flat_map(|table| history.deletions(table)));
+                history.observe(epoch, changes)?;
             }
         }
     }
@@ -116,7 +149,7 @@ impl<'a> Observer<'a> {
         let is_ours = |notice: &Notice| self.sources.contains(&notice.source());
         let ours = frame.advances.iter().filter(|advance| advance.notices.iter().any(is_ours));
         let wanted = ours.map(|advance| advance.span.clone()).collect();
-        self.partial.insert(frame.epoch, Partial { wanted, changes: Vec::new() });
+        self.partial.insert(frame.epoch, Partial { wanted, ..Partial::default() });
         self.taken = frame.epoch;
     }
 
@@ -149,17 +182,18 @@ impl<'a> Observer<'a> {
         }
         let patience = PATIENCE * (1 + (self.turn % 4) as u32);
         let pull = |(_, span): &(Epoch, Span)| {
-            let (shards, span) = (node.shards.clone(), span.clone());
-            let all = Selection::Named { hashes: Vec::new(), sources: self.sources.clone() };
-            let pull = async move { timeout(patience, shards.changes(&span, all)).await };
+            let (shards, span, all) = (node.shards.clone(), span.clone(), self.sources.clone());
+            let pull = async move { timeout(patience, pull_told(&shards, &span, &all)).await };
             timeout(patience, node.host.run(pull))
         };
         let answers = join_all(pulls.iter().map(pull)).await;
         let mut is_complete = true;
         for ((epoch, span), answer) in pulls.into_iter().zip(answers) {
-            let Ok(Some(Ok(Ok(keys)))) = answer else {
+            let Ok(Some(Ok(Ok((keys, wiped))))) = answer else {
                 tracing::trace!("the observer still wants {span:?} of {epoch:?}: {answer:?}");
                 self.is_stranded |= matches!(answer, Ok(Some(Ok(Err(ReadError::TooOld)))));
+                self.is_stranded |= self.world.scenario.wipes
+                    && matches!(answer, Ok(Some(Ok(Err(ReadError::Gone)))));
                 is_complete = false;
                 continue;
             };
@@ -167,6 +201,7 @@ impl<'a> Observer<'a> {
             let partial = self.partial.get_mut(&epoch).expect("it wants this span");
             partial.wanted.retain(|wanted| *wanted != span);
             partial.changes.extend(changes);
+            partial.wiped.extend(wiped);
         }
         is_complete
     }
@@ -174,8 +209,14 @@ impl<'a> Observer<'a> {
     /// Goes straight to the node's newest epoch, if the tables can be read there.
     async fn leap(&mut self, node: &Node) -> Verdict {
         let (epoch, catalog) = (node.cluster.newest(), node.cluster.catalog());
-        let mut tables = Vec::new();
-        for source in &self.sources {
+        let (mut tables, mut sources) = (Vec::new(), self.sources.clone());
+        if self.world.scenario.wipes {
+            sources = self::sources(&catalog);
+            if node.cluster.schema().published(&sources).is_none_or(|from| from > epoch) {
+                return Ok(());
+            }
+        }
+        for source in &sources {
             let (shards, source) = (node.shards.clone(), catalog.sources[source].clone());
             let all = [KeyRange::all(Default::default())];
             let scan =
@@ -188,11 +229,11 @@ impl<'a> Observer<'a> {
         if epoch < self.taken {
             return Ok(());
         }
-        if self.world.history.borrow().counts.faults == 0 {
+        if self.world.history.borrow().counts.faults == 0 && sources == self.sources {
             return Err(format!("with no fault, what follows {:?} was not kept", self.taken));
         }
         tracing::info!("the observer leaps to {epoch:?}");
-        (self.taken, self.partial) = (epoch, BTreeMap::new());
+        (self.taken, self.partial, self.sources) = (epoch, BTreeMap::new(), sources);
         self.world.history.borrow_mut().leap(epoch, tables)
     }
 

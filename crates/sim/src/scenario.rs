@@ -6,6 +6,7 @@
 //! From [`STRAINED`] on, ordinary changes are also too much work, so that results are computed afresh.
 //! From [`BELATED`] on, many fills are old when they are kept, and tables are truncated.
 //! From [`UNTOLD`] on, ordinary writes are too much to derive, so that only their keys are named.
+//! From [`WIPED`] on, a table of a few rows is truncated as a large one is.
 //! From [`SWAMPED`] on, nodes have more misses than time, and refuse some.
 
 use std::time::Duration;
@@ -25,7 +26,8 @@ const CRAMPED: u64 = 2_000_000_000;
 const STRAINED: u64 = 3_000_000_000;
 const BELATED: u64 = 4_000_000_000;
 const UNTOLD: u64 = 5_000_000_000;
-const SWAMPED: u64 = 6_000_000_000;
+const WIPED: u64 = 6_000_000_000;
+const SWAMPED: u64 = 7_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -55,6 +57,8 @@ pub struct Scenario {
     pub is_hectic: bool,
     /// Whether clients often read snapshots, evict, change users and truncate.
     pub is_belated: bool,
+    /// Whether a truncation may delete a range, which can make any source lapse.
+    pub wipes: bool,
     /// The bits that are kept of the half of a key's hash that does not choose its shard.
     pub hash_mask: u32,
 }
@@ -64,6 +68,7 @@ impl Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
             SWAMPED.. => scenario.into_swamped(dice),
+            WIPED.. => scenario.into_untold(seed, dice).into_wiped(dice),
             UNTOLD.. => scenario.into_untold(seed, dice),
             BELATED.. => scenario.into_belated(dice),
             STRAINED.. => scenario.into_cramped(dice).with_few_named(seed).into_strained(dice),
@@ -172,6 +177,16 @@ impl Scenario {
         scenario
     }
 
+    /// One shard may delete a range while the next goes row by row, and a third cannot name the keys.
+    fn into_wiped(mut self, dice: &mut Dice) -> Scenario {
+        let naming = &mut self.layout.config.cluster.epochs.naming;
+        naming.small_table = dice.pick(&[0, 0, 1000]);
+        naming.wiped = dice.pick(&[400, naming.wiped, naming.wiped, naming.wiped]);
+        naming.derived = dice.pick(&[naming.derived, u64::MAX]);
+        (self.is_belated, self.wipes) = (true, true);
+        self
+    }
+
     /// Many readers, slow fills, and little room, so that each node keeps other keys.
     fn into_swamped(mut self, dice: &mut Dice) -> Scenario {
         let Layout { nodes, replicas, config, .. } = &mut self.layout;
@@ -227,6 +242,7 @@ impl Scenario {
             has_sums: false,
             is_hectic: false,
             is_belated: false,
+            wipes: false,
             hash_mask: u32::MAX,
         }
     }

@@ -92,11 +92,16 @@ impl<'a> Applier<'a> {
     }
 
     fn housekeep(&mut self, command: Command) -> Result<()> {
+        if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
+            self.allow_untold();
+        }
         match command {
             Command::Resolve(outcomes) => outcomes.iter().try_for_each(|it| self.resolve(it)),
             Command::WriteOff(known) => self.write_off(&known),
-            Command::Catalog(catalog) => self.install(&catalog),
-            Command::Amend { after, delta } => self.amend(after, &delta),
+            Command::Catalog(catalog) | Command::EarlierCatalog(catalog) => self.install(&catalog),
+            Command::Amend { after, delta } | Command::EarlierAmend { after, delta } => {
+                self.amend(after, &delta)
+            }
             Command::Backfill { rows } => self.backfill(rows),
             Command::Ingest(ingests) => ingests.into_iter().try_for_each(|it| self.ingest(it)),
             Command::Mend(mend) => self.mend(mend),
@@ -137,7 +142,7 @@ impl<'a> Applier<'a> {
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
         let mut run =
-            |it: &[Op]| ops::run(it, &[], status, layout, &mut edits, &mut self.allowance);
+            |it: &[Op]| ops::run(it, &[], status, self.shared, &mut edits, &mut self.allowance);
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;

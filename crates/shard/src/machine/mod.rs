@@ -258,6 +258,7 @@ impl State {
             division: layout.load(store, Private::Division)?,
             lost_through: layout.load(store, Private::Loss)?.unwrap_or_default(),
             mending: layout.load(store, Private::Mending)?.unwrap_or_default(),
+            may_leave_untold: layout.load(store, Private::Untold)?.unwrap_or_default(),
         };
         Ok(Self {
             derivers: Derivers::new(&status.catalog, layout),

@@ -4,7 +4,7 @@
 //! `NOT NULL` or `CHECK` that its table had when it was written.
 
 use bytes::Bytes;
-use tributary_epoch::ShardId;
+use tributary_epoch::{Naming, ShardId};
 use tributary_schema::{Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
@@ -12,12 +12,9 @@ use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, r
 use super::allowance::{Allowance, ROW, read_row};
 use super::edits::{Edits, Wipe};
 use super::layout::{BucketId, Layout, corrupt};
+use super::reader::Shared;
 use super::status::{Extent, Locks, Status};
 use crate::{Expect, Failure, OnDuplicate, Op, Reply, Verb, WriteResult};
-
-/// A table of fewer bytes than this on a shard, which is a few thousand narrow rows, is emptied row
-/// by row. That spares its caches and indexes from being built again.
-const SMALL_TABLE: usize = 512 << 10;
 
 /// For this many inserts under one shard key, one seek is cheaper than a lookup for each.
 const LONG_RUN: usize = 4;
@@ -48,20 +45,20 @@ pub(super) fn run(
     ops: &[Op],
     participants: &[ShardId],
     status: &Status,
-    layout: &Layout,
+    shared: &Shared,
     edits: &mut Edits,
     allowance: &mut Allowance,
 ) -> store::Result<WriteResult> {
     if let Err(failure) = admit(ops, participants, status) {
         return Ok(Err(failure));
     }
-    allowance.run(ops, || run_admitted(ops, status, layout, edits))
+    allowance.run(ops, || run_admitted(ops, status, shared, edits))
 }
 
 fn run_admitted(
     ops: &[Op],
     status: &Status,
-    layout: &Layout,
+    Shared { layout, naming, .. }: &Shared,
     edits: &mut Edits,
 ) -> store::Result<WriteResult> {
     let mut replies = Vec::with_capacity(ops.len());
@@ -69,7 +66,7 @@ fn run_admitted(
         let table = &status.catalog.tables[&op.table];
         let shares = |other: Option<&Op>| other.is_some_and(|it| insert_together(op, it, table));
         let starts_run = shares(ops.get(at + LONG_RUN - 1)) && !shares(ops[..at].last());
-        let run = Run { op, table, layout, edits, starts_run, reply: Reply::default() };
+        let run = Run { op, table, layout, naming, edits, starts_run, reply: Reply::default() };
         let failure = match run.finish() {
             Ok(reply) => {
                 replies.push(reply);
@@ -129,6 +126,7 @@ struct Run<'r, 'a> {
     op: &'r Op,
     table: &'r Table,
     layout: &'r Layout,
+    naming: &'r Naming,
     edits: &'r mut Edits<'a>,
     starts_run: bool,
     reply: Reply,
@@ -189,7 +187,7 @@ impl Run<'_, '_> {
         let mut work = 0;
         let rows = self.edits.scan(&self.layout.space(self.table.id.0), |bytes| {
             work += ROW + bytes;
-            work <= SMALL_TABLE
+            work <= self.naming.small_table
         })?;
         meter::make(work)?;
         Ok(rows.is_some())

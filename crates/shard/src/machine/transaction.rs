@@ -53,7 +53,7 @@ impl Applier<'_> {
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
         let (shards, allowance) = (&transaction.participants, &mut self.allowance);
-        let result = ops::run(&ops, shards, status, layout, &mut edits, allowance)?;
+        let result = ops::run(&ops, shards, status, self.shared, &mut edits, allowance)?;
         if matches!(result, Err(Failure::Locked { .. })) && !last_try {
             return Ok(Applied::Voted { position: status.visible, result });
         } else if result.is_err() {

@@ -25,7 +25,7 @@ use super::apply::Applier;
 use super::derive::{Deriver, tallies};
 use super::edits::{HotRows, Stored};
 use super::lapse::Following;
-use super::layout::Layout;
+use super::layout::{Layout, Private, encode};
 use super::status::{Stage, Status};
 use crate::KeyChanges;
 
@@ -63,7 +63,8 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<So
     let is_split = status.division.is_some()
         && (source.definition.kind == SourceKind::Scattered
             || matches!(stage, Stage::Stuck { .. }));
-    (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
+    status.may_leave_untold
+        && (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
         && !(is_index || is_split || read.contains(&source.id))
 }
 
@@ -178,6 +179,13 @@ impl Following<'_, '_> {
 }
 
 impl Applier<'_> {
+    /// For an entry that no earlier release can have applied.
+    pub(super) fn allow_untold(&mut self) {
+        if !std::mem::replace(&mut self.state.status.may_leave_untold, true) {
+            self.batch.put(self.shared.layout.private(Private::Untold), encode(&true));
+        }
+    }
+
     /// Deletes a source's entries. `stage` covers no rows.
     pub(super) fn hollow(&mut self, source: SourceId, stage: Stage) {
         self.shared.close();

@@ -231,6 +231,35 @@ fn many_shards_together_read_no_more_of_a_truncated_table_than_a_few() {
     assert_eq!(lapsed_by_a_truncation(1, 0..=u32::MAX / 16), 1);
 }
 
+/// Another replica may have applied these entries before the upgrade. There the count lapsed, so the
+/// one step filled the new source, and a split that came next did not have to wait.
+#[test]
+fn the_entries_of_an_earlier_release_do_what_they_did_then() {
+    let log_as_earlier = |replica: &mut Replica, catalog: &Catalog| {
+        let stored = postcard::to_stdvec(&(4_u8, catalog)).unwrap();
+        replica.commit(postcard::from_bytes(&stored).unwrap());
+    };
+    let (votes, threads) = (table(1, 2, 3), table(2, 1, 2));
+    let mut catalog = catalog(&[votes.clone(), threads.clone()], &[tally_of(&votes, &[])]);
+    let naming = Naming { small_table: 0, ..Naming::default() };
+    let mut replica = Replica::with_naming(1, 0..=u32::MAX, Arc::new(MemoryStore::new()), naming);
+    log_as_earlier(&mut replica, &catalog);
+    replica.write(vec![insert(&threads, &[7, 1]), insert(&votes, &[7, 1, 0])]).unwrap();
+    let late = add_source(&mut catalog, tally_of(&threads, &[]));
+    catalog.version += 1;
+    log_as_earlier(&mut replica, &catalog);
+    replica.write(vec![truncate(&votes)]).unwrap();
+    replica.commit(Command::Backfill { rows: 10 });
+    assert_eq!(read(&replica, late.0, &moment(replica.last())), Ok(vec![ints(&[7, 1])]));
+    assert_eq!(lapsed(&replica), [SourceId(3)]);
+
+    // This release's first leader repeats the catalog.
+    replica.commit(Command::Catalog(Arc::new(catalog)));
+    replica.restart();
+    replica.write(vec![truncate(&threads)]).unwrap();
+    assert_eq!(read(&replica, late.0, &moment(replica.last())), Err(ReadFailure::Untold));
+}
+
 /// A table whose row 1 has a text of 8 MiB in its second column.
 fn with_long_text() -> (Replica, Table) {
     let notes = table(1, 1, 12);

@@ -9,23 +9,36 @@ mod races;
 mod stories;
 mod world;
 
+use tributary_epoch::Naming;
+
 #[test]
 fn random_histories_agree_with_the_model() {
-    try_histories(|_| u64::MAX);
+    try_histories(|_| Naming::default());
 }
 
 /// A row takes about 700 steps.
 #[test]
 fn random_histories_agree_with_the_model_when_changes_go_untold() {
-    try_histories(|seed| [650, 750, 1000, 1500, 2500][seed as usize % 5]);
+    try_histories(|seed| {
+        let derived = [650, 750, 1000, 1500, 2500][seed as usize % 5];
+        Naming { derived, ..Naming::default() }
+    });
+}
+
+#[test]
+fn random_histories_agree_with_the_model_when_tables_are_wiped() {
+    try_histories(|seed| {
+        let derived = [u64::MAX, 750, 1500][seed as usize % 3];
+        Naming { derived, small_table: 0, ..Naming::default() }
+    });
 }
 
 /// `SEED=n` replays one history, and `SEEDS=n` tries more of them.
-fn try_histories(most_derived: fn(u64) -> u64) {
+fn try_histories(naming: fn(u64) -> Naming) {
     let number = |name| std::env::var(name).ok().map(|n| n.parse::<u64>().expect("a number"));
     let seeds = number("SEED").map_or(0..number("SEEDS").unwrap_or(150), |seed| seed..seed + 1);
     for seed in seeds {
-        let run = std::panic::catch_unwind(|| world::World::new(seed, most_derived(seed)).run(400));
+        let run = std::panic::catch_unwind(|| world::World::new(seed, naming(seed)).run(400));
         assert!(
             run.is_ok(),
             "replay with SEED={seed} cargo test -p tributary-shard --test machine"

@@ -66,6 +66,8 @@ pub struct World {
     log_floor: Position,
     /// Whether ordinary writes may be too much to derive.
     is_strained: bool,
+    /// Whether tables are often truncated, and as ranges.
+    wipes: bool,
 }
 
 fn diff(old: &Tables, new: &Tables) -> Diff {
@@ -81,8 +83,8 @@ fn patch(tables: &mut Tables, diff: &Diff) {
 }
 
 impl World {
-    pub fn new(seed: u64, derived: u64) -> Self {
-        let naming = Naming { derived, ..Naming::default() };
+    pub fn new(seed: u64, naming: Naming) -> Self {
+        let wipes = naming.small_table == 0;
         let mut tables = [table(1, 1, 3), table(2, 2, 4), table(3, 3, 4)];
         let condition = Expr::compare(Comparison::Ne, Expr::Column(2), Expr::Const(Value::Int(4)));
         tables[0].checks.push(Check { name: "not_four".into(), condition });
@@ -116,7 +118,8 @@ impl World {
             votes: Vec::new(),
             undo_floor: start,
             log_floor: start,
-            is_strained: derived < u64::MAX,
+            is_strained: naming.derived < u64::MAX || wipes,
+            wipes,
         }
     }
 
@@ -155,11 +158,27 @@ impl World {
 
     fn log(&mut self, commands: Vec<Command>) -> Vec<Applied> {
         let replies = self.replica.apply(commands.clone());
+        // A range that is deleted leaves no undo.
+        if self.wipes && commands.iter().any(|it| self.may_wipe(it)) {
+            self.undo_floor = self.replica.last();
+        }
         assert_eq!(self.twin.apply(commands), replies);
         if self.generator.chance(0.2) {
             self.twin.end_turn();
         }
         replies
+    }
+
+    fn may_wipe(&self, command: &Command) -> bool {
+        let truncates = |ops: &Vec<Op>| ops.iter().any(Op::is_truncation);
+        match command {
+            Command::Write(requests) => requests.iter().flat_map(|it| &it.writes).any(truncates),
+            Command::Resolve(outcomes) => self.votes.iter().any(|(prepare, _)| {
+                truncates(&prepare.ops)
+                    && outcomes.iter().any(|it| it.transaction == prepare.transaction.id)
+            }),
+            _ => false,
+        }
     }
 
     fn log_catalog(&mut self) {
@@ -188,7 +207,9 @@ impl World {
             Ok(replies) => Ok(replies),
         };
         assert!(!stale && !self.open.values().any(blocks), "{ops:?} should not have run");
-        let expected = model::write(&self.tables, &self.catalog, ops);
+        let mut expected = model::write(&self.tables, &self.catalog, ops);
+        let replies = ops.iter().zip(expected.iter_mut().flat_map(|it| &mut it.1));
+        replies.filter(|(op, _)| self.wipes && op.is_truncation()).for_each(|it| it.1.count = 0);
         assert_eq!(result.as_ref().copied(), expected.as_ref().map(|it| &it.1), "{ops:?}");
         expected.ok().map(|(tables, _)| diff(&self.tables, &tables))
     }
@@ -214,12 +235,22 @@ impl World {
         self.uncut.push_back((self.replica.last(), diff(&before, &self.tables)));
     }
 
+    fn ops(&mut self) -> Vec<Op> {
+        let mut ops = self.generator.ops(&self.catalog, &self.tables);
+        if self.wipes && self.generator.chance(0.06) {
+            let table = self.generator.pick(self.catalog.tables.values()).unwrap();
+            let truncation = Op::new(table, Verb::Delete { key: Row::new(), filter: None });
+            ops.insert(self.generator.below(ops.len() + 1), truncation);
+        }
+        ops
+    }
+
     /// A new request or a repeat.
     fn request(&mut self) -> usize {
         if self.requests.is_empty() || self.generator.chance(0.8) {
             let (count, gateway) = (1 + self.generator.below(2), self.generator.below(3) as u64);
-            let writes = (0..count).map(|_| self.generator.ops(&self.catalog, &self.tables));
-            let mut request = request(gateway, self.requests.len() as u64, writes.collect());
+            let writes = (0..count).map(|_| self.ops()).collect();
+            let mut request = request(gateway, self.requests.len() as u64, writes);
             request.low_water = request.id.sequence.saturating_sub(20);
             request.last_try = self.generator.chance(0.2);
             self.requests.push((request, Vec::new()));
@@ -238,8 +269,7 @@ impl World {
             return assert!(result == earlier || result == Err(Failure::Expired));
         }
         let transaction = transaction(self.replica.last().0);
-        let (ops, last_try) =
-            (self.generator.ops(&self.catalog, &self.tables), self.generator.chance(0.5));
+        let (ops, last_try) = (self.ops(), self.generator.chance(0.5));
         let prepare = Prepare { transaction: transaction.clone(), last_try, ops };
         let reply = self.log(vec![Command::Prepare(prepare.clone())]).remove(0);
         let Applied::Voted { result, .. } = reply else { panic!("{reply:?}") };
@@ -426,7 +456,8 @@ impl World {
         let sources = sources.filter(|it| (it.definition.kind == SourceKind::Index) == index);
         let sources =
             sources.filter(|it| !self.is_strained || status.sources[&it.id].stage != Stage::Lapsed);
-        self.generator.pick(sources).cloned()
+        let is_wiping = self.is_wiping();
+        self.generator.pick(sources.filter(|_| !is_wiping)).cloned()
     }
 
     /// Mostly a recent one.
@@ -474,6 +505,13 @@ impl World {
     fn has_lapsed(&self, target: &Target) -> bool {
         let status = self.replica.reader.status();
         matches!(target, Target::Source(id) if status.sources[id].stage == Stage::Lapsed)
+            || self.is_wiping()
+    }
+
+    /// Whether a truncation has committed that may yet make sources lapse.
+    fn is_wiping(&self) -> bool {
+        let is_committed = |it: &&Open| matches!(it.outcome, Some(Outcome::Committed(_)));
+        self.wipes && self.open.values().filter(is_committed).any(|it| it.locks.contains(&None))
     }
 
     /// Every key that differs has a notice. Its pull fails, or is right.

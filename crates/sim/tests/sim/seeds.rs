@@ -41,6 +41,13 @@ fn writes_whose_changes_go_untold_change_no_answer() {
 }
 
 #[test]
+fn truncations_that_delete_ranges_change_no_answer() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(6_000_000_000..6_000_000_040, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn fills_that_are_kept_late_and_truncations_change_no_answer() {
     let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
     run_all(4_000_000_310..4_000_000_410, None, threads, |it| failures.extend(it.failure()));
@@ -50,7 +57,7 @@ fn fills_that_are_kept_late_and_truncations_change_no_answer() {
 #[test]
 fn overload_changes_no_answer() {
     let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
-    run_all(6_000_000_000..6_000_000_016, None, threads, |it| failures.extend(it.failure()));
+    run_all(7_000_000_000..7_000_000_016, None, threads, |it| failures.extend(it.failure()));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
