@@ -69,6 +69,12 @@ pub(crate) struct Tidings {
     ranks: Vec<(Address, Rank)>,
 }
 
+impl Tidings {
+    pub fn boot(&self) -> u64 {
+        self.own.boot
+    }
+}
+
 pub(crate) struct Boots {
     me: Address,
     /// Rises with every change of the state, so that a connection seldom has to lock that.
@@ -98,6 +104,10 @@ struct State {
 }
 
 impl State {
+    fn latest_boot(&self, key: &(u64, Address)) -> Option<u64> {
+        self.latest.get(key).map(|(rank, _)| rank.boot)
+    }
+
     fn outranks(&self, name: &Address, rank: Rank) -> Option<Rank> {
         let (latest, _) = self.latest.get(&(self.cluster, name.clone()))?;
         Some(*latest).filter(|latest| latest.boot != rank.boot && *latest > rank)
@@ -197,18 +207,27 @@ impl Boots {
         Some(Tidings { cluster: state.cluster, own: state.own, ranks })
     }
 
-    /// Takes the ranks out of `tidings`, and leaves what they say of their sender.
-    pub fn hear(&self, tidings: &mut Tidings) {
+    /// Takes the ranks out of `tidings`, and leaves what they say of their sender. Returns the boots that
+    /// have thereby lost their names.
+    pub fn hear(&self, tidings: &mut Tidings) -> Vec<(Address, u64)> {
+        let mut replaced = Vec::new();
         let (cluster, ranks) = (tidings.cluster, std::mem::take(&mut tidings.ranks));
         self.change(|state, version| {
             if state.outranks(&self.me, state.own).is_none() {
                 let has_absentee = ranks.iter().any(|(name, it)| state.is_absentee(name, *it));
                 state.ousted = if has_absentee { Ousted::ByAbsentee } else { Ousted::BySuccessor };
             }
-            let news =
-                ranks.into_iter().map(|(name, it)| state.learn((cluster, name), it, version));
-            news.fold(false, |any, is_news| any | is_news)
+            let mut is_news = false;
+            for (name, rank) in ranks {
+                let key = (cluster, name);
+                let before = state.latest_boot(&key);
+                is_news |= state.learn(key.clone(), rank, version);
+                let lost = before.filter(|_| state.latest_boot(&key) != before);
+                replaced.extend(lost.map(|boot| (key.1, boot)));
+            }
+            is_news
         });
+        replaced
     }
 
     /// Whether a later boot has the name of the peer who last sent these. One without a cluster has no

@@ -99,6 +99,8 @@ struct State {
     next_deadline: Option<Instant>,
     /// Whether anything may have reached the peer.
     established: bool,
+    /// The [boot](crate::boots) at the other end, once it has spoken.
+    boot: Option<u64>,
     closed: bool,
     used: bool,
 }
@@ -240,6 +242,15 @@ impl Link {
     /// Must precede the first byte sent: from here on, a failed call may have been handled.
     pub fn establish(&self) {
         self.state.lock().established = true;
+    }
+
+    pub fn set_boot(&self, boot: u64) {
+        self.state.lock().boot = Some(boot);
+    }
+
+    /// A peer that was dialled need never speak. One that dials has something to say.
+    pub fn may_lead_to(&self, boot: u64) -> bool {
+        self.state.lock().boot.map_or(self.is_dialled, |it| it == boot)
     }
 
     /// Something has arrived, so the other end is using the link.

@@ -180,6 +180,14 @@ impl Peers {
         }
     }
 
+    /// Forgets the links to a `boot` that was replaced. If it is paused, they neither end nor answer.
+    pub fn forget_boot(&self, name: &Address, boot: u64) {
+        for links in &self.links {
+            let link = links.read().get(name).cloned();
+            link.iter().filter(|it| it.may_lead_to(boot)).for_each(|it| self.forget(it));
+        }
+    }
+
     /// Zero until the node has joined a cluster.
     pub fn cluster(&self) -> u64 {
         self.cluster.load(Ordering::Relaxed)

@@ -476,7 +476,7 @@ async fn read_frames(
         link.note_use();
         while let Some(packet) = Packet::take(&mut input)? {
             if packet.kind == Kind::Tidings && !packet.body.is_empty() {
-                sender.hear(host, &packet.body)?;
+                sender.hear(host, link, &packet.body)?;
             }
             let is_answer = matches!(packet.kind, Kind::Response | Kind::Refused | Kind::Abandoned);
             if sender.is_heeded(host, link)? || is_answer || host.0.peers.is_greeting(&packet) {
@@ -502,10 +502,13 @@ impl Sender<'_> {
         Sender { name: &hello.from, tidings: Tidings::default(), judged: 0, is_outranked: false }
     }
 
-    fn hear(&mut self, host: &Host, body: &[u8]) -> io::Result<()> {
+    fn hear(&mut self, host: &Host, link: &Link, body: &[u8]) -> io::Result<()> {
         self.tidings = postcard::from_bytes(body).map_err(|_| invalid("malformed tidings"))?;
         check_cluster(host, self.tidings.cluster)?;
-        host.0.boots.hear(&mut self.tidings);
+        link.set_boot(self.tidings.boot());
+        for (name, boot) in host.0.boots.hear(&mut self.tidings) {
+            host.0.peers.forget_boot(&name, boot);
+        }
         self.judged = 0;
         Ok(())
     }

@@ -250,6 +250,56 @@ async fn an_earlier_boot_is_shut_out_by_whoever_has_heard_from_one_who_met_a_lat
     tokio::time::timeout(PATIENCE, old.superseded()).await.unwrap();
 }
 
+/// Has `new` take its name, by way of `witness`, from a boot that then says nothing more, as if paused.
+/// Expects that `caller` reaches it with its very next call.
+async fn expect_to_reach(new: Host, witness: &Host, caller: &Host) {
+    new.set_cluster_id(1);
+    new.set_admitted(1, 6);
+    assert_eq!(new.call(witness.address(), echo(2), PATIENCE).await, Ok(echo(2)));
+    assert_eq!(witness.call(caller.address(), echo(3), PATIENCE).await, Ok(echo(3)));
+    assert_eq!(caller.call(new.address(), echo(4), PATIENCE).await, Ok(echo(4)));
+}
+
+async fn member() -> Host {
+    let host = echoing(listen("127.0.0.1").await);
+    host.set_cluster_id(1);
+    host
+}
+
+#[tokio::test]
+async fn a_link_that_an_earlier_boot_opened_is_given_up_on_word_of_a_later() {
+    let (a, c, new) = (member().await, member().await, member().await);
+    let old = boot_as(new.address().as_str()).await;
+    old.set_admitted(1, 5);
+    assert_eq!(old.call(a.address(), echo(1), PATIENCE).await, Ok(echo(1)));
+    expect_to_reach(new, &c, &a).await;
+    assert_eq!(old.call(a.address(), echo(5), PATIENCE).await, Err(CallError::NotDelivered));
+    tokio::time::timeout(PATIENCE, old.superseded()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_link_on_which_an_earlier_boot_only_listened_is_given_up_too() {
+    let (a, c) = (member().await, member().await);
+    let (door, inner) = (TcpListener::bind("127.0.0.1:0"), TcpListener::bind("127.0.0.1:0"));
+    let (door, inner) = (door.await.unwrap(), inner.await.unwrap());
+    let (name, place) = (door.local_addr().unwrap().to_string(), inner.local_addr().unwrap());
+    let old = tcp::serve(inner, name.as_str().into()).unwrap();
+    old.set_cluster_id(1);
+    old.set_admitted(1, 5);
+    assert_eq!(old.call(c.address(), echo(0), PATIENCE).await, Ok(echo(0)));
+    assert_eq!(c.call(a.address(), echo(0), PATIENCE).await, Ok(echo(0)));
+
+    // The name leads to the old boot for one connection.
+    let (note, mut noted) = mpsc::unbounded_channel();
+    old.on_message(move |_, message: Echo| _ = note.send(message));
+    a.send(old.address(), echo(1));
+    let (mut near, _) = door.accept().await.unwrap();
+    let mut far = TcpStream::connect(place).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    assert_eq!(noted.recv().await, Some(echo(1)));
+    expect_to_reach(echoing(tcp::serve(door, name.into()).unwrap()), &c, &a).await;
+}
+
 #[tokio::test]
 async fn a_boot_that_was_forgotten_gives_way_to_the_one_that_stood_in_for_it() {
     let (old, forgotten) = (boot_as("b:1").await, boot_as("b:1").await);
