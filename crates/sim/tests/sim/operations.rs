@@ -153,6 +153,23 @@ async fn a_slow_sequencer_gives_a_drained_node_as_long_to_come_back() {
     expect_to_outlast_short_cuts(Duration::from_secs(2)).await;
 }
 
+/// The leader that began to count is gone before the time is up.
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_that_has_stopped_is_retired_under_a_new_leader() {
+    for millis in (0..2500).step_by(400) {
+        let stage = Stage::with(Layout { nodes: 6, ..Layout::default() }).await;
+        let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+        tributary_fleet::drain(&operator, &fleet.address(0), NodeId(6)).await.unwrap();
+        let leader = fleet.membership().unwrap().sequencer().leader.unwrap();
+        let leader = fleet.machine_of(leader).unwrap();
+        fleet.kill(5);
+        sleep(Duration::from_millis(millis)).await;
+        fleet.kill(leader);
+        sleep(Duration::from_secs(6)).await;
+        assert!(fleet.membership().unwrap().node(NodeId(6)).is_none(), "after {millis} ms");
+    }
+}
+
 /// The node dies as a learner, and the move to it is called off.
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_as_a_drain_ends_leaves_nobody_waiting_for_that_node() {
