@@ -15,6 +15,7 @@ With 650 writers whose every batch took a node three seconds, its lag went from 
 The test is `writes_wait_for_a_node_that_takes_seconds_over_every_batch`.
 
 **Still open: searches time out** while each epoch is held for between two and a half and four seconds, as they did before. The first version cured that, at the price of stale results.
+A narrow link does it too, if the writes only just fill it: at 8,000 bytes a second and 25 writers, 18 writes failed in 40 s, and none under the first version.
 Their first wait is for `Cluster::confirmed`, on which much else relies, and was left alone. `a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds` is the expected failure.
 
 **Still open: the narrow node leads.** A leader sends each write to its followers, and the sequencer's sends each frame. If that is more than its link carries, those writes time out.
