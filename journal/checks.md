@@ -585,3 +585,57 @@ These aim at what had changed since `7cc4fff`, and at how those changes meet. Mo
 | 45221, 45222, 45224, 45225 | 1 to 5 | `cad0be8` stopped under load and a split, and this build started on its directories | kept. The first two then failed by the script's own mistake: it loaded a dump into Tributary, which refuses `ADD IDENTITY` |
 | 45227 to 45230 | 1 to 7 | the same from `7cc4fff`, twice after it had accepted a loss | kept |
 | 45223 | 5 | the same from `cad0be8`, after it had accepted a loss | **Indexes still disagreed with their tables.** That version kept no record of a loss, so no later one can know of it. Its runbook said to copy the tables out, and [operations](../docs/operations.md#rolling-restart) now does too |
+
+## `2903d8b`
+
+A release build, with new seeds, by a seventh checker who had written none of the server. **All 23 runs kept every promise that they judge.** No seed was repeated.
+Three ran at a time on eighteen cores of their own, and the last alone. The outside checker was mended as before.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 46101 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 14 | kept |
+| outside | 46102 | 5 | 45 | `--search` | 14 | kept |
+| history | 46103 | 3 | 45 | `--follow --joins --foreign-keys` | 14 | kept |
+| history | 46104 | 12 | 45 | `--traps --foreign-keys` | 33 | kept |
+| outside | 46105 | 1 | 30 | `--search --faults proc,io,power` | 42 | kept |
+| history | 46106 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 42 | kept |
+| history | 46107 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 42 | kept |
+| outside | 46108 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 45 | kept |
+| history | 46109 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 46 | kept |
+| history | 46110 | 5 | 45 | `--follow --joins --fault storm` | 50 | kept |
+| outside | 46111 | 12 | 40 | `--search` | 47 | kept |
+| history | 46112 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 55 | kept |
+| history | 46113 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 54 | kept |
+| outside | 46114 | 3 | 40 | `--search --rude` | 54 | kept |
+| history | 46115 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 59 | kept |
+| history | 46116 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 59 | kept |
+| history | 46117 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 61 | kept |
+| outside | 46118 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 62 | kept |
+| history | 46119 | 3 | 30 | `--follow --joins --fault cut-postgres` | 55 | kept |
+| history | 46120 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 53 | kept |
+| history | 46121 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 54 | kept |
+| history | 46122 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 56 | kept |
+| history | 46123 | 40 | 60 | `--joins` | 41 | kept |
+
+Freshness was at most 18 ms at p99, and 54 ms in front of a PostgreSQL. Writes resumed within 0.99 s of the loss of a node. Two backups ended in an error, in 46108 and 46113, and the latter's node
+could not be reached. The others were right.
+
+### Aimed by hand at `2903d8b`
+
+These aim at what had changed since `873faef`. None gave a wrong answer or lost a write that it had to keep. Each *sweep* truncates and refills up to 20,000 rows of 400 bytes under seven caches,
+and holds every read, cached or not, against a model.
+
+| seed | nodes | what | verdict |
+| --- | --- | --- | --- |
+| 46202, 46208, 46212 | 3, 5, 1 | 10 accepted losses, up to five in a row, with old, empty and missing disks or logs, beside DDL and kills, and eight with splits. Then each `UNIQUE` value, a restart, and a backup and restore | kept |
+| 46203 | 7 | five losses accepted in front of a PostgreSQL, under writes, each with a kill as the cluster recovered | kept |
+| 46204, 46205 | 3, 5 | `873faef` stopped under load and a split, once after it had accepted a loss, and this build started on its directories | kept |
+| 46201, 46206, 46210 | 3, 1, 5 | `873faef` killed amid sweeps. Then this build on its directories: 110 sweeps, and 18 kills or pauses | kept |
+| 46207 | 4 | 35 sweeps on eight shards, and five kills or pauses | kept |
+| 46211 | 4 | 36 large `TRUNCATE`s under two caches, with no fault | kept. Only reads in snapshots were refused |
+| 46209, 46213 | 3 | 112 sweeps, with no fault | kept, but **5 of 26,650 plain reads got a needless `40001`** |
+| 46213 | 3 | the same on `873faef`, side by side: 80 sweeps | kept. None of 23,590 plain reads was refused |
+
+Those five got "an index is waiting for changes from a shard that it cannot reach", as did two in 46210. The two that were timed failed within 10 ms, and read a key that every sweep changes. B9 allows that for a miss,
+but `873faef` answered them. A large `TRUNCATE` now has its caches' indexes mended, and a miss that meets one runs uncached only if its own node's catalog has the spare just then (`lacks_source`, in `gateway/src/session/read.rs`).
+Most likely these came just before or after. That was read from the code, and not shown.
