@@ -224,6 +224,9 @@ impl Reader {
                 return Err(ReadFailure::TooOld);
             }
             let (shape, progress) = (Shape::Stored(index), &status.sources[&source]);
+            if progress.is_broken() {
+                return Err(ReadFailure::Untold);
+            }
             let owed = |slot: usize| {
                 let hash = || KeyHash::of(source, &sheet.ranges[slot].key);
                 let mut debts = progress.debts.iter().map(|debt| debt.keys.as_ref());

@@ -205,6 +205,22 @@ fn a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows() {
     assert_eq!(read(&replica, 3, &moment(before)), Err(ReadFailure::Untold));
 }
 
+/// The reader's node may not have heard of the spare yet, or may have seen it dropped already.
+#[test]
+fn an_index_that_is_being_mended_sends_its_readers_to_the_tables() {
+    let votes = table(1, 2, 3);
+    let definition = Definition { kind: SourceKind::Index, ..rows_of(&votes, 1) };
+    let catalog = catalog(std::slice::from_ref(&votes), &[definition.clone(), definition]);
+    let [index, spare] = [2, 3].map(SourceId);
+    let store = Arc::new(MemoryStore::new());
+    let mut replica = Replica::with_naming(1, 0..=u32::MAX, store, Naming::default());
+    replica.commit(Command::Catalog(Arc::new(catalog)));
+    let look = |replica: &Replica| replica.reader.lookup_index(index, &[whole_key(&[7])]).err();
+    assert_eq!(look(&replica), None);
+    replica.commit(Command::Mend(Mend { index, spare, built: None }));
+    assert_eq!(look(&replica), Some(ReadFailure::Untold));
+}
+
 /// How many of so many sources lapse when a shard with these hashes empties a table of about 2 MiB.
 fn lapsed_by_a_truncation(sources: usize, hashes: RangeInclusive<u32>) -> usize {
     let (votes, naming) = (table(1, 2, 3), Naming { wiped: 3 * MIB, ..Naming::default() });
