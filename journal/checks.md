@@ -638,4 +638,49 @@ and holds every read, cached or not, against a model.
 
 Those five got "an index is waiting for changes from a shard that it cannot reach", as did two in 46210. The two that were timed failed within 10 ms, and read a key that every sweep changes. B9 allows that for a miss,
 but `873faef` answered them. A large `TRUNCATE` now has its caches' indexes mended, and a miss that meets one runs uncached only if its own node's catalog has the spare just then (`lacks_source`, in `gateway/src/session/read.rs`).
-Most likely these came just before or after. That was read from the code, and not shown.
+Most likely these came just before or after. That was read from the code, and not shown. It has [since been fixed](bugs/x55-a-mended-index-refused-misses.md).
+
+## `11deed3`
+
+A release build, with new seeds, by an eighth checker who had written none of the server. **All 23 runs kept every promise that they judge.** No seed was repeated.
+Three ran at a time on eighteen cores of their own, and the last alone. The outside checker was mended as before.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 47101 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 30 | kept |
+| outside | 47102 | 5 | 45 | `--search` | 30 | kept |
+| history | 47103 | 3 | 45 | `--follow --joins --foreign-keys` | 30 | kept |
+| history | 47104 | 12 | 45 | `--traps --foreign-keys` | 44 | kept |
+| outside | 47105 | 1 | 30 | `--search --faults proc,io,power` | 42 | kept |
+| history | 47106 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 42 | kept |
+| history | 47107 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 49 | kept |
+| outside | 47108 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 50 | kept |
+| history | 47109 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 50 | kept |
+| history | 47110 | 5 | 45 | `--follow --joins --fault storm` | 53 | kept |
+| outside | 47111 | 12 | 40 | `--search` | 48 | kept |
+| history | 47112 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 48 | kept |
+| history | 47113 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 51 | kept |
+| outside | 47114 | 3 | 40 | `--search --rude` | 49 | kept |
+| history | 47115 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 46 | kept |
+| history | 47116 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 44 | kept |
+| history | 47117 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 45 | kept |
+| outside | 47118 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 45 | kept |
+| history | 47119 | 3 | 30 | `--follow --joins --fault cut-postgres` | 45 | kept |
+| history | 47120 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 43 | kept |
+| history | 47121 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 44 | kept |
+| history | 47122 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 44 | kept |
+| history | 47123 | 40 | 60 | `--joins` | 39 | kept |
+
+Freshness was at most 18 ms at p99, and 35 ms in front of a PostgreSQL. Writes resumed within 1.43 s of the loss of a node. One backup ended in an error, amid the faults of 47108. The others were right.
+
+### Aimed by hand at `11deed3`
+
+These are the same sweeps, aimed at [the one fix](bugs/x55-a-mended-index-refused-misses.md) since `2903d8b`. None gave a wrong answer, and no plain read got `40001`.
+
+| seed | nodes | what | verdict |
+| --- | --- | --- | --- |
+| 46209, 46213, 46300 to 46302 | 3 | the case that showed it: 607 sweeps, with no fault | kept. None of 137,499 plain reads was refused |
+| 47201, 47202 | 3, 5 | 173 sweeps, and 28 kills or pauses | kept |
+| 47204 | 3 | 60 sweeps under a cache shaped to share its table's index, with no fault | kept, but no index was mended: a `TRUNCATE` replaces one that a table has |
+
+46213 ran twice by a slip, once beside 47204, and both runs are counted. Reads in snapshots were still refused when a `TRUNCATE` overtook them, as on `873faef`.
