@@ -15,6 +15,7 @@ that most users will meet. Throughput and the p99 of writes did not change by mo
 | stale or wrong answers | 0 | 0 |
 
 In the third run of `cad0be8` the machine's CPUs waited 52 s for their host, and under 2 s in every other. Without that run, the later commit's mean is 6% lower, and the ranges still overlap.
+The fixes after `13f548e` were not measured.
 
 ## Time
 
