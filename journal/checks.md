@@ -689,4 +689,4 @@ These are the same sweeps, aimed at [the one fix](bugs/x55-a-mended-index-refuse
 
 One run of `scripts/test` on `873faef` shared its 32 cores with a release build, several other builds, seeds and the runs above, at a load of over 200. 34 tests failed. 32 were fault tests, all for time: 27 only did too
 little to tell, and in five, writes resumed late or a statement outlived its timeout. In the other two a write timed out, and a crash missed its load. None lost a write or gave a wrong answer. No test was changed for this.
-They all passed on `2903d8b`, beside a release build and other scripts, at a load of up to 95.
+They all passed in the next run, beside a release build and other scripts, at a load of up to 95.
