@@ -7,6 +7,6 @@ would have met entries that it does not know.
 
 **Fix.** The format is 4. A directory of format 3 opens, and is labelled anew before anything is written to it. `cad0be8` then refuses it untouched.
 
-**Test.** `crates/tributary/src/data_dir.rs`, `a_directory_of_the_earlier_format_opens_and_is_labelled_anew`.
+**Test.** `crates/tributary/src/data_dir.rs`, `a_directory_of_an_earlier_format_opens_and_is_labelled_anew`.
 
 **Cost.** Going back to `cad0be8` needs a backup from before the upgrade.
