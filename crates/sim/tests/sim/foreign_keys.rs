@@ -268,3 +268,21 @@ async fn truncate_names_the_tables_that_it_cascades_to() {
     assert!(replies.contains("truncate cascades to table \"c\""), "{replies}");
     assert_eq!(replies.matches("cascades").count(), 1, "{replies}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_fails_leaves_keys_switched_on() {
+    expect_all(&[
+        (PARENTS, ""),
+        (
+            "CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p); INSERT INTO c VALUES (1, 1)",
+            "",
+        ),
+        ("ALTER TABLE p DISABLE TRIGGER ALL, ADD CHECK (n > 0)", "23514"),
+        ("DELETE FROM p", "23503"),
+        ("ALTER TABLE c DISABLE TRIGGER ALL, ADD CHECK (id > 1)", "23514"),
+        ("INSERT INTO c VALUES (2, 9)", "23503"),
+        ("ALTER TABLE c DISABLE TRIGGER ALL, ADD CHECK (id > 0)", ""),
+        ("INSERT INTO c VALUES (2, 9)", ""),
+    ])
+    .await;
+}

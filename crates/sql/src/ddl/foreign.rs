@@ -29,10 +29,14 @@ pub(super) fn adds_foreign_key(command: &pg::AlterTableCmd) -> bool {
     }
 }
 
-/// Whether the statement may make a foreign key bind a table that has rows.
+/// Whether the statement may make a foreign key bind a table that has rows. One that switches keys off
+/// does so if another of its commands fails.
 pub(super) fn binds_foreign_key(alter: &pg::AlterTableStmt) -> bool {
-    each!(AlterTableCmd, alter.cmds)
-        .any(|command| adds_foreign_key(command) || command.subtype() == Kind::AtEnableTrigAll)
+    each!(AlterTableCmd, alter.cmds).any(|command| match command.subtype() {
+        Kind::AtEnableTrigAll => true,
+        Kind::AtDisableTrigAll => alter.cmds.len() > 1,
+        _ => adds_foreign_key(command),
+    })
 }
 
 fn reaction(code: &str) -> Reaction {
