@@ -80,9 +80,9 @@ pub(crate) fn rename_column(sql: &mut String, old: &str, new: &str) -> SqlResult
     let kind = |at: usize| tokens.get(at).map(|token| token.token());
     for (at, token) in tokens.iter().enumerate().rev() {
         let range = token.start as usize..token.end as usize;
-        let is_type = kind(at.wrapping_sub(1)) == Some(Token::Typecast);
+        let is_other = matches!(kind(at.wrapping_sub(1)), Some(Token::Typecast | Token::Collate));
         let is_prefix = matches!(kind(at + 1), Some(Token::Ascii40 | Token::Ascii46));
-        if sql[range.clone()] == old && !is_type && !is_prefix {
+        if sql[range.clone()] == old && !is_other && !is_prefix {
             sql.replace_range(range, &new);
         }
     }

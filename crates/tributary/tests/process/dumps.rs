@@ -9,7 +9,7 @@ use tributary_testkit::Postgres;
 use crate::cluster::{Cluster, connect, succeed, tributary};
 
 /// Each is some statements, and then one that has to end alike in the source and in the copy.
-const DUMPED: [&str; 30] = [
+const DUMPED: [&str; 31] = [
     "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, note text); \
      INSERT INTO t VALUES (1, '2024-01-01 02:00+00', '2024-01-01'); \
      CREATE VIEW v AS SELECT id FROM t WHERE at >= '2024-01-01' AND note = '2024-01-01'; TABLE v",
@@ -76,6 +76,8 @@ const DUMPED: [&str; 30] = [
      INSERT INTO t DEFAULT VALUES RETURNING name",
     "CREATE TABLE t (id int, CHECK (t.id > 0)); CREATE INDEX ON t (abs(t.id)) WHERE t.id > 1; \
      ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (0)",
+    "CREATE TABLE t (\"C\" text CHECK (\"C\" COLLATE \"C\" > 'a')); ALTER TABLE t RENAME \"C\" TO d; \
+     INSERT INTO t VALUES ('b'); TABLE t",
     "CREATE TABLE t (x real DEFAULT '0.1'); ALTER TABLE t ALTER x TYPE float8; \
      INSERT INTO t DEFAULT VALUES RETURNING x",
     "CREATE SEQUENCE q; CREATE TABLE t (n int); CREATE VIEW a AS SELECT nextval('q') FROM t; TABLE a",
