@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::Rel;
-use tributary_value::{Comparison, Expr, Row, Value};
+use tributary_schema::{Rel, Table};
+use tributary_value::{Comparison, Expr, Function, Row, Value, row};
 
 pub(crate) fn conjuncts(expr: &Expr) -> Vec<Expr> {
     expr.clone().into_conjuncts()
@@ -37,6 +37,24 @@ pub(crate) fn is_value(column: usize, value: &Value) -> Expr {
         Value::Null => Expr::IsNull(Box::new(Expr::Column(column))),
         _ => Expr::compare(Comparison::Eq, Expr::Column(column), Expr::Const(value.clone())),
     }
+}
+
+fn has_spellings(table: &Table, column: usize) -> bool {
+    table.columns[column].ty.has_spellings(table.columns[column].modifier)
+}
+
+/// Whether `column` can differ between two rows that have the same key.
+pub(crate) fn may_change(table: &Table, column: usize) -> bool {
+    !table.key.contains(&column) || has_spellings(table, column)
+}
+
+/// Holds where `column` is just `value`. To be equal is not enough: `1 mon` equals `30 days`.
+pub(crate) fn is_exactly(table: &Table, column: usize, value: &Value) -> Expr {
+    if value.is_null() || !has_spellings(table, column) {
+        return is_value(column, value);
+    }
+    let spelling = Expr::Call(Function::Spelling, vec![Expr::Column(column)]);
+    Expr::compare(Comparison::Eq, spelling, Expr::Const(Value::Bytes(row::encode([value]).into())))
 }
 
 pub(crate) fn pick(row: &[Value], columns: &[usize]) -> Row {

@@ -26,7 +26,7 @@ use tributary_shard::{Expect, KeyRange, Op, Verb};
 use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value, key};
 pub(crate) use witness::{Evidence, Scrutiny, Witness};
 
-use crate::scalar::{conjoin, is_value, pick};
+use crate::scalar::{conjoin, is_exactly, may_change, pick};
 use crate::write::Size;
 
 /// Rows, some at a time. A batch may be empty.
@@ -81,8 +81,8 @@ impl Selection {
 
     /// Holds while `row` is still selected, and the same in the selected columns.
     pub fn pin(&self, row: &[Value]) -> Op {
-        let columns = self.columns.iter().filter(|column| !self.table.key.contains(column));
-        let same = columns.map(|column| is_value(*column, &row[*column]));
+        let columns = self.columns.iter().filter(|column| may_change(&self.table, **column));
+        let same = columns.map(|column| is_exactly(&self.table, *column, &row[*column]));
         let filter = conjoin(same.chain(self.filter.clone()));
         guard(&self.table, pick(row, &self.table.key), filter, 1)
     }

@@ -24,7 +24,7 @@ use super::{Affected, Kind, PreparedWrite, RowWrite, Size, Target, delete_all, w
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
 use crate::locks::{Cause, RowLocks};
-use crate::scalar::{conjoin, is_value, pick, row_size};
+use crate::scalar::{conjoin, is_exactly, is_value, may_change, pick, row_size};
 use crate::tables::{Edit, Overlaid, encoded_key, guard};
 
 /// Keys are fetched this many at a time, so that a large statement pauses in between.
@@ -153,7 +153,7 @@ pub(super) async fn act_on(
         (Writer::new(&write, &[], statement, tables, assurance), Vec::new());
     for (old, set) in rows {
         let set = set.map(|set| resolve_set(&set, &[], statement)).transpose()?;
-        let filter = Some(Expr::all(pins(&old, columns.iter().copied())));
+        let filter = Some(Expr::all(equalities(&old, columns.iter().copied())));
         writer.change(RowChange { old, filter, set, optional: false }, &mut arrivals)?;
         writer.pace().await?;
     }
@@ -195,7 +195,19 @@ struct Arrival<'a> {
     row: Row,
 }
 
-fn pins(row: &[Value], columns: impl IntoIterator<Item = usize>) -> impl Iterator<Item = Expr> {
+fn pins(
+    table: &Table,
+    row: &[Value],
+    columns: impl IntoIterator<Item = usize>,
+) -> impl Iterator<Item = Expr> {
+    columns.into_iter().map(|column| is_exactly(table, column, &row[column]))
+}
+
+/// For values that only name a row or a claim, however they are spelled.
+fn equalities(
+    row: &[Value],
+    columns: impl IntoIterator<Item = usize>,
+) -> impl Iterator<Item = Expr> {
     columns.into_iter().map(|column| is_value(column, &row[column]))
 }
 
@@ -339,13 +351,13 @@ impl<'a> Writer<'a> {
     /// The columns that the client will have been shown before the commit.
     fn shown_columns(&self) -> BTreeSet<usize> {
         let shown = self.write.returning.iter().filter(|_| self.is_guarded());
-        shown.flat_map(Expr::columns).filter(|c| !self.table().key.contains(c)).collect()
+        shown.flat_map(Expr::columns).filter(|column| may_change(self.table(), *column)).collect()
     }
 
     /// Notes `row` as the expected result of the last op, which the shard computes for itself.
     fn expect_result(&mut self, row: Row) {
         let table = self.table();
-        if let Some(shown) = conjoin(pins(&row, self.shown_columns())) {
+        if let Some(shown) = conjoin(pins(table, &row, self.shown_columns())) {
             self.draft.ops.push(guard(table, pick(&row, &table.key), Some(shown), 1));
         }
         self.edit(table, encoded_key(table, &row), Some(row), true);
@@ -410,8 +422,8 @@ impl<'a> Writer<'a> {
             let set = set.map(|set| self.over_own_columns(set, &row)).transpose()?;
             row.truncate(width);
             let filter = filter.as_ref().map(|(short, pinned)| {
-                let pinned = pinned.iter().copied().filter(|column| !table.key.contains(column));
-                Expr::all(pins(&row, pinned).chain([short.clone()]))
+                let pinned = pinned.iter().copied().filter(|column| may_change(table, *column));
+                Expr::all(pins(table, &row, pinned).chain([short.clone()]))
             });
             self.change(RowChange { old: row, filter, set, optional }, &mut arrivals)?;
             Size::check(arrivals.len())?;
@@ -447,7 +459,7 @@ impl<'a> Writer<'a> {
         let row = fetch(self.tables, table, &[key::encode(&key)]).await?.pop().flatten();
         self.tables.take_guards();
         self.draft.ops.push(match row {
-            Some(row) => guard(table, key, conjoin(pins(&row, costly.columns())), 1),
+            Some(row) => guard(table, key, conjoin(pins(table, &row, costly.columns())), 1),
             None => guard(table, key, None, 0),
         });
         Ok(())
@@ -482,7 +494,7 @@ impl<'a> Writer<'a> {
         let pinned = self.pinned_by(set.as_deref());
         let exact = !optional || !pinned.is_empty() || !traded.is_empty();
         let op = |verb| Op { expect: exact.then_some(Expect::Count(1)), ..Op::new(table, verb) };
-        let filter = filter.map(|filter| conjoin(pins(&old, pinned).chain([filter])));
+        let filter = filter.map(|filter| conjoin(pins(table, &old, pinned).chain([filter])));
         match (filter, set, new.clone()) {
             (Some(filter), Some(set), Some(new)) => {
                 self.count(op(Verb::Update { key, filter, set }), &new)?;
@@ -540,14 +552,14 @@ impl<'a> Writer<'a> {
             }
             None => pinned.extend(self.shown_columns()),
         }
-        pinned.retain(|column| !table.key.contains(column));
+        pinned.retain(|column| may_change(table, *column));
         pinned
     }
 
     /// Gives up a claim. While a constraint is being built, the row may not have had it yet.
     fn release(&mut self, claims: &Table, claim: Row) {
         let key = pick(&claim, &claims.key);
-        let filter = conjoin(pins(&claim, key.len()..claim.len()));
+        let filter = conjoin(equalities(&claim, key.len()..claim.len()));
         if self.statement.catalog.may_have_duplicates(self.table().id, claims.id) {
             self.vacated.entry(claims.id).or_default().insert(key::encode(&key), key.clone());
         }
@@ -571,7 +583,7 @@ impl<'a> Writer<'a> {
                 let Some(claim) = target.claim(unique, &row) else { continue };
                 let key = encoded_key(claims, &claim);
                 if values.remove(&key).is_some() {
-                    let same = conjoin(pins(&row, unique.columns.iter().copied()));
+                    let same = conjoin(equalities(&row, unique.columns.iter().copied()));
                     self.draft.ops.push(guard(table, pick(&row, &table.key), same, 1));
                     let insert =
                         Verb::Insert { row: claim.clone(), on_duplicate: OnDuplicate::Nothing };
@@ -653,7 +665,7 @@ impl<'a> Writer<'a> {
         self.prefetch(std::slice::from_ref(&claimant)).await?;
         // Another writer may have given the value to a row that this transaction has deleted.
         let old = self.occupant(&claimant).ok_or_else(serialization_failure)?;
-        let same = conjoin(pins(&occupant, key.len()..occupant.len()));
+        let same = conjoin(equalities(&occupant, key.len()..occupant.len()));
         Ok(Some((old.clone(), guard(holder, key, same, 1))))
     }
 
