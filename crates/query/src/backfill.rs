@@ -34,7 +34,7 @@ impl Engine {
     pub async fn finds_any(&self, violations: &Query, context: &mut Context<'_>) -> Outcome<bool> {
         let Context { catalog, epoch, environment, .. } = *context;
         let (deadline, session) = (Instant::now() + NO_DEADLINE, &mut *context.session);
-        let mut context = Context { catalog, epoch, deadline, session, environment };
+        let mut context = Context { catalog, epoch, deadline, started: None, session, environment };
         let tables = Stored { drifting: true, ..self.stored(catalog, epoch) };
         let ambience = Ambience::new(self, &mut context, clock(self.host()), Tape::default());
         let rows = ambience.query(&violations.rel, &[], &tables).await;

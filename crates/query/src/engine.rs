@@ -50,6 +50,8 @@ pub struct Context<'a> {
     pub epoch: Epoch,
     /// The statement ends by then, if need be with `40001` or `40003`.
     pub deadline: Instant,
+    /// What `now()` is outside a [`Transaction`], if an earlier statement has fixed that.
+    pub started: Option<&'a Value>,
     pub session: &'a mut SessionState,
     pub environment: &'a dyn Environment,
 }
@@ -130,6 +132,7 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
         let mut transaction = self.begin(Isolation::ReadCommitted, false);
+        transaction.backdate(context.started.cloned());
         transaction.export(query, outlet, context).await
     }
 
@@ -253,7 +256,7 @@ impl Engine {
         if !batch.iter().all(|(write, _)| write.is_blind()) {
             return Box::pin(Transaction::run_batch(self, batch, context)).await;
         }
-        let (now, mut ops, mut parts) = (clock(self.host()), Vec::new(), Vec::new());
+        let (now, mut ops, mut parts) = (self.start_of(context), Vec::new(), Vec::new());
         let mut size = Size::default();
         for (at, (write, params)) in batch.iter().enumerate() {
             let ambience = Ambience::new(self, context, now.clone(), Tape::default());
@@ -318,7 +321,17 @@ impl Engine {
     }
 
     fn ambience<'a>(&'a self, context: &'a mut Context<'_>) -> Ambience<'a> {
-        Ambience::new(self, context, clock(self.host()), Tape::default())
+        let now = self.start_of(context);
+        Ambience::new(self, context, now, Tape::default())
+    }
+
+    /// What `now()` is in a transaction that starts at this moment.
+    pub fn now(&self) -> Value {
+        clock(self.host())
+    }
+
+    fn start_of(&self, context: &Context<'_>) -> Value {
+        context.started.cloned().unwrap_or_else(|| self.now())
     }
 
     pub(crate) fn stored<'a>(&'a self, catalog: &'a Catalog, epoch: Epoch) -> Stored<'a> {

@@ -6,6 +6,9 @@
 //! has committed since the statement that took the lock. Values cannot show that, since a holder may
 //! leave the row as it was. The row's shard remembers every [`Disturbance`], and decides.
 //!
+//! `FOR UPDATE` also keeps out the row's new children, whose writes lock their parent in PostgreSQL.
+//! That matters once the holder searches their table, and is [guarded](RowLocks::forbid_children) from then on.
+//!
 //! Invariant: once a lock is relied on, the transaction's ops succeed only if nobody else has held it
 //! since the epoch of the statement that took it. So that row is exactly as the transaction has it.
 
@@ -18,8 +21,10 @@ use tributary_shard::{Disturbance, Expect, OnDuplicate, Op, Since, Verb};
 use tributary_value::{Row, SqlResult, Value, key};
 
 use crate::PreparedWrite;
-use crate::tables::{Overlay, encoded_key, table_of};
-use crate::write::Draft;
+use crate::exec::fetch;
+use crate::scalar::pick;
+use crate::tables::{Overlay, Tables, encoded_key, table_of};
+use crate::write::{Draft, Link};
 
 /// Why a row counts as locked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +62,8 @@ pub(crate) struct RowLocks {
     taken: Vec<Since>,
     /// Whether a later statement has read other rows.
     is_relied_on: bool,
+    /// The tables that later statements have searched, and in which its rows may have children.
+    pub children_read: BTreeSet<TableId>,
     /// On the stored tables, so they go before any of the transaction's writes.
     pub guards: Vec<Op>,
 }
@@ -175,6 +182,35 @@ impl RowLocks {
         }
     }
 
+    pub fn has_selected(&self) -> bool {
+        self.rows.iter().any(|lock| lock.cause == Cause::Selected)
+    }
+
+    /// Guards that the rows that it has selected get no child by `link` after the `cut`.
+    pub async fn forbid_children(
+        &mut self,
+        link: &Link,
+        stored: &dyn Tables,
+        cut: &mut Cut<'_>,
+    ) -> SqlResult<()> {
+        let is_parent = |it: &&Lock| it.cause == Cause::Selected && it.table.id == link.parent.id;
+        let keys: Vec<_> = self.rows.iter().filter(is_parent).map(|it| it.key.clone()).collect();
+        let anchors: Vec<Row> = if link.anchors.id == link.parent.id {
+            keys.iter().map(|key| key::decode(key)).collect::<SqlResult<_>>()?
+        } else {
+            let parents = fetch(stored, &link.parent, &keys).await?.into_iter().flatten();
+            parents.map(|parent| link.anchor_key(&pick(&parent, &link.referenced))).collect()
+        };
+        for key in anchors.into_iter().filter(|key| !key.iter().any(Value::is_null)) {
+            let (since, by) = (cut.of_key(&key), Disturbance::Reference);
+            // That it must count tells the shard that the parent stays, so children need not give way.
+            let expect = Some(Expect::Undisturbed { since, by, must_count: true });
+            self.guards
+                .push(Op { expect, ..Op::new(&link.anchors, Verb::Read { key, filter: None }) });
+        }
+        Ok(())
+    }
+
     /// The ops that tell other holders of this commit. A row's own write tells them itself.
     pub fn marks<'a>(all: impl Iterator<Item = &'a RowLocks>) -> Vec<Op> {
         let mut seen = BTreeSet::new();
@@ -218,12 +254,19 @@ pub(crate) fn forbid_rewrites(draft: &mut Draft, cut: &mut Cut) {
         let Since { shard, position, epoch } = cut.of_key(key);
         Expect::Unwritten { shard, position, epoch }
     };
-    for Op { verb, expect, .. } in &mut draft.ops {
-        if let Verb::Swap { key, old: Some(_), .. } | Verb::Vacate { key, .. } = verb {
-            *expect = Some(unwritten(key));
+    let RowLocks { rows, guards, .. } = &mut draft.locks;
+    for op in &mut draft.ops {
+        match &op.verb {
+            Verb::Swap { key, old: Some(_), .. } | Verb::Vacate { key, .. } => {
+                op.expect = Some(unwritten(key))
+            }
+            // An upsert whose condition does not hold.
+            Verb::Read { key, .. } if op.expect == Some(Expect::Locking) => {
+                guards.push(Op { expect: Some(unwritten(key)), ..op.clone() })
+            }
+            _ => {}
         }
     }
-    let RowLocks { rows, guards, .. } = &mut draft.locks;
     let selected = rows.iter().filter(|lock| lock.cause == Cause::Selected);
     guards.extend(selected.map(|lock| lock.read(unwritten(&lock.values()))));
 }

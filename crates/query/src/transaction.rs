@@ -33,7 +33,7 @@ use crate::scalar::row_size;
 use crate::tables::{
     Edit, Evidence, Frozen, Later, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
 };
-use crate::write::{Assurance, Draft, Revisions, Size};
+use crate::write::{Assurance, Draft, Link, Revisions, Size};
 use crate::{Affected, Context, Engine, Outcome, Outlet, PreparedWrite};
 
 /// A transaction's level. Each forbids at least what it does in PostgreSQL.
@@ -75,6 +75,7 @@ pub struct Transaction {
     started: Value,
     /// Whether a statement has run.
     queried: bool,
+    has_selected_for_update: bool,
     /// The epoch of its first statement since it has had to read at one.
     snapshot: Option<Epoch>,
     confirmation: Confirmation,
@@ -138,6 +139,7 @@ impl Engine {
             writes_suspended: false,
             started: clock(self.host()),
             queried: false,
+            has_selected_for_update: false,
             snapshot: None,
             confirmation: Confirmation::None,
             frozen: None,
@@ -241,6 +243,11 @@ impl Transaction {
             ambience.query(&cache.query.rel, &args, &witness).await?;
         }
         Ok(())
+    }
+
+    /// For a transaction that began before it needed this, if it did.
+    pub fn backdate(&mut self, started: Option<Value>) {
+        started.into_iter().for_each(|started| self.started = started);
     }
 
     /// What `now()` is.
@@ -370,7 +377,7 @@ impl Transaction {
         let ambience = Ambience::new(&self.engine, context, self.started.clone(), tape);
         let rows = ambience.query_into(rel, params, &tables, outlet).await;
         let (mut draft, reach) = (Draft::of_guards(tables.take_guards()), tables.reach());
-        let mut tape = ambience.into_tape();
+        let (mut tape, searched) = (ambience.into_tape(), tables.searched());
         draft
             .locks
             .take_pinned(locked.guards().unwrap_or_default(), (&self.overlay, context.catalog))?;
@@ -380,6 +387,9 @@ impl Transaction {
             self.room_for_queries = None;
         }
         let rows = rows?;
+        if self.holds_row_locks() {
+            Box::pin(self.watch_children(searched, context.catalog, epoch)).await?;
+        }
         if locks {
             Box::pin(self.check_locked((rel, params), &rows, &mut tape, context)).await?;
         }
@@ -431,6 +441,41 @@ impl Transaction {
         }
     }
 
+    /// Whether it may have selected rows `FOR UPDATE`, and see what others commit after that.
+    fn holds_row_locks(&self) -> bool {
+        self.has_selected_for_update && !self.has_snapshot()
+    }
+
+    /// For a search of `tables` at `epoch`: the parents that it has locked must get no further child there.
+    async fn watch_children(
+        &mut self,
+        tables: Vec<TableId>,
+        catalog: &Catalog,
+        epoch: Epoch,
+    ) -> SqlResult<()> {
+        let stored = self.engine.stored(catalog, epoch);
+        let mut cut = Cut::new(self.engine.cluster(), epoch);
+        for child in tables {
+            // Nobody else writes either side of a key while one of its tables is held.
+            let is_open = |table| self.overlay.held(table).is_none();
+            let keys = catalog.foreign_keys().filter(|key| key.child == child);
+            let keys = keys.filter(|key| is_open(child) && is_open(key.parent));
+            let links = keys.map(|key| Link::new(key, catalog)).collect::<SqlResult<Vec<_>>>()?;
+            if links.is_empty() {
+                continue;
+            }
+            let is_watched = |step: &Drafted| step.draft.locks.children_read.contains(&child);
+            let first = self.steps.partition_point(is_watched);
+            for Drafted { draft, .. } in &mut self.steps[first..] {
+                for link in &links {
+                    draft.locks.forbid_children(link, &stored, &mut cut).await?;
+                }
+                draft.locks.children_read.insert(child);
+            }
+        }
+        Ok(())
+    }
+
     /// The client has been told something for which no op is left, by a statement that failed or was
     /// rolled back. It may rest on any row that the transaction has written, or on any of its locks.
     fn note_unguarded_answer(&mut self) {
@@ -480,6 +525,9 @@ impl Transaction {
         let (searches, locks) = (!write.is_self_contained(), write.locks_what_it_reads());
         if searches {
             self.rely_on_locks();
+        }
+        if searches && self.holds_row_locks() {
+            Box::pin(self.watch_children(write.tables_searched(), context.catalog, epoch)).await?;
         }
         let (is_witnessed, assurance) = match self.isolation {
             Isolation::ReadCommitted => (locks, Assurance::Guarded),
@@ -542,6 +590,7 @@ impl Transaction {
         let holding = self.engine.holdings().resize(&mut self.hold, 2 * total.footprint());
         holding.map_err(SqlError::refused)?;
         self.overlay.apply(&draft.edits);
+        self.has_selected_for_update |= draft.locks.has_selected();
         self.steps.push(Drafted { statement, draft, total });
         Ok(&self.steps[self.steps.len() - 1].draft.affected)
     }
@@ -644,6 +693,7 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
         let mut this = engine.begin(Isolation::ReadCommitted, false);
+        this.backdate(context.started.cloned());
         let drawn = context.session.drawn.clone();
         let mut attempts = Attempts::new(engine, context.epoch, context.deadline);
         loop {

@@ -133,7 +133,7 @@ pub enum Disturbance {
     Removal,
     /// It is removed, and may live on under another key.
     Move,
-    /// A foreign key has come to refer to it. That matters only to a write that searched for its children.
+    /// A foreign key has come to refer to it. That matters only to a write that looked for its children.
     Reference,
 }
 

@@ -11,7 +11,7 @@ use tributary_query::{Engine, Isolation, Savepoint, Transaction};
 use tributary_schema::Catalog;
 use tributary_sql::{Modes, Parsed};
 use tributary_value::heap::{self, Claim};
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
 use super::migration::Migration;
 use super::settings::{self, Overrides, Settings};
@@ -93,19 +93,36 @@ pub struct Blocks {
     pub open: Option<Box<Block>>,
     /// Whether the implicit transaction has run a query, for which it needs no block.
     has_queried: bool,
+    /// What its `now()` is, once it has evaluated something without a block.
+    started: Option<Value>,
     /// The settings before the implicit transaction changed one, for which it needs none either.
     settings_before: Option<Overrides>,
 }
 
 impl Blocks {
     pub fn new(engine: Engine, cluster: Cluster) -> Blocks {
-        Blocks { engine, cluster, open: None, has_queried: false, settings_before: None }
+        Blocks {
+            engine,
+            cluster,
+            open: None,
+            has_queried: false,
+            started: None,
+            settings_before: None,
+        }
     }
 
     /// Ends an implicit transaction that has had no block, and returns the settings from before it.
     pub fn end_blockless(&mut self) -> Option<Overrides> {
-        self.has_queried = false;
+        (self.has_queried, self.started) = (false, None);
         self.settings_before.take()
+    }
+
+    /// What `now()` is until the transaction ends, whether or not that has a block.
+    pub fn started(&mut self) -> Value {
+        match &self.open {
+            Some(block) => block.transaction.started(),
+            None => self.started.get_or_insert_with(|| self.engine.now()).clone(),
+        }
     }
 
     /// Before a setting changes, since it has to change back if the transaction fails.
@@ -165,6 +182,7 @@ impl Blocks {
             if std::mem::take(&mut self.has_queried) {
                 transaction.note_query();
             }
+            transaction.backdate(self.started.take());
             Box::new(Block {
                 transaction,
                 pinned: None,

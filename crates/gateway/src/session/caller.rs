@@ -47,7 +47,7 @@ pub struct Locals {
 impl Locals {
     pub fn context<'a>(&'a mut self, catalog: &'a Catalog, epoch: Epoch) -> Context<'a> {
         let (session, environment) = (&mut self.state, &self.settings);
-        Context { catalog, epoch, deadline: self.deadline, session, environment }
+        Context { catalog, epoch, deadline: self.deadline, started: None, session, environment }
     }
 
     /// Binds or plans, until the statement times out, is cancelled or takes too much memory.
@@ -245,8 +245,10 @@ impl Caller {
         engine: &Engine,
         expressions: &[Expr],
         catalog: &Catalog,
+        started: Value,
     ) -> SqlResult<Vec<Value>> {
-        let mut context = self.locals.context(catalog, self.cluster.settled());
+        let context = self.locals.context(catalog, self.cluster.settled());
+        let mut context = Context { started: Some(&started), ..context };
         let values = pin!(async {
             let mut values = Vec::new();
             for expression in expressions {

@@ -150,6 +150,8 @@ impl Copier<'_> {
             (self.caller.settings().zone().cloned(), self.caller.locals.deadline);
         let (mut context, (outlet, rows)) =
             (self.caller.locals.context(&prepared.catalog, epoch), Outlet::new());
+        let started = self.blocks.started();
+        context.started = Some(&started);
         let export = async {
             match &mut self.blocks.open {
                 Some(block) => block.transaction.export(query, outlet, &mut context).await,

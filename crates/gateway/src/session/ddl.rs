@@ -19,9 +19,7 @@ use tributary_schema::{
 };
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
-use tributary_value::{
-    AmbientCall, Expr, Function, Scope, SqlError, SqlResult, SqlState, Value, planning,
-};
+use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, Value, planning};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -144,15 +142,7 @@ impl Definer<'_> {
         if ddl.needs_locks() {
             self.blocks.begin_implicitly(self.caller.settings());
         }
-        let now = Expr::Call(Function::Ambient(AmbientCall::Now), Vec::new());
-        let ddl = ddl.at(match &self.blocks.open {
-            Some(block) => block.transaction.started(),
-            None => self
-                .caller
-                .constants(&self.shared.engine, &[now], &self.blocks.catalog())
-                .await?
-                .remove(0),
-        });
+        let ddl = ddl.at(self.blocks.started());
         let ddl = ddl.naming_ahead(self.caller.settings().get(CHECK_BODIES) == Some("off"));
         let tag = Tag::plain(ddl.tag());
         match self.blocks.open {
@@ -382,7 +372,8 @@ impl Definer<'_> {
         self.caller.stop_clock();
         let key = match arguments {
             Some(arguments) => {
-                Some(self.caller.constants(&self.shared.engine, arguments, catalog).await?)
+                let started = self.blocks.started();
+                Some(self.caller.constants(&self.shared.engine, arguments, catalog, started).await?)
             }
             None => None,
         };

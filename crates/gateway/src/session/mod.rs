@@ -523,8 +523,8 @@ impl Session {
         }
         same_result(call.prepared, prepared)?;
         let arguments = self.bind_arguments(arguments, prepared)?;
-        let params =
-            &self.caller.constants(&self.shared.engine, &arguments, &prepared.catalog).await?;
+        let (engine, started) = (&self.shared.engine, self.blocks.started());
+        let params = &self.caller.constants(engine, &arguments, &prepared.catalog, started).await?;
         let mut claim = Claim::default();
         claim.resize(params.iter().map(Value::heap_size).sum())?;
         let call = Call { prepared, params, formats: call.formats };

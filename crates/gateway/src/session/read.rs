@@ -12,6 +12,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
+use tributary_query::Context;
 use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{ReadError, Work, Worth};
 use tributary_value::wire::Format;
@@ -290,8 +291,8 @@ impl Reader<'_> {
             Some(snapshot) => snapshot,
             None => epoch_for(self.caller, self.blocks, catalog).await?,
         };
-        let deadline = self.caller.locals.deadline;
-        let mut context = self.caller.locals.context(catalog, epoch);
+        let (deadline, started) = (self.caller.locals.deadline, Some(&self.blocks.started()));
+        let mut context = Context { started, ..self.caller.locals.context(catalog, epoch) };
         let rows = async {
             match &mut self.blocks.open {
                 Some(block) => block.transaction.select(query, params, locks, &mut context).await,

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_query::{Affected, Isolation, PreparedWrite};
+use tributary_query::{Affected, Context, Isolation, PreparedWrite};
 use tributary_schema::{Catalog, Restart};
 use tributary_shard::WriteError;
 use tributary_sql::Statement;
@@ -317,8 +317,8 @@ impl Writer<'_> {
             {
                 return (Err(error), 0);
             }
-            let epoch = self.caller.read_epoch();
-            let mut context = self.caller.locals.context(&catalog, epoch);
+            let (epoch, started) = (self.caller.read_epoch(), Some(&self.blocks.started()));
+            let mut context = Context { started, ..self.caller.locals.context(&catalog, epoch) };
             let (outcome, culprit) =
                 self.shared.engine.write_batch(&deferred.writes, &mut context).await;
             // A constraint that no shard has found broken may be so only in this node's past.

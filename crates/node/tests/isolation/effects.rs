@@ -102,3 +102,48 @@ async fn reset_all_leaves_a_transaction_read_only() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn now_is_the_same_throughout_a_transaction_that_has_no_begin() {
+    let is_same = "now()::text = current_setting('my.start')";
+    let insert = format!("INSERT INTO t VALUES ({is_same})");
+    for (next, told) in [
+        (format!("|SELECT {is_same}"), "t"),
+        (format!("|{insert} RETURNING same"), "t"),
+        (format!("BEGIN; SELECT {is_same}; COMMIT"), "t"),
+        (format!("{insert}; COMMIT; TABLE t"), "t"),
+        (format!("COMMIT; SELECT {is_same}"), "f"),
+    ] {
+        tell(&format!(
+            "a CREATE TABLE t (same bool)
+             a |SELECT set_config('my.start', now()::text, false) = '' => f
+             a {next} => {told}
+             a |
+             a SELECT {is_same} => f"
+        ))
+        .await;
+    }
+    tell(
+        "a PREPARE p (timestamptz) AS SELECT $1 = now()
+         a BEGIN
+         a EXECUTE p(now()) => t",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_follow_a_query_in_its_batch_have_its_now() {
+    let (_network, nodes) = crate::wire::start(0).await;
+    let mut client = crate::wire::Connection::to(&nodes[0]).await;
+    client.ok("CREATE TABLE t (id int PRIMARY KEY, at timestamptz DEFAULT now())").await;
+    let (first, second) = ("INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)");
+    for writes in
+        [first.to_owned(), format!("{first}; {second}"), format!("{first}; UPDATE t SET id = 3")]
+    {
+        let started = client.pipe("SELECT now()").await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        client.ok(&writes).await;
+        assert_eq!(client.ok("SELECT DISTINCT at FROM t").await, started, "{writes}");
+        client.ok("DELETE FROM t").await;
+    }
+}

@@ -11,6 +11,7 @@ mod anomalies;
 mod common;
 mod effects;
 mod history;
+mod locks;
 mod reshaped;
 mod stories;
 mod tokens;

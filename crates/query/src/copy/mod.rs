@@ -210,7 +210,8 @@ impl CopyIn {
             let deadline = self.next_deadline();
             let session = &mut *context.session;
             let Context { epoch, environment, .. } = *context;
-            let mut context = Context { catalog: &catalog, epoch, deadline, session, environment };
+            let mut context =
+                Context { catalog: &catalog, epoch, deadline, started: None, session, environment };
             if !self.verbatim {
                 let ambience =
                     Ambience::new(&self.engine, &mut context, now.clone(), Tape::default());

@@ -4,7 +4,7 @@
 //! *provisional* here. Whoever reads one gets a guard, an op that fails the commit unless the real
 //! row would have read the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -152,12 +152,14 @@ pub(crate) struct Overlaid<'a> {
     overlay: &'a Overlay,
     guards: Mutex<Guards>,
     reach: Mutex<Reach>,
+    searched: Mutex<BTreeSet<TableId>>,
 }
 
 impl<'a> Overlaid<'a> {
     pub fn new(base: &'a dyn Tables, overlay: &'a Overlay) -> Self {
         let base = Narrowed { base, stored: &overlay.held };
-        Self { base, overlay, guards: Mutex::default(), reach: Mutex::default() }
+        let (guards, reach, searched) = Default::default();
+        Self { base, overlay, guards, reach, searched }
     }
 
     /// The same tables, for reads whose guards are not wanted.
@@ -171,6 +173,11 @@ impl<'a> Overlaid<'a> {
 
     pub fn reach(&self) -> Reach {
         *self.reach.lock()
+    }
+
+    /// The tables that have been read other than by whole keys.
+    pub fn searched(&self) -> Vec<TableId> {
+        self.searched.lock().iter().copied().collect()
     }
 
     fn extend_reach(&self, to: Reach) {
@@ -240,6 +247,7 @@ fn widen(selection: &Selection, row: &[Value]) -> Row {
 impl Tables for Overlaid<'_> {
     fn scan(&self, selection: Selection) -> Batches<'_> {
         self.extend_reach(Reach::OtherRows);
+        self.searched.lock().insert(selection.table.id);
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.scan(selection);
         };
@@ -269,6 +277,9 @@ impl Tables for Overlaid<'_> {
         } else {
             Reach::OtherRows
         });
+        if order.prefix < selection.table.key.len() {
+            self.searched.lock().insert(selection.table.id);
+        }
         let Some(layer) = layer else { return self.base.lookup(selection, order, ranges) };
         async move {
             let mut pages = match layer.opaque {
@@ -294,6 +305,7 @@ impl Tables for Overlaid<'_> {
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
         self.extend_reach(Reach::OtherRows);
+        self.searched.lock().insert(selection.table.id);
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.search(selection, index, ranges);
         };

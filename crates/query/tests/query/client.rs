@@ -93,7 +93,7 @@ impl Environment for NoEnvironment {
 
 fn context<'a>(catalog: &'a Catalog, epoch: Epoch, session: &'a mut SessionState) -> Context<'a> {
     let deadline = Instant::now() + Duration::from_secs(5);
-    Context { catalog, epoch, deadline, session, environment: &NoEnvironment }
+    Context { catalog, epoch, deadline, started: None, session, environment: &NoEnvironment }
 }
 
 pub struct Client {

@@ -188,7 +188,10 @@ impl Rewrites {
         let first = ops.iter().position(|op| self.is_outdated(op, catalog) || is_barred(op));
         let Some(first) = first else { return true };
         for op in &ops[first..] {
-            if matches!(op.watch(), Some((_, Disturbance::Reference)))
+            // A write that only holds the parent's lock must count it, and is owed no courtesy.
+            if let Some(Expect::Undisturbed {
+                by: Disturbance::Reference, must_count: false, ..
+            }) = op.expect
                 && self.is_outdated(op, catalog)
             {
                 row(op).into_iter().for_each(|parent| self.courtesy.note_setback(parent));
