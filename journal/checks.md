@@ -690,3 +690,61 @@ These are the same sweeps, aimed at [the one fix](bugs/x55-a-mended-index-refuse
 One run of `scripts/test` on `873faef` shared its 32 cores with a release build, several other builds, seeds and the runs above, at a load of over 200. 34 tests failed. 32 were fault tests, all for time: 27 only did too
 little to tell, and in five, writes resumed late or a statement outlived its timeout. In the other two a write timed out, and a crash missed its load. None lost a write or gave a wrong answer. No test was changed for this.
 They all passed in the next run, beside a release build and other scripts, at a load of up to 95.
+
+## `2f42f51`
+
+A release build, with new seeds, by a ninth checker who had written none of the server. **22 of the 23 runs kept every promise that they judge, and in one, writes resumed 0.08 s late.** None showed a lost write or a wrong answer.
+No seed was repeated. Three ran at a time, and the last alone, on twelve cores that compilers and one or two of the scripts below used too. The outside checker was mended as before.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 48101 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 35 | **Resumes** |
+| outside | 48102 | 5 | 45 | `--search` | 35 | kept |
+| history | 48103 | 3 | 45 | `--follow --joins --foreign-keys` | 35 | kept |
+| history | 48104 | 12 | 45 | `--traps --foreign-keys` | 60 | kept |
+| outside | 48105 | 1 | 30 | `--search --faults proc,io,power` | 60 | kept |
+| history | 48106 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 72 | kept |
+| history | 48107 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 83 | kept |
+| outside | 48108 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 125 | kept |
+| history | 48109 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 120 | kept |
+| history | 48110 | 5 | 45 | `--follow --joins --fault storm` | 104 | kept |
+| outside | 48111 | 12 | 40 | `--search` | 99 | kept |
+| history | 48112 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 89 | kept |
+| history | 48113 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 89 | kept |
+| outside | 48114 | 3 | 40 | `--search --rude` | 85 | kept |
+| history | 48115 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 73 | kept |
+| history | 48116 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 63 | kept |
+| history | 48117 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 63 | kept |
+| outside | 48118 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 65 | kept |
+| history | 48119 | 3 | 30 | `--follow --joins --fault cut-postgres` | 70 | kept |
+| history | 48120 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 60 | kept |
+| history | 48121 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 60 | kept |
+| history | 48122 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 53 | kept |
+| history | 48123 | 40 | 60 | `--joins` | 45 | kept |
+
+In 48101, writes to one shard resumed 2.08 s after a node was killed, where 2 s are allowed. The cluster was overloaded before that. Those writes have a timeout of 0.5 s, and from 4 to 2 s before
+the kill, in good health, their median was 0.35 s, against 0.03 s early in the run, and 25 of 91 failed. A bare `BEGIN` took 6 ms, against 1. The node had also answered nothing for 0.3 s before the kill. The other five shards had each acknowledged a write within 1.2 s. The record does not
+show when that shard had a leader again, so overload is the likely cause, and not a certain one.
+
+Otherwise writes resumed within 1.50 s. Freshness was at most 71 ms at p99, and 130 ms in front of a PostgreSQL. One backup ended in an error, amid the faults of 48108. The others were right.
+
+### Aimed by hand at `2f42f51`
+
+None of these gave a wrong answer or lost a write that it had to keep. Each *sweep* truncates and refills a table of up to 21,000 rows of 400 bytes under five caches, whose indexes are then mended.
+
+| seed | nodes | what | verdict |
+| --- | --- | --- | --- |
+| | 3, 7 | a process paused between the handshake of a `Reads` connection and its first packet, and then [replaced](bugs/calls-went-to-a-paused-process-that-was-replaced.md) | **Calls still went to it,** for all of the 45 s that were watched (1) |
+| | 3 | the same, but paused after its first packet | kept |
+| | 3, 7 | the same as the first, with a `Control` connection once and a `Data` one four times | kept. Two more attempts, one with `Bulk`, never got the process to dial |
+| 48201, 48202 | 3, 5 | 24 processes paused and replaced, 13 restarts of one node and 18 of all. The disk was its own, old or empty, and wall clocks stepped by up to 400 days | kept. Each old process stopped when it woke, and no healthy node stopped or kept dialling |
+| 48210, 48214, 48215 | 3, 5, 1 | 68 backups beside 54 sweeps and four kills, each restored and held against a model, as were 46,465 reads | kept |
+| 48211, 48212, 48213, 48216 | 5, 3, 7, 5 | 21 accepted losses among 109 sweeps. A shard's disks were emptied, or put back to copies from just after a `TRUNCATE`. Then 7,925 cached answers, 25 restores, and restarts | kept |
+| 48220 to 48224, 48230 to 48235, 48240, 48241 | 3 | all on one core, with up to 100 busy loops, under up to 14 kinds of write with a timeout of 1 s | **Statements outlived their timeout** (2) |
+| 48242 | 3 | the same writes on six cores | small writes took at most 1.5 s, and one of 200,000 rows took 2.7 s |
+
+1. Every node was `up`, but each `SHOW CACHES` on the peer waited 2 s for the replaced one. Reads and writes went on. A node sends on an accepted connection from its handshake on, and learns whose it is
+   only from its first packet (`answer`, in `host/src/tcp.rs`). It goes on doing so for as long as it keeps using that lane and the new process does not dial it.
+2. `SELECT 1`, and a small write of one row that reads nothing, took at most 1.8 s. Other small writes took up to 7.9 s, or 9.7 s in a run with other priorities, and an `INSERT` with 20,000 rows in its text took 18.8 s. The node's threads were looked at twice while a small write was 2 s overdue.
+   Both times it was reading the node's own replica, which a statement does on its own task, where no timer can end it. Once it was scanning a page. Once the readers waited for the store's `layers` lock, whose holder waited for RocksDB's mutex, which a
+   flush of low priority seemed to have. 48223, 48224 and 48240 ran twice, side by side, and 48241 once, to try ordinary priorities for the threads aside or for the store's. Neither ended it. The long `INSERT` was not looked into; [parsing is finished first](../docs/limits.md#stopping-a-statement).
