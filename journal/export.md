@@ -29,7 +29,7 @@ views. Three surprises:
 - It runs a `WITH RECURSIVE` to find materialized views. There are none, and the recursion of nothing is
   nothing. So over the catalogs the first term runs, and fails with `0A000` if it finds a row.
 - It restores with an empty `search_path`, which would break every view and default, since we keep them
-  as written. But it asks the server which path to write, and ours is always `public`.
+  as written. But it asks the server which path to write, and ours tells it `public`.
 - A view outlives a rename, and its text did not. The text is now reworded when its table is altered.
 
 ## Backups across versions

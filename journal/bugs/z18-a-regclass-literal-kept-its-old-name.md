@@ -12,7 +12,7 @@
 
 **Third fix.** A literal could still name what had never existed, and the dump then did not load either. A new view, default or index is now refused for that, as in
 PostgreSQL. The dumps of earlier releases name what they make later, and so does `import`. Every dump turns `check_function_bodies` off, and now `import` does, so that setting skips
-the check. `restore` runs no DDL. Definitions that are stored already are left alone: see [z19](z19-small-differences.md).
+the check. `restore` runs no DDL. Definitions that are stored already are left alone: see [how they are dumped](z19-names-paths-and-last-values.md).
 
 **Tried against it.** Drops of tables, columns, sequences and views beside such literals, and beside `'t'::text::regclass` and `to_regclass`, were compared with PostgreSQL. None was refused
 that it allows.

@@ -35,9 +35,5 @@ cancellation at once. The ways in which tools ask for `current_schema` gave Post
   effects, and `FOR UPDATE` has to search at a confirmed epoch, so that it misses no acknowledged write. So does one that is too large to keep. A portal
   that was bound after it may then show an earlier state.
 - A portal with `FOR UPDATE` and a limit goes on giving rows that its own transaction has changed since its first `Execute`.
-- `current_schemas` ignores the path. Making it follow was tried and taken out: `pg_dump` then writes an empty path into its dump, and no
-  definition that names a relation loads, since their texts are not qualified.
-- A definition's `regtype` or `regnamespace` literal may name nothing, and does not keep its enum from being dropped. A `regclass` literal may if an earlier
-  release left it, or `check_function_bodies` was off. A dump with any of these does not load. No fix was tried for the first two.
-- A name of three parts has the wrong code, `SET search_path = 'public, x'` is read as two names, and a pattern cannot start with `***=`.
-- `setval` to the last `bigint` is refused. The next value cannot be stored without a change of format.
+- `current_schemas` gives `public` to a session with the settings of `pg_dump`, and with `check_function_bodies` off a literal may name nothing. Dumps
+  need both: see [the names](z19-names-paths-and-last-values.md).

@@ -2,20 +2,10 @@
 from lib import *
 
 CASES = [
-    # value/src/resolve/overloads/catalog.rs: a dump loads under this path, and the texts of definitions are not qualified.
-    (["SET search_path = ''", "SELECT current_schemas(false)"], [("{}",)]),
-    # sql/src/ddl/literals.rs: these are looked up only when they are used, and a dump with one does not load. Older dumps name what they make later.
+    # value/src/resolve/overloads/catalog.rs: these are the settings of `pg_dump`. Its dump loads under the answer, and the texts of definitions are not qualified.
+    (["SET search_path = ''", "SET synchronize_seqscans = off", "SELECT current_schemas(false)"], [("{}",)]),
+    # sql/src/ddl/literals.rs: older dumps name what they make later, and have to load.
     (["SET check_function_bodies = off", "CREATE VIEW v AS SELECT 'missing'::regclass::text"], "42P01"),
-    (["CREATE VIEW w AS SELECT 'missing'::regtype::text"], "42704"),
-    (["CREATE TYPE mood AS ENUM ('ok')", "CREATE VIEW x AS SELECT 'mood'::regtype::text", "DROP TYPE mood"], "2BP01"),
-    # schema/src/names.rs: any name of three parts or more is bad syntax, unless it starts with this database's.
-    (["SELECT nextval('a.b.c')"], "0A000"),
-    # gateway/src/session/settings.rs: a path is kept as text, so one quoted name with a comma is two.
-    (["SET search_path = 'public, x'", "SELECT current_schema"], [(None,)]),
-    # value/src/function/regex.rs: this prefix is not known.
-    (["SELECT 'a' ~ '***=a'"], [("t",)]),
-    # query/src/ambient.rs: a sequence is stored by its next value, which has to be a `bigint`.
-    (["CREATE SEQUENCE a", "SELECT setval('a', 9223372036854775807)"], [("9223372036854775807",)]),
 ]
 cluster, wrong = Cluster(1), []
 for statements, expected in CASES:

@@ -87,7 +87,7 @@ impl Drawn {
 }
 
 impl SessionState {
-    /// The sequences that `setval` has been called on, with their next values. That changes the
+    /// The sequences that `setval` has been called on, and where they go on. That changes the
     /// catalog, which is left to the caller.
     pub fn take_restarts(&mut self) -> BTreeMap<String, Restart> {
         std::mem::take(&mut self.restarts)
@@ -110,18 +110,16 @@ impl SessionState {
 
     fn set_value(&mut self, catalog: &Catalog, args: &[Value]) -> SqlResult<Value> {
         let sequence = sequence_of(catalog, args)?;
-        let [_, value @ Value::Int(next), Value::Bool(is_called)] = args else {
+        let [_, Value::Int(value), Value::Bool(is_called)] = *args else {
             return Err(SqlError::internal("setval has the wrong arguments"));
         };
-        if !catalog.sequence_range(sequence).contains(next) {
+        if !catalog.sequence_range(sequence).contains(&value) {
             let name = &sequence.name;
-            let message = format!("setval: value {next} is out of bounds for sequence \"{name}\"");
+            let message = format!("setval: value {value} is out of bounds for sequence \"{name}\"");
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
-        let next = next.checked_add(i64::from(*is_called) * sequence.increment);
-        let next = next.ok_or_else(|| exhausted(sequence))?;
-        self.restarts.insert(sequence.name.clone(), Restart { next, is_called: *is_called });
-        Ok(value.clone())
+        self.restarts.insert(sequence.name.clone(), Restart { value, is_called });
+        Ok(Value::Int(value))
     }
 }
 
@@ -392,18 +390,23 @@ impl<'a> Ambience<'a> {
     fn next_value(&self, state: &mut State, sequence: &Sequence) -> SqlResult<Value> {
         self.environment.check_may_move_sequences()?;
         let successor = self.successor(sequence);
-        let sequence = successor.as_deref().unwrap_or(sequence);
-        let value = match state.session.restarts.get_mut(&sequence.name) {
-            // The statement's own `setval` takes effect when it ends, from after these numbers.
-            Some(Restart { next, is_called }) => {
-                *is_called = true;
-                let after = next.checked_add(sequence.increment);
-                std::mem::replace(next, after.ok_or_else(|| exhausted(sequence))?)
-            }
-            None => nth_value(sequence, self.take_number(state, sequence)?)?,
+        let (catalog, sequence) = match &successor {
+            Some((newest, successor)) => (&**newest, &**successor),
+            None => (self.catalog, sequence),
         };
-        let is_in_range = self.catalog.sequence_range(sequence).contains(&value);
-        is_in_range.then_some(Value::Int(value)).ok_or_else(|| exhausted(sequence))
+        let in_range = |value: Option<i64>| {
+            let value = value.filter(|it| self.catalog.sequence_range(sequence).contains(it));
+            value.ok_or_else(|| exhausted(sequence))
+        };
+        Ok(Value::Int(match state.session.restarts.get_mut(&sequence.name) {
+            // The statement's own `setval` takes effect when it ends, from after these numbers.
+            Some(restart) => {
+                *restart = Restart { value: in_range(restart.next(sequence))?, is_called: true };
+                restart.value
+            }
+            None if catalog.is_spent(sequence) => return Err(exhausted(sequence)),
+            None => in_range(nth_value(sequence, self.take_number(state, sequence)?).ok())?,
+        }))
     }
 
     fn take_number(&self, state: &mut State, sequence: &Sequence) -> SqlResult<u64> {
@@ -415,13 +418,14 @@ impl<'a> Ambience<'a> {
     }
 
     /// What others have restarted `sequence` as since the statement's catalog, which may be a
-    /// snapshot's. Drawing from both would give the same numbers twice.
-    fn successor(&self, sequence: &Sequence) -> Option<Arc<Sequence>> {
+    /// snapshot's. Drawing from both would give the same numbers twice. It comes with its catalog.
+    fn successor(&self, sequence: &Sequence) -> Option<(Arc<Catalog>, Arc<Sequence>)> {
         let newest = &self.engine.cluster().schema().catalog;
         if newest.sequences.contains_key(&sequence.id) {
             return None;
         }
-        newest.sequence_named(&sequence.name).filter(|it| it.id > sequence.id).cloned()
+        let successor = newest.sequence_named(&sequence.name).filter(|it| it.id > sequence.id)?;
+        Some((newest.clone(), successor.clone()))
     }
 }
 

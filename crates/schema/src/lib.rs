@@ -39,7 +39,10 @@ pub use lease::{LEASED, Lease, LeaseId};
 pub use loss::{BEING_MENDED, NotedLoss};
 pub use map::Map;
 pub use mutation::*;
-pub use names::{no_relation, public_name, qualified, relation_looked_up};
+pub use names::{
+    identifiers, invalid_name, is_schema, no_relation, no_schema, no_type, public_name, qualified,
+    relation_looked_up, schema_among, schema_name,
+};
 pub use pack::{Unpacked, pack};
 pub use plan::*;
 pub use rel::*;

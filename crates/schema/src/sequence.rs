@@ -20,16 +20,24 @@ fn place_of_restart(sequence: &str) -> (TableId, String) {
 /// Where `setval` or `RESTART` has a sequence go on.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Restart {
-    pub next: i64,
-    /// Whether the value before `next` counts as drawn.
+    pub value: i64,
+    /// Whether `value` counts as drawn.
     pub is_called: bool,
 }
 
 impl Restart {
-    pub fn at(next: i64) -> Restart {
-        Restart { next, is_called: false }
+    pub fn at(value: i64) -> Restart {
+        Restart { value, is_called: false }
+    }
+
+    /// What `sequence` gives next, unless that is no `bigint`.
+    pub fn next(self, sequence: &Sequence) -> Option<i64> {
+        self.value.checked_add(i64::from(self.is_called) * sequence.increment)
     }
 }
+
+/// Noted in place of `is_called` if no `bigint` follows the value, which is then itself the `start`.
+const SPENT: &str = "spent";
 
 fn largest(ty: Type) -> i64 {
     i64::MAX >> (64 - 8 * ty.size())
@@ -77,10 +85,13 @@ impl Catalog {
         };
     }
 
-    /// Before `sequence` is replaced by its restarted self.
-    pub fn note_restart(&mut self, sequence: &Sequence, is_called: bool) {
-        let note = format!("{} {is_called}", self.first_id(sequence).0);
+    /// Before `sequence` is replaced by its restarted self. Returns the `start` of that.
+    pub fn note_restart(&mut self, sequence: &Sequence, restart: Restart) -> i64 {
+        let next = restart.next(sequence);
+        let state = next.map_or(SPENT.into(), |_| restart.is_called.to_string());
+        let note = format!("{} {state}", self.first_id(sequence).0);
         self.texts.constraints.insert(place_of_restart(&sequence.name), note);
+        next.unwrap_or(restart.value)
     }
 
     /// For one that is dropped.
@@ -89,10 +100,10 @@ impl Catalog {
         self.texts.constraints.remove(&place_of_restart(name));
     }
 
-    fn last_restart(&self, sequence: &Sequence) -> Option<(SequenceId, bool)> {
+    fn last_restart(&self, sequence: &Sequence) -> Option<(SequenceId, &str)> {
         let note = self.texts.constraints.get(&place_of_restart(&sequence.name))?;
-        let (id, is_called) = note.split_once(' ')?;
-        Some((SequenceId(id.parse().ok()?), is_called.parse().ok()?))
+        let (id, state) = note.split_once(' ')?;
+        Some((SequenceId(id.parse().ok()?), state))
     }
 
     /// Each restart gives it a new id. This one stays, and tells it from others that have had its name.
@@ -100,10 +111,20 @@ impl Catalog {
         self.last_restart(sequence).map_or(sequence.id, |(id, _)| id)
     }
 
-    /// The value before its `start`, if `setval` has made that count as drawn.
+    /// The value that `setval` has made count as drawn, if it has.
     pub fn value_set(&self, sequence: &Sequence) -> Option<i64> {
-        let (_, is_called) = self.last_restart(sequence)?;
-        sequence.start.checked_sub(sequence.increment).filter(|_| is_called)
+        match self.last_restart(sequence)?.1 {
+            SPENT => Some(sequence.start),
+            "true" => sequence.start.checked_sub(sequence.increment),
+            _ => None,
+        }
+    }
+
+    /// Whether `setval` has left it no value to give, not even its `start`.
+    pub fn is_spent(&self, sequence: &Sequence) -> bool {
+        // This is asked for each number, and few sequences are so near their end.
+        sequence.start.checked_add(sequence.increment).is_none()
+            && self.last_restart(sequence).is_some_and(|(_, state)| state == SPENT)
     }
 
     /// Its type or that of the column that it fills, whichever runs out first.

@@ -59,6 +59,12 @@ pub(crate) fn public_name<'a>(schema: &str, name: &'a str) -> SqlResult<&'a str>
     }
 }
 
+/// As [`public_name`], for a name in all its parts.
+pub(crate) fn public_path<'a>(path: &[&'a str]) -> SqlResult<&'a str> {
+    let (name, qualifiers) = path.split_last().unwrap_or((&"", &[]));
+    public_name(tributary_schema::schema_among(qualifiers)?.unwrap_or(&""), name)
+}
+
 /// For the first of the three parts of a name, which is empty if it has fewer.
 pub(crate) fn check_database(database: &str) -> SqlResult<()> {
     match database {

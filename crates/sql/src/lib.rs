@@ -27,10 +27,11 @@ mod template;
 pub use bind::{Arguments, Bound, bind, bind_in};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
-    is_being_altered, restart_sequence,
+    is_being_altered, restart_sequence, shown_default, shown_index, shown_view, type_in,
 };
 pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};
+pub use spelling::quoted;
 pub use statement::{Control, Modes, Statement};
 pub use template::Template;

@@ -1,6 +1,6 @@
 //! Expressions as text and back, for what the catalog keeps in [`tributary_schema::Texts`].
 
-use pg_query::protobuf::{LimitOption, SetOperation, Token};
+use pg_query::protobuf::{KeywordKind, LimitOption, SetOperation, Token};
 use tributary_value::wire::{self, Format};
 use tributary_value::{Element, SqlError, SqlResult, Type, Zone};
 
@@ -72,6 +72,27 @@ pub(crate) fn read_expression(sql: &str) -> SqlResult<Node> {
 pub(crate) fn write_column(name: &str) -> SqlResult<String> {
     let fields = vec![Node { node: Some(N::String(pg::String { sval: name.to_owned() })) }];
     write_expression(&Node { node: Some(N::ColumnRef(pg::ColumnRef { fields, location: -1 })) })
+}
+
+/// An identifier in double quotes, if it needs them.
+pub fn quoted(name: &str) -> String {
+    let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && name.starts_with(|first: char| !first.is_ascii_digit());
+    let is_free = || {
+        pg_query::scan_tokens(name).is_ok_and(|tokens| {
+            tokens.iter().all(|token| {
+                matches!(
+                    token.keyword_kind(),
+                    KeywordKind::NoKeyword | KeywordKind::UnreservedKeyword
+                )
+            })
+        })
+    };
+    if is_plain && is_free() {
+        name.to_owned()
+    } else {
+        format!("\"{}\"", name.replace('"', "\"\""))
+    }
 }
 
 /// Renames a column in what [`write_expression`] gave.

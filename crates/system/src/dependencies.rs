@@ -56,7 +56,9 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
                     let drawn = column.default.iter().flat_map(sequences_of);
                     all.extend(drawn.map(|id| depends(default, (PG_CLASS, oid_of(id.0)), "n")));
                     let named = column.default.iter().flat_map(|it| named_in(it, relations));
-                    all.extend(named.map(|it| depends(default, it, "n")));
+                    // A dump makes indexes last, so such a literal is shown as a later lookup.
+                    let named = named.filter(|it| !matches!(it.kind, Kind::Index(..)));
+                    all.extend(named.map(|it| depends(default, (PG_CLASS, it.oid), "n")));
                 }
             }
             Kind::View(view) => {
@@ -70,12 +72,12 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
 }
 
 /// What has to exist for the `regclass` literals of `expr` to be read.
-fn named_in(expr: &Expr, relations: &[Relation]) -> Vec<(i64, i64)> {
+fn named_in<'r, 'a>(expr: &Expr, relations: &'r [Relation<'a>]) -> Vec<&'r Relation<'a>> {
     let mut names = Vec::new();
     expr.visit(&mut |node| names.extend(relation_looked_up(node)));
     let find =
         |name: &String| relations.iter().find(|it| it.schema == "public" && it.name == *name);
-    names.iter().filter_map(find).map(|it| (PG_CLASS, it.oid)).collect()
+    names.iter().filter_map(find).collect()
 }
 
 fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {
@@ -87,7 +89,9 @@ fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {
     let uses_some = view.query.rel.is_volatile()
         || view.query.rel.any(&|rel| matches!(rel, Rel::System { .. }));
     let mut read = Vec::new();
-    view.query.rel.each_expression(0, &mut |expr, _| read.extend(named_in(expr, relations)));
+    view.query.rel.each_expression(0, &mut |expr, _| {
+        read.extend(named_in(expr, relations).iter().map(|it| (PG_CLASS, it.oid)))
+    });
     for relation in relations {
         match &relation.kind {
             Kind::View(other) if view.views.contains(&other.name) => {

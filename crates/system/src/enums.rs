@@ -1,9 +1,9 @@
 //! Types as the catalogs name them. Only an enum's definition knows its name.
 
 use tributary_schema::Catalog;
+use tributary_sql::quoted;
 use tributary_value::{Type, Value};
 
-use crate::names::quoted;
 use crate::record::{Record, record};
 
 /// Every enum, and an array of each.

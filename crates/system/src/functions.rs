@@ -1,15 +1,20 @@
 //! The functions that read the catalog. As in PostgreSQL, most give null for an unknown oid.
 
-use tributary_schema::{Catalog, View, no_relation, qualified};
+use tributary_schema::{
+    Catalog, View, identifiers, is_schema, no_relation, no_schema, no_type, qualified, schema_name,
+};
+use tributary_sql::{quoted, type_in};
 use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value, meter};
 
 use crate::enums;
-use crate::names::quoted;
 use crate::objects::{self, Kind, OWNER, PUBLIC, Relation, SCHEMAS, schema_oid};
 use crate::pg_catalog::UTF8;
 
 /// About what it takes to describe one relation.
 const RELATION_STEPS: u64 = 500;
+/// About what it takes to parse the name of a type, of at most so many bytes.
+const PARSE_STEPS: u64 = 50_000;
+const MOST_PARSED_BYTES: usize = 256;
 
 pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<Value> {
     use CatalogCall::*;
@@ -42,23 +47,18 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
             .into(),
         ConstraintDefinition => constraint_definition(oid, catalog)?.into(),
         ViewDefinition => match relation(oid, catalog)?.map(|relation| relation.kind) {
-            Some(Kind::View(view)) => view_definition(view).into(),
+            Some(Kind::View(view)) => view_definition(view, catalog).into(),
             _ => Value::Null,
         },
         UserName if oid == OWNER => crate::USER.into(),
         UserName => format!("unknown (OID={oid})").into(),
         EncodingName if oid == UTF8 => "UTF8".into(),
         EncodingName => return Err(SqlError::unsupported("an encoding other than UTF8")),
-        // For `current_schema`, which passes the path.
-        CurrentSchemas if args.len() > 1 => {
-            let named = text(1).split(',').filter_map(|it| Some(qualified(it).ok()?.1));
-            // Tributary's own is left out, since a path that has it means the user's, which PostgreSQL skips.
-            let exists = |name: &String| name != "tributary" && schema_oid(name).is_some();
-            Value::array(named.filter(exists).map(Value::text))
+        // What an earlier release stored passes no path. For the third argument, see `current_schemas`.
+        CurrentSchemas if args.len() == 1 || text(1).is_empty() && text(2) == "off" => {
+            schemas_in(PUBLIC, flag(0))
         }
-        CurrentSchemas => {
-            Value::array(flag(0).then(|| "pg_catalog".into()).into_iter().chain([PUBLIC.into()]))
-        }
+        CurrentSchemas => schemas_in(text(1), flag(0)),
         QuoteIdentifier => quoted(text(0)).into(),
         QuoteLiteral => {
             let escaped = text(0).replace('\'', "''").replace('\\', r"\\");
@@ -66,6 +66,21 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
         }
         Refuse => return Err(SqlError::unsupported(text(0))),
     })
+}
+
+/// Those of a search path that exist, each once.
+fn schemas_in(path: &str, with_implicit: bool) -> Value {
+    let mut found = Vec::new();
+    for name in identifiers(path, ',').flatten() {
+        // Tributary's own is left out, since a path that has it means the user's, which PostgreSQL skips.
+        if name != "tributary" && is_schema(&name) && !found.contains(&name) {
+            found.push(name);
+        }
+    }
+    if with_implicit && !found.iter().any(|it| it == "pg_catalog") {
+        found.insert(0, "pg_catalog".into());
+    }
+    Value::array(found.into_iter().map(Value::text))
 }
 
 pub fn all_types(catalog: &Catalog) -> impl Iterator<Item = Type> {
@@ -114,14 +129,18 @@ fn enum_named(text: &str, catalog: &Catalog) -> Option<Type> {
 
 fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>> {
     if named == Named::Type {
-        return Ok(type_named(text)
-            .or_else(|| enum_named(text, catalog))
-            .map(|ty| ty.oid().into()));
+        let mut found = type_named(text).or_else(|| enum_named(text, catalog));
+        // Only the parser knows `int ARRAY`, or that `float(3)` is a `real`. It is too slow for every name.
+        if (found.is_none() || text.contains('(')) && text.len() <= MOST_PARSED_BYTES {
+            meter::spend(PARSE_STEPS)?;
+            found = type_in(text, catalog).ok().flatten().or(found);
+        }
+        return Ok(found.map(|ty| ty.oid().into()));
+    }
+    if named == Named::Schema {
+        return Ok(schema_oid(&schema_name(text)?));
     }
     let (schema, name) = qualified(text)?;
-    if named == Named::Schema {
-        return Ok(schema_oid(&name));
-    }
     let is_public = schema.as_deref().is_none_or(|schema| schema == PUBLIC);
     if let Some(table) = catalog.table_named(&name).filter(|_| is_public) {
         return Ok(Some(objects::oid_of(table.id.0)));
@@ -142,13 +161,10 @@ fn required(named: Named, text: &str, catalog: &Catalog) -> SqlResult<i64> {
     if let Ok(oid) = text.parse::<u32>() {
         return Ok(oid.into());
     }
-    let missing = |state, noun| {
-        SqlError::new(state, format!("{noun} \"{}\" does not exist", text.replace('"', "")))
-    };
     lookup(named, text, catalog)?.ok_or_else(|| match named {
         Named::Relation => no_relation(text),
-        Named::Type => missing(SqlState::UNDEFINED_OBJECT, "type"),
-        Named::Schema => missing(SqlState::INVALID_SCHEMA_NAME, "schema"),
+        Named::Type => no_type(text),
+        Named::Schema => no_schema(&text.replace('"', "")),
     })
 }
 
@@ -196,6 +212,6 @@ fn constraint_definition(oid: i64, catalog: &Catalog) -> SqlResult<Option<String
     Ok(constraints.iter().find(|known| known.oid == oid).map(|known| known.definition(table)))
 }
 
-pub fn view_definition(view: &View) -> String {
-    format!(" {};", view.sql)
+pub fn view_definition(view: &View, catalog: &Catalog) -> String {
+    format!(" {};", tributary_sql::shown_view(view, catalog))
 }

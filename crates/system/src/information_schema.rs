@@ -37,7 +37,9 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
             vec![record! { table_type: "BASE TABLE", is_insertable_into: "YES" }]
         }
         ("tables", _) => vec![record! { table_type: "VIEW", is_insertable_into: "NO" }],
-        ("views", Kind::View(view)) => vec![record! { view_definition: view_definition(view) }],
+        ("views", Kind::View(view)) => {
+            vec![record! { view_definition: view_definition(view, catalog) }]
+        }
         ("columns", _) => {
             relation.attributes(catalog).into_iter().map(|it| column(it, catalog)).collect()
         }

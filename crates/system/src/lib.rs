@@ -8,10 +8,11 @@ mod dependencies;
 mod enums;
 mod functions;
 mod information_schema;
-mod names;
 mod objects;
 mod pg_catalog;
 mod record;
+#[cfg(test)]
+mod tests;
 
 pub use functions::call;
 use tributary_schema::{Catalog, SYSTEM_RELATIONS};

@@ -8,11 +8,10 @@ use tributary_schema::{
     self as schema, Catalog, Field, Identity, IndexKey, IndexPart, IndexText, SYSTEM_RELATIONS,
     Sequence, SequenceId, Table, TableId, View,
 };
+use tributary_sql::quoted;
 use tributary_value::{
     AmbientCall, Direction, Expr, Function, SqlError, SqlResult, SqlState, Type, Value,
 };
-
-use crate::names::quoted;
 
 pub const PUBLIC: &str = "public";
 pub const SCHEMAS: [(&str, i64); 4] =
@@ -203,7 +202,8 @@ fn table_and_indexes<'a>(table: &'a Table, catalog: &'a Catalog) -> SqlResult<Ve
         let unique =
             constraints.extract_if(.., |known| known.kind == "u" && known.name == name).next();
         let valid = unique.is_none_or(|unique| unique.valid);
-        all.push(index(next(), name.as_str(), Index { text: text.clone(), primary: false, valid }));
+        let text = tributary_sql::shown_index(text, table, catalog);
+        all.push(index(next(), name.as_str(), Index { text, primary: false, valid }));
     }
     for constraint in &mut constraints {
         constraint.oid = next();
@@ -329,7 +329,7 @@ pub fn sequences_of(default: &Expr) -> Vec<SequenceId> {
 
 fn default_text(table: &Table, column: usize, catalog: &Catalog) -> Option<String> {
     if let Some(default) = catalog.texts.defaults.get(&(table.id, column)) {
-        return Some(default.sql.clone());
+        return Some(tributary_sql::shown_default(&default.sql, &table.columns[column], catalog));
     }
     // It is a `serial` column, whose sequence may have been given to another since.
     let id = *sequences_of(table.columns[column].default.as_ref()?).first()?;
@@ -350,7 +350,11 @@ impl Relation<'_> {
                 let attribute = |(index, column): (usize, &schema::Column)| Attribute {
                     number: column_number(table, index),
                     field: column.field(),
-                    not_null: column.not_null,
+                    // Older rows may break one that is half built, and a dump would then lose them all.
+                    not_null: column.not_null
+                        && !catalog
+                            .unvalidated
+                            .contains(&(table.id, schema::Constraint::NotNull(index))),
                     default: default_text(table, index, catalog),
                     identity: catalog
                         .sequence_of(table.id, index)

@@ -128,7 +128,7 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
         },
         ("pg_views", Kind::View(view)) => record! {
             schemaname: schema, viewname: relation.name, viewowner: USER,
-            definition: view_definition(view),
+            definition: view_definition(view, catalog),
         },
         ("pg_indexes", Kind::Index(table, index)) => record! {
             schemaname: schema, tablename: table.name.as_str(), indexname: relation.name,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tributary_query::{Environment, Isolation};
-use tributary_schema::Access;
+use tributary_schema::{Access, identifiers};
 use tributary_system::{DATABASE, USER};
 use tributary_value::heap::Claim;
 use tributary_value::resolve::postgres::{self, Kind};
@@ -185,7 +185,8 @@ fn show_millis(millis: u64) -> String {
 }
 
 /// Whether names can be taken to be in `public`. PostgreSQL passes over schemas that do not exist,
-/// and a path of none but its own is set by tools that qualify every name.
+/// and a path of none but its own is set by tools that qualify every name. A list that was quoted
+/// as one name by mistake passes too.
 fn finds_public(path: &str) -> bool {
     let mut schemas = path.split(',').map(|schema| schema.trim_matches('"'));
     schemas.clone().any(|schema| schema == "public")
@@ -223,6 +224,7 @@ pub fn normalize(name: &str, value: &str) -> SqlResult<String> {
             return Err(SqlError::unsupported(format!("{name} = '{value}'")).with_hint(hint));
         }
         Accepts::Only(_) => Some(definition.default.into()),
+        Accepts::SearchPath if identifiers(value, ',').any(|it| it.is_none()) => None,
         Accepts::SearchPath if !finds_public(&plain) => {
             let hint = "There is one schema, public.";
             return Err(SqlError::unsupported(format!("{name} = '{value}'")).with_hint(hint));

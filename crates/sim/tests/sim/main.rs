@@ -20,6 +20,7 @@ mod loads;
 mod losses;
 mod majorities;
 mod mirrors;
+mod names;
 mod operations;
 mod orphans;
 mod outages;

@@ -85,6 +85,7 @@ impl Binder<'_> {
             return Ok(Typed::new(Expr::Const(function.into()), Type::Name));
         }
         let (ty, modifier) = type_named(name, self.catalog)?;
+        self.wording.enums.extend(ty.enum_oid());
         let expr = match (ast::kind(input)?, ty.element()) {
             // The cast is what gives the elements their type, even if there are none.
             (N::AArrayExpr(array), Some(element)) => {

@@ -323,7 +323,7 @@ fn overload(name: &str, args: &[Typed]) -> SqlResult<(Agg, Type, Type)> {
 /// Has `current_schema` be `public`, for what is evaluated outside any session.
 pub(crate) fn assume_default_path(expr: &mut Expr) {
     const SCHEMAS: AmbientCall = AmbientCall::Catalog(CatalogCall::CurrentSchemas);
-    let asks = |node: &Expr| matches!(node, Expr::Call(Function::Ambient(SCHEMAS), args) if args.len() > 1);
+    let asks = |node: &Expr| matches!(node, Expr::Call(Function::Ambient(SCHEMAS), args) if args.len() == 2);
     if expr.contains(&asks) {
         let public = Expr::Const(Value::array(["public".into()]));
         *expr =

@@ -29,7 +29,7 @@ use std::collections::BTreeSet;
 
 use tributary_schema::{Catalog, Column, Query, Rel, Table, View};
 use tributary_value::resolve::Coercion;
-use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
+use tributary_value::{Expr, Named, SqlResult, Type, Zone, panics, planning};
 
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
@@ -102,13 +102,21 @@ pub(crate) struct Star {
     pub columns: Vec<(Option<String>, String)>,
 }
 
+/// A string that is read as a `regclass`, `regtype` or `regnamespace` at once, rather than by way of `text`.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Literal {
+    pub named: Named,
+    pub text: String,
+}
+
 /// What the text of a definition says that may stop being true when a relation is altered.
 #[derive(Default)]
 pub(crate) struct Wording {
     pub mentions: Vec<Mention>,
     pub stars: Vec<Star>,
-    /// The strings that are read as a `regclass` at once, rather than by way of `text`.
-    pub relation_literals: Vec<String>,
+    pub literals: Vec<Literal>,
+    /// The oids of the enums that it casts to.
+    pub enums: BTreeSet<u32>,
 }
 
 pub(crate) struct Binder<'a> {

@@ -5,8 +5,8 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::resolve::{self, Coercion, Signature};
 use tributary_value::{Enum, Expr, SqlResult, Type};
 
-use super::Binder;
 use super::scope::Output;
+use super::{Binder, Literal};
 use crate::ast::{self, Node, pg};
 use crate::build;
 use crate::error::{At, bail, error, refuse, unsupported};
@@ -127,11 +127,11 @@ impl Binder<'_> {
         coercion: Coercion,
     ) -> SqlResult<Expr> {
         // A client gives a `regclass` by its name.
-        if let (Type::Unknown, Type::Reg(_)) = (value.ty, to) {
+        if let (Type::Unknown, Type::Reg(named)) = (value.ty, to) {
             let name = self.coerce(value, Type::Text)?;
-            if self.params.is_none() && to == Type::Reg(tributary_value::Named::Relation) {
-                let literal = name.as_const().and_then(|it| it.as_str());
-                self.wording.relation_literals.extend(literal.map(str::to_owned));
+            if self.params.is_none() {
+                let text = name.as_const().and_then(|it| it.as_str());
+                self.wording.literals.extend(text.map(|it| Literal { named, text: it.into() }));
             }
             return resolve::cast(name, Type::Text, to, modifier, Coercion::Explicit);
         }

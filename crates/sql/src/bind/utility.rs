@@ -230,6 +230,11 @@ fn setting(set: &pg::VariableSetStmt) -> SqlResult<Statement> {
         (VariableSetKind::VarSetMulti, "SESSION CHARACTERISTICS") => {
             return Ok(Statement::Transaction(Control::SetDefault(modes(&set.args)?)));
         }
+        (VariableSetKind::VarSetValue, name) if name.eq_ignore_ascii_case("search_path") => {
+            // Each is one name, whatever it has in it.
+            let names = set.args.iter().filter_map(ast::word).map(|name| crate::quoted(&name));
+            Some(Vec::from_iter(names).join(", "))
+        }
         (VariableSetKind::VarSetValue, _) => {
             Some(set.args.iter().filter_map(ast::word).collect::<Vec<_>>().join(", "))
         }

@@ -14,15 +14,7 @@ impl Editor {
         let kind = drop.remove_type();
         let mut names = Vec::new();
         for object in &drop.objects {
-            let name = match ast::names(ast::items(object))[..] {
-                [name] => name,
-                [database, schema, name] => {
-                    ast::check_database(database)?;
-                    ast::public_name(schema, name)?
-                }
-                [.., schema, name] => ast::public_name(schema, name)?,
-                [] => continue,
-            };
+            let name = ast::public_path(&ast::names(ast::items(object)))?;
             if self.is_droppable(kind, name, drop.missing_ok)? && !names.contains(&name) {
                 names.push(name);
             }

@@ -8,7 +8,7 @@ use tributary_value::{Enum, SqlResult, Type};
 
 use super::Editor;
 use crate::ast::{self, N, Node, pg};
-use crate::error::{bail, refuse, unsupported};
+use crate::error::{bail, refuse};
 
 /// Far above the oids of relations.
 const FIRST_OID: u32 = 2_000_000_000;
@@ -16,11 +16,7 @@ const FIRST_OID: u32 = 2_000_000_000;
 const MAX_LABELS: usize = 4096;
 
 fn type_name(names: &[Node]) -> SqlResult<&str> {
-    match ast::names(names)[..] {
-        [name] => Ok(name),
-        [schema, name] => ast::public_name(schema, name),
-        ref path => unsupported(format_args!("the name {}", path.join("."))),
-    }
+    ast::public_path(&ast::names(names))
 }
 
 fn add_label(definition: &mut Enum, at: usize, label: &str) -> SqlResult<()> {
@@ -87,21 +83,20 @@ impl Editor {
     }
 
     pub(super) fn drop_enums(&mut self, drop: &pg::DropStmt) -> SqlResult<()> {
+        let cascade = drop.behavior() == DropBehavior::DropCascade;
         for object in &drop.objects {
             let N::TypeName(written) = ast::kind(object)? else { continue };
             refuse(&[(!written.array_bounds.is_empty(), "dropping an array type")])?;
             let name = type_name(&written.names)?;
             match self.original.enum_named(name).map(|known| known.oid) {
-                Some(oid) => {
-                    self.drop_enum(oid, name, drop.behavior() == DropBehavior::DropCascade)?
-                }
+                Some(oid) => self.drop_enum(oid, name, cascade)?,
                 None if drop.missing_ok => {
                     self.notice(format!("type \"{name}\" does not exist, skipping"))
                 }
                 None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
             }
         }
-        Ok(())
+        self.drop_literals(cascade)
     }
 
     fn drop_enum(&mut self, oid: u32, name: &str, cascade: bool) -> SqlResult<()> {
@@ -116,7 +111,7 @@ impl Editor {
         Ok(())
     }
 
-    /// Something that takes or gives its values. A constant within a query needs no definition.
+    /// Something that takes or gives its values. What only names it is left to [`Editor::drop_literals`].
     fn user_of_enum(&self, oid: u32) -> Option<String> {
         let is_it = |ty: Type| ty.enum_oid() == Some(oid);
         let uses = |query: &Query| {

@@ -107,7 +107,7 @@ impl Editor {
         let mut spell = |node: &Node| {
             let mut binder = Binder::new(&self.catalog);
             reads.extend(binder.conversion(node, table)?.columns());
-            self.check_literals(&binder.into_wording().relation_literals)?;
+            self.check_literals(&binder.into_wording().literals)?;
             write_expression(node)
         };
         let predicate = index.where_clause.as_deref().map(&mut spell).transpose()?;

@@ -1,5 +1,5 @@
-//! The `regclass` literals of views, defaults and indexes. They have to name a relation, follow it if it
-//! is renamed, and depend on it if it is dropped.
+//! The `regclass`, `regtype` and `regnamespace` literals of views, defaults and indexes. They have to name
+//! something, follow it if it is renamed, and depend on it if it is dropped. So does a cast to an enum.
 //!
 //! PostgreSQL reads such a literal once. Here it stays a name, both in the text and in what was bound.
 //! `'name'::text::regclass` is no such literal, but is bound alike, so only the text tells them apart.
@@ -12,43 +12,120 @@ use std::sync::Arc;
 use pg_query::protobuf::{ObjectType, Token};
 use tributary_schema::{
     Catalog, Column, DefaultText, IndexKey, IndexText, Rel, SystemRelation, Table, View,
-    no_relation, public_name, qualified, relation_looked_up,
+    identifiers, invalid_name, is_schema, no_relation, no_schema, public_name, qualified,
+    relation_looked_up, schema_among, schema_name,
 };
 use tributary_value::resolve::postgres;
-use tributary_value::{Expr, SqlResult, Value};
+use tributary_value::{Expr, Named, SqlResult, SqlState, Type, Value};
 
 use super::Editor;
 use super::view_text::meaning;
-use crate::ast::{self, pg, required};
-use crate::bind::{Binder, Wording};
+use crate::ast::{self, N, pg, required};
+use crate::bind::{Binder, Literal, Wording, type_named};
+use crate::error::{bail, error};
 use crate::parse::scan;
 use crate::spelling::{read_expression, write_column};
 
-/// Whether a text is worth binding. No column has this type, so it takes a cast or `to_regclass`.
+/// Whether a text is worth binding. No column has these types, so it takes a cast or a function.
 fn may_have_literal(sql: &str) -> bool {
-    sql.to_ascii_lowercase().contains("regclass")
+    let sql = sql.to_ascii_lowercase();
+    ["regclass", "regtype", "regnamespace", "pg_typeof"].iter().any(|word| sql.contains(word))
 }
 
-/// `None` if it looks nothing up. That spares each `nextval('name'::regclass)`, which is bound to an id.
-fn default_meaning(sql: &str, column: &Column, catalog: &Catalog) -> Option<(Expr, Wording)> {
-    column.default.as_ref().filter(|it| it.contains(&|node| relation_looked_up(node).is_some()))?;
+/// `None` if it has just been dropped, and for a mere `nextval('name'::regclass)`, which is bound to an id.
+pub(super) fn default_meaning(
+    sql: &str,
+    column: &Column,
+    catalog: &Catalog,
+) -> Option<(Expr, Wording)> {
+    let drawn = sql.strip_prefix("nextval('").and_then(|it| it.strip_suffix("'::regclass)"));
+    if column.default.is_none() || drawn.is_some_and(|name| !name.contains('\'')) {
+        return None;
+    }
     let mut binder = Binder::new(catalog);
     let bound = binder.column_default(&read_expression(sql).ok()?, column).ok()?;
     Some((bound.fold(), binder.into_wording()))
 }
 
-fn index_wording(sql: &str, table: &Table, catalog: &Catalog) -> Option<Wording> {
+/// Of an index's expression, or a `CHECK`.
+pub(super) fn row_wording(sql: &str, table: &Table, catalog: &Catalog) -> Option<Wording> {
     let mut binder = Binder::new(catalog);
     binder.conversion(&read_expression(sql).ok()?, table).ok()?;
     Some(binder.into_wording())
 }
 
-fn expressions(index: &mut IndexText) -> impl Iterator<Item = &mut String> {
+pub(super) fn expressions(index: &mut IndexText) -> impl Iterator<Item = &mut String> {
     let keys = index.parts.iter_mut().filter_map(|part| match &mut part.key {
         IndexKey::Column(_) => None,
         IndexKey::Expression(sql) => Some(sql),
     });
-    keys.chain(&mut index.predicate).filter(|sql| may_have_literal(sql))
+    keys.chain(&mut index.predicate)
+}
+
+/// Writes what `replacement` gives for each literal of `sql`. `None` if that is nothing. Only binding
+/// tells a literal from a string that looks the same.
+pub(super) fn with_literals_replaced(
+    sql: &str,
+    wording: impl Fn(&str) -> Option<Wording>,
+    replacement: impl Fn(&Literal) -> Option<String>,
+) -> Option<String> {
+    let unwanted = |sql: &str| {
+        let literals = wording(sql)?.literals.into_iter();
+        Some(Vec::from_iter(literals.filter_map(|it| Some((replacement(&it)?, it)))))
+    };
+    let mut left = may_have_literal(sql).then(|| unwanted(sql))?.filter(|it| !it.is_empty())?;
+    let mut text = sql.to_owned();
+    let is_string = |token: Token| matches!(token, Token::Sconst | Token::Usconst);
+    for token in scan(sql).ok()?.iter().rev().filter(|it| is_string(it.token())) {
+        let (start, end) = (token.start as usize, token.end as usize);
+        let word = read_expression(&sql[start..end]).ok().and_then(|it| ast::word(&it));
+        // The same string may be a literal of another type elsewhere.
+        let alike = left.iter().filter(|(_, it)| Some(&it.text) == word.as_ref());
+        for new in BTreeSet::from_iter(alike.map(|(new, _)| new.clone())) {
+            let edited = [&text[..start], &new, &text[end..]].concat();
+            if let Some(fewer) = unwanted(&edited).filter(|it| it.len() < left.len()) {
+                (text, left) = (edited, fewer);
+                break;
+            }
+        }
+    }
+    (text != sql).then_some(text)
+}
+
+pub(super) fn string(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// The type that a `regtype` literal names. `None` for one that only PostgreSQL has.
+pub fn type_in(text: &str, catalog: &Catalog) -> SqlResult<Option<Type>> {
+    let invalid = || error!(SYNTAX_ERROR, "invalid type name \"{text}\"");
+    // The text must not close the parenthesis.
+    let mut depth = 0;
+    for token in scan(text).map_err(|_| invalid())?.iter() {
+        depth +=
+            i32::from(token.token() == Token::Ascii40) - i32::from(token.token() == Token::Ascii41);
+        if depth < 0 {
+            return Err(invalid());
+        }
+    }
+    let cast = read_expression(&format!("CAST(NULL AS {text}\n)")).map_err(|_| invalid())?;
+    let N::TypeCast(cast) = ast::kind(&cast)? else { return Err(invalid()) };
+    let mut name = pg::TypeName { location: -1, ..required(&cast.type_name)?.clone() };
+    if name.setof {
+        return Err(invalid());
+    }
+    let parts = ast::names(&name.names);
+    let qualifiers = &parts[..parts.len().saturating_sub(1)];
+    match schema_among(qualifiers)? {
+        None | Some(&("public" | "pg_catalog")) => {}
+        Some(schema) if !is_schema(schema) => return Err(no_schema(schema)),
+        Some(_) => bail!(UNDEFINED_OBJECT, "type \"{text}\" does not exist"),
+    }
+    name.names.drain(..name.names.len().saturating_sub(2));
+    match type_named(&name, catalog) {
+        Err(error) if error.state == SqlState::NOT_SUPPORTED => Ok(None),
+        found => Ok(Some(found?.0)),
+    }
 }
 
 struct Renaming<'a> {
@@ -60,19 +137,28 @@ struct Renaming<'a> {
 
 impl Editor {
     /// For a new definition. With a literal that names nothing, no dump would load.
-    pub(super) fn check_literals(&self, literals: &[String]) -> SqlResult<()> {
-        for text in literals.iter().filter(|_| !self.names_ahead) {
-            let (schema, name) = qualified(text)?;
-            let system = schema.as_deref().unwrap_or("pg_catalog");
-            let exists = text.parse::<u32>().is_ok()
-                || SystemRelation::named(system, &name).is_some()
-                || system == "pg_catalog" && postgres::has(postgres::Kind::Relation, &name)
-                || schema.is_none_or(|it| it == "public") && self.is_relation(&name);
-            if !exists {
-                return Err(no_relation(text));
+    pub(super) fn check_literals(&self, literals: &[Literal]) -> SqlResult<()> {
+        literals.iter().filter(|_| !self.names_ahead).try_for_each(|it| self.check_literal(it))
+    }
+
+    pub(super) fn check_literal(&self, Literal { named, text }: &Literal) -> SqlResult<()> {
+        match named {
+            _ if text.parse::<u32>().is_ok() => Ok(()),
+            Named::Type => type_in(text, &self.catalog).map(drop),
+            Named::Schema => {
+                let name = schema_name(text)?;
+                if is_schema(&name) { Ok(()) } else { Err(no_schema(&name)) }
+            }
+            Named::Relation if identifiers(text, '.').any(|it| it.is_none()) => Err(invalid_name()),
+            Named::Relation => {
+                let (schema, name) = qualified(text)?;
+                let system = schema.as_deref().unwrap_or("pg_catalog");
+                let exists = SystemRelation::named(system, &name).is_some()
+                    || system == "pg_catalog" && postgres::has(postgres::Kind::Relation, &name)
+                    || schema.is_none_or(|it| it == "public") && self.is_relation(&name);
+                if exists { Ok(()) } else { Err(no_relation(text)) }
             }
         }
-        Ok(())
     }
 
     /// After `rename` has been carried out.
@@ -130,7 +216,7 @@ impl Editor {
         for (name, old) in self.catalog.texts.indexes.clone().iter() {
             let (mut new, table) = (old.clone(), self.table(old.table));
             for sql in expressions(&mut new) {
-                let wording = |sql: &str| index_wording(sql, table, &self.catalog);
+                let wording = |sql: &str| row_wording(sql, table, &self.catalog);
                 renaming.in_text(sql, wording).into_iter().for_each(|edited| *sql = edited);
             }
             if new != *old {
@@ -149,27 +235,47 @@ impl Editor {
         Ok(())
     }
 
+    /// What the text names that was there `before`, and has gone.
+    fn lost(&self, before: &Editor, wording: Option<Wording>) -> Option<String> {
+        let Wording { literals, mut enums, .. } = wording?;
+        for Literal { named, text } in literals {
+            match named {
+                Named::Relation => {
+                    let is_lost = |it: &String| before.is_relation(it) && !self.is_relation(it);
+                    if let Some(name) = public_name(&text).filter(is_lost) {
+                        return Some(format!("relation {name}"));
+                    }
+                }
+                Named::Type => {
+                    let ty = type_in(&text, &before.catalog).ok().flatten();
+                    enums.extend(ty.and_then(Type::enum_oid));
+                }
+                Named::Schema => {}
+            }
+        }
+        let oid = enums.iter().find(|it| !self.catalog.enums.contains_key(*it))?;
+        Some(format!("type {}", before.catalog.enums.get(oid)?.name))
+    }
+
     /// Whether it has dropped anything.
     fn drop_some_literals(&mut self, before: &Editor, cascade: bool) -> SqlResult<bool> {
         let (old, new) = (&before.catalog, self.catalog.clone());
-        let lost = |editor: &Editor, wording: Option<Wording>| {
-            let mut names =
-                wording?.relation_literals.into_iter().filter_map(|it| public_name(&it));
-            let name = names.find(|it| before.is_relation(it) && !editor.is_relation(it))?;
-            Some(format!("relation {name}"))
-        };
-        for view in new.views.values().filter(|it| may_have_literal(&it.sql)) {
-            if let Some(subject) = lost(self, meaning(&view.sql, old).map(|it| it.1)) {
+        let gone = old.enums.values().filter(|it| !new.enums.contains_key(&it.oid));
+        // A text doubles the quotes in a name.
+        let gone = Vec::from_iter(gone.map(|it| it.name.replace('"', "\"\"").to_ascii_lowercase()));
+        let may_cast = |sql: &str| gone.iter().any(|name| sql.to_ascii_lowercase().contains(name));
+        let may_depend = |sql: &str| may_have_literal(sql) || may_cast(sql);
+        for view in new.views.values().filter(|it| may_depend(&it.sql)) {
+            if let Some(subject) = self.lost(before, meaning(&view.sql, old).map(|it| it.1)) {
                 self.cascade(&subject, vec![format!("view {}", view.name)], cascade)?;
                 return self.drop_views(&[&view.name], cascade).map(|()| true);
             }
         }
-        for (&(id, at), text) in new.texts.defaults.iter().filter(|it| may_have_literal(&it.1.sql))
-        {
+        for (&(id, at), text) in new.texts.defaults.iter().filter(|it| may_depend(&it.1.sql)) {
             let table = &new.tables[&id];
             let column = &table.columns[at];
             if let Some(subject) =
-                lost(self, default_meaning(&text.sql, column, old).map(|it| it.1))
+                self.lost(before, default_meaning(&text.sql, column, old).map(|it| it.1))
             {
                 let default = format!("the default of {}.{}", table.name, column.name);
                 self.cascade(&subject, vec![default], cascade)?;
@@ -178,12 +284,23 @@ impl Editor {
             }
         }
         for (name, index) in new.texts.indexes.iter() {
-            let wording = |sql: &str| index_wording(sql, old.tables.get(&index.table)?, old);
-            if let Some(subject) =
-                expressions(&mut index.clone()).find_map(|it| lost(self, wording(it)))
+            let wording = |sql: &str| row_wording(sql, old.tables.get(&index.table)?, old);
+            if let Some(subject) = expressions(&mut index.clone())
+                .filter(|it| may_depend(it))
+                .find_map(|it| self.lost(before, wording(it)))
             {
                 self.cascade(&subject, vec![format!("index {name}")], cascade)?;
                 return self.drop_index(name, cascade).map(|()| true);
+            }
+        }
+        for ((id, name), sql) in new.texts.constraints.iter().filter(|it| may_cast(it.1)) {
+            let has_check = |table: &&Arc<Table>| table.checks.iter().any(|it| it.name == *name);
+            let table = new.tables.get(id).filter(has_check);
+            if let Some(subject) = self.lost(before, table.and_then(|it| row_wording(sql, it, old)))
+            {
+                self.cascade(&subject, vec![format!("constraint {name}")], cascade)?;
+                self.remove_constraint(*id, name);
+                return Ok(true);
             }
         }
         Ok(false)
@@ -229,24 +346,10 @@ impl Renaming<'_> {
         });
     }
 
-    /// `None` if `sql` has no such literal. Only binding tells one from a string that looks the same.
+    /// `None` if `sql` has no such literal.
     fn in_text(&self, sql: &str, wording: impl Fn(&str) -> Option<Wording>) -> Option<String> {
-        let count = |sql: &str| {
-            Some(wording(sql)?.relation_literals.iter().filter(|it| self.is_old(it)).count())
-        };
-        let mut left = may_have_literal(sql).then(|| count(sql))?.filter(|it| *it > 0)?;
-        let mut text = sql.to_owned();
-        let literal = format!("'{}'", self.new.replace('\'', "''"));
-        for token in scan(sql).ok()?.iter().rev().filter(|it| it.token() == Token::Sconst) {
-            let (start, end) = (token.start as usize, token.end as usize);
-            let word = read_expression(&sql[start..end]).ok().and_then(|it| ast::word(&it));
-            if word.is_some_and(|it| self.is_old(&it)) {
-                let edited = [&text[..start], &literal, &text[end..]].concat();
-                if let Some(fewer) = count(&edited).filter(|it| *it < left) {
-                    (text, left) = (edited, fewer);
-                }
-            }
-        }
-        (text != sql).then_some(text)
+        with_literals_replaced(sql, wording, |it| {
+            (it.named == Named::Relation && self.is_old(&it.text)).then(|| string(&self.new))
+        })
     }
 }

@@ -15,6 +15,7 @@ mod lineage;
 mod literals;
 mod names;
 mod sequence;
+mod shown;
 mod table;
 mod texts;
 mod view;
@@ -28,10 +29,13 @@ use tributary_value::{SqlResult, Value, Zone};
 
 pub use self::follow_up::{FollowUp, Task, abandon, check_finished, is_being_altered};
 pub use self::index::build_indexes;
+pub use self::literals::type_in;
 pub(crate) use self::names::has_own_constraint;
 pub use self::sequence::restart_sequence;
+pub use self::shown::{shown_default, shown_index, shown_view};
 use crate::Parsed;
 use crate::ast::{self, N, pg};
+use crate::bind::Literal;
 use crate::error::{bail, unsupported};
 use crate::parse::Syntax;
 
@@ -85,7 +89,7 @@ impl Ddl {
         Ddl { now: Some(now), ..self.clone() }
     }
 
-    /// With whether its `regclass` literals may name what is made later, as those of a dump may.
+    /// With whether its `regclass` and like literals may name what is made later, as those of a dump may.
     pub fn naming_ahead(self, names_ahead: bool) -> Ddl {
         Ddl { names_ahead, ..self }
     }
@@ -164,8 +168,8 @@ struct Editor {
     /// The session's. What the catalog keeps is bound in UTC all the same.
     zone: Option<Zone>,
     names_ahead: bool,
-    /// The `regclass` literals of new defaults, which may name anything that the statement makes.
-    named_by_defaults: Vec<String>,
+    /// The literals of new defaults, which may name anything that the statement makes.
+    named_by_defaults: Vec<Literal>,
     notices: Vec<Notice>,
     /// What the existing rows of a table have yet to be checked against.
     pending: Vec<(TableId, Option<Constraint>, Task)>,

@@ -33,8 +33,8 @@ pub fn restart_sequence(catalog: &Catalog, name: &str, restart: Restart) -> SqlR
 
 impl Editor {
     /// The sequence gets a new id, which voids the numbers that nodes have taken in advance.
-    fn restart(&mut self, old: &Sequence, Restart { next: start, is_called }: Restart) {
-        self.catalog.note_restart(old, is_called);
+    fn restart(&mut self, old: &Sequence, restart: Restart) {
+        let start = self.catalog.note_restart(old, restart);
         let id = SequenceId(self.catalog.next_id());
         self.catalog.sequences.remove(&old.id);
         self.catalog.sequences.insert(id, Arc::new(Sequence { id, start, ..old.clone() }));
@@ -115,8 +115,11 @@ impl Editor {
     }
 
     fn owner(&self, path: &[&str]) -> SqlResult<Option<(TableId, usize)>> {
-        let [schema @ .., table, column] = path else { return Ok(None) };
-        let table = ast::public_name(schema.last().unwrap_or(&""), table)?;
+        let [table @ .., column] = path else { return Ok(None) };
+        if table.is_empty() {
+            return Ok(None);
+        }
+        let table = ast::public_path(table)?;
         let Some(table) = self.catalog.table_named(table) else {
             bail!(UNDEFINED_TABLE, "relation \"{table}\" does not exist")
         };

@@ -249,7 +249,7 @@ impl Editor {
         let default = node.map(|node| binder.column_default(node, column)).transpose()?;
         if let Some(node) = node {
             let ZoneUse { literal, computed: reads_zone } = binder.zone_use();
-            let literals = binder.into_wording().relation_literals;
+            let literals = binder.into_wording().literals;
             let construct = "a default with a timestamptz that has no offset";
             self.require_utc(literal, construct)?;
             // Each writer binds such a default again, and would read the literal in its own zone.

@@ -35,7 +35,7 @@ impl Editor {
                 |sql: &str| meaning(sql, &self.catalog).is_some_and(|(it, _)| it == new.query);
             new.sql = with_offsets(&new.sql, means_the_same)?;
         }
-        self.check_literals(&binder.into_wording().relation_literals)?;
+        self.check_literals(&binder.into_wording().literals)?;
         name_columns(&mut new.query, &ast::names(&view.aliases))?;
         if !view.aliases.is_empty() {
             // The text is all that tools see of it.

@@ -16,7 +16,7 @@ SET TRANSACTION READ WRITE; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION
 SET tributary.token = 'a;b'; SET LOCAL statement_timeout TO 100; SET search_path = a, "B"; SET TIME ZONE 'UTC'; SET "DateStyle" TO DEFAULT
 --> Set { name: "tributary.token", value: Some("a;b"), local: false }
 --> Set { name: "statement_timeout", value: Some("100"), local: true }
---> Set { name: "search_path", value: Some("a, B"), local: false }
+--> Set { name: "search_path", value: Some("a, \"B\""), local: false }
 --> Set { name: "timezone", value: Some("UTC"), local: false }
 --> Set { name: "datestyle", value: None, local: false }
 RESET tributary.token; RESET ALL; SHOW tributary.token; SHOW TRANSACTION ISOLATION LEVEL; SHOW ALL

@@ -133,6 +133,30 @@ async fn a_dump_loads_and_means_what_its_source_does() {
     assert!(differences.is_empty(), "{differences:#?}");
 }
 
+/// An earlier release let any definition have such a literal, as this setting still does.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_loads_though_its_literals_name_nothing() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
+    let (source, copy) = (cluster.connect(0).await, connect(&url_of(&postgres)).await.unwrap());
+    let definitions = "SET check_function_bodies = off;
+        CREATE TABLE t (id int PRIMARY KEY, name text DEFAULT 'late'::regclass::text, kind text DEFAULT 'mood'::regtype::text);
+        INSERT INTO t VALUES (1, 'a', 'b');
+        CREATE INDEX ON t (name) WHERE 'late'::regclass::oid > 0;
+        CREATE VIEW v AS SELECT 'late' AS word, (regclass 'late')::text AS a, CAST('mood[]' AS regtype)::text AS b,
+            't'::regclass IN ('t', 'late') AS c, 'v'::regclass::text AS d;
+        CREATE VIEW w AS SELECT 'no'::regnamespace::text;
+        CREATE VIEW x AS SELECT 'tributary.nodes'::regclass::text AS a, 'a b'::regclass::text AS b;
+        ALTER TABLE t ADD more text; ALTER TABLE t ALTER more SET DEFAULT 't_pkey'::regclass::text || 'tributary.public.t'::regclass::text;
+        CREATE SEQUENCE q; SELECT setval('q', 9223372036854775807)";
+    source.batch_execute(definitions).await.unwrap();
+    assert_eq!(tokio::task::block_in_place(|| transfer(&cluster, &postgres)), "");
+    let create = "CREATE TABLE late (n int); CREATE TYPE mood AS ENUM ()";
+    let insert = "INSERT INTO t VALUES (2) RETURNING *";
+    for sql in ["TABLE t", insert, "TABLE w", create, "TABLE v", insert, "SELECT nextval('q')"] {
+        assert_eq!(outcome(&copy, sql).await, outcome(&source, sql).await, "{sql}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_import_keeps_a_default_that_names_a_view() {
     let (postgres, cluster) = (Postgres::start(), Cluster::start(1));

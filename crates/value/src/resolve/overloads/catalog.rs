@@ -24,11 +24,24 @@ fn format_type(mut args: Vec<Expr>) -> Expr {
     Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::FormatType)), args)
 }
 
+fn setting(name: &'static str) -> Expr {
+    Expr::Call(Function::Ambient(AmbientCall::CurrentSetting), vec![Expr::Const(name.into())])
+}
+
+fn schemas(args: Vec<Expr>) -> Expr {
+    Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::CurrentSchemas)), args)
+}
+
 fn current_schema(_: Vec<Expr>) -> Expr {
-    let call = |call, args| Expr::Call(Function::Ambient(call), args);
-    let path = call(AmbientCall::CurrentSetting, vec![Expr::Const("search_path".into())]);
-    let schemas = call(AmbientCall::Catalog(CatalogCall::CurrentSchemas), vec![Expr::FALSE, path]);
+    let schemas = schemas(vec![Expr::FALSE, setting("search_path")]);
     Expr::Call(Function::Subscript, vec![schemas, int(1)])
+}
+
+/// `pg_dump` empties its path, and has its dump load under the answer. The texts of definitions are not
+/// qualified, so it has to be told `public`. It is known by also turning `synchronize_seqscans` off.
+fn current_schemas(mut args: Vec<Expr>) -> Expr {
+    args.extend(["search_path", "synchronize_seqscans"].map(setting));
+    schemas(args)
 }
 
 fn subscripts<const FIRST: i64>(args: Vec<Expr>) -> Expr {
@@ -58,9 +71,7 @@ impl Table<'_> {
         self.add("pg_get_expr", &[Text, Oid, Bool], Text, Recipe::Argument);
         self.add("pg_get_userbyid", &[Oid], Name, UserName);
         self.add("pg_encoding_to_char", &[Int4], Name, EncodingName);
-        // This ignores the path. `pg_dump` has its dump load under the answer, and the texts of
-        // definitions are not qualified.
-        self.add("current_schemas", &[Bool], Array(Element::Name), CurrentSchemas);
+        self.add("current_schemas", &[Bool], Array(Element::Name), Recipe::Custom(current_schemas));
         self.add("current_schema", &[], Name, Recipe::Custom(current_schema));
         self.add("quote_ident", &[Text], Text, QuoteIdentifier);
         self.add("quote_literal", &[Text], Text, QuoteLiteral);

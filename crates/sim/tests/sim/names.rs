@@ -1,0 +1,164 @@
+//! Names in strings and in the search path, and the far ends of sequences and patterns. Each statement
+//! has what PostgreSQL 15 answers, unless a comment says otherwise.
+
+use crate::stage::Stage;
+
+/// Each script runs in a session of its own, and must end with these rows or this SQLSTATE.
+async fn expect_all(cases: &[(&str, &str)]) {
+    let (stage, mut wrong) = (Stage::new().await, Vec::new());
+    for (script, expected) in cases {
+        let answer = stage.try_on(0, script).await.unwrap_or_else(|error| error.state.to_string());
+        wrong.extend((answer != *expected).then(|| format!("{script} gave {answer}")));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regtype_or_regnamespace_literal_has_to_name_something() {
+    let view = |list: &str| format!("CREATE VIEW v AS SELECT {list}");
+    expect_all(&[
+        (&view("'no'::regtype::text"), "42704"),
+        (&view("'no.int4'::regtype::text"), "3F000"),
+        (&view("'a.b.c'::regtype::text"), "0A000"),
+        (&view("'int) + (1'::regtype::text"), "42601"),
+        (&view("''::regtype::text"), "42601"),
+        (&view("coalesce(pg_typeof(1), 'no')::text"), "42704"),
+        (&view("'no'::regnamespace::text"), "3F000"),
+        (&view("'no.public'::regnamespace::text"), "42602"),
+        ("CREATE TABLE t (name text DEFAULT 'no'::regtype::text)", "42704"),
+        ("CREATE INDEX ON users (name) WHERE 'no'::regnamespace::oid > 0", "3F000"),
+        (&view("'character varying(3)[]'::regtype::text a, '23'::regtype::text b, 'PUBLIC'::regnamespace::text c"), ""),
+        ("SELECT 'float(3)'::regtype, 'int ARRAY'::regtype", "real,integer[]"),
+        ("TABLE v", "character varying[],integer,public"),
+        ("CREATE VIEW w AS SELECT 'no'::text::regtype::text a, to_regtype('no')::text b, 'inet'::regtype::text c", ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_enum_is_kept_by_each_definition_that_names_it() {
+    let definitions = [
+        "CREATE VIEW v AS SELECT 'mood'::regtype::text",
+        "CREATE VIEW v AS SELECT (regtype 'public.MOOD[]')::text",
+        "CREATE VIEW v AS SELECT 'ok'::mood::text",
+        "ALTER TABLE users ALTER name SET DEFAULT 'mood'::regtype::text",
+        "ALTER TABLE users ALTER name SET DEFAULT 'ok'::mood::text",
+        "ALTER TABLE users ADD CONSTRAINT c CHECK (name <> 'ok'::mood::text)",
+        "CREATE INDEX i ON users (name) WHERE 'mood'::regtype::oid > 0",
+    ];
+    let left = "SELECT (SELECT count(*) FROM pg_class WHERE relname IN ('v', 'i')) + (SELECT count(*) FROM pg_attrdef
+        WHERE adbin LIKE '%mood%') + (SELECT count(*) FROM pg_constraint WHERE conname = 'c')";
+    let create = "CREATE TYPE mood AS ENUM ('ok')";
+    let steps = |definition| {
+        [(create, ""), (definition, ""), ("DROP TYPE mood", "2BP01"), (left, "1")]
+            .into_iter()
+            .chain([("DROP TYPE mood CASCADE", ""), (left, "0")])
+    };
+    let late = "CREATE VIEW w AS SELECT 'mood'::text::regtype::text a, 'mood' b; DROP TYPE mood";
+    let cases = definitions.into_iter().flat_map(steps).chain([(create, ""), (late, "")]);
+    expect_all(&Vec::from_iter(cases)).await;
+}
+
+/// PostgreSQL has no such definitions.
+#[tokio::test(start_paused = true)]
+async fn a_literal_that_names_nothing_is_shown_as_a_lookup_until_it_does() {
+    let shown = "SELECT pg_get_viewdef('v'::regclass)";
+    expect_all(&[
+        ("SET check_function_bodies = off; CREATE VIEW v AS SELECT 't' a, 't'::regclass::text b, 't'::regtype::text c", ""),
+        (shown, " SELECT 't' a, ('t'::text::regclass)::regclass::text b, ('t'::text::regtype)::regtype::text c;"),
+        ("CREATE SEQUENCE t", ""),
+        (shown, " SELECT 't' a, 't'::regclass::text b, ('t'::text::regtype)::regtype::text c;"),
+        ("DROP SEQUENCE t", "2BP01"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_has_at_most_three_parts_and_is_of_this_database() {
+    expect_all(&[
+        ("SELECT nextval('a.b.c')", "0A000"),
+        ("SELECT to_regclass('a.public.users')", "0A000"),
+        ("SELECT 'a.b.c'::regtype", "0A000"),
+        ("SELECT 'no.int4'::regtype", "3F000"),
+        ("SELECT 'tributary.a.public.users'::regclass", "42601"),
+        ("SELECT '.users'::regclass", "42602"),
+        ("SELECT 'no.public'::regnamespace", "42602"),
+        ("DROP TABLE a.tributary.public.users", "42601"),
+        ("CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY a.public.users.id", "0A000"),
+        ("CREATE TYPE tributary.public.mood AS ENUM (); DROP TYPE tributary.public.mood", ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_path_is_a_list_of_identifiers() {
+    expect_all(&[
+        ("SET search_path = 'public, x'; SELECT current_schema IS NULL", "t"),
+        ("SET search_path = 'public, x'; SHOW search_path", "\"public, x\""),
+        (
+            "SET search_path = '$user', 'a\"b', '', public; SHOW search_path",
+            r#""$user", "a""b", "", public"#,
+        ),
+        ("SET search_path = 'PG_CATALOG', 'x,pg_catalog', public; SELECT current_schema", "public"),
+        ("SELECT set_config('search_path', 'x , PUBLIC', false); SELECT current_schema", "public"),
+        (
+            "SELECT set_config('search_path', 'x.pg_catalog,public', false); SELECT current_schema",
+            "public",
+        ),
+        ("SELECT set_config('search_path', 'public,', false)", "22023"),
+        ("SELECT set_config('search_path', 'a b, public', false)", "22023"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn current_schemas_follows_the_path() {
+    let under = |path| {
+        format!("SET search_path = {path}; SELECT current_schemas(false), current_schemas(true)")
+    };
+    expect_all(&[
+        (&under("DEFAULT"), "{public},{pg_catalog,public}"),
+        (&under("''"), "{},{pg_catalog}"),
+        (&under("pg_catalog"), "{pg_catalog},{pg_catalog}"),
+        (&under("no, public, pg_catalog, public"), "{public,pg_catalog},{public,pg_catalog}"),
+        ("SELECT current_schemas(NULL) IS NULL", "t"),
+        (
+            "CREATE VIEW v AS SELECT current_schemas(false); SET search_path = ''; TABLE public.v",
+            "{}",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pattern_may_say_how_it_is_to_be_read() {
+    expect_all(&[
+        (r"SELECT 'a' ~ '***=a', 'ab' ~ '***=a.', 'x(\b{' ~ '***=(\b{', 'A' ~* '***=a', '' ~ '***='", "t,f,t,t,t"),
+        ("SELECT 'ab' ~ '***:a.', 'A' ~ '***:(?i)a', '***:' ~ '***=***:'", "t,t,t"),
+        (r"SELECT regexp_replace('a|b|', '***=|', '[\&]', 'g'), substring('(a)' from '***=(a)')", "a[|]b[|],(a)"),
+        ("SELECT 'a' ~ '***:***=a'", "2201B"),
+        ("SELECT 'a' ~ '***a'", "2201B"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_can_be_set_to_its_last_value() {
+    let (last, least) = (&i64::MAX.to_string(), &i64::MIN.to_string());
+    expect_all(&[
+        (&format!("CREATE SEQUENCE a; SELECT setval('a', {last})"), last),
+        ("SELECT nextval('a')", "2200H"),
+        ("SELECT last_value, is_called FROM a", &format!("{last},t")),
+        (&format!("SELECT setval('a', {last}, false); SELECT nextval('a')"), last),
+        (&format!("SELECT setval('a', {last}, false), nextval('a')"), &format!("{last},{last}")),
+        ("SELECT nextval('a')", "2200H"),
+        ("ALTER SEQUENCE a RESTART; SELECT nextval('a')", "1"),
+        (
+            &format!("CREATE SEQUENCE b INCREMENT -5; SELECT setval('b', {least} + 4)"),
+            &(i64::MIN + 4).to_string(),
+        ),
+        ("SELECT nextval('b')", "2200H"),
+        (&format!("DROP SEQUENCE b; CREATE SEQUENCE b START {last}; SELECT nextval('b')"), last),
+    ])
+    .await;
+}

@@ -1,0 +1,26 @@
+# Literals that named nothing broke a dump, and names were read otherwise than by PostgreSQL
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A definition's `regtype` or `regnamespace` literal could name nothing, and its dump did not load. | Only `regclass` was checked. | All three are (`sql/src/ddl/literals.rs`). |
+| An enum could be dropped under `'mood'::regtype`, or under `'ok'::mood::text` in a view, a default, an index or a `CHECK`. | Only columns and parameters counted as uses. | The texts are bound again after the drop, which is refused or cascades. Types and schemas cannot be renamed. |
+| A dump did not load with a literal that an earlier release had left, or that `check_function_bodies` had let in. Nor did it with a view that names itself, a default that names an index, or a name of this database or of the schema `tributary`. | PostgreSQL reads a literal as it loads. | The catalogs show it as `'name'::text::regclass`, which is what it means here, or without the database (`sql/src/ddl/shown.rs`). Nothing stored changes. |
+| A `NOT NULL` that an earlier release had left half built was dumped, so older rows could fail the table's `COPY`. | The catalogs did not ask whether it was validated. | They do. |
+| `SET search_path = 'public, x'` was two names, and `set_config` took a malformed list. | The names were joined without quotes, and split at every comma. | They are quoted, and read as identifiers. That path is still accepted, since it was. |
+| `current_schemas` ignored the path. | `pg_dump` has its dump load under the answer, and texts are not qualified. | It follows the path, except for a session with that tool's settings: an empty path, and `synchronize_seqscans` off. |
+| Names of three or more parts had the wrong codes. `DROP TABLE a.b.public.t` and `OWNED BY other.public.t.c` were carried out, `'x.public'` was a schema, and `'float(3)'::regtype` was `double precision`. | Each place read names by itself. | They share `schema/src/names.rs`, and the parser reads a type's rarer names. |
+| A pattern could not start with `***=` or `***:`. | The library knows neither. | The prefix is taken off, and after `***=` the rest is escaped. |
+| `setval` to the last `bigint` was refused. | A sequence is stored by its next value. | The note of its restart says that it is spent. |
+
+**Cost.** `system` now depends on `sql`. Showing a definition whose text has a word such as `regclass` binds it, and so does `DROP TYPE` for each that has the type's name.
+`current_schemas` now asks about its session, so its query does not run ahead of its `Execute`. No format changed, but an earlier release would take a spent sequence to have one value left.
+
+**Test.** `crates/sim/tests/sim/names.rs`: all of its tests. `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_though_its_literals_name_nothing`.
+`crates/system/src/tests.rs`: `a_half_built_not_null_is_not_shown`.
+
+**Still open.**
+
+- The exception for `pg_dump`. Without it, every name in a text would have to be qualified. That was not tried.
+- With `check_function_bodies` off a literal may name nothing, since the dumps of earlier releases name what they make later. It no longer breaks a dump.
+- A text that an earlier release stored wrongly is still dumped so. Only what it was bound to is right, and nothing turns that back into SQL. No fix was tried.
+- A view that an earlier release bound keeps the `current_schemas` that ignores the path.
