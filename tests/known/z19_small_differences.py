@@ -3,7 +3,7 @@ from lib import *
 
 CASES = [
     # value/src/resolve/overloads/catalog.rs: these are the settings of `pg_dump`. Its dump loads under the answer, and the texts of definitions are not qualified.
-    (["SET search_path = ''", "SET synchronize_seqscans = off", "SELECT current_schemas(false)"], [("{}",)]),
+    (["SELECT set_config('search_path', '', false)", "SET synchronize_seqscans = off", "SELECT current_schemas(false)"], [("{}",)]),
     # sql/src/ddl/literals.rs: older dumps name what they make later, and have to load.
     (["SET check_function_bodies = off", "CREATE VIEW v AS SELECT 'missing'::regclass::text"], "42P01"),
 ]

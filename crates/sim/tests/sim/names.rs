@@ -19,6 +19,7 @@ async fn a_regtype_or_regnamespace_literal_has_to_name_something() {
     expect_all(&[
         (&view("'no'::regtype::text"), "42704"),
         (&view("'no.int4'::regtype::text"), "3F000"),
+        (&view("'pg_catalog.integer'::regtype::text"), "42704"),
         (&view("'a.b.c'::regtype::text"), "0A000"),
         (&view("'int) + (1'::regtype::text"), "42601"),
         (&view("''::regtype::text"), "42601"),

@@ -115,11 +115,14 @@ pub fn type_in(text: &str, catalog: &Catalog) -> SqlResult<Option<Type>> {
         return Err(invalid());
     }
     let parts = ast::names(&name.names);
-    let qualifiers = &parts[..parts.len().saturating_sub(1)];
+    let (&last, qualifiers) = parts.split_last().ok_or_else(invalid)?;
     match schema_among(qualifiers)? {
-        None | Some(&("public" | "pg_catalog")) => {}
+        Some(&"public") => {}
+        // The binder is laxer: it takes `regproc` for `name`, and `"integer"` for `int4`.
+        None | Some(&"pg_catalog") if last == "regproc" => return Ok(None),
+        None | Some(&"pg_catalog") if Type::from_name(last).is_none_or(|it| it.name() == last) => {}
         Some(schema) if !is_schema(schema) => return Err(no_schema(schema)),
-        Some(_) => bail!(UNDEFINED_OBJECT, "type \"{text}\" does not exist"),
+        _ => bail!(UNDEFINED_OBJECT, "type \"{text}\" does not exist"),
     }
     name.names.drain(..name.names.len().saturating_sub(2));
     match type_named(&name, catalog) {
