@@ -26,15 +26,12 @@ a query with `current_schema`. The note is one more entry among the catalog's te
 `a_result_that_no_portal_may_hold_waits_for_its_execute`.
 
 **Tried against it.** 6,500 random exchanges of `Bind`, `Execute` with and without a limit, `Flush`, `Sync`, `Close`, writes and savepoints, at each isolation
-level, were compared with PostgreSQL message for message. They differed by the refusal above, and in the second case below. A timeout of an early run is told at `Execute`, and a
+level, were compared with PostgreSQL message for message. They differed by the refusal above, and by [rows that `FOR UPDATE` skips](z19-portals-that-ran-late.md). A timeout of an early run is told at `Execute`, and a
 cancellation at once. The ways in which tools ask for `current_schema` gave PostgreSQL's answers.
 
 **Still open.** The cases in `tests/known/z19_small_differences.py`:
 
-- A portal that locks, has an effect or asks about its session sees what others commit before its `Execute`. Running it early would move its
-  effects, and `FOR UPDATE` has to search at a confirmed epoch, so that it misses no acknowledged write. So does one that is too large to keep. A portal
-  that was bound after it may then show an earlier state.
-- A portal with `FOR UPDATE` and a limit goes on giving rows that its own transaction has changed since its first `Execute`.
+- Portals still differ in [a few cases](z19-portals-that-ran-late.md).
 - `current_schemas` ignores the path. Making it follow was tried and taken out: `pg_dump` then writes an empty path into its dump, and no
   definition that names a relation loads, since their texts are not qualified.
 - A definition's `regtype` or `regnamespace` literal may name nothing, and does not keep its enum from being dropped. A `regclass` literal may if an earlier

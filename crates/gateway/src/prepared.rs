@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
-use tributary_sql::{Bound, Parsed, Statement};
+use tributary_sql::{Bound, LockedTables, Parsed, Statement};
 use tributary_value::heap::{self, Claim};
 use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics, planning};
 use tributary_view::{CacheHandle, Views};
@@ -43,6 +43,7 @@ pub struct Prepared {
     pub literal_zone: Option<Zone>,
     /// See [`Bound::named_zones`].
     pub named_zones: Vec<Expr>,
+    pub locked_tables: LockedTables,
     /// `None` unless it returns rows.
     pub description: Option<RowDescription>,
     /// The analysed form of a mutation or `TRUNCATE`, and its command tag.
@@ -139,15 +140,19 @@ impl Prepared {
         catalog: Arc<Catalog>,
         [zone, literal_zone]: [Option<&Zone>; 2],
     ) -> SqlResult<Prepared> {
-        let Bound { statement, reads_zone, has_local_literal, named_zones } = match &parsed {
-            Some(parsed) => tributary_sql::bind_in(parsed, &catalog, declared, zone, literal_zone)?,
-            None => Bound {
-                statement: Statement::Nothing { tag: "" },
-                reads_zone: false,
-                has_local_literal: false,
-                named_zones: Vec::new(),
-            },
-        };
+        let Bound { statement, reads_zone, has_local_literal, named_zones, locked_tables } =
+            match &parsed {
+                Some(parsed) => {
+                    tributary_sql::bind_in(parsed, &catalog, declared, zone, literal_zone)?
+                }
+                None => Bound {
+                    statement: Statement::Nothing { tag: "" },
+                    reads_zone: false,
+                    has_local_literal: false,
+                    named_zones: Vec::new(),
+                    locked_tables: LockedTables::default(),
+                },
+            };
         // A client sends a value for each parameter that it declared, used or not.
         let mut params = statement.params().to_vec();
         params.extend(declared.iter().skip(params.len()).map(|ty| ty.unwrap_or(Type::Text)));
@@ -169,6 +174,7 @@ impl Prepared {
             has_local_literal,
             literal_zone: literal_zone.cloned(),
             named_zones,
+            locked_tables,
             reads_zone: reads_zone || params.iter().any(|ty| is_instant(*ty)),
             parsed,
             catalog,
@@ -176,6 +182,11 @@ impl Prepared {
             params,
             caches,
         })
+    }
+
+    /// Whether it is a query with `FOR UPDATE` or one of its kin.
+    pub fn locks(&self) -> bool {
+        matches!(self.statement, Statement::Select { locks: true, .. })
     }
 
     pub fn shows_token(&self) -> bool {

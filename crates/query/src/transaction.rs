@@ -13,12 +13,14 @@ mod constraints;
 mod hold;
 mod repeat;
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use confirm::Confirmation;
 pub use hold::Amended;
 use repeat::{Repeatable, Work};
+use rustc_hash::FxHashSet;
 use tributary_epoch::Epoch;
 use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
 use tributary_shard::{Op, WriteError, Written};
@@ -551,11 +553,32 @@ impl Transaction {
         Savepoint { steps: self.steps.len(), writes_suspended: self.writes_suspended }
     }
 
+    /// The keys that it has written since `mark`, or else since it began. `None` stands for all of a table's.
+    fn written_since(
+        &self,
+        mark: Option<Savepoint>,
+    ) -> impl Iterator<Item = (TableId, Option<&[u8]>)> {
+        let later = self.steps.iter().skip(mark.map_or(0, |mark| mark.steps));
+        let edits = later.filter(|step| step.is_write()).flat_map(|step| &step.draft.edits);
+        edits.filter_map(|edit| match edit {
+            Edit::Row { table, key, .. } => Some((*table, Some(&key[..]))),
+            Edit::Clear(table) => Some((*table, None)),
+            Edit::Hold(_) | Edit::Defer(_) => None,
+        })
+    }
+
     /// Whether it has changed rows of `tables` since `mark`, or else since it began.
     pub fn has_written_since(&self, mark: Option<Savepoint>, tables: &[TableId]) -> bool {
-        let later = self.steps.iter().skip(mark.map_or(0, |mark| mark.steps));
-        let mut edits = later.filter(|step| step.is_write()).flat_map(|step| &step.draft.edits);
-        edits.any(|edit| matches!(edit, Edit::Row { table, .. } | Edit::Clear(table) if tables.contains(table)))
+        self.written_since(mark).any(|(table, _)| tables.contains(&table))
+    }
+
+    /// The same question for single rows, by their encoded keys.
+    pub fn changes_since(&self, mark: Option<Savepoint>) -> impl Fn(&(TableId, Vec<u8>)) -> bool {
+        let written = LazyCell::new(move || FxHashSet::from_iter(self.written_since(mark)));
+        move |(table, key)| {
+            self.overlay.hides(*table, key)
+                && [Some(&key[..]), None].into_iter().any(|key| written.contains(&(*table, key)))
+        }
     }
 
     /// Ends `savepoint` and any later ones, and keeps their writes.

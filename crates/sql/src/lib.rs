@@ -23,6 +23,7 @@ mod shape;
 mod spelling;
 mod statement;
 mod template;
+mod trace;
 
 pub use bind::{Arguments, Bound, bind, bind_in};
 pub use ddl::{
@@ -34,3 +35,4 @@ pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};
 pub use statement::{Control, Modes, Statement};
 pub use template::Template;
+pub use trace::{LockedTables, Traced};

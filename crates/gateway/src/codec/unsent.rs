@@ -96,6 +96,11 @@ impl Unsent {
         self.output = self.output.min(length >> 20);
     }
 
+    /// Finds room for all the rows in portals, since each of many results may have been too small to take any.
+    pub fn hold(&mut self, bytes_in_portals: usize) -> SqlResult<()> {
+        self.room.grow((self.output + (bytes_in_portals >> 20)).saturating_sub(self.room.mebibytes))
+    }
+
     /// Gives back the room of rows that were moved out of the output, and not kept.
     pub fn discarded(&mut self, bytes_in_portals: usize) {
         self.room.shrink_to(self.output + (bytes_in_portals >> 20));

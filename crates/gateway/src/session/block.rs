@@ -119,6 +119,15 @@ impl Blocks {
         self.open.as_ref().is_some_and(|block| block.explicit)
     }
 
+    pub fn transaction(&self) -> Option<&Transaction> {
+        self.open.as_ref().map(|block| &block.transaction)
+    }
+
+    /// How far its transaction has got.
+    pub fn mark(&self) -> Option<Savepoint> {
+        self.transaction().map(Transaction::savepoint)
+    }
+
     /// How many savepoints it has.
     pub fn depth(&self) -> usize {
         self.open.as_ref().map_or(0, |block| block.savepoints.len())

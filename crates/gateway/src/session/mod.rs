@@ -34,6 +34,7 @@ mod interrupts;
 mod login;
 mod migration;
 mod migrator;
+mod portals;
 mod progress;
 mod read;
 mod replan;
@@ -71,6 +72,7 @@ use self::login::Login;
 pub use self::login::verifier_of;
 pub(crate) use self::migration::is_private;
 use self::migrator::Migrator;
+pub(crate) use self::portals::{Moment, Origin, Origins};
 use self::read::Reader;
 pub(crate) use self::read::Unfillable;
 pub(crate) use self::replan::renew_older_plans;
@@ -213,6 +215,12 @@ impl Session {
         login.renew()
     }
 
+    fn authorize(&mut self, prepared: &Prepared) -> SqlResult<()> {
+        self.renew_login()?;
+        let login = self.caller.settings().login.as_ref();
+        login.map_or(Ok(()), |login| login.authorize(&prepared.statement))
+    }
+
     async fn declare(
         &mut self,
         name: &str,
@@ -254,10 +262,7 @@ impl Session {
 
     /// Runs a statement that was admitted. `try_hit` is false if [`Reader::hit`] just failed.
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
-        self.renew_login()?;
-        if let Some(login) = &self.caller.settings().login {
-            login.authorize(&call.prepared.statement)?;
-        }
+        self.authorize(call.prepared)?;
         let began = Instant::now();
         loop {
             match self.bind_and_run(call, try_hit, began).await {

@@ -168,7 +168,7 @@ impl Reader<'_> {
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
         self.caller.catch_up().await?;
         let Some(cached) = self.cached(call) else {
-            return Box::pin(self.select_uncached(call, query, locks)).await;
+            return Ok(Box::pin(self.select_uncached(call, query, locks, None)).await?.len() as u64);
         };
         if try_hit && let Some(served) = self.resident(&cached, call) {
             return Ok(self.served(served));
@@ -216,17 +216,20 @@ impl Reader<'_> {
         error.state == SqlState::REFUSED && sources.any(|it| catalog.spare_of(*it).is_some())
     }
 
-    async fn select_uncached(
+    /// Appends the rows, and returns them with any further columns that they have. It reads `at` an earlier
+    /// epoch, if one is given.
+    pub(super) async fn select_uncached(
         &mut self,
         call: Call<'_>,
         query: &Query,
         locks: bool,
-    ) -> SqlResult<u64> {
+        at: Option<Epoch>,
+    ) -> SqlResult<Vec<Row>> {
         let ((_, rows), start) =
-            (self.rows_uncached(call, query, locks, None).await?, self.out.0.len());
+            (self.rows_uncached(call, query, locks, at).await?, self.out.0.len());
         self.out.rows(&rows, &query.columns, call.formats)?;
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent)?;
-        Ok(rows.len() as u64)
+        Ok(rows)
     }
 
     async fn rows_uncached(
@@ -247,13 +250,24 @@ impl Reader<'_> {
         };
         let time = started.elapsed();
         self.shared.metrics.uncached_reads.observe(time);
-        if !locks && reads_tables {
+        if !call.prepared.locks() && reads_tables {
             let (shape, hash) = (call.prepared.shape(), call.prepared.hash_of_call(call.params));
             let values = rows.iter().flat_map(|(_, rows)| rows).flatten();
             let bytes = values.map(|value| value.heap_size().max(8)).sum();
             self.shared.uncached.record(shape, hash, time, bytes);
         }
         rows
+    }
+
+    pub(super) async fn start_query(&mut self, locks: bool) -> SqlResult<()> {
+        self.blocks.start_query(self.caller.settings());
+        if locks {
+            // It looks for rows to write, and no commit can notice one that it missed.
+            let block = self.blocks.begin_implicitly(self.caller.settings());
+            block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
+            block.is_unconfirmed = false;
+        }
+        Ok(())
     }
 
     /// Without a cache, and over the writes of the open transaction.
@@ -277,13 +291,7 @@ impl Reader<'_> {
         catalog: &Arc<Catalog>,
         snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
-        self.blocks.start_query(self.caller.settings());
-        if locks {
-            // It looks for rows to write, and no commit can notice one that it missed.
-            let block = self.blocks.begin_implicitly(self.caller.settings());
-            block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
-            block.is_unconfirmed = false;
-        }
+        self.start_query(locks).await?;
         let mut reports = Reports { shared: self.shared, caller: self.caller };
         let query = &*reports.with_caches_listed(query, catalog).await?;
         let epoch = match snapshot {

@@ -1,37 +1,78 @@
 //! Has a query see the tables as they were at its `Bind`.
 //!
 //! Nearly always its `Execute` comes next, and nothing is needed. If instead another statement does,
-//! or the client waits for a reply, the query runs first, and its portal keeps the outcome.
+//! or the client waits for a reply, the query runs first, and its portal keeps the outcome. One with
+//! `FOR UPDATE` runs then without locking, and again at `Execute` to lock. One that cannot run early
+//! notes the moment, and reads at that later.
 //!
-//! Invariant: a query never shows what its own transaction has written since its `Bind`.
+//! Invariants: a query never shows what its own transaction has written since its `Bind`. It shows what
+//! others have only if no portal that was bound after it is waiting with an earlier state.
 
-use bytes::{Bytes, BytesMut};
+use tributary_query::Savepoint;
 use tributary_sql::Statement;
-use tributary_value::{AmbientCall, SqlError, SqlResult, SqlState};
+use tributary_value::{AmbientCall, SqlResult, SqlState, Zone};
 
-use super::portal::{Ahead, MAX_HELD_BYTES, Portal, Portals, Stage};
+use super::portal::{MAX_HELD_BYTES, Portal, Portals, Stage};
+use super::rows::{Rows, refuse_after_write};
 use crate::Session;
-use crate::codec::{Tag, is_instant, messages};
+use crate::codec::is_instant;
+use crate::session::Moment;
 
-/// Runs the portal's statement, and takes its rows out of the output. No write may be deferred.
-pub async fn run_aside(portal: &Portal, session: &mut Session) -> SqlResult<(Bytes, Tag)> {
-    let start = session.out.0.len();
-    let tag = Box::pin(session.run_now(portal.call())).await?;
-    let (produced, mut rows) = (session.out.0.split_off(start), BytesMut::new());
-    for message in messages(&produced) {
-        let kept = if message[0] == b'D' { &mut rows } else { &mut session.out.0 };
-        kept.extend_from_slice(message);
-    }
-    session.unsent.moved_to_portal(session.out.0.len());
-    Ok((rows.freeze(), tag))
+/// What was done for a query when something came between its `Bind` and its `Execute`.
+pub struct Ahead {
+    /// `None` if it has to wait: it has an effect, asks about the session or gives too much to keep.
+    pub outcome: Option<SqlResult<Rows>>,
+    moment: Moment,
+    /// The one in which its rows are printed.
+    zone: Option<Zone>,
+    /// How far its transaction had got.
+    mark: Option<Savepoint>,
 }
 
-/// Whether only the tables could show when it ran.
-fn may_run_early(statement: &Statement) -> bool {
-    use AmbientCall::{CurrVal, CurrentSetting, LastVal};
-    let shows =
-        |call: AmbientCall| call.has_effect() || matches!(call, CurrVal | LastVal | CurrentSetting);
-    matches!(statement, Statement::Select { query, locks: false } if !query.rel.calls(shows))
+/// Runs the portal's statement, and takes its rows out of the output. No write may be deferred.
+pub async fn run_aside(portal: &Portal, session: &mut Session) -> SqlResult<Rows> {
+    if portal.locks() {
+        return read(portal, session, true, None).await;
+    }
+    let start = session.out.0.len();
+    let tag = Box::pin(session.run_now(portal.call())).await?;
+    Ok(Rows::take(session, start, tag))
+}
+
+/// The same for a query that no cache is to serve. See [`Session::read_for_portal`].
+async fn read(
+    portal: &Portal,
+    session: &mut Session,
+    locks: bool,
+    moment: Option<Moment>,
+) -> SqlResult<Rows> {
+    let start = session.out.0.len();
+    let (tag, origins) = Box::pin(session.read_for_portal(portal.call(), locks, moment)).await?;
+    let rows = Rows::take(session, start, tag);
+    Ok(match origins {
+        Some(origins) => rows.traced(origins, locks, session.blocks.mark()),
+        None => rows,
+    })
+}
+
+/// Whether only the tables could show when it ran. One that locks has to give the same rows twice.
+fn may_run_early(portal: &Portal) -> bool {
+    use AmbientCall::{CurrVal, CurrentSetting, LastVal, StatementTimestamp};
+    let shows = |call: AmbientCall| {
+        call.has_effect()
+            || matches!(call, CurrVal | LastVal | CurrentSetting)
+            || portal.locks() && (call.is_volatile() || call == StatementTimestamp)
+    };
+    matches!(&portal.statement.0.statement, Statement::Select { query, .. } if !query.rel.calls(shows))
+}
+
+async fn run_early(portal: &Portal, session: &mut Session) -> SqlResult<Option<Rows>> {
+    let may_run = may_run_early(portal);
+    if may_run && !portal.locks() {
+        return run_aside(portal, session).await.map(Some);
+    }
+    session.advance(portal.locks()).await?;
+    if may_run { read(portal, session, false, None).await.map(Some) } else { Ok(None) }
 }
 
 /// For each query that has only been bound, in that order, so that results move forward.
@@ -42,12 +83,9 @@ pub async fn read_ahead(portals: &mut Portals, session: &mut Session) -> SqlResu
     }
     session.writer().undefer().await?;
     loop {
-        let held = portals.bytes();
+        let held = portals.bytes_of_rows();
         let Some(portal) = portals.first_unread() else { return Ok(()) };
-        let mut outcome = match may_run_early(&portal.statement.0.statement) {
-            true => Some(run_aside(portal, session).await),
-            false => None,
-        };
+        let mut outcome = run_early(portal, session).await.transpose();
         // These are not the query's own.
         if let Some(Err(error)) = &outcome
             && (error.is_panic()
@@ -55,42 +93,76 @@ pub async fn read_ahead(portals: &mut Portals, session: &mut Session) -> SqlResu
         {
             return Err(error.clone());
         }
-        if matches!(&outcome, Some(Ok((rows, _))) if held + rows.len() > MAX_HELD_BYTES) {
+        if let Some(Ok(rows)) = &outcome
+            && let total = held + rows.bytes()
+            && (total > MAX_HELD_BYTES || session.unsent.hold(total).is_err())
+        {
             outcome = None;
             session.unsent.discarded(held);
         }
-        let mark = session.blocks.open.as_ref().map(|block| block.transaction.savepoint());
+        let (moment, mark) = (session.moment(), session.blocks.mark());
         let zone = session.caller.settings().zone().cloned();
-        portal.stage = Stage::Overtaken(Box::new(Ahead { outcome, zone, mark }));
+        portal.stage = Stage::Overtaken(Box::new(Ahead { outcome, moment, zone, mark }));
         session.caller.start_clock();
     }
 }
 
-/// At the `Execute` of a portal that was overtaken. It has then run, or can run now.
-pub async fn catch_up(portal: &mut Portal, session: &mut Session) -> SqlResult<()> {
-    session.writer().undefer().await?;
-    let (Stage::Overtaken(ahead), Statement::Select { query, .. }) =
-        (&portal.stage, &portal.statement.0.statement)
-    else {
-        return Ok(());
+/// The rows of a portal that was overtaken, at its `Execute`. It `is_last` if no later portal is waiting.
+pub async fn catch_up(
+    portal: &Portal,
+    ahead: Ahead,
+    is_last: bool,
+    session: &mut Session,
+) -> SqlResult<Rows> {
+    let (Ahead { outcome, moment, zone, mark }, prepared) = (ahead, &portal.statement.0);
+    let Statement::Select { query, .. } = &prepared.statement else {
+        unreachable!("only queries are overtaken")
     };
-    let Ahead { outcome, zone, mark } = &**ahead;
-    let is_stale = session
-        .blocks
-        .open
-        .as_ref()
-        .is_some_and(|block| block.transaction.has_written_since(*mark, &query.rel.tables()));
-    let prepared = &portal.statement.0;
+    let transaction = session.blocks.transaction();
+    let is_stale = transaction.is_some_and(|it| it.has_written_since(mark, &query.rel.tables()));
     let shows_zone = prepared.reads_zone || prepared.fields().iter().any(|it| is_instant(it.ty));
     let is_in_zone = !shows_zone || zone.as_ref() == session.caller.settings().zone();
-    portal.stage = match outcome.clone().filter(|_| is_in_zone).transpose()? {
-        Some((rows, tag)) => Stage::Ran(rows, tag),
-        None if is_stale => {
-            let construct =
-                "executing this query after a write to its tables that followed its Bind";
-            return Err(SqlError::unsupported(construct).with_hint("Bind it after the write."));
-        }
-        None => Stage::Missed,
+    let rows = match outcome.filter(|_| is_in_zone).transpose()? {
+        Some(rows) if !portal.locks() => Ok(rows),
+        Some(rows) if is_stale || is_last => lock(portal, rows, is_stale, session).await,
+        _ if is_stale => Err(refuse_after_write()),
+        _ => run_late(portal, moment, is_last, session).await,
     };
-    Ok(())
+    // A later mark could be rolled back while the portal lives on.
+    rows.map(|rows| rows.since(mark))
+}
+
+/// Locks the rows that were read early. If another has changed one, PostgreSQL shows that much of its
+/// write. No read may show half a write here, so the query then gives what it finds now.
+async fn lock(
+    portal: &Portal,
+    mut early: Rows,
+    is_stale: bool,
+    session: &mut Session,
+) -> SqlResult<Rows> {
+    let locked = read(portal, session, true, None).await?;
+    match session.blocks.transaction().is_some_and(|it| early.lock_as(&locked, it)) {
+        true => Ok(early),
+        false if is_stale => Err(refuse_after_write()),
+        false => Ok(locked),
+    }
+}
+
+/// The shards remember a moment only for some seconds, and a cache may answer what they find too large.
+async fn run_late(
+    portal: &Portal,
+    moment: Moment,
+    is_last: bool,
+    session: &mut Session,
+) -> SqlResult<Rows> {
+    match read(portal, session, portal.locks(), Some(moment)).await {
+        Err(error)
+            if is_last
+                && matches!(error.state, SqlState::REFUSED | SqlState::OUT_OF_MEMORY)
+                && !session.caller.is_overdue() =>
+        {
+            run_aside(portal, session).await
+        }
+        late => late,
+    }
 }

@@ -11,6 +11,7 @@ mod departure;
 mod login;
 mod portal;
 mod protocol;
+mod rows;
 mod spare;
 mod startup;
 

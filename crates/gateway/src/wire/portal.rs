@@ -4,19 +4,20 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tributary_query::Savepoint;
 use tributary_sql::{Control, Statement};
 use tributary_value::heap::{self, Claim};
 use tributary_value::wire::Format;
-use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone};
+use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
-use crate::codec::{Body, Output, Signal, Tag, messages, violation};
+use super::ahead::Ahead;
+use super::rows::Rows;
+use crate::codec::{Body, violation};
 use crate::session::{Call, Held, Name, reads_tables};
 
 /// They are searched one by one, and clients seldom have more than one.
 const MAX_PORTALS: usize = 256;
-/// No more are opened while the open ones hold this much, and no rows are kept ahead beyond it.
+/// No more are opened while the open ones hold this much, apart from the rows that were read ahead.
+/// None of those are kept beyond as much in rows.
 pub const MAX_HELD_BYTES: usize = 128 << 20;
 /// A closed one keeps room for no more than this many.
 const KEPT_PARAMS: usize = 1024;
@@ -36,19 +37,9 @@ pub enum Stage {
     /// Its cache was asked, and did not have the answer at hand.
     Missed,
     Overtaken(Box<Ahead>),
-    /// It has run, and these `DataRow` messages are left.
-    Ran(Bytes, Tag),
-}
-
-/// What was done for a query when something came between its `Bind` and its `Execute`.
-pub struct Ahead {
-    /// Its `DataRow` messages or its error. `None` if it has to wait: it has an effect, asks about
-    /// the session or gives too much to keep.
-    pub outcome: Option<SqlResult<(Bytes, Tag)>>,
-    /// The one in which they are printed.
-    pub zone: Option<Zone>,
-    /// How far its transaction had got.
-    pub mark: Option<Savepoint>,
+    Ran(Rows),
+    /// Its `Execute` failed. It is still there after a `ROLLBACK TO` a later savepoint.
+    Failed,
 }
 
 impl Portal {
@@ -56,6 +47,10 @@ impl Portal {
     fn is_unread(&self) -> bool {
         matches!(self.stage, Stage::Bound | Stage::Missed)
             && matches!(&self.statement.0.statement, Statement::Select { query, .. } if reads_tables(&query.rel))
+    }
+
+    pub fn locks(&self) -> bool {
+        self.statement.0.locks()
     }
 
     pub fn call(&self) -> Call<'_> {
@@ -71,31 +66,23 @@ impl Portal {
         self.stage = Stage::Bound;
     }
 
-    fn bytes(&self) -> usize {
-        let rows = match &self.stage {
-            Stage::Ran(rows, _) => rows.len(),
-            Stage::Overtaken(ahead) if let Some(Ok((rows, _))) = &ahead.outcome => rows.len(),
+    fn bytes_of_rows(&self) -> usize {
+        match &self.stage {
+            Stage::Ran(rows) => rows.bytes(),
+            Stage::Overtaken(ahead) if let Some(Ok(rows)) = &ahead.outcome => rows.bytes(),
             _ => 0,
-        };
+        }
+    }
+
+    /// What its client has asked it to hold.
+    fn bytes(&self) -> usize {
+        let rows = if let Stage::Ran(rows) = &self.stage { rows.bytes() } else { 0 };
         self.bound_bytes() + self.statement.0.weight() + rows
     }
 
     fn bound_bytes(&self) -> usize {
         let values: usize = self.params.iter().map(Value::heap_size).sum();
         self.name.len() + size_of_val(&self.params[..]) + values
-    }
-
-    /// Sends up to `limit` of the rows that are left, if it has run.
-    pub fn fetch(&mut self, limit: usize, out: &mut Output) {
-        let Stage::Ran(rows, tag) = &mut self.stage else { return };
-        let (count, size) = messages(rows)
-            .take(limit)
-            .fold((0, 0), |(count, size), row| (count + 1, size + row.len()));
-        out.0.extend_from_slice(&rows.split_to(size));
-        if count == limit {
-            return out.signal(Signal::PortalSuspended);
-        }
-        out.complete(Tag { rows: tag.rows.map(|_| count as u64), ..*tag });
     }
 }
 
@@ -139,6 +126,13 @@ impl Portals {
 
     pub fn first_unread(&mut self) -> Option<&mut Portal> {
         self.slots[..self.open].iter_mut().find(|it| it.is_unread())
+    }
+
+    /// Whether a portal that was bound after that of `name` is waiting with the tables as they were.
+    pub fn has_overtaken_after(&self, name: &[u8]) -> bool {
+        let mut later =
+            self.slots[..self.open].iter().skip_while(|it| it.name[..] != *name).skip(1);
+        later.any(|it| matches!(it.stage, Stage::Overtaken(_)))
     }
 
     pub fn get(&mut self, name: &[u8]) -> SqlResult<&mut Portal> {
@@ -225,7 +219,11 @@ impl Portals {
         Ok(portal)
     }
 
-    pub fn bytes(&self) -> usize {
+    pub fn bytes_of_rows(&self) -> usize {
+        self.slots[..self.open].iter().map(Portal::bytes_of_rows).sum()
+    }
+
+    fn bytes(&self) -> usize {
         self.slots[..self.open].iter().map(Portal::bytes).sum()
     }
 

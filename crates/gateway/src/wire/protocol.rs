@@ -10,7 +10,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::io::AsyncWrite;
 use tributary_sql::{Control, Parsed, Statement};
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics};
@@ -18,6 +17,7 @@ use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics
 use super::Closed;
 use super::ahead::{catch_up, read_ahead, run_aside};
 use super::portal::{Portals, Stage};
+use super::rows::Rows;
 use crate::Session;
 use crate::codec::{Body, Signal, message_size, violation};
 use crate::prepared::Prepared;
@@ -70,6 +70,11 @@ fn syncs_next(mut input: &[u8]) -> bool {
     false
 }
 
+fn cannot_run(portal: &[u8]) -> SqlError {
+    let message = format!("portal \"{}\" cannot be run", portal.escape_ascii());
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
 impl Protocol {
     pub fn new(session: Session) -> Protocol {
         let portals = Portals::default();
@@ -100,7 +105,7 @@ impl Protocol {
     pub fn mark_sent(&mut self) {
         self.finished_reply = false;
         self.session.out.0.clear();
-        self.session.unsent.sent(|| self.portals.bytes());
+        self.session.unsent.sent(|| self.portals.bytes_of_rows());
     }
 
     /// Returns false if the message is left for [`Protocol::handle`].
@@ -432,7 +437,7 @@ impl Protocol {
             portal.stage = Stage::Missed;
             return None;
         };
-        portal.stage = Stage::Ran(Bytes::new(), tag);
+        portal.stage = Stage::Ran(Rows::none(tag));
         self.session.out.complete(tag);
         Some(())
     }
@@ -444,18 +449,13 @@ impl Protocol {
         self.session.blocks.admit(statement.0.parsed.as_ref())?;
         self.make_way(&statement.0.statement, Some(name)).await?;
         let portal = self.portals.get(name)?;
-        if matches!(portal.stage, Stage::Overtaken(_)) {
-            Box::pin(catch_up(portal, &mut self.session)).await?;
-        }
         let returns_rows = portal.statement.0.description.is_some();
         let limit = usize::try_from(limit).ok().filter(|limit| *limit > 0 && returns_rows);
-        if matches!(portal.stage, Stage::Ran(..)) {
+        if matches!(portal.stage, Stage::Ran(_) | Stage::Overtaken(_) | Stage::Failed) {
             if !returns_rows {
-                let message = format!("portal \"{}\" cannot be run", name.escape_ascii());
-                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+                return Err(cannot_run(name));
             }
-            portal.fetch(limit.unwrap_or(usize::MAX), &mut self.session.out);
-            return Ok(());
+            return Box::pin(self.fetch(name, limit.unwrap_or(usize::MAX))).await;
         }
         if portal.statement.0.changes_catalog() && !syncs_next(later) {
             self.session.expect_more().await?;
@@ -466,7 +466,7 @@ impl Protocol {
                 true => Box::pin(self.session.show_final_token(portal.call())).await?,
                 false => self.session.run(portal.call(), try_hit).await?,
             };
-            portal.stage = Stage::Ran(Bytes::new(), done.tag(&portal.statement.0));
+            portal.stage = Stage::Ran(Rows::none(done.tag(&portal.statement.0)));
             if let Statement::Transaction(control) = &portal.statement.0.statement {
                 let control = control.clone();
                 self.portals.follow(&control, self.session.blocks.depth(), Some(name));
@@ -474,10 +474,27 @@ impl Protocol {
             self.conclude(done);
             return Ok(());
         };
-        self.session.writer().undefer().await?;
-        let (rows, tag) = run_aside(portal, &mut self.session).await?;
-        portal.stage = Stage::Ran(rows, tag);
-        portal.fetch(limit, &mut self.session.out);
+        Box::pin(self.fetch(name, limit)).await
+    }
+
+    /// Sends up to `limit` of a portal's rows, and keeps the rest. It runs first, if it has not.
+    async fn fetch(&mut self, name: &[u8], limit: usize) -> SqlResult<()> {
+        let is_last = !self.portals.has_overtaken_after(name);
+        let (portal, session) = (self.portals.get(name)?, &mut self.session);
+        session.writer().undefer().await?;
+        let stage = std::mem::replace(&mut portal.stage, Stage::Failed);
+        let is_new = !matches!(stage, Stage::Ran(_));
+        let mut rows = match stage {
+            Stage::Ran(rows) => rows,
+            Stage::Overtaken(ahead) => catch_up(portal, *ahead, is_last, session).await?,
+            Stage::Bound | Stage::Missed => run_aside(portal, session).await?,
+            Stage::Failed => return Err(cannot_run(name)),
+        };
+        if is_new {
+            session.unsent.hold(self.portals.bytes_of_rows() + rows.bytes())?;
+        }
+        rows.fetch(limit, session.blocks.transaction(), &mut session.out)?;
+        self.portals.get(name)?.stage = Stage::Ran(rows);
         Ok(())
     }
 

@@ -106,6 +106,11 @@ impl Overlay {
         self.tables.contains_key(&table)
     }
 
+    /// Whether the row with this key has been written.
+    pub fn hides(&self, table: TableId, key: &[u8]) -> bool {
+        self.tables.get(&table).is_some_and(|layer| layer.hides(key))
+    }
+
     pub fn holds_any(&self) -> bool {
         !self.held.is_empty()
     }

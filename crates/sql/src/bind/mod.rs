@@ -45,7 +45,7 @@ pub(crate) use self::zone::{ZoneUse, outside_utc};
 use crate::ast::{N, Node, pg};
 use crate::error::{bail, too_complex, unsupported};
 use crate::parse::Syntax;
-use crate::{Ddl, Parsed, Statement};
+use crate::{Ddl, LockedTables, Parsed, Statement};
 
 /// Operators from the root of a relation to any leaf.
 const MAX_DEPTH: usize = 128;
@@ -64,6 +64,7 @@ pub struct Bound {
     pub has_local_literal: bool,
     /// What follows each `AT TIME ZONE`, even one that has been folded into a constant.
     pub named_zones: Vec<Expr>,
+    pub locked_tables: LockedTables,
 }
 
 /// [`bind`] for a session in `zone`, or else in UTC. Caches are always bound in UTC.
@@ -79,7 +80,8 @@ pub fn bind_in(
     let statement = binder.parsed(parsed, declared)?;
     let ZoneUse { literal, computed } = binder.zone_use;
     let (reads_zone, named_zones) = (literal || computed, binder.named_zones);
-    Ok(Bound { statement, reads_zone, has_local_literal: literal, named_zones })
+    let locked_tables = binder.locked_tables;
+    Ok(Bound { statement, reads_zone, has_local_literal: literal, named_zones, locked_tables })
 }
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
@@ -121,6 +123,9 @@ pub(crate) struct Binder<'a> {
     views: BTreeSet<String>,
     wording: Wording,
     locks: bool,
+    locked_tables: LockedTables,
+    /// Whether any part of the statement has a `WITH`.
+    has_with: bool,
     copied: usize,
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
     zone: Option<Zone>,
@@ -148,6 +153,8 @@ impl<'a> Binder<'a> {
             views,
             wording: Wording::default(),
             locks: false,
+            locked_tables: LockedTables::default(),
+            has_with: false,
             copied: 0,
             zone: None,
             zone_use: ZoneUse::default(),
@@ -190,7 +197,12 @@ impl<'a> Binder<'a> {
         Ok(match node {
             N::SelectStmt(select) => {
                 self.selects = true;
-                Statement::Select { query: self.query(select)?, locks: self.locks }
+                let query = self.query(select)?;
+                if self.locks {
+                    self.locked_tables =
+                        LockedTables::of(select, &query.rel, self.has_with, self.catalog);
+                }
+                Statement::Select { query, locks: self.locks }
             }
             N::InsertStmt(insert) => Statement::Mutation(self.insert(insert)?),
             N::UpdateStmt(update) => Statement::Mutation(self.update(update)?),

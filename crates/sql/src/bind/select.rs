@@ -149,6 +149,7 @@ impl Binder<'_> {
     ) -> SqlResult<T> {
         let Some(with) = with else { return bind(self) };
         check_list(with.ctes.len())?;
+        self.has_with = true;
         let outer = self.ctes.len();
         for cte in each!(CommonTableExpr, with.ctes) {
             let name = cte.ctename.clone();

@@ -1,0 +1,116 @@
+//! The reads that only a portal needs: at an earlier moment, or with the keys of the rows that it locks.
+//!
+//! Invariant: a moment is read only with the catalog that describes it.
+
+use std::sync::Arc;
+
+use tributary_epoch::Epoch;
+use tributary_schema::{Query, TableId};
+use tributary_sql::Statement;
+use tributary_value::{Row, SqlError, SqlResult, key};
+
+use super::catalog::{epoch_for, is_outdated, is_undisturbed};
+use super::{Call, Session};
+use crate::codec::Tag;
+use crate::prepared::Prepared;
+
+/// One state of the tables, as a session saw it.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    epoch: Epoch,
+    catalog_version: u64,
+}
+
+/// The stored rows that one row of a result locks, by their encoded keys.
+pub type Origin = Vec<(TableId, Vec<u8>)>;
+
+/// Those of each row of a result, in order.
+pub struct Origins {
+    pub rows: Vec<Origin>,
+    /// Whether a `LIMIT` may have left out others.
+    pub is_cut: bool,
+}
+
+fn query_of(prepared: &Prepared) -> &Query {
+    let Statement::Select { query, .. } = &prepared.statement else {
+        unreachable!("only queries are read in these ways")
+    };
+    query
+}
+
+impl Session {
+    /// That of its last read.
+    pub(crate) fn moment(&self) -> Moment {
+        Moment { epoch: self.epoch(), catalog_version: self.blocks.catalog_version() }
+    }
+
+    /// Moves on to the moment at which a query would read now, and takes any snapshot that it would.
+    pub(crate) async fn advance(&mut self, locks: bool) -> SqlResult<()> {
+        self.reader().start_query(locks).await?;
+        loop {
+            self.blocks.refresh_catalog();
+            let catalog = self.blocks.catalog();
+            match epoch_for(&mut self.caller, &mut self.blocks, &catalog).await {
+                Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
+    /// The statement for the catalog of a `moment`, or else for the current one.
+    fn rebind(
+        &mut self,
+        bound: &Arc<Prepared>,
+        moment: Option<Moment>,
+    ) -> SqlResult<Arc<Prepared>> {
+        self.authorize(bound)?;
+        self.blocks.refresh_catalog();
+        let current = self.binder().rebound(bound)?.unwrap_or_else(|| bound.clone());
+        let fits = |Prepared { catalog, .. }: &Prepared| {
+            moment.is_none_or(|it| {
+                catalog.version == it.catalog_version && catalog.since <= it.epoch.0
+            })
+        };
+        let means_the_same = || {
+            self.blocks.migration().is_none()
+                && (!bound.reads_zone || bound.zone == current.zone)
+                && is_undisturbed(&bound.catalog, &current.catalog, &query_of(bound).rel)
+        };
+        match fits(&current) {
+            true => Ok(current),
+            false if fits(bound) && means_the_same() => Ok(bound.clone()),
+            false => Err(SqlError::refused("the catalog has changed since the query's Bind")),
+        }
+    }
+
+    /// Appends the rows of a query, which takes its locks only if it `locks`. It reads the tables as they
+    /// are, or as they were at a `moment` since which its transaction has not written them.
+    pub(crate) async fn read_for_portal(
+        &mut self,
+        call: Call<'_>,
+        locks: bool,
+        moment: Option<Moment>,
+    ) -> SqlResult<(Tag, Option<Origins>)> {
+        let (rows, traced) = loop {
+            let prepared = &self.rebind(call.prepared, moment)?;
+            let (query, tables) = (query_of(prepared), &prepared.locked_tables);
+            let traced = prepared.locks().then(|| tables.trace(query, &prepared.catalog));
+            let query = traced.as_ref().map_or(query, |traced| &traced.query);
+            let (call, epoch) = (Call { prepared, ..call }, moment.map(|it| it.epoch));
+            match self.reader().select_uncached(call, query, locks, epoch).await {
+                Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {}
+                rows => break (rows?, traced),
+            }
+        };
+        let tag = Tag::counted("SELECT", rows.len() as u64);
+        let origins = traced.map(|traced| {
+            let origin = |row: Row| {
+                let key = |columns: &[usize]| key::encode(columns.iter().map(|at| &row[*at]));
+                traced.keys.iter().map(|(table, columns)| (*table, key(columns))).collect()
+            };
+            let is_cut = traced.may_be_cut(rows.len(), call.params);
+            Origins { rows: rows.into_iter().map(origin).collect(), is_cut }
+        });
+        Ok((tag, origins))
+    }
+}

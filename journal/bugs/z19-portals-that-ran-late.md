@@ -1,0 +1,25 @@
+# Portals that ran late showed a later state than the next
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A portal that has an effect, asks about its session or is too large saw what others committed after its `Bind`. One that was bound after it then showed an earlier state. | It cannot run early, and read at `Execute`. | It notes the epoch and the catalog, and reads at those (`gateway/src/session/portals.rs`). |
+| So did one with `FOR UPDATE`, which also got `0A000` after any write of its own transaction to its tables. | The same. | It runs early without locking, at a confirmed epoch, and again at `Execute` to lock. If the second run has all the rows of the first, those are the answer (`gateway/src/wire/ahead.rs`). |
+| One with `FOR UPDATE` and a limit went on giving rows that its own transaction had changed. | All rows are read at the first `Execute`. | Each comes with the keys of the rows that PostgreSQL would lock for it (`sql/src/trace.rs`), and is skipped if one has been written (`gateway/src/wire/rows.rs`). |
+| 25 connections held 3 GB in portals, three times the node's room for results. | Room is counted in whole mebibytes, and each result was smaller. | It is taken for the sum of a connection's portals. |
+| 40 portals with one short row left in each held 1.2 GB. | That row kept the buffer of the whole result alive. | What is left is copied once it is under half. |
+| After a result of just under 128 MiB was read ahead, `Bind` got `54000`. | Rows that the client had not asked for counted against its limit. | They have a bound of their own. |
+
+**Cost.** A query with `FOR UPDATE` runs twice if anything comes between its `Bind` and its `Execute`. A portal that runs late is not served by a cache. It gets `40001` if
+its epoch is forgotten while a later portal waits. A connection's portals may hold up to twice as much as before, within the node's room.
+
+**Test.** `crates/node/tests/sessions.rs`: `a_portal_that_runs_late_shows_no_later_state_than_the_next`, and the six that follow it. The copying was only measured.
+
+**Tried against it.** Random exchanges of `Bind`, `Execute` with and without a limit, savepoints and writes, over joins, views and `WITH`, were compared with PostgreSQL message for message. With
+the transaction's own writes, they differed only by `0A000`: 6% of them, where it had been 23%, and another 3% had given other rows. With another's writes, they differed as below, and in when a conflict is told.
+
+**Still open.** `tests/known/z19_small_differences.py` shows the first two.
+
+- If another changes a row that a locking portal would give, PostgreSQL shows that much of the write and no more. Here it sees all of it, or [none](../../docs/sql.md#sessions). It also sees a change to a table that it only joins.
+- Changed rows are not skipped for a `FOR UPDATE` in a subquery, for a table that is both locked and only read, or for a subquery in `FROM` beside `OF` or `WITH`.
+- The shards remember an epoch for about five seconds of writes. After that, or after DDL on its tables, a portal that runs late reads them as they are, unless a later one is waiting.
+- A portal that runs late still gets `0A000` after its own transaction has written to its tables. So does a locking one whose `LIMIT` would let in another row.
