@@ -63,6 +63,15 @@ pub struct Resident {
 }
 
 impl Resident {
+    /// Only under a filter that names it, which may pick one cache. `tributary bench overload` reads these.
+    fn log(&self, what: &str) {
+        let cache = self.cache.definition.name.as_str();
+        let span = tracing::trace_span!(target: "residency", "key", cache);
+        span.in_scope(|| {
+            tracing::trace!(target: "residency", args = ?row::decode(&self.key.args).unwrap_or_default(), "{what}");
+        });
+    }
+
     fn is_of(&self, key: &Key) -> bool {
         self.key == *key && !self.parking.is_dead()
     }
@@ -176,11 +185,13 @@ impl Residents {
     }
 
     pub fn insert(&self, resident: Arc<Resident>) {
-        self.table.pin().insert(resident.key.hash, resident);
+        self.table.pin().insert(resident.key.hash, resident.clone());
+        resident.log("came");
     }
 
-    pub fn remove(&self, hash: u64) {
-        self.table.pin().remove(&hash);
+    pub fn remove(&self, resident: &Resident) {
+        resident.log("went");
+        self.table.pin().remove(&resident.key.hash);
     }
 
     pub fn contains(&self, key: &Key) -> bool {

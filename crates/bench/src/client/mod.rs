@@ -10,10 +10,12 @@ mod lookaside;
 mod sql;
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use jiff::Timestamp;
 use tokio::time::timeout;
 use tokio_postgres::Row;
 use tokio_postgres::error::SqlState;
@@ -189,6 +191,22 @@ impl Link {
 
     pub async fn read(&self, read: Read) -> Result<(Answer, Effort)> {
         self.retry(async |session| session.read(read).await).await
+    }
+
+    /// [`Link::read`], which tells `refused` when each such attempt was sent and answered.
+    pub async fn read_noting(
+        &self,
+        read: Read,
+        refused: impl Fn(Range<Timestamp>),
+    ) -> Result<(Answer, Effort)> {
+        let attempt = async |session: &Session| {
+            let (sent, outcome) = (Timestamp::now(), session.read(read).await);
+            if let Err(Failure::Refused(_)) = outcome {
+                refused(sent..Timestamp::now());
+            }
+            outcome
+        };
+        self.retry(attempt).await
     }
 
     /// `None` at the first refusal.

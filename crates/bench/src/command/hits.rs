@@ -154,6 +154,7 @@ impl Options {
             postgres_cpus: None,
             program: None,
             redis_servers: None,
+            log_filter: None,
         };
         if redis {
             return Servers::start_redis(&resources).await;

@@ -35,6 +35,8 @@ const LOADED_FILE: &str = "quillhouse.json";
 
 #[derive(Clone, clap::Args)]
 pub struct Setup {
+    #[arg(skip)]
+    pub log_filter: Option<&'static str>,
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.01)]
     pub scale: f64,
@@ -298,6 +300,7 @@ impl Setup {
             postgres_cpus: self.postgres_cpus.clone(),
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
+            log_filter: self.log_filter,
         }
     }
 }

@@ -13,6 +13,8 @@ pub struct Mix {
     pub voted_on: Vec<i64>,
     /// Whether a refused read is tried again. A write always is.
     pub patient: bool,
+    /// Whether each refusal that is tried again is noted, with its key and time.
+    pub notes_refusals: bool,
     /// Whether write-to-visible is measured, which adds reads and writes of its own.
     pub probed: bool,
 }
@@ -30,11 +32,19 @@ impl Mix {
         reads: Reads::Zipf,
         voted_on: Vec::new(),
         patient: true,
+        notes_refusals: false,
         probed: true,
     };
 
     pub const fn reading(reads: Reads) -> Mix {
-        Mix { write_share: 0.0, reads, voted_on: Vec::new(), patient: true, probed: false }
+        Mix {
+            write_share: 0.0,
+            reads,
+            voted_on: Vec::new(),
+            patient: true,
+            notes_refusals: false,
+            probed: false,
+        }
     }
 
     /// `None` if the next request is a write.

@@ -1,10 +1,12 @@
 //! What happened during some stretch of load.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use jiff::Timestamp;
 
-use crate::job::Query;
+use crate::job::{Query, Read};
 use crate::model::Verdict;
 
 const COMPLAINTS_KEPT: usize = 10;
@@ -52,6 +54,8 @@ pub struct Sample {
     /// Requests that were never sent, because too many were waiting or the load was stopped.
     pub dropped: u64,
     pub retries: u64,
+    /// Those that followed a refusal, if the mix notes them: when each was sent and refused.
+    pub refused: Vec<(Read, Range<Timestamp>)>,
     /// Reads that were refused and given up, from when each was sent.
     pub refusals: Latencies,
     /// From when a request was due until the generator turned to it.
@@ -118,6 +122,7 @@ impl Sample {
         self.queued += other.queued;
         self.dropped += other.dropped;
         self.retries += other.retries;
+        self.refused.extend_from_slice(&other.refused);
         self.refusals.add(&other.refusals);
         self.lag.add(&other.lag);
         self.reads.iter_mut().zip(&other.reads).for_each(|(own, other)| own.add(other));

@@ -231,6 +231,10 @@ impl Worker {
         let before = model.before(read);
         let sent = Instant::now();
         let outcome = match self.shared.mix.patient {
+            true if self.shared.mix.notes_refusals => {
+                let note = |time| self.gauges.sample.lock().refused.push((read, time));
+                link.read_noting(read, note).await.map(Some)
+            }
             true => link.read(read).await.map(Some),
             false => link.read_unless_refused(read).await,
         };

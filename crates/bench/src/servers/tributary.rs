@@ -31,12 +31,14 @@ struct Node {
 pub struct Local {
     program: PathBuf,
     dir: PathBuf,
+    log_filter: Option<&'static str>,
 }
 
 impl Local {
     fn command(&self, verb: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.args(["cluster", verb, "--dir"]).arg(&self.dir);
+        command.envs(self.log_filter.map(|filter| ("TRIBUTARY_LOG", filter)));
         command
     }
 
@@ -50,7 +52,7 @@ impl Local {
 
 pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> Result<()> {
     let program = resources.program.clone().map_or_else(std::env::current_exe, Ok)?;
-    let cluster = Local { program, dir: dir.into() };
+    let cluster = Local { program, dir: dir.into(), log_filter: resources.log_filter };
     // One that we did not start is not ours to stop.
     if !cluster.is_running() {
         servers.on_exit(resources, &cluster.command("down"))?;
@@ -97,6 +99,13 @@ impl Servers {
     fn nodes(&self) -> Result<Vec<Node>> {
         let manifest = std::fs::read(self.cluster()?.dir.join("cluster.json"))?;
         Ok(serde_json::from_slice::<Manifest>(&manifest)?.nodes)
+    }
+
+    /// Each node's log, if the cluster is on this machine.
+    pub fn logs(&self) -> Result<Vec<String>> {
+        let nodes = if self.cluster.is_some() { self.nodes()? } else { Vec::new() };
+        let read = |node: &Node| std::fs::read_to_string(node.data_dir.with_extension("log"));
+        Ok(nodes.iter().map(read).collect::<Result<_, _>>()?)
     }
 
     pub fn kill(&self, node: usize) -> Result<()> {

@@ -533,7 +533,7 @@ impl Inventory {
         self.unpark(slot);
         self.unseat(slot);
         let Held { resident, keys, size, .. } = self.results.remove(slot);
-        self.residents.remove(resident.key.hash);
+        self.residents.remove(&resident);
         self.by_hash.remove(&resident.key.hash);
         distinct(keys.iter()).for_each(|hash| _ = self.routes.remove(hash, slot));
         resident.parking.set_evicted();

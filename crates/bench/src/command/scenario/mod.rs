@@ -12,6 +12,7 @@ mod lost_shard;
 mod memory;
 mod overload;
 mod race;
+mod residency;
 mod scene;
 mod watch;
 

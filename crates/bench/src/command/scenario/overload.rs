@@ -5,9 +5,10 @@ use anyhow::Result;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
+use super::residency::{LOG_FILTER, Residency};
 use super::scene::{Background, Common, Scene, p99, seconds_to_recover};
 use super::watch::Watch;
-use crate::engine::{Engine, Mix, Reads};
+use crate::engine::{Engine, Mix, Reads, Sample};
 use crate::job::Query;
 use crate::series::{brief, highest, median};
 
@@ -37,14 +38,15 @@ struct Overload<'a> {
     load: Engine,
     flood: Engine,
     watch: Watch,
-    /// Of the watched keys.
-    refused: u64,
+    /// All that happened to the watched keys.
+    watched: Sample,
     /// The most view state that was seen, as a share of the budget.
     fullest: f64,
 }
 
 impl Options {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
+        self.common.setup.log_filter = Some(LOG_FILTER);
         let mut scene = self.common.open("overload").await?;
         let mut watch = Watch::start(&mut scene, None).await?;
         let cold =
@@ -55,7 +57,8 @@ impl Options {
         watch.take(&mut scene).await;
         scene.take(&mut load);
 
-        let mut overload = Overload { scene, load, flood, watch, refused: 0, fullest: 0.0 };
+        let mut overload =
+            Overload { scene, load, flood, watch, watched: Sample::default(), fullest: 0.0 };
         overload.observe(USUAL_SECONDS).await;
         overload.scene.series.mark("flood");
         overload.flood.set_rate(peak * self.flood);
@@ -79,7 +82,7 @@ impl Overload<'_> {
             let (load, flood) = (self.scene.take(&mut self.load), self.scene.take(&mut self.flood));
             let (resident, _) = self.watch.take(&mut self.scene).await;
             let counters = self.scene.servers.counters().await;
-            self.refused += resident.retries;
+            self.watched.add(&resident);
             self.fullest = self.fullest.max(counters.cache_bytes / counters.cache_budget);
             let refused = flood.refusals.count() + flood.retries + load.retries + resident.retries;
             self.scene.record(&[
@@ -94,11 +97,18 @@ impl Overload<'_> {
     }
 
     async fn judge(self, seconds: usize, limit: f64) -> Result<()> {
-        let Overload { mut scene, load, flood, watch, refused, fullest } = self;
-        for engine in [flood, load, watch.engine] {
+        let Overload { mut scene, load, flood, watch, mut watched, fullest } = self;
+        for engine in [flood, load] {
             scene.stop(engine).await?;
         }
-        Watch::judge(&watch.nodes, &mut scene, refused).await;
+        watched.add(&scene.stop(watch.engine).await?);
+        let mut excused = 0;
+        if watch.nodes.counters().await.evictions > 0.0 {
+            let residency = Residency::of(&scene.servers.logs()?)?;
+            excused = watched.refused.iter().filter(|it| residency.excuses(it)).count() as u64;
+            scene.notes.push(format!("{excused} refused while on no node"));
+        }
+        Watch::judge(&watch.nodes, &mut scene, watched.retries.saturating_sub(excused)).await;
         scene.at_most("most view state, times the budget", fullest, 1.0);
         scene.insist();
         let phases = |name| {

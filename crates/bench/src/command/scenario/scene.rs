@@ -36,7 +36,7 @@ pub struct Common {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    setup: Setup,
+    pub(super) setup: Setup,
 }
 
 /// Quillhouse's traffic, at a share of the most that the cluster can serve.

@@ -58,7 +58,7 @@ impl Watch {
             pipeline: 1,
             polls: false,
         };
-        let mix = Mix::reading(Reads::Among(reads));
+        let mix = Mix { notes_refusals: true, ..Mix::reading(Reads::Among(reads)) };
         let engine = Engine::start_with(mix, settings, scene.model.clone()).await?;
         engine.set_rate(RATE);
         Ok(Watch { engine, nodes, counted: [0.0; 2] })
