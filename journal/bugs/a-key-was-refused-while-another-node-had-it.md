@@ -7,7 +7,7 @@ A trace of each watched key on each node showed otherwise: in two runs, 107 of 1
 
 **Fix.** Before a read is refused for overload, all other nodes are asked whether they have its key (`view/src/serve/elsewhere.rs`). If one has, the read is
 [owed](k7-resident-keys-refused-beside-misses.md) its answer. In two more runs, none of 216 refused reads was of a key that any node held throughout: 190 were nowhere, and 26 came or went during the read.
-The bar is unchanged. It counts those too, so it can still be missed when memory is short.
+The bar [no longer counts those](overload-counted-keys-that-were-nowhere.md).
 
 **Test.** `crates/sim/tests/sim/herds.rs`: `a_key_that_only_another_node_than_its_owner_has_is_not_refused`.
 
