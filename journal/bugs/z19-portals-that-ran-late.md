@@ -22,4 +22,4 @@ the transaction's own writes, they differed only by `0A000`: 6% of them, where i
 - If another changes a row that a locking portal would give, PostgreSQL shows that much of the write and no more. Here it sees all of it, or [none](../../docs/sql.md#sessions). It also sees a change to a table that it only joins.
 - Changed rows are not skipped for a `FOR UPDATE` in a subquery, for a table that is both locked and only read, or for a subquery in `FROM` beside `OF` or `WITH`.
 - The shards remember an epoch for about five seconds of writes. After that, or after DDL on its tables, a portal that runs late reads them as they are, unless a later one is waiting.
-- A portal that runs late still gets `0A000` after its own transaction has written to its tables. So does a locking one whose `LIMIT` would let in another row.
+- A portal that runs late still gets `0A000` after its own transaction has written to its tables. So does a locking one whose `LIMIT` would let in another row, that has an `OFFSET`, or that shows what was written to a table that it does not lock.

@@ -338,6 +338,7 @@ async fn a_portal_sees_no_write_that_follows_its_bind() {
         ("SELECT 1 / id FROM e", "DELETE FROM e", "22012"),
         ("TABLE e FOR UPDATE", "INSERT INTO f VALUES (1)", "SELECT 1"),
         ("TABLE e FOR UPDATE", insert, "SELECT 1"),
+        ("TABLE e OFFSET 1 FOR UPDATE", "UPDATE e SET id = 2", "0A000"),
         ("TABLE e FOR UPDATE", "UPDATE e SET id = 2", "SELECT 0"),
         ("SELECT current_setting('timezone') FROM e", insert, "0A000"),
         ("SELECT FROM e WHERE current_setting('a.b') = '1'", "SET a.b = 1", "SELECT 1"),

@@ -9,6 +9,7 @@
 //! others have only if no portal that was bound after it is waiting with an earlier state.
 
 use tributary_query::Savepoint;
+use tributary_schema::Rel;
 use tributary_sql::Statement;
 use tributary_value::{AmbientCall, SqlResult, SqlState, Zone};
 
@@ -124,6 +125,10 @@ pub async fn catch_up(
     let is_in_zone = !shows_zone || zone.as_ref() == session.caller.settings().zone();
     let rows = match outcome.filter(|_| is_in_zone).transpose()? {
         Some(rows) if !portal.locks() => Ok(rows),
+        // PostgreSQL's `OFFSET` does not count the rows that it skips for having been changed.
+        _ if is_stale && query.rel.any(&|it| matches!(it, Rel::Limit { offset: Some(_), .. })) => {
+            Err(refuse_after_write())
+        }
         Some(rows) if is_stale || is_last => lock(portal, rows, is_stale, session).await,
         _ if is_stale => Err(refuse_after_write()),
         _ => run_late(portal, moment, is_last, session).await,
