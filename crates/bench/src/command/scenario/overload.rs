@@ -108,7 +108,9 @@ impl Overload<'_> {
             excused = watched.refused.iter().filter(|it| residency.excuses(it)).count() as u64;
             scene.notes.push(format!("{excused} refused while on no node"));
         }
-        Watch::judge(&watch.nodes, &mut scene, watched.retries.saturating_sub(excused)).await;
+        // A read that never ended has had its refusals noted, but not its retries.
+        let refused = watched.retries.max(watched.refused.len() as u64) - excused;
+        Watch::judge(&watch.nodes, &mut scene, refused).await;
         scene.at_most("most view state, times the budget", fullest, 1.0);
         scene.insist();
         let phases = |name| {
