@@ -340,6 +340,8 @@ async fn a_portal_sees_no_write_that_follows_its_bind() {
         ("TABLE e FOR UPDATE", insert, "SELECT 1"),
         ("TABLE e OFFSET 1 FOR UPDATE", "UPDATE e SET id = 2", "0A000"),
         ("TABLE e FOR UPDATE", "UPDATE e SET id = 2", "SELECT 0"),
+        ("SELECT FROM e, e f FOR UPDATE OF f", "UPDATE e SET id = 2", "SELECT 0"),
+        ("SELECT WHERE EXISTS (TABLE e FOR UPDATE)", "UPDATE e SET id = 2", "0A000"),
         ("SELECT current_setting('timezone') FROM e", insert, "0A000"),
         ("SELECT FROM e WHERE current_setting('a.b') = '1'", "SET a.b = 1", "SELECT 1"),
         ("UPDATE e SET id = 2", insert, "UPDATE 2"),
@@ -460,6 +462,8 @@ async fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
     let mut client = connect(&nodes[0]).await;
     assert_eq!(state_of(&mut client, &format!("{JOBS}; {FRESH_JOBS}")).await, "");
     let (delete, spend) = ("DELETE FROM jobs WHERE id = 2", "UPDATE teams SET spent = 1");
+    let to_itself =
+        "SELECT a.n FROM jobs b RIGHT JOIN jobs a ON true WHERE b.id = 3 ORDER BY 1 FOR UPDATE";
     let joined = "SELECT n FROM ns, teams ORDER BY n FOR UPDATE";
     for (query, write, rest) in [
         (LOCKING, delete, "3"),
@@ -472,6 +476,17 @@ async fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
         ("WITH t AS (TABLE teams) SELECT n FROM t, jobs ORDER BY n FOR UPDATE", spend, "2 3"),
         ("SELECT n FROM ns WHERE EXISTS (TABLE teams) ORDER BY n FOR UPDATE", spend, "2 3"),
         ("SELECT n FROM ns WHERE EXISTS (TABLE teams) ORDER BY n FOR UPDATE", delete, "3"),
+        (&format!("SELECT * FROM ({LOCKING}) j"), delete, "3"),
+        (&format!("WITH j AS ({LOCKING}) TABLE j"), delete, "3"),
+        (&format!("{to_itself} OF a"), delete, "3"),
+        (&format!("{to_itself} OF b"), delete, "2 3"),
+        (
+            "SELECT n FROM (TABLE jobs) j, (TABLE teams LIMIT 1) t ORDER BY n FOR UPDATE OF j",
+            delete,
+            "3",
+        ),
+        // The outer sort has had all its rows locked.
+        ("SELECT n FROM (TABLE jobs ORDER BY id DESC) j ORDER BY n FOR UPDATE", delete, "2 3"),
         ("SELECT n FROM jobs ORDER BY n LIMIT 9 FOR UPDATE", delete, "3"),
         ("SELECT n FROM jobs ORDER BY n LIMIT 2 FOR UPDATE", delete, "0A000"),
     ] {
@@ -500,6 +515,24 @@ async fn a_locking_portal_outlives_the_savepoint_of_its_first_fetch() {
         assert_eq!(state_of(&mut client, &format!("ROLLBACK TO a; {write}")).await, "");
         assert_eq!(fetch(&mut client, "0", 0).await, rest);
         assert_eq!(state_of(&mut client, "ROLLBACK").await, "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_portal_that_another_follows_outlives_unrelated_ddl() {
+    let (_network, nodes) = start(11).await;
+    let mut clients = [connect(&nodes[0]).await, connect(&nodes[1]).await];
+    assert_eq!(state_of(&mut clients[0], &format!("{JOBS}; {FRESH_JOBS}")).await, "");
+    for (at, query) in [LOCKING, "SELECT n, nextval('s') FROM jobs ORDER BY n"].iter().enumerate() {
+        for by in [0, 1] {
+            begin_with(&mut clients[0], &[query, PLAIN]).await;
+            let ddl = format!("CREATE VIEW v{at}{by} AS SELECT 1");
+            assert_eq!(state_of(&mut clients[by], &ddl).await, "");
+            // Its node has heard of that by now.
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            assert_eq!(fetch(&mut clients[0], "0", 0).await, "1 2 3", "{query}; {ddl}");
+            assert_eq!(state_of(&mut clients[0], "COMMIT").await, "");
+        }
     }
 }
 

@@ -3,88 +3,78 @@
 //! PostgreSQL locks a row only as it is fetched, and skips one that its own transaction has changed by
 //! then. A portal that has read all its rows needs their keys to do the same.
 //!
+//! A relation does not say which of its *scans*, the places where it reads a table, are locked. So those
+//! of its `FROM` are listed once from the relation and once from the syntax, and paired.
+//!
 //! Invariant: a traced query has the same rows, with more columns at the end. A key is traced only if
-//! PostgreSQL would lock its row, so no row is skipped for a table that was only read.
+//! PostgreSQL would lock its row at the fetch, so no row is skipped for a table that was only read.
 
-use std::collections::BTreeMap;
-
+use pg_query::protobuf::JoinType;
 use tributary_schema::{Catalog, Query, Rel, TableId};
 use tributary_value::{Expr, Scope, Value};
 
 use crate::ast::{self, N, Node, each, pg};
 use crate::build;
 
-/// How many times each table is among the items of `FROM` that a query's outermost `FOR UPDATE` covers.
+/// What a query's `FOR UPDATE`s cover.
 #[derive(Default)]
-pub struct LockedTables(BTreeMap<TableId, usize>);
+pub struct LockedTables {
+    /// Whether each scan that [`Tracer::widen`] comes to is traced.
+    traced: Vec<bool>,
+    /// Whether the keys tell all that a write of its own transaction does to it before its first fetch.
+    pub is_exact: bool,
+}
 
 /// A query that also gives the keys of the rows that it locks.
 pub struct Traced {
     pub query: Query,
     /// For each locked table, the columns that have its key.
     pub keys: Vec<(TableId, Vec<usize>)>,
-    /// Its own `LIMIT`s, and `None` for each that is further in.
+    /// Its own `LIMIT`s on locked rows, and `None` for each that is further in.
     limits: Vec<Option<Expr>>,
 }
 
+/// When PostgreSQL locks the rows of a scan.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lock {
+    Never,
+    AtFetch,
+    /// In a subquery that a sort or a join may read to its end before giving a row.
+    Sooner,
+}
+
 impl LockedTables {
-    /// For a `select` that was bound to `rel`. No `FOR UPDATE` reaches into a query of `WITH`.
+    /// For a `select` that was bound to `rel`, in which so many queries have a `FOR UPDATE`.
     pub(crate) fn of(
         select: &pg::SelectStmt,
         rel: &Rel,
-        has_with: bool,
+        locking: usize,
         catalog: &Catalog,
     ) -> Self {
-        let (mut locked, mut names, mut covers_all) = (Self::default(), Vec::new(), false);
-        for lock in each!(LockingClause, select.locking_clause) {
-            covers_all |= lock.locked_rels.is_empty();
-            names.extend(each!(RangeVar, lock.locked_rels).map(|it| &it.relname));
+        let mut written = Written { catalog, scans: Vec::new() };
+        written.select(select, Place { ctes: &[], lock: Lock::Never, is_buffered: false });
+        let bound = scans(rel, true);
+        if rel.any(&Rel::is_in_order)
+            || !bound.iter().map(|it| it.0).eq(written.scans.iter().map(|it| it.0))
+        {
+            return Self::default();
         }
-        if covers_all && !has_with {
-            locked.add(rel);
-            return locked;
+        // PostgreSQL's `OFFSET` does not count the rows that it skips for having been changed.
+        let mut is_exact = locking == usize::from(!select.locking_clause.is_empty())
+            && !rel.any(&|it| matches!(it, Rel::Limit { offset: Some(_), .. }));
+        let mut traced = Vec::new();
+        for ((_, is_reached), (_, lock)) in bound.into_iter().zip(written.scans) {
+            is_exact &= lock == Lock::Never || lock == Lock::AtFetch && is_reached;
+            traced.extend(is_reached.then_some(lock == Lock::AtFetch));
         }
-        let ctes = select.with_clause.iter().flat_map(|it| each!(CommonTableExpr, it.ctes));
-        let ctes: Vec<_> = ctes.map(|cte| &cte.ctename).collect();
-        for item in select.from_clause.iter().flat_map(named_items) {
-            let name = item.alias.as_ref().map_or(&item.relname, |alias| &alias.aliasname);
-            let is_cte = item.schemaname.is_empty() && ctes.contains(&&item.relname);
-            if is_cte || !(covers_all || names.contains(&name)) {
-                continue;
-            }
-            if let Some(table) = catalog.table_named(&item.relname) {
-                locked.add(&build::scan(table));
-            } else if let Some(view) = catalog.views.get(&item.relname) {
-                locked.add(&view.query.rel);
-            }
-        }
-        locked
-    }
-
-    fn add(&mut self, rel: &Rel) {
-        match rel {
-            Rel::Table { table, .. } => *self.0.entry(*table).or_default() += 1,
-            Rel::Join { left, right, .. } => [left, right].into_iter().for_each(|it| self.add(it)),
-            Rel::Filter { input, .. }
-            | Rel::Project { input, .. }
-            | Rel::Subquery { input, .. }
-            | Rel::Sort { input, .. }
-            | Rel::Limit { input, .. } => self.add(input),
-            _ => {}
-        }
+        LockedTables { traced, is_exact }
     }
 
     /// For the `query` that they are of.
     pub fn trace(&self, query: &Query, catalog: &Catalog) -> Traced {
-        let (mut query, mut read) = (query.clone(), Self::default());
-        read.add(&query.rel);
-        // Where a table is both locked and only read, nothing says which is which.
-        read.0.retain(|table, count| self.0.get(table) == Some(count));
-        let mut tracer = Tracer { tables: read, catalog, limits: Vec::new() };
-        let keys = match query.rel.any(&Rel::is_in_order) {
-            true => Vec::new(),
-            false => tracer.widen(&mut query.rel, true),
-        };
+        let mut query = query.clone();
+        let mut tracer = Tracer { traced: self.traced.iter(), catalog, limits: Vec::new() };
+        let keys = tracer.widen(&mut query.rel, true);
         Traced { query, keys, limits: tracer.limits }
     }
 }
@@ -98,20 +88,125 @@ impl Traced {
     }
 }
 
-fn named_items(node: &Node) -> Vec<&pg::RangeVar> {
-    match ast::kind(node) {
-        Ok(N::RangeVar(item)) => vec![item],
-        Ok(N::JoinExpr(join)) => {
-            join.larg.iter().chain(&join.rarg).flat_map(|side| named_items(side)).collect()
+/// Those outside its expressions, in order, each with whether [`Tracer::widen`] comes to it.
+fn scans(rel: &Rel, is_reached: bool) -> Vec<(TableId, bool)> {
+    let is_reached = is_reached
+        && !matches!(rel, Rel::Aggregate { .. } | Rel::DistinctOn { .. } | Rel::Union { .. });
+    match rel {
+        Rel::Table { table, .. } => vec![(*table, is_reached)],
+        Rel::Subquery { input, .. } => scans(input, is_reached),
+        _ => rel.inputs().into_iter().flat_map(|(input, _)| scans(input, is_reached)).collect(),
+    }
+}
+
+/// The same scans, as the syntax has them.
+struct Written<'a> {
+    catalog: &'a Catalog,
+    scans: Vec<(TableId, Lock)>,
+}
+
+/// What surrounds a query, or an item of `FROM`.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    ctes: &'a [&'a pg::CommonTableExpr],
+    lock: Lock,
+    /// Whether its rows go into a sort or a join.
+    is_buffered: bool,
+}
+
+impl Place<'_> {
+    /// Of a query here that takes its locks itself.
+    fn own_lock(&self) -> Lock {
+        self.lock.max(if self.is_buffered { Lock::Sooner } else { Lock::AtFetch })
+    }
+
+    /// PostgreSQL merges a query into the one around it, unless it `stands_alone`.
+    fn inherited(&self, stands_alone: bool) -> Lock {
+        if stands_alone && self.lock != Lock::Never { self.own_lock() } else { self.lock }
+    }
+}
+
+impl Written<'_> {
+    fn select(&mut self, select: &pg::SelectStmt, outer: Place) {
+        let own = select.with_clause.iter().flat_map(|it| each!(CommonTableExpr, it.ctes));
+        let ctes = Vec::from_iter(outer.ctes.iter().copied().chain(own.map(|cte| &**cte)));
+        let sorts = !select.sort_clause.is_empty();
+        let stands_alone = sorts
+            || !select.locking_clause.is_empty()
+            || select.limit_count.is_some()
+            || select.limit_offset.is_some();
+        let is_buffered = outer.is_buffered || sorts || select.from_clause.len() > 1;
+        let place = Place { ctes: &ctes, lock: outer.inherited(stands_alone), is_buffered };
+        select.larg.iter().chain(&select.rarg).for_each(|side| self.select(side, place));
+        let lock_of = |name: &str| {
+            let is_covered = each!(LockingClause, select.locking_clause).any(|clause| {
+                let names = &clause.locked_rels;
+                names.is_empty() || each!(RangeVar, names).any(|it| it.relname == name)
+            });
+            if is_covered { outer.own_lock() } else { place.lock }
+        };
+        select.from_clause.iter().for_each(|item| self.item(item, place, &lock_of));
+    }
+
+    fn item(&mut self, node: &Node, place: Place, lock_of: &dyn Fn(&str) -> Lock) {
+        let aliased = |alias: &Option<pg::Alias>, name| {
+            let lock = lock_of(alias.as_ref().map_or(name, |it| &it.aliasname));
+            Place { lock, ..place }
+        };
+        match ast::kind(node) {
+            Ok(N::RangeVar(item)) => self.named(item, aliased(&item.alias, &item.relname)),
+            Ok(N::RangeSubselect(item)) => self.nested(&item.subquery, aliased(&item.alias, "")),
+            Ok(N::JoinExpr(join)) => {
+                let (left, right) = (&join.larg, &join.rarg);
+                // As they are bound.
+                let sides: &[_] = match join.jointype() {
+                    JoinType::JoinRight => &[right, left],
+                    JoinType::JoinFull => &[left, right, right, left],
+                    _ => &[left, right],
+                };
+                for side in sides.iter().copied().flatten() {
+                    self.item(side, Place { is_buffered: true, ..place }, lock_of);
+                }
+            }
+            _ => {}
         }
-        _ => Vec::new(),
+    }
+
+    fn nested(&mut self, query: &Option<Box<Node>>, place: Place) {
+        if let Ok(select) = ast::required(query).and_then(|node| ast::select(node)) {
+            self.select(select, place);
+        }
+    }
+
+    fn named(&mut self, item: &pg::RangeVar, place: Place) {
+        let cte = place.ctes.iter().rposition(|cte| cte.ctename == item.relname);
+        if let Some(at) = cte.filter(|_| item.schemaname.is_empty()) {
+            // No `FOR UPDATE` reaches into a query of `WITH`.
+            let inner = Place { ctes: &place.ctes[..at], lock: Lock::Never, ..place };
+            self.nested(&place.ctes[at].ctequery, inner);
+        } else if let Some(table) = self.catalog.table_named(&item.relname) {
+            self.scans.push((table.id, place.lock));
+        } else if let Some(view) = self.catalog.views.get(&item.relname) {
+            self.view(&view.query.rel, place);
+        }
+    }
+
+    fn view(&mut self, rel: &Rel, place: Place) {
+        let lock = place.inherited(matches!(rel, Rel::Sort { .. } | Rel::Limit { .. }));
+        let is_buffered = place.is_buffered || matches!(rel, Rel::Sort { .. } | Rel::Join { .. });
+        let place = Place { lock, is_buffered, ..place };
+        match rel {
+            Rel::Table { table, .. } => self.scans.push((*table, lock)),
+            Rel::Subquery { input, .. } => self.view(input, place),
+            _ => rel.inputs().into_iter().for_each(|(input, _)| self.view(input, place)),
+        }
     }
 }
 
 type Keys = Vec<(TableId, Vec<usize>)>;
 
 struct Tracer<'a> {
-    tables: LockedTables,
+    traced: std::slice::Iter<'a, bool>,
     catalog: &'a Catalog,
     limits: Vec<Option<Expr>>,
 }
@@ -121,13 +216,15 @@ impl Tracer<'_> {
     fn widen(&mut self, rel: &mut Rel, is_outermost: bool) -> Keys {
         let width = rel.width();
         match rel {
-            Rel::Table { table, .. } if self.tables.0.contains_key(table) => {
+            Rel::Table { table, .. } if self.traced.next() == Some(&true) => {
                 Vec::from_iter(self.catalog.tables.get(table).map(|it| (it.id, it.key.clone())))
             }
             Rel::Filter { input, .. } | Rel::Sort { input, .. } => self.widen(input, false),
             Rel::Limit { input, limit, .. } => {
-                self.limits.extend(limit.clone().map(|limit| is_outermost.then_some(limit)));
-                self.widen(input, false)
+                let keys = self.widen(input, false);
+                let limit = limit.clone().filter(|_| !keys.is_empty());
+                self.limits.extend(limit.map(|limit| is_outermost.then_some(limit)));
+                keys
             }
             Rel::Project { input, columns } => moved(self.widen(input, is_outermost), |from| {
                 columns.push(Expr::Column(from));

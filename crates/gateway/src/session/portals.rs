@@ -9,7 +9,7 @@ use tributary_schema::{Query, TableId};
 use tributary_sql::Statement;
 use tributary_value::{Row, SqlError, SqlResult, key};
 
-use super::catalog::{epoch_for, is_outdated, is_undisturbed};
+use super::catalog::{epoch_for, is_outdated};
 use super::{Call, Session};
 use crate::codec::Tag;
 use crate::prepared::Prepared;
@@ -71,10 +71,15 @@ impl Session {
                 catalog.version == it.catalog_version && catalog.since <= it.epoch.0
             })
         };
+        // The old catalog serves as a snapshot's would, but knows nothing of the transaction's own DDL.
         let means_the_same = || {
-            self.blocks.migration().is_none()
-                && (!bound.reads_zone || bound.zone == current.zone)
-                && is_undisturbed(&bound.catalog, &current.catalog, &query_of(bound).rel)
+            let (old, new) = (&bound.catalog, &current.catalog);
+            let is_same = |table: &TableId| old.tables.get(table) == new.tables.get(table);
+            let has_own_ddl = self.blocks.migration().is_some();
+            (!bound.reads_zone || bound.zone == current.zone)
+                && query_of(bound).rel.tables().iter().all(is_same)
+                && !(has_own_ddl
+                    && (bound.locks() || !old.sequences.edits(&new.sequences).is_empty()))
         };
         match fits(&current) {
             true => Ok(current),

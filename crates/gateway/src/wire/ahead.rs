@@ -9,7 +9,6 @@
 //! others have only if no portal that was bound after it is waiting with an earlier state.
 
 use tributary_query::Savepoint;
-use tributary_schema::Rel;
 use tributary_sql::Statement;
 use tributary_value::{AmbientCall, SqlResult, SqlState, Zone};
 
@@ -125,32 +124,22 @@ pub async fn catch_up(
     let is_in_zone = !shows_zone || zone.as_ref() == session.caller.settings().zone();
     let rows = match outcome.filter(|_| is_in_zone).transpose()? {
         Some(rows) if !portal.locks() => Ok(rows),
-        // PostgreSQL's `OFFSET` does not count the rows that it skips for having been changed.
-        _ if is_stale && query.rel.any(&|it| matches!(it, Rel::Limit { offset: Some(_), .. })) => {
-            Err(refuse_after_write())
+        Some(mut early) if !is_stale || prepared.locked_tables.is_exact => {
+            let locked = read(portal, session, true, None).await?;
+            match session.blocks.transaction().is_some_and(|it| early.lock_as(&locked, it)) {
+                true => Ok(early),
+                false if is_stale => Err(refuse_after_write()),
+                // Another has changed one of them. PostgreSQL shows that much of its write, but no
+                // read may show half a write here. So it shows all, or else none.
+                false if is_last => Ok(locked),
+                false => run_late(portal, moment, is_last, session).await,
+            }
         }
-        Some(rows) if is_stale || is_last => lock(portal, rows, is_stale, session).await,
         _ if is_stale => Err(refuse_after_write()),
         _ => run_late(portal, moment, is_last, session).await,
     };
     // A later mark could be rolled back while the portal lives on.
     rows.map(|rows| rows.since(mark))
-}
-
-/// Locks the rows that were read early. If another has changed one, PostgreSQL shows that much of its
-/// write. No read may show half a write here, so the query then gives what it finds now.
-async fn lock(
-    portal: &Portal,
-    mut early: Rows,
-    is_stale: bool,
-    session: &mut Session,
-) -> SqlResult<Rows> {
-    let locked = read(portal, session, true, None).await?;
-    match session.blocks.transaction().is_some_and(|it| early.lock_as(&locked, it)) {
-        true => Ok(early),
-        false if is_stale => Err(refuse_after_write()),
-        false => Ok(locked),
-    }
 }
 
 /// The shards remember a moment only for some seconds, and a cache may answer what they find too large.

@@ -140,3 +140,21 @@ impl Rows {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unfetched_row_does_not_keep_the_whole_result_alive() {
+        let row = b"D\0\0\0\x06\0\0";
+        let whole = Bytes::from(row.repeat(100));
+        let none = Rows::none(Tag::counted("SELECT", 100));
+        let mut rows = Rows { messages: whole.clone(), allocated: whole.len(), ..none };
+        rows.fetch(10, None, &mut Output::default()).unwrap();
+        assert!(!whole.is_unique(), "it was copied though most of it is left");
+        rows.fetch(89, None, &mut Output::default()).unwrap();
+        assert!(whole.is_unique());
+        assert_eq!(rows.messages, row[..]);
+    }
+}

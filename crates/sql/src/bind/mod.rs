@@ -124,8 +124,8 @@ pub(crate) struct Binder<'a> {
     wording: Wording,
     locks: bool,
     locked_tables: LockedTables,
-    /// Whether any part of the statement has a `WITH`.
-    has_with: bool,
+    /// How many queries with a `FOR UPDATE` have been bound.
+    locking: usize,
     copied: usize,
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
     zone: Option<Zone>,
@@ -154,7 +154,7 @@ impl<'a> Binder<'a> {
             wording: Wording::default(),
             locks: false,
             locked_tables: LockedTables::default(),
-            has_with: false,
+            locking: 0,
             copied: 0,
             zone: None,
             zone_use: ZoneUse::default(),
@@ -200,7 +200,7 @@ impl<'a> Binder<'a> {
                 let query = self.query(select)?;
                 if self.locks {
                     self.locked_tables =
-                        LockedTables::of(select, &query.rel, self.has_with, self.catalog);
+                        LockedTables::of(select, &query.rel, self.locking, self.catalog);
                 }
                 Statement::Select { query, locks: self.locks }
             }

@@ -128,6 +128,7 @@ impl Binder<'_> {
             ])?;
             self.locks = true;
         }
+        self.locking += usize::from(!select.locking_clause.is_empty());
         self.with(select.with_clause.as_ref(), |binder| {
             if select.op() != SetOperation::SetopNone {
                 let rows = binder.set_operation(select)?;
@@ -149,7 +150,6 @@ impl Binder<'_> {
     ) -> SqlResult<T> {
         let Some(with) = with else { return bind(self) };
         check_list(with.ctes.len())?;
-        self.has_with = true;
         let outer = self.ctes.len();
         for cte in each!(CommonTableExpr, with.ctes) {
             let name = cte.ctename.clone();
