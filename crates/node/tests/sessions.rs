@@ -485,6 +485,8 @@ async fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
             delete,
             "3",
         ),
+        ("SELECT coalesce(n, (TABLE ns)) FROM ns ORDER BY 1 FOR UPDATE", delete, "3"),
+        ("SELECT n, (SELECT nextval('s') + n) FROM ns ORDER BY n FOR UPDATE", delete, "3"),
         // The outer sort has had all its rows locked.
         ("SELECT n FROM (TABLE jobs ORDER BY id DESC) j ORDER BY n FOR UPDATE", delete, "2 3"),
         ("SELECT n FROM jobs ORDER BY n LIMIT 9 FOR UPDATE", delete, "3"),

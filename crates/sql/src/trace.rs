@@ -14,7 +14,7 @@ use tributary_schema::{Catalog, Query, Rel, TableId};
 use tributary_value::{Expr, Scope, Value};
 
 use crate::ast::{self, N, Node, each, pg};
-use crate::build;
+use crate::reference::{reference, rewrite};
 
 /// What a query's `FOR UPDATE`s cover.
 #[derive(Default)]
@@ -54,9 +54,7 @@ impl LockedTables {
         let mut written = Written { catalog, scans: Vec::new() };
         written.select(select, Place { ctes: &[], lock: Lock::Never, is_buffered: false });
         let bound = scans(rel, true);
-        if rel.any(&Rel::is_in_order)
-            || !bound.iter().map(|it| it.0).eq(written.scans.iter().map(|it| it.0))
-        {
+        if !bound.iter().map(|it| it.0).eq(written.scans.iter().map(|it| it.0)) {
             return Self::default();
         }
         // PostgreSQL's `OFFSET` does not count the rows that it skips for having been changed.
@@ -74,7 +72,7 @@ impl LockedTables {
     pub fn trace(&self, query: &Query, catalog: &Catalog) -> Traced {
         let mut query = query.clone();
         let mut tracer = Tracer { traced: self.traced.iter(), catalog, limits: Vec::new() };
-        let keys = tracer.widen(&mut query.rel, true);
+        let keys = tracer.widen(&mut query.rel, true).keys;
         Traced { query, keys, limits: tracer.limits }
     }
 }
@@ -203,64 +201,90 @@ impl Written<'_> {
     }
 }
 
-type Keys = Vec<(TableId, Vec<usize>)>;
-
 struct Tracer<'a> {
     traced: std::slice::Iter<'a, bool>,
     catalog: &'a Catalog,
     limits: Vec<Option<Expr>>,
 }
 
+/// Where things are in the rows of a relation that has gained columns.
+struct Widened {
+    /// For each column that it had.
+    places: Vec<usize>,
+    keys: Vec<(TableId, Vec<usize>)>,
+}
+
+impl Widened {
+    /// For the expressions that read its rows.
+    fn follow<'a>(&self, expressions: impl IntoIterator<Item = &'a mut Expr>) {
+        expressions.into_iter().for_each(|expr| self.follow_at(expr, 0));
+    }
+
+    /// For a query that sees its rows as outer ones.
+    fn follow_within(&self, query: &mut Rel) {
+        query.each_expression_mut(1, &mut |expr, level| self.follow_at(expr, level));
+    }
+
+    fn follow_at(&self, expr: &mut Expr, level: usize) {
+        rewrite(expr, |reach, at| {
+            reference(reach, if reach == level { self.places[at] } else { at })
+        });
+    }
+
+    fn key_columns(&mut self) -> impl Iterator<Item = &mut usize> {
+        self.keys.iter_mut().flat_map(|(_, columns)| columns)
+    }
+}
+
 impl Tracer<'_> {
-    /// Appends the keys that `rel` would drop. It `is_outermost` if each of its rows is one of the result.
-    fn widen(&mut self, rel: &mut Rel, is_outermost: bool) -> Keys {
-        let width = rel.width();
+    /// Has each `Project` keep the keys. It adds no operator, which would read the column of a subquery
+    /// that has failed where nothing needs it. `rel` `is_outermost` if each of its rows is one of the result.
+    fn widen(&mut self, rel: &mut Rel, is_outermost: bool) -> Widened {
+        let same = Widened { places: Vec::from_iter(0..rel.width()), keys: Vec::new() };
         match rel {
             Rel::Table { table, .. } if self.traced.next() == Some(&true) => {
-                Vec::from_iter(self.catalog.tables.get(table).map(|it| (it.id, it.key.clone())))
+                let key = self.catalog.tables.get(table).map(|it| (it.id, it.key.clone()));
+                Widened { keys: Vec::from_iter(key), ..same }
             }
-            Rel::Filter { input, .. } | Rel::Sort { input, .. } => self.widen(input, false),
+            Rel::Filter { input, .. } | Rel::Sort { input, .. } => {
+                let rows = self.widen(input, false);
+                rows.follow(rel.expressions_mut());
+                rows
+            }
             Rel::Limit { input, limit, .. } => {
-                let keys = self.widen(input, false);
-                let limit = limit.clone().filter(|_| !keys.is_empty());
+                let rows = self.widen(input, false);
+                let limit = limit.clone().filter(|_| !rows.keys.is_empty());
                 self.limits.extend(limit.map(|limit| is_outermost.then_some(limit)));
-                keys
+                rows
             }
-            Rel::Project { input, columns } => moved(self.widen(input, is_outermost), |from| {
-                columns.push(Expr::Column(from));
-                columns.len() - 1
-            }),
-            Rel::Subquery { input, .. } => {
-                let keys = self.widen(input, is_outermost);
-                let added = input.width() - (width - 1);
-                put_last(rel, width - 1, added, keys)
+            Rel::Project { input, columns } => {
+                let mut rows = self.widen(input, is_outermost);
+                rows.follow(&mut *columns);
+                for at in rows.key_columns() {
+                    columns.push(Expr::Column(*at));
+                    *at = columns.len() - 1;
+                }
+                Widened { keys: rows.keys, ..same }
             }
-            Rel::Join { left, right, on, .. } => {
-                let middle = left.width();
-                let mut keys = self.widen(left, false);
-                let added = left.width() - middle;
-                keys.extend(moved(self.widen(right, false), |at| middle + added + at));
-                *on = on.clone().map_columns(|at| if at < middle { at } else { at + added });
-                put_last(rel, middle, added, keys)
+            Rel::Subquery { input, query, .. } => {
+                let mut rows = self.widen(input, is_outermost);
+                rows.follow_within(query);
+                rows.places.push(input.width());
+                rows
             }
-            _ => Vec::new(),
+            Rel::Join { left, right, on, lateral, .. } => {
+                let mut rows = self.widen(left, false);
+                if *lateral {
+                    rows.follow_within(right);
+                }
+                let (mut more, middle) = (self.widen(right, false), left.width());
+                more.key_columns().for_each(|at| *at += middle);
+                rows.keys.extend(more.keys);
+                rows.places.extend(more.places.iter().map(|at| middle + at));
+                rows.follow([on]);
+                rows
+            }
+            _ => same,
         }
     }
-}
-
-fn moved(mut keys: Keys, mut to: impl FnMut(usize) -> usize) -> Keys {
-    keys.iter_mut().flat_map(|(_, columns)| columns).for_each(|at| *at = to(*at));
-    keys
-}
-
-/// Moves `count` columns from `start` to the end, so that the others are where they were without them.
-fn put_last(rel: &mut Rel, start: usize, count: usize, keys: Keys) -> Keys {
-    if count == 0 {
-        return keys;
-    }
-    let mut order = Vec::from_iter(0..rel.width());
-    order[start..].rotate_left(count);
-    let columns = order.iter().copied().map(Expr::Column).collect();
-    *rel = build::project(std::mem::replace(rel, build::unit()), columns);
-    moved(keys, |from| order.iter().position(|it| *it == from).expect("every column is kept"))
 }
