@@ -6,6 +6,7 @@
 
 mod normalize;
 mod room;
+mod symbols;
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
@@ -205,6 +206,7 @@ pub(crate) fn scan(text: &str) -> SqlResult<Vec<ScanToken>> {
     if text.bytes().all(|byte| byte.is_ascii_whitespace() || byte == b'\x0b') {
         return Ok(Vec::new());
     }
+    symbols::check(text)?;
     let mut tokens = pg_query::scan_tokens(text).map_err(parser_error)?;
     tokens.retain(|token| !matches!(token.token(), Token::SqlComment | Token::CComment));
     if tokens.len() > MAX_TOKENS {
