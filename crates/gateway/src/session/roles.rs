@@ -5,11 +5,14 @@
 use tributary_schema::Secret;
 use tributary_security::scram::{MECHANISM, Verifier};
 use tributary_sql::RoleChange;
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::ddl::Definer;
 use crate::Shared;
 use crate::codec::Tag;
+
+/// Normalising a password cannot be stopped, and may make it eleven times as long.
+const MAX_PASSWORD_BYTES: usize = 16 << 10;
 
 pub async fn change_roles(mut definer: Definer<'_>, change: &RoleChange) -> SqlResult<Tag> {
     definer.caller.settings().check_writable(change.tag)?;
@@ -25,6 +28,10 @@ pub async fn change_roles(mut definer: Definer<'_>, change: &RoleChange) -> SqlR
 
 /// A client may have done this itself, as `psql`'s `\password` does.
 async fn hash(shared: &Shared, Secret(password): Secret) -> SqlResult<Secret> {
+    if password.len() > MAX_PASSWORD_BYTES {
+        let message = format!("the password is longer than {} KiB", MAX_PASSWORD_BYTES >> 10);
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
     if Verifier::decode(&password).is_some() {
         return Ok(Secret(password));
     }
