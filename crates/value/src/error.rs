@@ -118,14 +118,16 @@ pub type SqlResult<T> = Result<T, SqlError>;
 
 /// Errors quote their input, which may be huge, and are sent between nodes and remembered.
 fn shortened(text: String) -> String {
-    const MAX_BYTES: usize = 8 << 10;
-    if text.len() <= MAX_BYTES {
+    if text.len() <= SqlError::MAX_TEXT_BYTES {
         return text;
     }
-    format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)])
+    format!("{}...", &text[..text.floor_char_boundary(SqlError::MAX_TEXT_BYTES)])
 }
 
 impl SqlError {
+    /// A longer message or detail is cut short.
+    pub const MAX_TEXT_BYTES: usize = 8 << 10;
+
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         Self { state, message: shortened(message.into()), detail: None, hint: None, position: None }
     }

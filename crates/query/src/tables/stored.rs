@@ -5,6 +5,7 @@
 //! everyone, and only this node knows when the statement times out or is cancelled.
 
 use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -119,17 +120,19 @@ async fn passing(rows: Vec<Row>, filter: Option<&Expr>) -> SqlResult<Vec<Row>> {
     Ok(passed)
 }
 
+/// A row can be dozens of times larger than its entry, and slow to make. So the statement's memory and time
+/// are looked at for each, and this must not be [`exposed`].
 fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlResult<Vec<Page>> {
     let page = |Window { entries, boundary }| {
-        let rows = entries.iter().map(|entry| decode(&entry.row)).collect::<SqlResult<_>>()?;
-        Ok(Page { rows, boundary })
+        let rows = entries.iter().map(|entry| meter::spend(0).and_then(|()| decode(&entry.row)));
+        Ok(Page { rows: rows.collect::<SqlResult<_>>()?, boundary })
     };
     windows.into_iter().map(page).collect()
 }
 
 /// The shards' client changes what the whole node shares, so a panic in it must not be contained.
-fn exposed(mut pages: Pages<'_>) -> Pages<'_> {
-    poll_fn(move |context| panics::expose(|| pages.poll_unpin(context))).boxed()
+fn exposed<F: Future>(mut call: Pin<&mut F>) -> impl Future<Output = F::Output> {
+    poll_fn(move |context| panics::expose(|| call.as_mut().poll(context)))
 }
 
 fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
@@ -181,7 +184,8 @@ impl Tables for Stored<'_> {
                 return Err(SqlError::refused(BEING_MENDED));
             }
             let ask = async |selection: &Selection| {
-                self.lookup_table(&selection.definition(order), ranges).await
+                let definition = selection.definition(order);
+                exposed(pin!(self.lookup_table(&definition, ranges))).await
             };
             if selection.is_fit_to_send() {
                 let windows = ask(selection).await;
@@ -197,7 +201,7 @@ impl Tables for Stored<'_> {
             }
             Ok(pages)
         };
-        exposed(pages.boxed())
+        pages.boxed()
     }
 
     fn has_index(&self, source: SourceId) -> bool {
@@ -207,10 +211,11 @@ impl Tables for Stored<'_> {
     fn search<'a>(&'a self, _: &Selection, index: &'a Index, ranges: &'a [KeyRange]) -> Pages<'a> {
         let pages = async move {
             let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
-            let windows =
-                self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await?;
-            pages(windows, row::decode)
+            let windows = pin!(async {
+                self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await
+            });
+            pages(exposed(windows).await?, row::decode)
         };
-        exposed(pages.boxed())
+        pages.boxed()
     }
 }

@@ -49,6 +49,24 @@ pub(super) fn read_row(bytes: usize) -> SqlResult<()> {
     meter::make(ROW + bytes)
 }
 
+/// Counts the time of decoding a row of so many stored `bytes`.
+pub(super) fn decode_row(row: &[Value], bytes: usize) -> SqlResult<()> {
+    spend_on_values(row, bytes, 8)
+}
+
+/// Counts the memory of a decoded row that a write keeps, at a step for each byte.
+pub(super) fn hold_row(row: &[Value], bytes: usize) -> SqlResult<()> {
+    spend_on_values(row, bytes, 24)
+}
+
+/// [`read_row`] has paid for an ordinary row. But an array's element may be stored in one byte, and a
+/// column that was added later in none.
+fn spend_on_values(row: &[Value], bytes: usize, steps_each: u64) -> SqlResult<()> {
+    let elements: usize = row.iter().filter_map(Value::as_array).map(<[Value]>::len).sum();
+    let paid = (ROW + bytes) as u64 * STEPS_PER_BYTE;
+    meter::spend((steps_each * (row.len() + elements) as u64).saturating_sub(paid))
+}
+
 /// What is left for the writes of an entry.
 pub(super) struct Allowance {
     reserve: u64,

@@ -9,7 +9,7 @@ use tributary_schema::{Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
-use super::allowance::{Allowance, ROW, read_row};
+use super::allowance::{Allowance, ROW, decode_row, hold_row, read_row};
 use super::edits::{Edits, Wipe};
 use super::layout::{BucketId, Layout, corrupt};
 use super::reader::Shared;
@@ -18,6 +18,8 @@ use crate::{Expect, Failure, OnDuplicate, Op, Reply, Verb, WriteResult};
 
 /// For this many inserts under one shard key, one seek is cheaper than a lookup for each.
 const LONG_RUN: usize = 4;
+/// How much of each value an error shows.
+const SHOWN_BYTES: usize = 64;
 
 /// Why an op did not finish.
 enum Stop {
@@ -278,10 +280,13 @@ impl Run<'_, '_> {
             meter::spend(0)?;
             rows.into_iter().flatten().collect()
         };
-        let mut matches = Vec::new();
+        let (mut matches, is_held) = (Vec::new(), rows.len() > 1 || self.shows_rows());
         for (key, stored) in rows {
             let found = self.found(key, stored)?;
             if passes(filter, &found.row)? {
+                if is_held {
+                    hold_row(&found.row, found.stored.len())?;
+                }
                 matches.push(found);
             }
         }
@@ -298,6 +303,7 @@ impl Run<'_, '_> {
         // These count as if they were stored, since a reply holds a copy for each row.
         meter::make(added.clone().map(|column| column.missing.weight()).sum())?;
         row.extend(added.map(|column| column.missing.clone()));
+        decode_row(&row, stored.len())?;
         Ok(Found { key, stored, row })
     }
 
@@ -322,9 +328,13 @@ impl Run<'_, '_> {
 
     fn count(&mut self, row: &Row) {
         self.reply.count += 1;
-        if self.op.returning || matches!(self.op.expect, Some(Expect::Rows(_))) {
+        if self.shows_rows() {
             self.reply.rows.push(row.clone());
         }
+    }
+
+    fn shows_rows(&self) -> bool {
+        self.op.returning || matches!(self.op.expect, Some(Expect::Rows(_)))
     }
 
     fn stored_key<'v>(&self, values: impl IntoIterator<Item = &'v Value>) -> OpResult<Bytes> {
@@ -407,12 +417,36 @@ pub fn duplicate(table: &Table, row: &Row) -> SqlError {
         .with_detail(format!("Key ({})=({values}) already exists.", names.join(", ")))
 }
 
-/// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does.
+/// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does. Nothing
+/// meters this, and the row may hold one huge value in every column. So only what is shown is printed.
 fn show(table: &Table, row: &Row, columns: impl Iterator<Item = usize>) -> String {
-    let text = |column: usize| match wire::to_text(&row[column], table.columns[column].ty) {
-        Some(text) if text.len() > 64 => format!("{}...", &text[..text.floor_char_boundary(64)]),
+    let text = |column: usize| match wire::to_text(&start(&row[column]), table.columns[column].ty) {
+        Some(text) if text.len() > SHOWN_BYTES => {
+            format!("{}...", &text[..text.floor_char_boundary(SHOWN_BYTES)])
+        }
         Some(text) => text,
         None => "null".to_owned(),
     };
-    columns.map(text).collect::<Vec<_>>().join(", ")
+    let mut length = 0;
+    let has_room = |text: &String| {
+        let before = length;
+        length += text.len();
+        before <= SqlError::MAX_TEXT_BYTES
+    };
+    columns.map(text).take_while(has_room).collect::<Vec<_>>().join(", ")
+}
+
+/// Enough of a value to print more than [`SHOWN_BYTES`] of it. A long number has no such part.
+fn start(value: &Value) -> Value {
+    /// Of a number of some hundred digits.
+    const NUMBER_WEIGHT: usize = 256;
+    match value {
+        Value::Text(text) | Value::Padded(text) => {
+            text[..text.floor_char_boundary(2 * SHOWN_BYTES)].into()
+        }
+        Value::Bytes(bytes) => Value::Bytes(bytes[..bytes.len().min(2 * SHOWN_BYTES)].into()),
+        Value::Numeric(_) if value.weight() > NUMBER_WEIGHT => "...".into(),
+        Value::Array(elements) => Value::array(elements.iter().take(SHOWN_BYTES / 2).map(start)),
+        _ => value.clone(),
+    }
 }

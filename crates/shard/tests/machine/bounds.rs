@@ -9,7 +9,7 @@ use tributary_epoch::{
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::MemoryStore;
-use tributary_value::{Comparison, Expr, Row, SqlState, Value, key, row};
+use tributary_value::{Comparison, Expr, Row, SqlState, Value, key, meter, row};
 
 use crate::fixture::*;
 
@@ -356,4 +356,43 @@ fn what_an_added_column_gives_older_rows_counts_as_read() {
     let delete = Op::new(&votes, Verb::Delete { key: ints(&[7]), filter: None });
     let result = replica.write(vec![Op { returning: true, ..delete }]);
     assert_eq!(state(&result), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}
+
+/// Printing every copy whole would take minutes.
+#[test]
+fn the_error_for_a_broken_constraint_prints_only_what_it_shows() {
+    let mut wide = table(1, 1, 1600);
+    wide.columns[2].not_null = true;
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&wide), &[]));
+    replica.write(vec![insert(&wide, &[1; 1600])]).unwrap();
+    let long_number = Value::Numeric("7".repeat(5000).parse().unwrap());
+    // Each of these floats counts a thousand steps when it is printed.
+    let floats = Value::array(vec![Value::float(1e23); 1000]);
+    for (value, shown) in [(long_number, "(1, ..., null, ..., "), (floats, "(1, {9.9999999")] {
+        replica.write(vec![update(&wide, 1, None, vec![(1, Expr::Const(value))])]).unwrap();
+        let copies = (3..1600).map(|column| (column, Expr::Column(1)));
+        let broken = update(&wide, 1, None, copies.chain([(2, Expr::NULL)]).collect());
+        let before = meter::taken();
+        let Err(Failure::Error { error, .. }) = replica.write(vec![broken]) else { panic!() };
+        assert!(meter::taken() - before < 10_000_000);
+        assert_eq!(error.state, SqlState::NOT_NULL_VIOLATION);
+        assert!(error.detail.unwrap().contains(shown));
+    }
+}
+
+#[test]
+fn a_write_cannot_hold_gigabytes_of_rows_that_are_stored_in_far_less() {
+    let (narrow, wide) = (table(1, 2, 2), table(1, 2, 1600));
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&narrow), &[]));
+    replica.write((0..MANY).map(|id| insert(&narrow, &[7, id])).collect()).unwrap();
+    let widened = Catalog { version: 2, ..catalog(std::slice::from_ref(&wide), &[]) };
+    replica.commit(Command::Catalog(Arc::new(widened)));
+    let limit = Some(SqlState::PROGRAM_LIMIT_EXCEEDED);
+    let search = Op::new(&wide, Verb::Read { key: ints(&[7]), filter: None });
+    assert_eq!(state(&replica.write(vec![search])), limit);
+
+    let delete = |id| Op::new(&wide, Verb::Delete { key: ints(&[7, id]), filter: None });
+    let returning = (0..MANY).map(|id| Op { returning: true, ..delete(id) });
+    assert_eq!(state(&replica.write(returning.collect())), limit);
+    assert_eq!(state(&replica.write((0..MANY).map(delete).collect())), None);
 }

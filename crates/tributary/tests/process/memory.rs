@@ -205,3 +205,28 @@ fn a_cache_is_read_when_others_have_taken_the_reserve_too() {
     let opened = (0..200).take_while(opens).count();
     assert!((1..50).contains(&opened), "{opened}");
 }
+
+/// Each array is stored in 2 MB, and takes 48.
+#[test]
+fn the_rows_of_one_lookup_are_counted_as_they_are_decoded() {
+    let (_cluster, mut client) = node();
+    run(&mut client, "CREATE TABLE a (k int, id int, flags bool[], PRIMARY KEY (k, id))");
+    run(&mut client, "SET statement_timeout = '60s'");
+    let flags = "string_to_array(repeat('t', 2000000), NULL)::bool[]";
+    run(&mut client, &format!("INSERT INTO a VALUES (1, 0, {flags})"));
+    for id in 1..40 {
+        run(
+            &mut client,
+            &format!("INSERT INTO a SELECT k, {id}, flags FROM a WHERE (k, id) = (1, 0)"),
+        );
+    }
+    assert_eq!(error(&mut client, "SELECT sum(cardinality(flags)) FROM a WHERE k = 1"), "53200");
+}
+
+#[test]
+fn a_password_is_too_short_to_take_much_time_or_memory() {
+    let (_cluster, mut client) = node();
+    let role = |length| format!("CREATE ROLE r PASSWORD '{}'", "\u{fdfa}".repeat(length));
+    assert_eq!(error(&mut client, &role(100_000)), "54000");
+    run(&mut client, &role(1000));
+}
