@@ -68,6 +68,8 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - On an overloaded node, [clients that have just joined](bugs/x13-a-crash-churned-the-survivors.md) wait up to four times as long as they did, if they are the most. A busy worker keeps to its share of the cores:
   beside two programs that never sleep, a p99 rose from 1.4–3.2 ms to 4.7–5.3, and a fifth fewer costly statements finished.
 - A read that [a rebuild overtakes](bugs/x55-reads-under-way-got-40001.md) is tried for two seconds before it gets `40001`.
+- A new primary key or `UNIQUE` value [may take 256 KiB](bugs/x91-long-keys-stayed-in-memory.md), and a password [16 KiB](bugs/a-long-password-escaped-every-limit.md). Thousands of [signs in a row](bugs/a-run-of-symbols-held-the-scanner.md) are refused.
+  So is a write or a lookup whose rows [take over a gigabyte once they are decoded](bugs/rows-grew-when-they-were-decoded.md).
 - DDL and `COPY` [obey a `statement_timeout`](bugs/ddl-and-copy-ignored-the-timeout.md) that the client has set. A backup that cannot succeed [takes minutes to say so](bugs/backups-failed-in-storms.md).
 - A `TRUNCATE` [first reads up to 32 MiB on each shard](bugs/x55-a-truncate-took-a-caches-keys.md), which takes no other write meanwhile.
 - A read that is refused for overload [is so a round trip later](bugs/a-key-was-refused-while-another-node-had-it.md), once the other nodes have been asked for its key.

@@ -18,7 +18,7 @@ use crate::ambient::{Ambience, Tape, clock};
 use crate::engine::{Attempts, is_outdated, serialization_failure};
 use crate::exec::fetch;
 use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key, guard};
-use crate::write::{Link, Target};
+use crate::write::{Link, Target, check_key};
 use crate::{Context, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
@@ -241,6 +241,9 @@ impl<'a> Builder<'a> {
                 }
                 self.duplicate.get_or_init(|| duplicated(claims, &claim));
             } else if holder.is_none() {
+                if !self.is_mending {
+                    check_key(claims, &claim)?;
+                }
                 let insert = Verb::Insert { row: claim, on_duplicate: OnDuplicate::Fail };
                 ops.extend([claimed.pin(&row), Op::new(claims, insert)]);
             }

@@ -119,7 +119,9 @@ impl Loader {
         for (line, row) in rows {
             let shard = self.sharded.then(|| membership.shard_of(key::shard_hash(&row[shard_key])));
             let (batch, bytes) = (self.open.entry(shard).or_default(), row_size(&row));
-            self.target.insert(row, OnDuplicate::Fail, false, &mut batch.ops);
+            self.target
+                .insert(row, OnDuplicate::Fail, false, &mut batch.ops)
+                .map_err(|error| Fault { line: Some(line), ..error.into() })?;
             batch.lines.resize(batch.ops.len(), line);
             (batch.rows, batch.bytes) = (batch.rows + 1, batch.bytes + bytes);
             self.buffered += bytes;

@@ -24,7 +24,7 @@ use crate::digest::Digester;
 use crate::engine::{is_outdated, serialization_failure};
 use crate::locks::{Cut, forbid_references};
 use crate::tables::{Edit, Overlaid, Selection, Stored, Tables, encoded_key};
-use crate::write::{Draft, Target, delete_all};
+use crate::write::{Draft, Target, check_key, delete_all};
 use crate::{Context, Outcome};
 
 /// How an attempt to commit together with a change of the catalog ended, if not with an error.
@@ -163,6 +163,7 @@ impl Transaction {
             (context.epoch, Draft::default(), BTreeSet::new());
         while let Some(rows) = scan.try_next().await? {
             let rows: Vec<Row> = rows.iter().filter_map(|row| target.claim(unique, row)).collect();
+            rows.iter().try_for_each(|claim| check_key(claims, claim))?;
             if self.snapshot.is_none() {
                 for rows in rows.chunks(BATCH_ROWS) {
                     epoch = epoch.max(self.store_claims(claims, rows).await?);

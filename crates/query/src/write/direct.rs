@@ -94,7 +94,7 @@ impl RowWrite {
                 size = size.plus(Size::new(1, row_size(&row)))?;
                 let on_duplicate = on_duplicate(on_conflict.as_ref(), params, statement)?;
                 let first_claim = ops.ops.len() + 1;
-                self.target.insert(row, on_duplicate, returning, &mut ops.ops);
+                self.target.insert(row, on_duplicate, returning, &mut ops.ops)?;
                 ops.claims.extend(first_claim..ops.ops.len());
                 Size::check(ops.ops.len())?;
             }

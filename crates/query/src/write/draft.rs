@@ -20,7 +20,9 @@ use tributary_value::{
 use super::direct::{on_duplicate, resolve_reached, resolve_set};
 use super::enforce::{Changes, Enforcer, Views};
 use super::link::rows_having;
-use super::{Affected, Kind, PreparedWrite, RowWrite, Size, Target, delete_all, with_claims};
+use super::{
+    Affected, Kind, PreparedWrite, RowWrite, Size, Target, check_key, delete_all, with_claims,
+};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
 use crate::locks::{Cause, RowLocks};
@@ -367,6 +369,7 @@ impl<'a> Writer<'a> {
         for arrival in arrivals {
             let (taken, Arrival { table, row }) = (self.occupant(&arrival).is_some(), arrival);
             check_constraints(table, &row)?;
+            check_key(table, &row)?;
             if taken {
                 return Err(duplicate(table, &row));
             }
@@ -667,7 +670,7 @@ impl<'a> Writer<'a> {
     ) -> SqlResult<Option<Row>> {
         let on_duplicate = on_duplicate(Some(on_conflict), self.params, self.statement)?;
         let new = match (&old, &on_duplicate) {
-            (None, _) => Some(row.clone()),
+            (None, _) => check_key(self.table(), &row).map(|()| Some(row.clone()))?,
             (Some(old), OnDuplicate::Update(upsert)) => {
                 let RowChange { filter, set, .. } = upserted(old, &row, Upsert::clone(upsert));
                 let applies = filter.map_or(Ok(true), |f| f.holds(old, &Scope::default()))?;

@@ -32,12 +32,14 @@ use tributary_value::{
 use crate::exec::Statement;
 use crate::plan::{self, fixed_value};
 use crate::scalar::{conjuncts, pick, row_size};
-use crate::tables::table_of;
+use crate::tables::{encoded_key, table_of};
 
 /// The most ops, and about the most bytes of rows, in one write.
 const MAX_OPS: usize = 250_000;
 /// Room for the largest row and more. Every replica holds a write whole, in one entry of its log.
 const MAX_BYTES: usize = 96 << 20;
+/// For a new row's key, once it is encoded. The store keeps whole keys in memory, for each of its files.
+const MAX_KEY_BYTES: usize = 256 << 10;
 /// What a `RETURNING` that cannot be refused may add to each row.
 const MOST_ADDED_BYTES: usize = 1 << 10;
 
@@ -236,14 +238,26 @@ impl Target {
     }
 
     /// Appends the ops that insert `row`, and then its claims.
-    pub fn insert(&self, row: Row, on_duplicate: OnDuplicate, returning: bool, ops: &mut Vec<Op>) {
+    pub fn insert(
+        &self,
+        row: Row,
+        on_duplicate: OnDuplicate,
+        returning: bool,
+        ops: &mut Vec<Op>,
+    ) -> SqlResult<()> {
+        check_key(&self.table, &row)?;
         let claim = |(unique, claims): (_, &Arc<Table>)| {
             let row = self.claim(unique, &row)?;
-            Some(Op::new(claims, Verb::Insert { row, on_duplicate: OnDuplicate::Fail }))
+            let on_duplicate = OnDuplicate::Fail;
+            Some(
+                check_key(claims, &row)
+                    .map(|()| Op::new(claims, Verb::Insert { row, on_duplicate })),
+            )
         };
-        let claims: Vec<Op> = self.uniques().filter_map(claim).collect();
+        let claims: Vec<Op> = self.uniques().filter_map(claim).collect::<SqlResult<_>>()?;
         ops.push(Op { returning, ..Op::new(&self.table, Verb::Insert { row, on_duplicate }) });
         ops.extend(claims);
+        Ok(())
     }
 
     /// Whether changing `column` moves a row, a claim or a reference.
@@ -481,6 +495,19 @@ impl RowWrite {
         let key = statement.eval_all(key, &[], &Scope::new(params))?;
         Ok(Some(key).filter(|key| !key.iter().any(Value::is_null)))
     }
+}
+
+/// Fails if a new row or claim has too long a key. The shards do not check this, so one that an earlier
+/// release stored can still be changed, deleted and restored.
+pub(crate) fn check_key(table: &Table, row: &[Value]) -> SqlResult<()> {
+    // Escapes can make a key twice its weight.
+    let weight: usize = table.key.iter().map(|column| row[*column].weight()).sum();
+    if weight < MAX_KEY_BYTES / 4 || encoded_key(table, row).len() <= MAX_KEY_BYTES {
+        return Ok(());
+    }
+    let (name, most) = (&table.key_name, MAX_KEY_BYTES >> 10);
+    let message = format!("index row size exceeds the maximum of {most} KiB for index \"{name}\"");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 /// About how much larger the value of a total expression can be than the columns that it reads.

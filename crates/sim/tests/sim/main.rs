@@ -17,6 +17,7 @@ mod histories;
 mod leftovers;
 mod lists;
 mod loads;
+mod long_keys;
 mod losses;
 mod majorities;
 mod mirrors;
