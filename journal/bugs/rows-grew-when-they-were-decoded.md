@@ -13,4 +13,4 @@ for each (`query/src/tables/stored.rs`).
 `the_rows_of_one_lookup_are_counted_as_they_are_decoded`.
 
 **Cost.** A write that would keep over about a gigabyte of decoded rows on a shard gets `54000`, and such a lookup `53200`. Rows with large arrays, or dozens of mostly null columns, count more steps.
-So stop the nodes cleanly for an upgrade just after such a write: a replica that replayed it could refuse what another had applied.
+Writes and prepares have [new tags](new-prices-refused-a-logged-write.md) in the log for that.

@@ -321,8 +321,10 @@ pub struct Mend {
 /// What a shard's log holds. An entry may have several, but a prepare or a split has one to itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    Write(Vec<Request>),
-    Prepare(Prepare),
+    /// [`Command::Write`] in the log of a release that counted its work otherwise.
+    EarlierWrite(Vec<Request>),
+    /// And its [`Command::Prepare`].
+    EarlierPrepare(Prepare),
     /// Votes against a transaction, unless the shard has voted.
     Refuse(Transaction),
     /// What epochs have decided. Repeats are harmless.
@@ -362,6 +364,8 @@ pub enum Command {
         after: u64,
         delta: Arc<Delta>,
     },
+    Write(Vec<Request>),
+    Prepare(Prepare),
 }
 
 /// The result of a [`Command`].

@@ -10,7 +10,7 @@ use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 
-use super::allowance::{Allowance, Effort};
+use super::allowance::{Allowance, Effort, Prices};
 use super::derive;
 use super::edits::{Edit, Edited, Edits, HotRows};
 use super::lapse::{Following, Missed};
@@ -60,6 +60,7 @@ impl<'a> Applier<'a> {
     }
 
     pub fn run(mut self, commands: Vec<Command>) -> Result<Vec<Applied>> {
+        let commands: Vec<_> = commands.into_iter().map(|it| self.up_to_date(it)).collect();
         let alone = commands.len() == 1;
         let mut replies = Vec::with_capacity(commands.len());
         let mut commands = commands.into_iter().peekable();
@@ -91,6 +92,17 @@ impl<'a> Applier<'a> {
         Ok(replies)
     }
 
+    /// One leader makes all of an entry, so its writes have the same prices.
+    fn up_to_date(&mut self, command: Command) -> Command {
+        let command = match command {
+            Command::EarlierWrite(requests) => Command::Write(requests),
+            Command::EarlierPrepare(prepare) => Command::Prepare(prepare),
+            other => return other,
+        };
+        self.allowance.prices = Prices::Earlier;
+        command
+    }
+
     fn housekeep(&mut self, command: Command) -> Result<()> {
         if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
             self.allow_untold();
@@ -110,7 +122,9 @@ impl<'a> Applier<'a> {
                 self.trim_log(log)
             }
             Command::Write(_)
+            | Command::EarlierWrite(_)
             | Command::Prepare(_)
+            | Command::EarlierPrepare(_)
             | Command::Refuse(_)
             | Command::Split(_)
             | Command::Cede(_) => {

@@ -380,13 +380,19 @@ fn the_error_for_a_broken_constraint_prints_only_what_it_shows() {
     }
 }
 
-#[test]
-fn a_write_cannot_hold_gigabytes_of_rows_that_are_stored_in_far_less() {
+/// Rows of two columns under the key 7, in a table that has come to have 1,600.
+fn widened() -> (Replica, Table) {
     let (narrow, wide) = (table(1, 2, 2), table(1, 2, 1600));
     let mut replica = Replica::with(&catalog(std::slice::from_ref(&narrow), &[]));
     replica.write((0..MANY).map(|id| insert(&narrow, &[7, id])).collect()).unwrap();
     let widened = Catalog { version: 2, ..catalog(std::slice::from_ref(&wide), &[]) };
     replica.commit(Command::Catalog(Arc::new(widened)));
+    (replica, wide)
+}
+
+#[test]
+fn a_write_cannot_hold_gigabytes_of_rows_that_are_stored_in_far_less() {
+    let (mut replica, wide) = widened();
     let limit = Some(SqlState::PROGRAM_LIMIT_EXCEEDED);
     let search = Op::new(&wide, Verb::Read { key: ints(&[7]), filter: None });
     assert_eq!(state(&replica.write(vec![search])), limit);
@@ -395,4 +401,33 @@ fn a_write_cannot_hold_gigabytes_of_rows_that_are_stored_in_far_less() {
     let returning = (0..MANY).map(|id| Op { returning: true, ..delete(id) });
     assert_eq!(state(&replica.write(returning.collect())), limit);
     assert_eq!(state(&replica.write((0..MANY).map(delete).collect())), None);
+}
+
+/// A client has been told what they did, and another replica may have applied them before the upgrade.
+#[test]
+fn the_writes_of_an_earlier_release_are_counted_as_they_were() {
+    let logged = |stored: Vec<u8>| postcard::from_bytes::<Command>(&stored).unwrap();
+    let write = |replica: &mut Replica, ops| {
+        let requests = vec![request(0, replica.last().0, vec![ops])];
+        let applied = replica.commit(logged(postcard::to_stdvec(&(0_u8, requests)).unwrap()));
+        let Applied::Written { mut results, .. } = applied else { panic!() };
+        results.remove(0).remove(0)
+    };
+    let (mut replica, wide) = widened();
+    let search = Op::new(&wide, Verb::Read { key: ints(&[7]), filter: Some(Expr::FALSE) });
+    let searches = vec![search; 3];
+    assert_eq!(state(&replica.write(searches.clone())), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    assert_eq!(state(&write(&mut replica, searches.clone())), None);
+
+    // Each of these floats counts a thousand steps when it is printed.
+    let mut row = ints(&[8; 1600]);
+    row[1] = Value::array(vec![Value::float(1e23); 1000]);
+    let insert = Op::new(&wide, Verb::Insert { row, on_duplicate: OnDuplicate::Fail });
+    let before = meter::taken();
+    assert_eq!(state(&write(&mut replica, vec![insert; 2])), Some(SqlState::UNIQUE_VIOLATION));
+    assert!(meter::taken() - before > 1_000_000);
+
+    let prepare = Prepare { transaction: transaction(1), last_try: true, ops: searches };
+    let vote = replica.commit(logged(postcard::to_stdvec(&(1_u8, prepare)).unwrap()));
+    assert!(matches!(vote, Applied::Voted { result: Ok(_), .. }), "{vote:?}");
 }
