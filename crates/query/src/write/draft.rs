@@ -369,7 +369,10 @@ impl<'a> Writer<'a> {
         for arrival in arrivals {
             let (taken, Arrival { table, row }) = (self.occupant(&arrival).is_some(), arrival);
             check_constraints(table, &row)?;
-            check_key(table, &row)?;
+            match check_key(table, &row) {
+                Err(_) if self.has_released(table, &row) => {}
+                checked => checked?,
+            }
             if taken {
                 return Err(duplicate(table, &row));
             }
@@ -556,6 +559,13 @@ impl<'a> Writer<'a> {
         }
         self.edit(claims, key::encode(&key), None, false);
         self.draft.ops.push(Op::new(claims, Verb::Delete { key, filter }));
+    }
+
+    /// Whether this statement has given up a claim to the same values, as when their row moves.
+    fn has_released(&self, claims: &Table, claim: &Row) -> bool {
+        let values = pick(claim, &claims.key);
+        let mut ops = self.draft.ops.iter().filter(|op| op.table == claims.id);
+        ops.any(|op| matches!(&op.verb, Verb::Delete { key, .. } if *key == values))
     }
 
     /// Keeps each vacated value taken if another row has it. No row can come to have it meanwhile, so one

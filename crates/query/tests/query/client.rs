@@ -13,6 +13,7 @@ use tributary_query::{
 };
 use tributary_schema::{Catalog, Field};
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
+use tributary_shard::{OnDuplicate, Op, Verb};
 use tributary_sql::{Control, Ddl, Statement, Task};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, Value, wire};
 
@@ -120,6 +121,17 @@ impl Client {
     /// The SQLSTATE of a statement that must fail.
     pub async fn fails(&mut self, sql: &str) -> String {
         self.run(sql).await.expect_err(sql).state.to_string()
+    }
+
+    /// Gives the shards a row for each table, in the order of their ids, past the engine's checks.
+    pub async fn store(&mut self, rows: Vec<Row>) {
+        let catalog = self.catch_up().await;
+        let insert = |row| Verb::Insert { row, on_duplicate: OnDuplicate::Fail };
+        let ops = catalog.tables.values().zip(rows).map(|(table, row)| Op::new(table, insert(row)));
+        let deadline = Instant::now() + Duration::from_secs(5);
+        let written = self.node.shards.write(&catalog, ops.collect(), deadline).await;
+        written.result.unwrap();
+        self.epoch = self.node.shards.visible(written.commit.unwrap()).await;
     }
 
     pub fn retries(&self) -> f64 {

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
+use tributary_value::Value;
 
 use crate::client::Database;
 
@@ -40,6 +41,20 @@ async fn errors_name_their_constraints() {
         }
         assert_eq!(client.ok("SELECT * FROM t ORDER BY id").await, ["1|p|1", "2|q|1"]);
     }
+}
+
+/// An earlier release had no limit on the length of such a value.
+#[tokio::test(start_paused = true)]
+async fn a_row_that_has_a_very_long_unique_value_can_still_be_changed() {
+    let database =
+        Database::start(0, "CREATE TABLE t (id int PRIMARY KEY, v text UNIQUE, n int)").await;
+    let mut client = database.connect(0);
+    let (id, long) = (Value::Int(1), Value::from("x".repeat(300_000).as_str()));
+    client.store(vec![vec![id.clone(), long.clone(), Value::Null], vec![long, id]]).await;
+    client.ok("UPDATE t SET n = 1; UPDATE t SET id = 2; BEGIN; UPDATE t SET id = 3; COMMIT").await;
+    assert_eq!(client.ok("SELECT id, n FROM t WHERE v = repeat('x', 300000)").await, ["3|1"]);
+    assert_eq!(client.fails("UPDATE t SET v = v || 'y'").await, "54000");
+    assert_eq!(client.run("DELETE FROM t").await.unwrap().count, 1);
 }
 
 #[tokio::test(start_paused = true)]
