@@ -20,7 +20,9 @@ use tributary_value::{
 use super::direct::{on_duplicate, resolve_reached, resolve_set};
 use super::enforce::{Changes, Enforcer, Views};
 use super::link::rows_having;
-use super::{Affected, Kind, PreparedWrite, RowWrite, Size, Target, delete_all, with_claims};
+use super::{
+    Affected, Kind, PreparedWrite, RowWrite, Size, Target, check_key, delete_all, with_claims,
+};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, fetch};
 use crate::locks::{Cause, RowLocks};
@@ -379,6 +381,10 @@ impl<'a> Writer<'a> {
         for arrival in arrivals {
             let (taken, Arrival { table, row }) = (self.occupant(&arrival).is_some(), arrival);
             check_constraints(table, &row)?;
+            match check_key(table, &row) {
+                Err(_) if self.has_released(table, &row) => {}
+                checked => checked?,
+            }
             if taken {
                 return Err(duplicate(table, &row));
             }
@@ -567,6 +573,13 @@ impl<'a> Writer<'a> {
         self.draft.ops.push(Op::new(claims, Verb::Delete { key, filter }));
     }
 
+    /// Whether this statement has given up a claim to the same values, as when their row moves.
+    fn has_released(&self, claims: &Table, claim: &Row) -> bool {
+        let values = pick(claim, &claims.key);
+        let mut ops = self.draft.ops.iter().filter(|op| op.table == claims.id);
+        ops.any(|op| matches!(&op.verb, Verb::Delete { key, .. } if *key == values))
+    }
+
     /// Keeps each vacated value taken if another row has it. No row can come to have it meanwhile, so one
     /// search is enough. The heir is pinned, and its claim is written unless a third row has that.
     async fn pass_claims_on(&mut self) -> SqlResult<()> {
@@ -679,7 +692,7 @@ impl<'a> Writer<'a> {
     ) -> SqlResult<Option<Row>> {
         let on_duplicate = on_duplicate(Some(on_conflict), self.params, self.statement)?;
         let new = match (&old, &on_duplicate) {
-            (None, _) => Some(row.clone()),
+            (None, _) => check_key(self.table(), &row).map(|()| Some(row.clone()))?,
             (Some(old), OnDuplicate::Update(upsert)) => {
                 let RowChange { filter, set, .. } = upserted(old, &row, Upsert::clone(upsert));
                 let applies = filter.map_or(Ok(true), |f| f.holds(old, &Scope::default()))?;
