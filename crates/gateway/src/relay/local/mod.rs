@@ -1,0 +1,226 @@
+//! Answering a batch without PostgreSQL.
+//!
+//! It is all or nothing. The messages are run in turn, and if any cannot be answered exactly, the
+//! output is taken back and the whole batch is relayed. So every error is PostgreSQL's own.
+//!
+//! Invariant: an answer is given only if, under one version of the catalog, the session was vetted,
+//! the query was routed and the cache was read.
+
+mod messages;
+mod read;
+mod readiness;
+mod routing;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tributary_value::{SqlError, Value, Zone};
+
+use self::messages::Portal;
+use self::readiness::Efforts;
+use super::conversation::Statement;
+use super::routes::Route;
+use super::vet::Vetted;
+use super::{Client, Ended, RelayedSession};
+use crate::codec::{Subject, messages};
+use crate::session::Name;
+
+type Params = SmallVec<[Value; 4]>;
+
+/// What a session needs to be answered here.
+#[derive(Default)]
+pub struct Reader {
+    pub vetted: Option<Vetted>,
+    /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
+    /// session's role or settings, and nothing in the statement or its reply need show it.
+    is_distrusted: bool,
+    /// Whether the vetting was too old when this batch last began.
+    has_lapsed: bool,
+    /// Whether a statement since has looked as if it changed the session.
+    is_altered: bool,
+    portal: Option<Portal>,
+    /// After an error in a statement of ours, until `Sync`.
+    is_skipping: bool,
+    /// The last query that was found to have no cache.
+    missed: Option<Arc<Route>>,
+    /// Texts of this batch that are in another encoding, each with what it says.
+    pub decoded: Vec<(Vec<u8>, String)>,
+}
+
+impl Reader {
+    pub fn is_vetted(&self) -> bool {
+        self.vetted.is_some() && !self.is_distrusted
+    }
+
+    pub fn distrust(&mut self, is_altered: bool) {
+        self.is_distrusted = true;
+        self.is_altered |= is_altered;
+    }
+
+    pub fn is_monotonic(&self) -> bool {
+        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.is_monotonic)
+    }
+
+    fn may_have_timeout(&self) -> bool {
+        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.has_timeout)
+    }
+
+    pub fn close_portal(&mut self) {
+        self.portal = None;
+    }
+
+    pub fn take_missed(&mut self) -> Option<Arc<Route>> {
+        self.missed.take()
+    }
+
+    fn zone(&self) -> Option<&Zone> {
+        self.vetted.as_ref()?.zone.as_ref()
+    }
+}
+
+/// Why a batch is not answered.
+pub enum Stop {
+    RelayedSession,
+    Unvetted,
+    /// It has yet to be vetted for these.
+    Zones(Vec<Zone>),
+    /// This text has yet to be converted from the session's encoding.
+    Undecoded(Vec<u8>),
+    /// The caches are late, or have refused a fill.
+    Unready,
+    /// While it waited for them.
+    Cancelled(SqlError),
+    /// In one of Tributary's own statements.
+    Failed(SqlError),
+    Ended,
+}
+
+pub type Attempt<T> = Result<T, Stop>;
+
+impl From<Ended> for Stop {
+    fn from(Ended: Ended) -> Stop {
+        Stop::Ended
+    }
+}
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Stop {
+        Stop::Failed(error)
+    }
+}
+
+trait OrRelay<T> {
+    fn or_relay(self) -> Attempt<T>;
+}
+
+impl<T> OrRelay<T> for Option<T> {
+    fn or_relay(self) -> Attempt<T> {
+        self.ok_or(Stop::RelayedSession)
+    }
+}
+
+impl<T> OrRelay<T> for Result<T, SqlError> {
+    fn or_relay(self) -> Attempt<T> {
+        self.map_err(|_| Stop::RelayedSession)
+    }
+}
+
+fn require(condition: bool) -> Attempt<()> {
+    condition.then_some(()).or_relay()
+}
+
+/// What a batch has done, which is kept only if all of it is answered.
+struct Draft {
+    parsed: SmallVec<[(Name, Statement); 1]>,
+    begin: Option<Bytes>,
+    reads: u64,
+    has_own: bool,
+    /// A statement of ours has run, so it is too late to relay the batch.
+    is_final: bool,
+}
+
+impl Draft {
+    fn new(begin: Option<Bytes>) -> Draft {
+        Draft { parsed: SmallVec::new(), begin, reads: 0, has_own: false, is_final: false }
+    }
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// Returns false, having sent nothing, if the batch is for PostgreSQL. That must be idle.
+    pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<bool, Ended> {
+        self.reader.missed = None;
+        self.reader.decoded.clear();
+        if self.following.is_none() {
+            return Ok(false);
+        }
+        let mut efforts = Efforts::default();
+        self.canceller.clear();
+        loop {
+            let (freshness, vetted) = (self.freshness(), self.reader.vetted.as_ref());
+            self.reader.has_lapsed = vetted.is_some_and(|it| freshness.has_lapsed(it.asked));
+            let (start, mut draft) =
+                (self.out.0.len(), Draft::new(self.talk.withheld_begin.clone()));
+            let error = match self.run_batch(batch, &mut draft).await {
+                Ok(()) => None,
+                Err(Stop::Ended) => {
+                    self.out.take_back(start);
+                    return Err(Ended);
+                }
+                Err(Stop::Failed(error)) => Some(error),
+                Err(_) if draft.is_final => Some(SqlError::unsupported(
+                    "one of Tributary's statements in a batch with others",
+                )),
+                Err(stop) => {
+                    self.out.take_back(start);
+                    let remedied = match stop {
+                        Stop::RelayedSession => Err(stop),
+                        stop => Box::pin(self.remedy(stop, &mut efforts)).await,
+                    };
+                    // PostgreSQL has ignored a cancellation that came while the batch was held here.
+                    match (remedied, self.canceller.check_is_not_cancelled()) {
+                        (Err(Stop::Ended), _) => return Err(Ended),
+                        (Err(Stop::Cancelled(error)), _) | (_, Err(error)) => {
+                            Box::pin(self.fail_block()).await?;
+                            draft = Draft::new(None);
+                            Some(error)
+                        }
+                        (Ok(()), _) => continue,
+                        (Err(_), _) => return Ok(false),
+                    }
+                }
+            };
+            let (start, must_encode) = (self.out.0.len(), error.is_some());
+            self.conclude(batch, draft, error);
+            if must_encode {
+                Box::pin(self.encode_diagnostics(start)).await?;
+            }
+            return Ok(true);
+        }
+    }
+
+    fn conclude(&mut self, batch: &[u8], draft: Draft, error: Option<SqlError>) {
+        self.spill = None;
+        for (name, statement) in draft.parsed {
+            self.talk.withhold(&name, statement);
+        }
+        self.talk.withheld_begin = draft.begin;
+        self.shared().relaying.cached_reads.add(draft.reads);
+        if let Some(error) = &error {
+            self.out.error(error, &Subject::default());
+            self.reader.is_skipping = true;
+        }
+        let last = messages(batch).last().map_or(b'H', |message| message[0]);
+        if last == b'Q' && self.reader.is_skipping && error.is_none() {
+            return;
+        }
+        if last == b'Q' {
+            self.talk.forget(b"");
+        }
+        if last != b'H' {
+            self.reader.portal.take_if(|_| last == b'Q' || self.talk.status() == b'I');
+            self.reader.is_skipping = false;
+            self.ready(error.is_some());
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Reading a cache for a relayed session.
+//!
+//! Invariant: the answer shows all that the session may have seen, and is of an epoch that the route's
+//! catalog describes.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use tributary_value::wire::Format;
+use tributary_value::{Scope, Value};
+use tributary_view::{At, Formats, Request};
+
+use super::{Attempt, OrRelay, Stop, require};
+use crate::relay::routes::{Cached, Route};
+use crate::relay::{Client, RelayedSession};
+
+/// A miss that takes longer is left to PostgreSQL.
+const MISS_PATIENCE: Duration = Duration::from_secs(2);
+/// A read would rather go upstream than wait longer for a barrier, if there is room there.
+const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// Appends the rows of a route that was permitted, and returns how many there are.
+    pub(super) async fn read(
+        &mut self,
+        route: &Route,
+        params: &[Value],
+        formats: &[Format],
+    ) -> Attempt<u64> {
+        let (shared, freshness) = (self.shared(), self.freshness());
+        let Cached { prepared, admitted, .. } = route.cached.as_ref().or_relay()?;
+        let is_binary = formats.iter().map(|format| *format == Format::Binary);
+        let is_text_only = admitted.origins.iter().map(|it| it.is_some_and(|it| it.is_text_only));
+        require(!is_binary.clone().zip(is_text_only).any(|(a, b)| a && b))?;
+        let (matched, cache) = prepared.cache(&shared.views).or_relay()?;
+        let args = match &matched.arguments {
+            None => Cow::Borrowed(params),
+            Some(arguments) => {
+                let values =
+                    arguments.iter().map(|argument| argument.eval(&[], &Scope::new(params)));
+                Cow::Owned(values.collect::<Result<_, _>>().or_relay()?)
+            }
+        };
+        let floor = match freshness.epoch_after(self.seen) {
+            Some(epoch) => epoch,
+            None => {
+                Box::pin(self.await_caches(BARRIER_PATIENCE, Instant::now())).await?;
+                freshness.epoch_after(self.seen).or_relay()?
+            }
+        };
+        let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
+        let request = Request {
+            cache,
+            args: &args,
+            formats: Formats::of(is_binary).or_relay()?,
+            at: At::Latest(at),
+        };
+        let sample = shared.sampler.start(&mut self.next_sample);
+        let is_ready = at <= shared.cluster.newest() && !shared.cluster.is_trailing();
+        let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
+        // The results may be a moment ahead of the epoch, and so of the catalog, that readers are shown.
+        let hit = hit.filter(|served| served.epoch <= shared.cluster.newest());
+        if let Some(started) = sample {
+            shared.sampler.record(started, hit.is_some(), &matched.cache, &args);
+        }
+        let served = match hit {
+            Some(served) => served,
+            None => {
+                self.out.take_back(start);
+                let started = Instant::now();
+                let miss = async {
+                    shared.cluster.wait_epoch(at).await;
+                    // Commits have not been waiting for this node, whatever is left of its lease.
+                    if !shared.cluster.confirm_floor().await {
+                        return None;
+                    }
+                    let served = shared.views.read(&request, &mut self.out.0).await.ok()?;
+                    // Another node may have answered from beyond a change of the catalog.
+                    shared.cluster.wait_epoch(served.epoch).await;
+                    Some(served)
+                };
+                let served = Box::pin(timeout(MISS_PATIENCE, miss)).await.ok();
+                shared.metrics.slow_reads.observe(started.elapsed());
+                served.or_relay()?.ok_or(Stop::Unready)?
+            }
+        };
+        if !shared.cluster.describes(route.version, served.epoch) {
+            return Err(Stop::Unvetted);
+        }
+        // PostgreSQL can stream what there is no room to hold.
+        self.unsent.cover(self.out.0.len()).or_relay()?;
+        self.epoch = self.epoch.max(served.epoch);
+        self.out.localize(start, prepared.fields(), formats, self.reader.zone()).or_relay()?;
+        Ok(served.rows)
+    }
+}
