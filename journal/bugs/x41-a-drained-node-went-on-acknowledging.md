@@ -31,16 +31,26 @@ name could then commit only to a PostgreSQL that is running but cut off from eve
 | After `unfollow`, a node that was cut off had no PostgreSQL to ask, and ended each session that committed. | It asks the session's. | `a_session_that_outlives_the_following_commits_through_the_last_node` |
 | Epochs go back with the cluster's disks, and the roll then refused a member that was cut off. | A process that the sequencer confirms puts itself back, above every earlier one. That is the one entry that is ever taken back. | `a_member_is_not_held_to_the_roll_of_a_history_that_is_lost` |
 
-From the loss of the comment until it is written again, a process that was struck off is admitted. Its commit is hidden only if the rest also lose PostgreSQL before the next barrier.
+**A roll that was lost admitted everybody,** until it was written again. A process that had been struck off then acknowledged commits, which an outage could hide.
+Now every node enters itself, and a process is admitted only if the roll has its name, on the publication that it last knew as a member. A name is put on the roll only by the sequencer's word,
+so a roll that has it has lost no strike of it. A publication that Tributary's role has never been able to comment on needs no entry.
+
+A promoted standby or a snapshot may have an older roll instead. That was checked only when the follower started, which it cannot on a standby that refuses replication.
+Now a member also checks as soon as it reaches a server that has started anew, and serves no outage on the old strikes meanwhile. While *no* member reaches that server, a process that is struck off
+cannot tell it from a restart beside dead nodes, and is admitted. That is [the case that stays open](x40-caches-lacked-acknowledged-commits.md). To refuse would stop the last node's commits after any restart of PostgreSQL.
+
 Two clusters on one database, an event trigger that logs the `COMMENT`, and a PostgreSQL that was put back to a snapshot did no harm.
 
 **Test.** In `crates/tributary/tests/process/follow/roll.rs`: `a_node_that_is_drained_while_it_is_cut_off_acknowledges_no_commit`,
 `a_machine_that_is_replaced_while_it_is_cut_off_acknowledges_no_commit`, `a_roll_that_is_lost_with_the_publication_is_written_again` and
 `no_outage_is_served_without_a_node_that_could_not_be_struck_off`. `a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_an_outage` holds what worked before.
+For the lost roll, `a_node_that_is_struck_off_acknowledges_no_commit_while_the_roll_is_lost` and `a_strike_that_a_promoted_standby_lacks_is_written_again_once_a_member_reaches_it`.
+The two that begin with `the_last_node_commits` hold what worked before that. `failover.rs` promotes synchronous and asynchronous standbys under the caches, and found nothing.
 
 **Cost.** A commit that the caches lack also waits for one answer from the sequencer. A node that is cut off asks PostgreSQL instead, on a connection of its own. With 40 writers
 on such a node that was one connection a second, and the median commit took 1.002 s, as before. If it cannot log in for five seconds, as when PostgreSQL has no connection to spare,
 the commit is made and its session ends. So it is if Tributary's role may not read `pg_description`.
-Each node connects once more when it starts, and when a node is retired. An outage that begins before it has, or before the next barrier, is not served.
-From then on it also connects whenever the follower starts. The follower reads the comment with each probe.
+Each node connects once more when it starts, when the follower does, and when a node is retired. The follower reads the comment with each probe.
+A node that is cut off acknowledges no commit if the comment or the publication is lost meanwhile, by `unfollow` too, or if it is new and had not yet entered itself.
+Once a node has restarted, joined or left, an outage that begins before the roll is checked, or before the next barrier, is not served. That goes for one just after a restart of PostgreSQL too.
 Nor is any after a restart or a drain, if Tributary's role does not own the publication. The nodes log that. No message or stored format has changed.

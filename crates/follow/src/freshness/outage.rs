@@ -21,7 +21,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tributary_epoch::{Epoch, NodeId};
-use tributary_schema::Server;
+use tributary_schema::{Server, Upstream};
 use tributary_upstream::{Connection, is_listening};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -217,7 +217,7 @@ impl Freshness {
             let upstream = cluster.catalog().upstream.clone();
             lag.set(if upstream.is_some() { self.lag().as_secs_f64() } else { 0.0 });
             let is_reached = match upstream.filter(|_| self.lag() > SUSPICIOUS) {
-                Some(upstream) => Some(is_there(&upstream.server, &mut connection).await),
+                Some(upstream) => Some(self.ping(&upstream, &mut connection).await),
                 None => {
                     connection = None;
                     None
@@ -226,18 +226,34 @@ impl Freshness {
             outage.note_ping(is_reached, self.seek_agreement()).await;
         }
     }
+
+    /// A server that has started since the last probe may be a standby or a snapshot, with an older roll.
+    async fn ping(&self, upstream: &Upstream, kept: &mut Option<Connection>) -> bool {
+        let open = async {
+            let mut connection = Connection::open(&upstream.server).await?;
+            if connection.incarnation().await? != upstream.incarnation() {
+                self.0.roll.doubt();
+            }
+            Ok(connection)
+        };
+        is_there(&upstream.server, open, kept).await
+    }
 }
 
 /// A server that turns us away for any reason but being down may well serve the sessions. So may one
 /// that is too busy to answer, whose machine still takes connections.
-async fn is_there(server: &Server, kept: &mut Option<Connection>) -> bool {
+async fn is_there(
+    server: &Server,
+    open: impl Future<Output = SqlResult<Connection>>,
+    kept: &mut Option<Connection>,
+) -> bool {
     let ping = async {
         if let Some(mut connection) = kept.take()
             && connection.query("").await.is_ok()
         {
             return Ok(connection);
         }
-        Connection::open(server).await
+        open.await
     };
     let knock = async {
         sleep(PING_PATIENCE / 3).await;

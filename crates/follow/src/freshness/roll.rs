@@ -8,10 +8,12 @@
 //! this process is a member. The rest do without a process only once they have struck it off the roll,
 //! and a barrier has then passed. That barrier shows all that it ever acknowledges.
 //!
-//! PostgreSQL may lose the comment, to a restore or to an administrator. Either begins a new term of the
-//! follower, and at each term every node makes sure that the roll still has what it wrote.
+//! PostgreSQL may lose the comment, to a restore or to an administrator. So it is not enough that a
+//! process is not struck off: the roll must have an entry of its name, on the publication that it last knew.
+//! A loss begins a new term of the follower, and at each term every node puts back what it wrote.
 //!
-//! Invariant: no node takes a process back onto the roll, unless the sequencer says that it is a member.
+//! Invariant: a name is put on the roll, or back on it, only by a process that the sequencer says is a
+//! member. So a roll that has a process's name has lost no strike of that process.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,7 +39,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// That doubles up to this while PostgreSQL refuses the comment, since it logs each attempt.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
-/// Who is struck off.
+/// Who is a member, and who is struck off.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
     retired: BTreeSet<NodeId>,
@@ -46,7 +48,7 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// Any other comment strikes off nobody.
+    /// Any other comment has nobody on it.
     pub fn parse(comment: &str) -> Roll {
         serde_json::from_str(comment).unwrap_or_default()
     }
@@ -57,26 +59,51 @@ impl Roll {
             && other.started.iter().all(|(node, started)| self.started.get(node) >= Some(started))
     }
 
+    fn strikes_off(&self, node: NodeId, started: Epoch) -> bool {
+        self.retired.contains(&node) || self.started.get(&node) > Some(&started)
+    }
+
     fn admits(&self, node: NodeId, started: Epoch) -> bool {
-        !self.retired.contains(&node) && self.started.get(&node).is_none_or(|it| *it <= started)
+        self.started.contains_key(&node) && !self.strikes_off(node, started)
     }
 
-    /// It takes nothing back, so a process that is itself struck off can do no harm by it.
-    fn with(mut self, retired: &BTreeSet<NodeId>, node: NodeId, started: Epoch) -> Roll {
-        self.retired.extend(retired);
-        let latest = self.started.entry(node).or_insert(started);
-        *latest = started.max(*latest);
-        self
+    /// Whether it admits this process, and no earlier one.
+    fn has(&self, node: NodeId, started: Epoch) -> bool {
+        !self.retired.contains(&node) && self.started.get(&node) == Some(&started)
     }
 
-    async fn read(connection: &mut Connection, publication: &str) -> SqlResult<Roll> {
+    /// For a process that is admitted or is a member. If it is struck off, the roll is of a history that the cluster
+    /// has lost, as when its disks are put back. Returns its entry, which is above every earlier one.
+    fn enter(&mut self, node: NodeId, started: Epoch) -> Epoch {
+        let latest = self.started.get(&node).map_or(started, |it| started.max(*it));
+        let entry = if self.strikes_off(node, started) { latest.next() } else { started };
+        self.retired.remove(&node);
+        self.started.insert(node, entry);
+        entry
+    }
+
+    /// `None` if there is no such publication.
+    async fn read(
+        connection: &mut Connection,
+        name: &str,
+    ) -> SqlResult<Option<(Publication, Roll)>> {
         let sql = format!(
-            "SELECT description FROM pg_description JOIN pg_publication p ON p.oid = objoid
-             WHERE classoid = 'pg_publication'::regclass AND pubname = '{publication}'"
+            "SELECT p.oid, pg_has_role(pubowner, 'USAGE'), description FROM pg_publication p
+             LEFT JOIN pg_description ON (classoid, objoid) = (p.tableoid, p.oid) WHERE pubname = '{name}'"
         );
-        let comment = connection.query_row(&sql).await?;
-        Ok(comment.map(|[it]| Roll::parse(&it)).unwrap_or_default())
+        let found = |[oid, is_ours, comment]: [String; 3]| {
+            (Publication { oid, is_ours: is_ours == "t" }, Roll::parse(&comment))
+        };
+        Ok(connection.query_row(&sql).await?.map(found))
     }
+}
+
+/// One that is restored from a dump is another, and may come with an old roll.
+#[derive(Clone, PartialEq)]
+struct Publication {
+    oid: String,
+    /// Whether the cluster's role may comment on it.
+    is_ours: bool,
 }
 
 /// What this process knows of the roll.
@@ -84,6 +111,8 @@ pub struct Enrolment {
     started: Mutex<Epoch>,
     /// Whether the cluster may have followed before then, and an earlier process have had this name.
     has_past: bool,
+    /// The first that this process saw, or the last since that it saw as a member.
+    publication: Mutex<Option<Publication>>,
     struck: Mutex<Option<Struck>>,
     /// The roll admitted this process at some time after this. It is locked while the roll is read.
     admitted: tokio::sync::Mutex<LocalTime>,
@@ -91,8 +120,25 @@ pub struct Enrolment {
 
 impl Enrolment {
     pub fn new(started: Epoch, has_past: bool) -> Enrolment {
-        let (struck, admitted) = Default::default();
-        Enrolment { started: Mutex::new(started), has_past, struck, admitted }
+        let (publication, struck, admitted) = Default::default();
+        Enrolment { started: Mutex::new(started), has_past, publication, struck, admitted }
+    }
+
+    fn knows(&self, publication: &Publication) -> bool {
+        self.publication.lock().get_or_insert_with(|| publication.clone()) == publication
+    }
+
+    /// A roll that no node can write has lost nothing that the rest rely on, so it needs no entry.
+    fn is_admitted(&self, node: NodeId, publication: &Publication, roll: &Roll) -> bool {
+        let started = *self.started.lock();
+        let is_excused = !publication.is_ours && !roll.strikes_off(node, started);
+        self.knows(publication) && (roll.admits(node, started) || is_excused)
+    }
+
+    /// For when PostgreSQL may have gone back to an older roll. Nothing rests on what was struck off
+    /// until that has been checked again.
+    pub fn doubt(&self) {
+        *self.struck.lock() = None;
     }
 
     fn note_struck(&self, Upstream { lineage, term, .. }: &Upstream, count: usize, now: LocalTime) {
@@ -155,13 +201,18 @@ impl Freshness {
                 let mut connection = Connection::open(server).await?;
                 Roll::read(&mut connection, &slot_name(cluster.id())).await
             };
-            match read.await {
-                Ok(read) if read.admits(cluster.node_id(), *roll.started.lock()) => {
-                    *admitted = asked
+            let is_admitted = match read.await {
+                Ok(Some((found, read))) => roll.is_admitted(cluster.node_id(), &found, &read),
+                Ok(None) => catalog.upstream.is_none(),
+                Err(_) => {
+                    sleep(PAUSE).await;
+                    continue;
                 }
-                Ok(_) => return false,
-                Err(_) => sleep(PAUSE).await,
+            };
+            if !is_admitted {
+                return false;
             }
+            *admitted = asked;
         }
         true
     }
@@ -200,29 +251,29 @@ impl Freshness {
         all.filter(|id| membership.node(*id).is_none()).collect()
     }
 
-    /// Strikes off whoever this node knows to be gone. It never ends.
+    /// Enters this process, and strikes off whoever it knows to be gone. It never ends.
     pub(super) async fn keep_roll(&self) {
         let Inner { cluster, roll, .. } = &*self.0;
-        let mut pause = PAUSE;
+        let (mut pause, mut schema) = (PAUSE, cluster.watch_schema());
         loop {
             let count = self.count_retired();
             let checked = self.struck(|it| Some((it.term, it.retired.0)));
-            let is_due =
-                |it: &Upstream| (roll.has_past || count > 0) && checked != Some((it.term, count));
-            // While the lineage is blank, the publication may be missing.
-            let upstream = cluster.catalog().upstream.clone();
-            let Some(upstream) = upstream.filter(|it| is_due(it) && !it.lineage.is_empty()) else {
+            let is_due = |it: &Upstream| checked != Some((it.term, count));
+            let upstream = schema.borrow_and_update().catalog.upstream.clone();
+            let Some(upstream) = upstream.filter(|it| is_due(it)) else {
                 sleep(CHECK).await;
                 continue;
             };
             let retired = self.retired();
             let struck = timeout(PATIENCE, self.strike(&upstream.server, &retired)).await;
             match struck {
-                Ok(Ok(())) => {
+                Ok(Ok(true)) => {
                     roll.note_struck(&upstream, retired.len(), self.now());
                     pause = PAUSE;
                     self.is_flowing(LEASE).await;
                 }
+                // The follower changes the catalog once it has made the publication.
+                Ok(Ok(false)) => _ = timeout(PAUSE, schema.changed()).await,
                 Ok(Err(error)) if !is_outage(&error) => {
                     tracing::warn!(%error, "cannot comment on the publication; caches may not be served in an outage");
                     sleep(pause).await;
@@ -233,43 +284,48 @@ impl Freshness {
         }
     }
 
-    async fn strike(&self, server: &Server, retired: &BTreeSet<NodeId>) -> SqlResult<()> {
+    /// Returns false if the publication is missing, or the sequencer did not confirm this process.
+    async fn strike(&self, server: &Server, retired: &BTreeSet<NodeId>) -> SqlResult<bool> {
         let Inner { cluster, roll, .. } = &*self.0;
-        let (publication, key) = (slot_name(cluster.id()), cluster.id() as i64);
+        let (name, key) = (slot_name(cluster.id()), cluster.id() as i64);
         let mut connection = Connection::open(server).await?;
-        let (node, mut started) = (cluster.node_id(), *roll.started.lock());
-        let found = Roll::read(&mut connection, &publication).await?;
-        if found.admits(node, started)
-            && found.includes(&Roll::default().with(retired, node, started))
-        {
-            return Ok(());
+        let (node, started) = (cluster.node_id(), *roll.started.lock());
+        let Some((publication, found)) = Roll::read(&mut connection, &name).await? else {
+            return Ok(false);
+        };
+        let is_whole = found.has(node, started) && found.retired.is_superset(retired);
+        if !is_whole {
+            roll.doubt();
         }
-        *roll.struck.lock() = None;
+        let is_confirmed = async || !cluster.is_cut_off() && self.is_member().await;
+        if !roll.knows(&publication) && !is_confirmed().await {
+            return Ok(false);
+        }
+        *roll.publication.lock() = Some(publication.clone());
+        if is_whole {
+            return Ok(true);
+        } else if !publication.is_ours {
+            return Err(SqlError::refused("it belongs to another role"));
+        }
         // Nodes take turns, and one that is paused loses its own.
         let begin = format!(
             "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '2s';
              SET LOCAL lock_timeout = '3s'; SELECT pg_advisory_xact_lock('{key}'::int8)"
         );
         connection.query(&begin).await?;
-        let old = Roll::read(&mut connection, &publication).await?;
-        let mut new = old.clone().with(retired, node, started);
-        if !new.admits(node, started) {
-            // Nobody can write the roll meanwhile. So if this is the member, the roll is of a history
-            // that the cluster has lost, as when its disks are put back.
-            if !self.is_member().await {
-                return Err(SqlError::refused("the comment says that this node is no member"));
-            }
-            started = new.started[&node].next();
-            new.started.insert(node, started);
-            new.retired.remove(&node);
+        let Some((_, mut new)) = Roll::read(&mut connection, &name).await? else {
+            return Ok(false);
+        };
+        new.retired.extend(retired);
+        // Nobody can write the roll meanwhile, so whoever strikes this process off does so afterwards.
+        if !new.admits(node, started) && !is_confirmed().await {
+            return Ok(false);
         }
-        if new != old {
-            let text = literal(&serde_json::to_string(&new).expect("its keys are numbers"));
-            connection.query(&format!("COMMENT ON PUBLICATION {publication} IS {text}")).await?;
-        }
-        connection.query("COMMIT").await?;
+        let started = new.enter(node, started);
+        let text = literal(&serde_json::to_string(&new).expect("its keys are numbers"));
+        connection.query(&format!("COMMENT ON PUBLICATION {name} IS {text}; COMMIT")).await?;
         *roll.started.lock() = started;
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -278,16 +334,38 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_process_that_is_struck_off_cannot_put_itself_back() {
-        let (node, none) = (NodeId(2), BTreeSet::new());
-        let roll = Roll::default().with(&[NodeId(4)].into(), node, Epoch(9));
+    fn a_member_enters_itself_above_every_earlier_process() {
+        let mut roll = Roll { retired: [NodeId(4)].into(), ..Roll::default() };
+        let node = NodeId(2);
+        assert_eq!(roll.enter(node, Epoch(9)), Epoch(9));
         let text = serde_json::to_string(&roll).unwrap();
         assert_eq!(text, r#"{"retired":[4],"started":{"2":9}}"#);
-        let roll: Roll = serde_json::from_str(&text).unwrap();
-        let roll = roll.with(&none, node, Epoch(3)).with(&none, NodeId(4), Epoch(20));
-        assert!(!roll.admits(node, Epoch(3)) && !roll.admits(NodeId(4), Epoch(20)));
-        assert!(roll.admits(node, Epoch(9)) && roll.admits(node, Epoch(10)));
-        assert!(roll.admits(NodeId(1), Epoch(1)));
+        assert!(roll.has(node, Epoch(9)) && roll.strikes_off(node, Epoch(3)));
+        assert!(roll.strikes_off(NodeId(4), Epoch(20)) && !roll.strikes_off(node, Epoch(10)));
+        assert_eq!(roll.enter(node, Epoch(3)), Epoch(10));
+        assert!(roll.strikes_off(node, Epoch(9)));
+    }
+
+    #[test]
+    fn a_roll_that_may_have_lost_a_strike_admits_nobody() {
+        let (node, process) = (NodeId(2), Enrolment::new(Epoch(9), true));
+        let publication = |oid: &str, is_ours| Publication { oid: oid.into(), is_ours };
+        let admitted = |publication: Publication| {
+            let comments = [
+                r#"{"retired":[],"started":{"2":9}}"#,
+                r#"{"retired":[],"started":{"2":8}}"#,
+                r#"{"retired":[],"started":{"1":9}}"#,
+                "for the caches",
+                r#"{"retired":[2],"started":{"2":9}}"#,
+                r#"{"retired":[],"started":{"2":10}}"#,
+            ];
+            comments.map(|it| process.is_admitted(node, &publication, &Roll::parse(it)))
+        };
+        assert_eq!(admitted(publication("7", true)), [true, true, false, false, false, false]);
+        assert_eq!(admitted(publication("8", true)), [false; 6]);
+        assert_eq!(admitted(publication("7", false)), [false; 6]);
+        *process.publication.lock() = Some(publication("7", false));
+        assert_eq!(admitted(publication("7", false)), [true, true, true, true, false, false]);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod access;
 mod binding;
 mod exactness;
+mod failover;
 mod harmless;
 mod history;
 mod migrations;
@@ -45,7 +46,7 @@ impl Pair {
 
     /// With the cluster still stopped. `options` are those of `CREATE DATABASE`.
     pub async fn prepare(nodes: usize, options: &str) -> Pair {
-        let postgres = Postgres::start_with("wal_level = logical");
+        let postgres = Postgres::start_with("wal_level = logical\n");
         let admin = connect(&postgres.connection_string()).await.unwrap();
         run(&admin, "CREATE ROLE app LOGIN CREATEROLE PASSWORD 'app secret'").await;
         run(&admin, "CREATE ROLE follower LOGIN REPLICATION IN ROLE app PASSWORD 'secret'").await;

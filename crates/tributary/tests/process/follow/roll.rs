@@ -12,6 +12,7 @@ use serde_json::Value;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
+use super::failover::Failover;
 use super::operations::{READ, TABLE, tool, until_forgotten};
 use super::{Pair, answer, run, until};
 use crate::cluster::{Ports, connect, succeed, tributary};
@@ -68,6 +69,7 @@ async fn retire(pair: &Pair, node: usize) {
 
 /// Puts another machine in the place of node 2, and pauses it. Returns it, and a session of it.
 async fn stand_in(pair: &Pair, ports: &Ports) -> (Running, Client) {
+    let before = until_all_are_entered(pair, 3).await;
     pair.cluster.kill(2);
     let (node, _) = node_on(ports, &pair.cluster.dir().join("replaced"));
     let [first, second, name] = [0, 1, 2].map(|node| pair.cluster.describe(node, "peer"));
@@ -75,7 +77,7 @@ async fn stand_in(pair: &Pair, ports: &Ports) -> (Running, Client) {
     let old = Running(command.stderr(Stdio::null()).spawn().unwrap());
     let writer = once_started(ports.base).await;
     run(&writer, "UPDATE t SET n = 0").await;
-    until_roll(pair, |roll| !roll.is_null()).await;
+    until_roll(pair, |roll| *roll != before).await;
     old.signal(Signal::STOP);
     (old, writer)
 }
@@ -103,6 +105,10 @@ async fn until_roll(pair: &Pair, is_so: impl Fn(&Value) -> bool) -> Value {
     })
     .await;
     roll
+}
+
+async fn until_all_are_entered(pair: &Pair, nodes: usize) -> Value {
+    until_roll(pair, |roll| roll["started"].as_object().is_some_and(|it| it.len() == nodes)).await
 }
 
 fn has_retired(roll: &Value) -> bool {
@@ -235,10 +241,102 @@ async fn a_roll_that_is_lost_to_another_comment_is_written_again() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_struck_off_acknowledges_no_commit_while_the_roll_is_lost() {
+    let pair = Pair::start(4).await;
+    let admin = pair.direct("postgres").await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let (name, old) = (publication(&admin).await, until_all_are_entered(&pair, 4).await);
+    let comment = format!("COMMENT ON PUBLICATION {name} IS");
+    let mut losses = Vec::new();
+    for loss in [
+        format!("{comment} 'for the caches'"),
+        format!("ALTER PUBLICATION {name} OWNER TO postgres"),
+        format!("DROP PUBLICATION {name}"),
+        // As from a dump.
+        format!("SET ROLE follower; CREATE PUBLICATION {name}; {comment} '{old}'"),
+    ] {
+        losses.push((loss, pair.through(3, "app").await));
+    }
+    retire(&pair, 3).await;
+    until_roll(&pair, has_retired).await;
+    reader(&pair, 0).await;
+    pause(&pair, 0..3).await;
+    pair.cluster.signal(3, Signal::CONT);
+    let mut said = Vec::new();
+    for (loss, writer) in losses {
+        run(&admin, &loss).await;
+        said.push(answer(&writer, "UPDATE t SET n = n + 1").await);
+    }
+    (0..3).for_each(|node| pair.cluster.signal(node, Signal::CONT));
+    assert_eq!(said, ["08006"; 4]);
+}
+
+#[tokio::test]
+async fn the_last_node_commits_after_a_loss_of_the_roll_and_with_a_roll_that_it_cannot_write() {
+    let pair = Pair::start(3).await;
+    let (writer, admin) = (pair.through(2, "app").await, pair.direct("postgres").await);
+    run(&writer, TABLE).await;
+    until_all_are_entered(&pair, 3).await;
+    expect_acknowledgement(&pair, &writer).await;
+
+    reader(&pair, 0).await;
+    let name = publication(&admin).await;
+    let erase = format!("COMMENT ON PUBLICATION {name} IS NULL");
+    run(&admin, &erase).await;
+    until_all_are_entered(&pair, 3).await;
+    expect_acknowledgement(&pair, &writer).await;
+
+    run(&admin, &format!("ALTER PUBLICATION {name} OWNER TO postgres; {erase}")).await;
+    let log = pair.cluster.describe(2, "data_dir") + ".log";
+    let has_seen = || read_to_string(&log).unwrap().contains("it belongs to another role");
+    until("the node to see that", async || has_seen()).await;
+    expect_acknowledgement(&pair, &writer).await;
+}
+
+/// The follower cannot start there, so no new term tells the nodes to check the roll.
+#[tokio::test]
+async fn a_strike_that_a_promoted_standby_lacks_is_written_again_once_a_member_reaches_it() {
+    let (mut pair, mut failover) = Failover::start(4).await;
+    until_all_are_entered(&pair, 4).await;
+    failover.copy(&pair);
+    retire(&pair, 3).await;
+    until_roll(&pair, has_retired).await;
+    reader(&pair, 0).await;
+    pair.postgres.stop();
+    failover.other.resume();
+    let admin = failover.promote(&mut pair).await;
+    run(&admin, "ALTER ROLE follower NOREPLICATION").await;
+    failover.lead_to(&pair.postgres);
+    until_roll(&pair, has_retired).await;
+
+    pause(&pair, 0..3).await;
+    pair.cluster.signal(3, Signal::CONT);
+    let said = answer(&pair.through(3, "app").await, "UPDATE t SET n = 1").await;
+    (0..3).for_each(|node| pair.cluster.signal(node, Signal::CONT));
+    assert_eq!(said, "08006");
+}
+
+#[tokio::test]
+async fn the_last_node_commits_to_a_standby_that_was_promoted_without_the_rest() {
+    let (mut pair, mut failover) = Failover::start(3).await;
+    until_all_are_entered(&pair, 3).await;
+    failover.copy(&pair);
+    (0..2).for_each(|node| pair.cluster.kill(node));
+    pair.postgres.stop();
+    failover.other.resume();
+    failover.promote(&mut pair).await;
+    failover.lead_to(&pair.postgres);
+    let writer = pair.through(2, "app").await;
+    assert_eq!(answer(&writer, "UPDATE t SET n = 1 RETURNING n").await, "1");
+    assert_eq!(answer(&writer, READ).await, "1");
+}
+
+#[tokio::test]
 async fn no_outage_is_served_without_a_node_that_could_not_be_struck_off() {
     let pair = Pair::start(4).await;
     let writer = pair.through(3, "app").await;
     run(&writer, TABLE).await;
+    until_all_are_entered(&pair, 4).await;
     let _locker = hold_the_roll(&pair).await;
     retire(&pair, 3).await;
     expect_no_outage_served(&pair, writer, || pair.cluster.signal(3, Signal::CONT)).await;
@@ -285,8 +383,8 @@ async fn a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_
     run(&pair.through(0, "app").await, TABLE).await;
     let ids = [0, 1, 2].map(|node| id_of(&pair, node));
     retire(&pair, 3).await;
-    // Each node that has struck it off has added its own start.
-    let before = until_roll(&pair, |roll| ids.iter().all(|id| has_started(roll, id))).await;
+    let is_whole = |roll: &Value| has_retired(roll) && ids.iter().all(|id| has_started(roll, id));
+    let before = until_roll(&pair, is_whole).await;
     pair.cluster.kill(3);
     pair.cluster.kill(2);
     let _restarted = Running(pair.cluster.start_node(2));
