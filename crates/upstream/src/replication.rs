@@ -36,6 +36,8 @@ pub struct Layout {
     pub table: u32,
     /// Each with the oid of its type.
     pub columns: Vec<(String, u32)>,
+    /// Those of them by which an update or a delete names its row.
+    pub identity: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -209,11 +211,13 @@ fn put_status(out: &mut BytesMut, received: Lsn, flushed: Lsn, wants_reply: bool
 fn layout(mut body: Reader) -> SqlResult<Layout> {
     let (table, _schema, _name) = (body.u32()?, body.string()?, body.string()?);
     let (_identity, count) = (body.u8()?, body.u16()?);
-    let mut column = || {
-        let (_flags, name, ty, _modifier) = (body.u8()?, body.string()?, body.u32()?, body.u32()?);
-        Ok((name, ty))
-    };
-    Ok(Layout { table, columns: (0..count).map(|_| column()).collect::<SqlResult<_>>()? })
+    let mut layout = Layout { table, columns: Vec::new(), identity: Vec::new() };
+    for at in 0..count.into() {
+        let (flags, name, ty, _modifier) = (body.u8()?, body.string()?, body.u32()?, body.u32()?);
+        layout.identity.extend((flags & 1 == 1).then_some(at));
+        layout.columns.push((name, ty));
+    }
+    Ok(layout)
 }
 
 fn cell(body: &mut Reader) -> SqlResult<Cell> {

@@ -40,6 +40,9 @@ struct Mapping {
     table: Arc<Table>,
     /// For each of our columns, the cell that it is read from.
     sources: Vec<Option<Origin>>,
+    /// Whether rows were named by our key. It may have been another for a while, between two probes.
+    /// An update then does not say that it has moved its row.
+    has_our_key: bool,
 }
 
 struct Origin {
@@ -69,13 +72,19 @@ impl Mapping {
             let cell = numbers.iter().position(|number| *number == attribute.number)?;
             Some(Origin { cell, number: attribute.number, decoder: Decoder::new(attribute) })
         };
-        Ok(Mapping { sources: (0..table.columns.len()).map(source).collect(), table })
+        let sources: Vec<_> = (0..table.columns.len()).map(source).collect();
+        let names_rows = |it: &Origin| layout.identity.contains(&it.cell);
+        let has_our_key = table.key.iter().all(|at| sources[*at].as_ref().is_some_and(names_rows));
+        Ok(Mapping { table, sources, has_our_key })
     }
 
     fn ops(&self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
         let on_one_row = |verb| Op { expect: Some(Expect::Count(1)), ..Op::new(&self.table, verb) };
         match (&change.old, &change.new) {
             (_, Some(new)) if change.is_insert => ops.push(self.insert(new, None)?),
+            _ if !self.has_our_key => {
+                return Err(Misfit::Lost("its rows were changed under another key".into()));
+            }
             (Some(old), None) => {
                 ops.push(on_one_row(Verb::Delete { key: self.key(old)?, filter: None }))
             }

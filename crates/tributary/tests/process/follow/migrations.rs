@@ -264,3 +264,23 @@ async fn a_cache_that_was_rolled_back_is_not_made_by_a_later_commit() {
         assert_eq!(answer(&client, "SELECT name FROM tributary.caches ORDER BY 1").await, left);
     }
 }
+
+#[tokio::test]
+async fn rows_that_move_while_their_table_has_another_key_are_followed() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL UNIQUE, large text);
+        ALTER TABLE t ALTER large SET STORAGE EXTERNAL;
+        INSERT INTO t SELECT n, n, repeat(n::text, 5000) FROM generate_series(1, 3) n";
+    run(&client, &format!("{table}; CREATE CACHE star AS {STAR}")).await;
+    let rekey = |key| format!("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY ({key})");
+    for moves in [
+        "UPDATE t SET id = 3 - id WHERE id < 3",
+        "UPDATE t SET id = 2 WHERE n = 2; ALTER TABLE t REPLICA IDENTITY FULL;
+         DELETE FROM t WHERE n = 1; ALTER TABLE t REPLICA IDENTITY DEFAULT",
+    ] {
+        pair.agree(&client, STAR).await;
+        run(&client, &format!("{}; {moves}; {}", rekey("n"), rekey("id"))).await;
+        pair.agree(&client, STAR).await;
+    }
+}
