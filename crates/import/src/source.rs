@@ -19,6 +19,7 @@ pub const SETTINGS: &str = "
     SET search_path = pg_catalog; SET constraint_exclusion = off;
     SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
+    SET array_nulls = on; SET xmloption = content; SET quote_all_identifiers = off;
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
     SELECT set_config(name, 'view', false) FROM pg_settings
     WHERE name = 'restrict_nonsystem_relation_kind'";

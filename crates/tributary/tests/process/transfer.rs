@@ -338,6 +338,27 @@ async fn a_role_that_only_reads_imports_the_generated_columns_of_another() {
     }
 }
 
+#[tokio::test]
+async fn an_import_is_not_swayed_by_the_settings_of_its_source() {
+    let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
+    let source = connect(&url_of(&postgres)).await.unwrap();
+    let tables = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
+        CREATE ROLE reader LOGIN IN ROLE pg_read_all_data;
+        ALTER DATABASE postgres SET array_nulls = off;
+        ALTER DATABASE postgres SET quote_all_identifiers = on; SET ROLE app;
+        CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, tags text[],
+            first text GENERATED ALWAYS AS (coalesce(tags[1], 'none')) STORED);
+        INSERT INTO t (tags) VALUES ('{NULL}');
+        CREATE TABLE u (id int DEFAULT nextval('t_id_seq'))";
+    source.batch_execute(tables).await.unwrap();
+    let from = url_of(&postgres).replace("postgres@", "reader@");
+    succeed(&mut tributary(&format!("import {from} --into {}", cluster.url(0))));
+    let target = cluster.connect(0).await;
+    for sql in ["SELECT * FROM t", "INSERT INTO u DEFAULT VALUES RETURNING id"] {
+        assert_eq!(rows(&target, sql).await, rows(&source, sql).await);
+    }
+}
+
 /// Passes connections on to PostgreSQL, but runs `sql` there before whatever is sent after `text`.
 fn interpose(postgres: &Postgres, text: &'static str, sql: &'static str) -> String {
     use std::io::{Read, Write};
