@@ -13,6 +13,7 @@ use tributary_follow::{Admitted, tables_of};
 use tributary_schema::{Catalog, Field, Query};
 use tributary_sql::{Parsed, Statement};
 use tributary_value::planning::{self, Limits};
+use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Function, JsonOp, Type, Value, Zone};
 
@@ -46,6 +47,8 @@ pub struct Cached {
     pub prepared: Prepared,
     pub admitted: Admitted,
     pub tables: Vec<u32>,
+    /// Those whose names are in its text, and that it may therefore cast to.
+    pub named_enums: Vec<u32>,
     /// Whether `IntervalStyle`, or the order of `DateStyle`, could change its answer.
     pub prints_intervals: bool,
     pub reads_dates: bool,
@@ -133,11 +136,12 @@ impl Cached {
         let (tables, reads_dates) =
             (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
         let has_date_literal = mentions(query, &is_date_literal);
-        let zones = zones(&prepared)?;
+        let (zones, named_enums) = (zones(&prepared)?, named_enums(text, &prepared.catalog));
         Some(Cached {
             prepared,
             admitted,
             tables,
+            named_enums,
             prints_intervals,
             reads_dates,
             has_date_literal,
@@ -162,6 +166,14 @@ impl Cached {
             }
         });
     }
+}
+
+/// A built-in type hides an enum of its name here, as it does in PostgreSQL.
+fn named_enums(text: &str, catalog: &Catalog) -> Vec<u32> {
+    let bare = |text: &str| text.to_ascii_lowercase().replace('"', "");
+    let text = bare(text);
+    let is_named = |name: &str| !postgres::has(Kind::Type, name) && text.contains(&bare(name));
+    catalog.enums.values().filter(|it| is_named(&it.name)).map(|it| it.oid).collect()
 }
 
 /// `None` if one is not known until the query runs.

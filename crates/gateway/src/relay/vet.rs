@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tributary_follow::LocalTime;
-use tributary_schema::Upstream;
+use tributary_schema::{Catalog, Upstream};
 use tributary_upstream::{INCARNATION, Rows, identifier, literal};
 use tributary_value::Zone;
 
@@ -34,6 +34,7 @@ const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
+const ENUM: &str = "enum ";
 /// Inside a transaction, PostgreSQL takes in other sessions' changes of rights and names only when it
 /// gets a lock that it did not have. This takes and frees one, on a table that does not exist.
 const REFRESH: &str =
@@ -59,9 +60,11 @@ pub struct Vetted {
     has_plain_dates: bool,
     /// The tables that the session may read, and that their bare names stand for.
     readable: BTreeSet<u32>,
+    /// The enums whose bare names stand for other types, or for none.
+    hidden_enums: BTreeSet<u32>,
 }
 
-pub fn question(upstream: &Upstream) -> String {
+pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
     let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, TIMEOUT, MONOTONIC]);
     let settings =
         names.map(|name| format!("('{name}', pg_catalog.current_setting('{name}', true))"));
@@ -72,9 +75,14 @@ pub fn question(upstream: &Upstream) -> String {
              THEN pg_catalog.to_regclass({name})::pg_catalog.oid::pg_catalog.text END)"
         )
     });
+    let enums = catalog.enums.values().map(|it| {
+        let name = literal(&identifier(&it.name));
+        let found = format!("pg_catalog.to_regtype({name})::pg_catalog.oid::pg_catalog.text");
+        format!("('{ENUM}{}', COALESCE({found}, ''))", it.oid)
+    });
     format!(
         "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), {}",
-        settings.chain(tables).collect::<Vec<_>>().join(", ")
+        settings.chain(tables).chain(enums).collect::<Vec<_>>().join(", ")
     )
 }
 
@@ -107,6 +115,10 @@ impl Vetted {
                 .filter(|(a, b)| a == b)
                 .filter_map(|(oid, _)| oid.parse().ok())
                 .collect(),
+            hidden_enums: pairs
+                .iter()
+                .filter_map(|(a, b)| a.strip_prefix(ENUM).filter(|oid| oid != b)?.parse().ok())
+                .collect(),
         }
     }
 
@@ -115,6 +127,8 @@ impl Vetted {
         let is_foreign = |zone: &Zone| !self.zones.iter().any(|it| it.0 == *zone && it.1);
         if !cached.tables.iter().all(|table| self.readable.contains(table)) {
             Some("this role may not read the whole of a table, or its name means another here")
+        } else if cached.named_enums.iter().any(|oid| self.hidden_enums.contains(oid)) {
+            Some("it has the name of an enum, which means another type here")
         } else if cached.prints_intervals && !self.has_plain_intervals {
             Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
         } else if cached.reads_dates && !self.has_plain_dates {

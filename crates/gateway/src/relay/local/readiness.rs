@@ -126,7 +126,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
         let Some(upstream) = upstream else { return Ok(false) };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
-        let answer = self.inquire(&vet::question(upstream), &mut aside).await?;
+        let answer = self.inquire(&vet::question(&catalog, upstream), &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
