@@ -1,7 +1,6 @@
 # In front of a PostgreSQL, revoking the witness's function fails relayed reads (open)
 
-**How it shows.** After `REVOKE EXECUTE ON FUNCTION txid_current_if_assigned()`, relayed reads get `42501` for about 0.1 s, until the follower has taken the
-caches out of use. Through a node that is cut off from the rest, they do until it is back. No answer is wrong.
+**How it shows.** After `REVOKE EXECUTE ON FUNCTION txid_current_if_assigned()`, the first relayed read through a node can get `42501`, and so can those that are under way beside it. No answer is wrong.
 
 **Cause.** Any query may write, so the node calls that function after each, in the client's own transaction. Its error undoes whatever the query wrote,
 so it cannot be hidden. Nor can the query be sent again, since it may have taken an advisory lock.
@@ -14,6 +13,12 @@ so it cannot be hidden. Nor can the query be sent again, since it may have taken
   and an earlier one fails the batch before any of it has run. But to send it again, the node would have to keep each batch whole, and hold back the next:
   one that was pipelined behind it ran first. And the error still aborts an open transaction, so each read in one would need a savepoint.
 
-The last would close it, but changes how every batch is relayed, where a mistake loses or reorders a write. It is not done.
+Another function would only move the fault, since any can be revoked. And after the commit, where a failure could be hidden, nothing says whether this session wrote.
 
-**Test.** `tests/known/x80_revoked_witness_fails_statements.py`, which is expected to fail.
+The last of the three would close it, but changes how every batch is relayed, where a mistake loses or reorders a write. It is not done.
+
+**What was fixed.** Reads used to fail until the follower had taken the caches out of use, and through a node that was cut off, until it was back. Now a node that has been
+refused calls no witness until the catalog changes. Each read then counts as a write, and waits as a commit does.
+
+**Test.** `tests/known/x80_revoked_witness_fails_statements.py`, which is expected to fail. For what was fixed, `a_node_stops_calling_a_witness_that_it_has_been_refused`,
+in `crates/tributary/tests/process/follow/exactness.rs`.

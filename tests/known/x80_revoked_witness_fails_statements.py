@@ -1,6 +1,6 @@
-"""When following, revoking `txid_current_if_assigned` straight in PostgreSQL fails relayed reads for about 0.1 s. Needs PostgreSQL 15. It is minor: it ends by itself, and no answer is wrong.
+"""When following, revoking `txid_current_if_assigned` straight in PostgreSQL fails a relayed read. Needs PostgreSQL 15. It is minor: it ends by itself, and no answer is wrong.
 
-What happens: the node adds a call of that function to each relayed read, until the follower notices and takes the caches out of use. Meanwhile the reads get 42501.
+What happens: the node adds a call of that function to each relayed read, until it is refused or the follower notices. The read that is refused gets 42501.
 What should: a read that PostgreSQL would answer is answered.
 Cause: gateway/src/relay/conversation.rs, `call_witness`, runs in the client's own batch. Its error undoes whatever the read wrote, so it
 cannot be hidden, and a guard does not help: PostgreSQL checks the right to every function in a statement before it runs any.

@@ -86,7 +86,10 @@ enum Witness {
     Absent,
     /// Its replies follow those to the client's messages.
     Called,
+    SawWrite,
     SawNoWrite,
+    /// The session may not call its function.
+    Refused,
 }
 
 #[derive(Default)]
@@ -127,9 +130,13 @@ impl Batch {
     fn hides(&mut self, message: &[u8], is_answer: bool) -> bool {
         let tag = message[0];
         if self.witness != Witness::Absent && self.unanswered == 0 {
-            if message == NO_ID {
-                self.witness = Witness::SawNoWrite;
-            }
+            let is_denial = || message.split(|byte| *byte == 0).any(|field| field == b"C42501");
+            self.witness = match (tag, self.witness) {
+                _ if message == NO_ID => Witness::SawNoWrite,
+                (b'D', _) => Witness::SawWrite,
+                (b'E', Witness::Called) if is_denial() => Witness::Refused,
+                (_, known) => known,
+            };
             return is_answer || tag == b'D';
         }
         if tag == b't'
@@ -175,6 +182,8 @@ pub struct Finished {
     pub has_failed: bool,
     /// Whether an explicit transaction was committed.
     pub has_said_commit: bool,
+    /// Whether it failed only because the witness may not be called.
+    pub is_witness_refused: bool,
     pub timed: Option<Timed>,
 }
 
@@ -599,6 +608,7 @@ impl Conversation {
             next.sent = Instant::now();
         }
         let may_have_written = batch.may_have_written_unseen(status != b'I');
+        let is_witness_refused = batch.witness == Witness::Refused;
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
@@ -615,7 +625,7 @@ impl Conversation {
             true if effects.commits || has_said_commit => self.block,
             true => Effects::default(),
         };
-        Finished { effects, committed, has_failed, has_said_commit, timed }
+        Finished { effects, committed, has_failed, has_said_commit, is_witness_refused, timed }
     }
 }
 

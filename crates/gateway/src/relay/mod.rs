@@ -26,6 +26,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -84,6 +86,8 @@ pub struct Relaying {
     zones: zones::Verdicts,
     proven: login::Proven,
     spillway: Spillway,
+    /// The last version of the catalog under which PostgreSQL refused a witness. A grant makes another.
+    witness_refused: AtomicU64,
     cached_reads: Counter,
     pub relayed_reads: Counter,
 }
@@ -101,6 +105,7 @@ impl Relaying {
             zones: Default::default(),
             proven: Default::default(),
             spillway: Spillway::new(),
+            witness_refused: Default::default(),
             cached_reads,
             relayed_reads,
         }
@@ -171,6 +176,7 @@ async fn admit(
         user: login.user,
         server,
         address_checked: 0,
+        last_sent_under: 0,
         requests: Inbound::default(),
         talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
@@ -281,6 +287,8 @@ struct RelayedSession<'a, C> {
     /// Where it logged in, and the last version of the catalog that was seen to name the same place.
     server: &'a Server,
     address_checked: u64,
+    /// The version of the catalog when its last batch was sent upstream.
+    last_sent_under: u64,
     client: C,
     requests: Inbound,
     out: Output,
@@ -502,9 +510,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn finish(&mut self, finished: Finished) {
-        let Finished { effects, committed, has_failed, has_said_commit, timed } = finished;
+        let Finished { effects, committed, has_failed, has_said_commit, is_witness_refused, timed } =
+            finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         freshness.note_reply();
+        if is_witness_refused {
+            shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
+        }
         self.spill = None;
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
             self.upstream.mind_silence(true);
@@ -675,8 +687,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seek_agreement(name);
         }
         if matches!(tag, b'Q' | b'S') {
+            self.last_sent_under = self.shared().cluster.catalog_version();
             // Not for caches that have just gone, which may be because the witness is forbidden.
             self.talk.calls_witnesses = self.following.is_some()
+                && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
                 && (self.has_caches() || self.freshness().is_out_of_touch());
         }
         self.reader.close_portal();

@@ -1,5 +1,6 @@
 //! A cache answers only as PostgreSQL would, and otherwise `EXPLAIN` says why not.
 
+use super::operations::{READ, TABLE};
 use super::{Pair, answer, run};
 use crate::cluster::succeed;
 
@@ -432,4 +433,34 @@ async fn a_built_in_that_was_vouched_for_and_then_renamed_is_not_run_by_a_cache(
     run(&admin, "ALTER FUNCTION abs(int) RENAME TO was; ALTER FUNCTION int4inc(int) RENAME TO abs")
         .await;
     pair.expect_relayed(&client, READ, "8", "has been altered").await;
+}
+
+#[tokio::test]
+async fn a_cast_to_an_enum_is_relayed_where_its_name_means_another_type() {
+    const CAST: &str = "SELECT id FROM t WHERE label::mood > 'ok'";
+    const PLAIN: &str = "SELECT id FROM t WHERE m > 'ok'";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let tables = "CREATE TYPE mood AS ENUM ('ok', 'glad');
+        CREATE SCHEMA other; CREATE TYPE other.mood AS ENUM ('glad', 'ok');
+        CREATE TABLE t (id int PRIMARY KEY, m mood, label text); INSERT INTO t VALUES (1, 'glad', 'glad')";
+    run(&client, &format!("{tables}; CREATE CACHE c AS {CAST}; CREATE CACHE d AS {PLAIN}")).await;
+    pair.expect_cached(&client, CAST, "1").await;
+    run(&client, "SET search_path = other, public").await;
+    pair.expect_cached(&client, PLAIN, "1").await;
+    pair.expect_relayed(&client, CAST, "", "means another type").await;
+}
+
+/// The follower is held up, so that the caches stay in use. So they do on a node that is cut off.
+#[tokio::test]
+async fn a_node_stops_calling_a_witness_that_it_has_been_refused() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    let locker = pair.direct("postgres").await;
+    run(&locker, "BEGIN; LOCK pg_enum").await;
+    run(&admin, "REVOKE EXECUTE ON FUNCTION txid_current_if_assigned() FROM PUBLIC").await;
+    answer(&client, "SELECT count(*) FROM t").await;
+    assert_eq!(answer(&pair.through(0, "app").await, "SELECT count(*) FROM t").await, "1");
 }
