@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use tributary_upstream::put_message;
 
 use super::routes::Route;
-use super::scan::{Effects, Frees, Kind, Traits, has_ascii_trails};
+use super::scan::{Effects, Frees, Kind, Traits, as_name, has_ascii_trails};
 use crate::codec::{Body, messages};
 use crate::session::Name;
 
@@ -99,6 +99,8 @@ pub struct Batch {
     /// Whether the last statement that it bound is a query. After anything else, a witness might be
     /// in another transaction, or fix the snapshot of one too soon.
     ends_in_query: bool,
+    /// The last that it bound. Any other may be from an earlier batch, and show rows or write.
+    portal: Option<Name>,
     witness: Witness,
     /// Whether the client sent it as a simple query, and expects the replies to one.
     is_translated: bool,
@@ -309,7 +311,7 @@ impl Conversation {
     }
 
     pub fn statement(&mut self, name: &[u8]) -> Option<&mut Statement> {
-        self.statements.get_mut(name)
+        self.statements.get_mut(as_name(name))
     }
 
     /// For a statement that PostgreSQL is not told of: the unnamed one, or one of Tributary's.
@@ -319,6 +321,7 @@ impl Conversation {
     }
 
     fn remember(&mut self, name: &[u8], statement: Statement) {
+        let name = as_name(name);
         self.remove(name);
         if name.is_empty() || self.statement_bytes < MAX_STATEMENT_BYTES {
             self.statement_bytes += name.len() + statement.bytes();
@@ -327,6 +330,7 @@ impl Conversation {
     }
 
     fn remove(&mut self, name: &[u8]) {
+        let name = as_name(name);
         let removed = self.statements.remove(name);
         self.statement_bytes -= removed.map_or(0, |statement| name.len() + statement.bytes());
         self.is_unnamed_withheld &= !name.is_empty();
@@ -339,7 +343,8 @@ impl Conversation {
     pub fn forget(&mut self, name: &[u8]) {
         self.remove(name);
         if !name.is_empty() {
-            self.pending_parses().filter(|it| *it.name == *name).for_each(|it| it.statement = None);
+            let parses = self.pending_parses().filter(|it| *it.name == *as_name(name));
+            parses.for_each(|it| it.statement = None);
         }
     }
 
@@ -375,7 +380,7 @@ impl Conversation {
     pub fn seek_agreement(&mut self, name: &[u8], route: Arc<Route>) {
         self.uses(name);
         let batch = self.open_batch();
-        batch.describes.push_back(Some((name.into(), route)));
+        batch.describes.push_back(Some((as_name(name).into(), route)));
         batch.unanswered += 1;
         put_message(&mut self.to_send, b'D', &[b"S", name, b"\0"]);
     }
@@ -393,7 +398,7 @@ impl Conversation {
         let mut traits = Traits::default();
         match tag {
             b'P' => {
-                let name = body.name().unwrap_or_default();
+                let name = as_name(body.name().unwrap_or_default());
                 let statement = is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
                 if name.is_empty() {
                     self.remove(name);
@@ -406,11 +411,15 @@ impl Conversation {
             }
             b'B' => {
                 self.is_portal_unfinished |= body.0.starts_with(&[0]);
-                traits =
-                    body.name().and(body.name()).map_or(Traits::UNKNOWN, |name| self.uses(name));
-                self.open_batch().ends_in_query = traits.kind == Kind::Select;
+                let portal = body.name().ok().map(Name::from);
+                traits = body.name().map_or(Traits::UNKNOWN, |name| self.uses(name));
+                let batch = self.open_batch();
+                (batch.portal, batch.ends_in_query) = (portal, traits.kind == Kind::Select);
             }
-            b'E' if body.0 == [0; 5] => self.is_portal_unfinished = false,
+            b'E' => {
+                self.is_portal_unfinished &= body.0 != [0; 5];
+                traits.effects.reads = self.open_batch().portal.as_deref() != body.name().ok();
+            }
             b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
             b'D' if body.byte() == Ok(b'S') => {
                 _ = body.name().map(|name| self.uses(name));
@@ -496,14 +505,13 @@ impl Conversation {
             b'S' => batch.end = End::Sync,
             b'Q' | b'F' if batch.is_skipping => {}
             b'Q' | b'F' => batch.end = End::Query,
-            // A portal from an earlier batch may show more rows.
-            b'E' if batch.unanswered == 0 => (batch.effects.reads, batch.unanswered) = (true, 1),
             _ => batch.unanswered += 1,
         }
     }
 
     /// Makes sure that PostgreSQL has a statement, and says what it does.
     fn uses(&mut self, name: &[u8]) -> Traits {
+        let name = as_name(name);
         let Some(statement) = self.statements.get(name) else {
             let parse = self.pending_parses().rfind(|parse| *parse.name == *name);
             let statement = parse.and_then(|parse| parse.statement.as_ref());

@@ -20,6 +20,7 @@ use tributary_upstream::{
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Client;
+use super::scan::as_name;
 use crate::codec::Body;
 
 /// The client has not yet logged in, and no step of that is nearly so long.
@@ -31,7 +32,9 @@ pub struct Login {
     pub greeting: BytesMut,
     /// PostgreSQL's process id, and the start of its secret for cancelling.
     pub key: u64,
-    /// Whether it is an ordinary session of the database that is followed.
+    /// Whether it is in the database that is followed, and so may write what caches show.
+    pub is_in_database: bool,
+    /// Whether it is also an ordinary session, with no `replication` parameter.
     pub is_followed: bool,
     pub user: String,
 }
@@ -77,12 +80,13 @@ pub async fn log_in(
 ) -> SqlResult<Login> {
     let database =
         parameter(startup, "database").filter(|it| !it.is_empty()).or(parameter(startup, "user"));
-    let is_followed =
-        database == Some(server.database.as_bytes()) && parameter(startup, "replication").is_none();
+    let is_in_database = database.map(as_name) == Some(as_name(server.database.as_bytes()));
+    let is_followed = is_in_database && parameter(startup, "replication").is_none();
     let user = String::from_utf8_lossy(parameter(startup, "user").unwrap_or_default()).into_owned();
     let wire = Wire::open(server).await?;
     proven.check(server, &wire).await?;
-    let mut login = Login { wire, greeting: BytesMut::new(), key: 0, is_followed, user };
+    let mut login =
+        Login { wire, greeting: BytesMut::new(), key: 0, is_in_database, is_followed, user };
     login.wire.send(&packet(code, &[KEEPALIVE_SETTINGS, startup].concat())).await?;
     let mut was_asked = false;
     loop {

@@ -173,6 +173,7 @@ async fn admit(
     let mut relay = RelayedSession {
         gateway,
         following: login.is_followed.then_some(upstream.position),
+        is_in_database: login.is_in_database,
         user: login.user,
         server,
         address_checked: 0,
@@ -281,8 +282,9 @@ fn poll_drain(
 
 struct RelayedSession<'a, C> {
     gateway: &'a Gateway,
-    /// Which `follow` it logged in under, unless it is in another database.
+    /// Which `follow` it logged in under, unless it is in another database or is for replication.
     following: Option<TableId>,
+    is_in_database: bool,
     user: String,
     /// Where it logged in, and the last version of the catalog that was seen to name the same place.
     server: &'a Server,
@@ -505,7 +507,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// Holds the output until every node shows what was committed.
     fn owe(&mut self, committed: Effects) {
         // Roles are shared by all databases.
-        let matters = committed.defines || (committed.writes && self.following.is_some());
+        let matters = committed.defines || (committed.writes && self.is_in_database);
         self.is_owed |= matters && self.freshness().may_hide_commits();
     }
 

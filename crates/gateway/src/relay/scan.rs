@@ -83,6 +83,23 @@ pub enum Frees {
     All,
 }
 
+impl Frees {
+    fn named(name: Token) -> Frees {
+        match name {
+            all if all.is("all") => Frees::All,
+            // In SQL a name is cut at a whole character.
+            Token::Word(name) | Token::Quoted(name)
+                if as_name(name) != name && !name.is_ascii() =>
+            {
+                Frees::All
+            }
+            Token::Word(name) => Frees::One(name.to_ascii_lowercase().into()),
+            Token::Quoted(name) if !name.contains(&b'"') => Frees::One(name.into()),
+            _ => Frees::All,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traits {
     pub kind: Kind,
@@ -148,6 +165,11 @@ impl Traits {
     }
 }
 
+/// As much of a name as PostgreSQL reads.
+pub fn as_name(name: &[u8]) -> &[u8] {
+    &name[..name.len().min(63)]
+}
+
 /// Whether, in this `client_encoding`, a later byte of a character can be an ASCII one.
 pub fn has_ascii_trails(encoding: &[u8]) -> bool {
     let names = ["SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"];
@@ -198,7 +220,12 @@ fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize
             let words =
                 Words::read(tokens.by_ref().take_while(|token| *token != Token::Mark(b';')));
             if words.count > 0 {
-                return Some((start..tokens.at, words.traits()));
+                let (mut traits, text) = (words.traits(), &tokens.text[start..tokens.at]);
+                let is_freeing = |word: &[u8]| word.eq_ignore_ascii_case(b"deallocate");
+                if words.first[0].is("do") && text.windows(10).any(is_freeing) {
+                    traits.frees = Frees::All;
+                }
+                return Some((start..tokens.at, traits));
             }
         }
         None
@@ -424,20 +451,16 @@ impl<'a> Words<'a> {
             }
             b"discard" => of(Kind::Other, session),
             b"deallocate" => {
-                let frees =
-                    match if second.is("prepare") && self.count > 2 { third } else { second } {
-                        all if all.is("all") => Frees::All,
-                        Token::Word(name) => Frees::One(name.to_ascii_lowercase().into()),
-                        Token::Quoted(name) if !name.contains(&b'"') => Frees::One(name.into()),
-                        _ => Frees::All,
-                    };
-                Traits { frees, ..of(Kind::Other, none) }
+                let name = if second.is("prepare") && self.count > 2 { third } else { second };
+                Traits { frees: Frees::named(name), ..of(Kind::Other, none) }
             }
+            // If this works, a function has freed any statement of that name.
+            b"prepare" => Traits { frees: Frees::named(second), ..of(Kind::Other, none) },
             b"fetch" | b"move" => of(Kind::Other, Effects { reads: true, ..none }),
             b"lock" => of(Kind::Other, Effects { reads: true, isolates: true, ..none }),
             b"execute" | b"call" => of(Kind::Other, Effects { defines: false, ..Effects::ANY }),
-            b"show" | b"listen" | b"unlisten" | b"notify" | b"close" | b"prepare"
-            | b"savepoint" | b"release" => of(Kind::Other, none),
+            b"show" | b"listen" | b"unlisten" | b"notify" | b"close" | b"savepoint"
+            | b"release" => of(Kind::Other, none),
             _ => Traits::UNKNOWN,
         }
     }

@@ -7,6 +7,7 @@ use tokio_postgres::{AsyncMessage, NoTls};
 use tributary_epoch::steering::mix;
 use tributary_testkit::Postgres;
 
+use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
 use crate::budgets::await_connections;
 use crate::cluster::{Cluster, connect, succeed};
@@ -387,4 +388,68 @@ async fn statements_of_ours_are_read_in_the_sessions_encoding() {
     assert!(said.ends_with("CREATE CACHE\0"), "{said}");
     let caches = answer(&client, "SHOW CACHES").await;
     assert!(caches.contains("'Ã©'") && !caches.contains("crème"), "{caches}");
+}
+
+#[tokio::test]
+async fn a_commit_is_held_whatever_its_session_says_of_replication() {
+    let pair = Pair::start(1).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&reader, TABLE).await;
+    for (n, value) in (1..).zip(["false", "database"]) {
+        let startup = format!("follower\0database\0app\0replication\0{value}");
+        let mut writer = Raw::start(pair.cluster.port(0), &startup);
+        pair.agree(&reader, READ).await;
+        // The follower's probe now waits, so no barrier passes.
+        run(&admin, "BEGIN; LOCK pg_enum").await;
+        writer.query(&format!("UPDATE t SET n = {n}"));
+        assert_eq!(answer(&reader, READ).await, n.to_string(), "{value}");
+        run(&admin, "COMMIT").await;
+    }
+}
+
+/// Sends the lines as one batch, and returns the replies.
+fn batch(raw: &mut Raw, lines: &[&str]) -> Vec<String> {
+    raw.send(&lines.iter().chain(&["Sync"]).flat_map(|line| encode(line)).collect::<Vec<_>>());
+    raw.read_through("Z")
+}
+
+#[tokio::test]
+async fn a_commit_is_held_for_a_write_by_a_portal_of_an_earlier_batch() {
+    let pair = Pair::start(1).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let view =
+        "CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
+        CREATE VIEW bumped AS SELECT bump()";
+    run(&reader, &format!("{TABLE}; {view}")).await;
+    let mut writer = Raw::start(pair.cluster.port(0), "app");
+    writer.query("BEGIN");
+    batch(&mut writer, &["Parse | TABLE bumped", "Bind p"]);
+    batch(&mut writer, &["Describe P | p", "Execute p"]);
+    pair.expect_cached(&reader, READ, "0").await;
+    // The follower's probe now waits, so no barrier passes.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    writer.query("COMMIT");
+    assert_eq!(answer(&reader, READ).await, "1");
+}
+
+#[tokio::test]
+async fn no_cache_answers_for_a_statement_that_has_been_replaced() {
+    let pair = Pair::start(1).await;
+    let free =
+        "CREATE FUNCTION free() RETURNS void LANGUAGE plpgsql AS 'BEGIN DEALLOCATE ALL; END'";
+    run(&pair.through(0, "app").await, &format!("{TABLE}; {free}")).await;
+    let (long, other) = ("s".repeat(63), "AS SELECT 7 AS n");
+    for (name, replace) in [
+        ("s", format!("DO $$ BEGIN DEALLOCATE s; EXECUTE 'PREPARE s {other}'; END $$")),
+        ("s", format!("SELECT free(); PREPARE s {other}")),
+        (&long, format!("DEALLOCATE {long}x; PREPARE {long}y {other}")),
+    ] {
+        let mut raw = Raw::start(pair.cluster.port(0), "app");
+        batch(&mut raw, &[&format!("Parse {name} | {READ}")]);
+        let mut read = || batch(&mut raw, &[&format!("Bind | {name}"), "Execute"]);
+        let (before, old) = (pair.cached_reads(0), read());
+        until("a cache to answer", async || read() == old && pair.cached_reads(0) > before).await;
+        raw.query(&replace);
+        assert_ne!(batch(&mut raw, &[&format!("Bind | {name}"), "Execute"]), old, "{replace}");
+    }
 }
