@@ -8,6 +8,7 @@
 //! that was committed before the session last heard from PostgreSQL, and the reply to a commit is
 //! held until every node's caches show it, or have stopped being read.
 
+mod buffers;
 mod caches;
 mod conversation;
 mod encoding;
@@ -23,16 +24,15 @@ mod zones;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_follow::{Follow, Freshness, LocalTime, Withheld};
@@ -42,6 +42,7 @@ use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use self::buffers::{Inbound, poll_drain, size_of_message};
 use self::conversation::{Conversation, Finished, Reply, Timed};
 use self::scan::{Effects, Kind, Traits};
 use self::spillway::{Spill, Spillway};
@@ -53,8 +54,6 @@ use crate::{Gateway, Shared};
 
 /// A client that has not logged in may hold a connection to PostgreSQL no longer than this.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
-/// Enough for a usual batch of messages, and little for an idle connection to hold.
-const READ_BYTES: usize = 8 << 10;
 /// Nothing is added to a buffer that has this much waiting to be sent.
 const BACKLOG_BYTES: usize = 128 << 10;
 /// A larger batch is relayed, and a larger message is passed on as it arrives.
@@ -208,76 +207,9 @@ async fn admit(
 /// The connection is over. Whatever the client should be told is in its output.
 struct Ended;
 
-/// Bytes that have been read and not yet dealt with.
-#[derive(Default)]
-struct Inbound {
-    buffer: BytesMut,
-    /// How many more belong to a large message whose start has been passed on.
-    passing: usize,
-}
-
-impl Inbound {
-    /// Returns whether a message starts next.
-    fn pass_on(&mut self, out: &mut BytesMut) -> bool {
-        let length = self.passing.min(self.buffer.len());
-        out.extend_from_slice(&self.buffer[..length]);
-        self.buffer.advance(length);
-        self.passing -= length;
-        self.passing == 0
-    }
-
-    /// The next message, or as much of a large one as is ever held.
-    fn take(&mut self) -> Result<Option<Bytes>, Ended> {
-        let Some(size) = size_of_message(&self.buffer)? else { return Ok(None) };
-        let held = size.min(HELD_BYTES);
-        if self.buffer.len() < held {
-            return Ok(None);
-        }
-        self.passing = size - held;
-        Ok(Some(self.buffer.split_to(held).freeze()))
-    }
-
-    fn poll_fill(
-        &mut self,
-        stream: &mut impl Client,
-        context: &mut Context,
-    ) -> Poll<Result<(), Ended>> {
-        self.buffer.reserve(READ_BYTES);
-        let read = ready!(pin!(stream.read_buf(&mut self.buffer)).poll(context));
-        Poll::Ready(read.ok().filter(|length| *length > 0).map(drop).ok_or(Ended))
-    }
-}
-
-fn size_of_message(bytes: &[u8]) -> Result<Option<usize>, Ended> {
-    let Some([_, length @ ..]) = bytes.first_chunk::<5>() else { return Ok(None) };
-    let length = i32::from_be_bytes(*length);
-    if length < 4 { Err(Ended) } else { Ok(Some(1 + length as usize)) }
-}
-
 /// For an `ErrorResponse`.
 fn is_fatal(message: &[u8]) -> bool {
     !message[5..].split(|byte| *byte == 0).any(|field| field == b"VERROR")
-}
-
-/// Sends as much as the stream will take.
-fn poll_drain(
-    stream: &mut impl Client,
-    (buffer, is_unflushed): (&mut BytesMut, &mut bool),
-    context: &mut Context,
-) -> Poll<io::Result<()>> {
-    while !buffer.is_empty() {
-        match ready!(Pin::new(&mut *stream).poll_write(context, buffer))? {
-            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-            length if length == buffer.len() => buffer.clear(),
-            length => buffer.advance(length),
-        }
-        *is_unflushed = true;
-    }
-    if *is_unflushed {
-        ready!(Pin::new(stream).poll_flush(context))?;
-        *is_unflushed = false;
-    }
-    Poll::Ready(Ok(()))
 }
 
 struct RelayedSession<'a, C> {
