@@ -50,7 +50,7 @@ The two that begin with `the_last_node_commits` hold what worked before that. `f
 **Cost.** A commit that the caches lack also waits for one answer from the sequencer. A node that is cut off asks PostgreSQL instead, on a connection of its own. With 40 writers
 on such a node that was one connection a second, and the median commit took 1.002 s, as before. If it cannot log in for five seconds, as when PostgreSQL has no connection to spare,
 the commit is made and its session ends. So it is if Tributary's role may not read `pg_description`.
-Each node connects once more when it starts, when the follower does, and when a node is retired. The follower reads the comment with each probe.
+Each node connects twice more when it starts, when the follower does, and when a node is retired. The follower reads the comment with each probe.
 A node that is cut off acknowledges no commit if the comment or the publication is lost meanwhile, by `unfollow` too, or if it is new and had not yet entered itself.
 Once a node has restarted, joined or left, an outage that begins before the roll is checked, or before the next barrier, is not served. That goes for one just after a restart of PostgreSQL too.
 Nor is any after a restart or a drain, if Tributary's role does not own the publication. The nodes log that. No message or stored format has changed.

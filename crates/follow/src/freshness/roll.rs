@@ -255,10 +255,16 @@ impl Freshness {
     pub(super) async fn keep_roll(&self) {
         let Inner { cluster, roll, .. } = &*self.0;
         let (mut pause, mut schema) = (PAUSE, cluster.watch_schema());
+        // The follower notices only the loss of what it has seen, as it has by the next barrier. So
+        // the roll is checked once more after that.
+        let mut unwatched_since = None;
         loop {
             let count = self.count_retired();
-            let checked = self.struck(|it| Some((it.term, it.retired.0)));
-            let is_due = |it: &Upstream| checked != Some((it.term, count));
+            let checked = || self.struck(|it| Some((it.term, it.retired.0)));
+            let is_news = |it: &Upstream| checked() != Some((it.term, count));
+            let is_due = |it: &Upstream| {
+                is_news(it) || unwatched_since.is_some_and(|at| at < self.covered())
+            };
             let upstream = schema.borrow_and_update().catalog.upstream.clone();
             let Some(upstream) = upstream.filter(|it| is_due(it)) else {
                 sleep(CHECK).await;
@@ -268,6 +274,7 @@ impl Freshness {
             let struck = timeout(PATIENCE, self.strike(&upstream.server, &retired)).await;
             match struck {
                 Ok(Ok(true)) => {
+                    unwatched_since = is_news(&upstream).then(|| self.now());
                     roll.note_struck(&upstream, retired.len(), self.now());
                     pause = PAUSE;
                     self.is_flowing(LEASE).await;
