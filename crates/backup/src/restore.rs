@@ -65,7 +65,11 @@ pub async fn restore<R: Read>(
         );
         let loaded = target.load(&mut reader, manifest.id, |done| progress(done, totals));
         loaded.await.context(UNFINISHED)?;
-        let finished = manifest.definitions.catalog()?.with_restoring(building);
+        let mut finished = manifest.definitions.catalog()?.with_restoring(building);
+        // Its claims were loaded as they were, and that release may have left them wrong.
+        if finished.awaits_upgrade() {
+            finished = finished.with_claims_in_doubt();
+        }
         let is_staged = |it: &Catalog| it.restoring() == Some(Restoring::Loading(manifest.id));
         target.install(is_staged, finished, manifest.definitions.drawn()).await?;
     }
@@ -146,7 +150,8 @@ impl<'a> Target<'a> {
             let Surveyed { catalog, is_built, .. } = self.survey().await?;
             if catalog.restoring().is_none() {
                 return Ok(());
-            } else if is_built {
+            } else if is_built && catalog.doubt_of_claims().is_none() && !catalog.has_older_plans()
+            {
                 let deadline = *deadline.get_or_insert(Instant::now() + GIVE_UP);
                 let (expected, catalog) = (catalog.version, Catalog::clone(&catalog));
                 let (catalog, drawn) = (catalog.with_restoring(None), BTreeMap::new());

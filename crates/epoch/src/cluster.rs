@@ -85,10 +85,14 @@ impl Cluster {
         if self.0.is_doubtful.load(Acquire) {
             _ = timeout(DOUBT_PATIENCE, self.outlast(|it| it.is_doubtful)).await;
         }
+    }
+
+    /// Says that [that wait](Self::admitted) is over, and any other that clients have had.
+    pub fn take_clients(&self) {
         self.0.is_admitted.store(true, Release);
     }
 
-    /// Whether [that wait](Self::admitted) is over. The sequencer may call the node up before then.
+    /// Whether it [does](Self::take_clients). The sequencer may call the node up before then.
     pub fn is_admitted(&self) -> bool {
         self.0.is_admitted.load(Acquire)
     }

@@ -1,4 +1,4 @@
-//! Mends the claims of every `UNIQUE` after a loss has been accepted.
+//! Mends the claims of every `UNIQUE` after a loss has been accepted, or an upgrade.
 //!
 //! The first live node does it, and writes that need a claim are refused meanwhile. A constraint that the
 //! rows which are left still keep is then valid again. Any other waits for `VALIDATE CONSTRAINT`.
@@ -40,7 +40,8 @@ async fn mend(cluster: &Cluster, engine: &Engine, catalog: &Catalog) -> SqlResul
     // Also one that has been validated since, which deletes no claims.
     let tables = catalog.tables.values();
     let uniques = tables.flat_map(|table| table.uniques.iter().map(|it| (table.id, it.claims)));
-    for (table, claims) in Vec::from_iter(uniques) {
+    let uniques = Vec::from_iter(uniques);
+    for &(table, claims) in &uniques {
         match engine.mend_claims(table, claims, catalog).await? {
             None => sound.push((table, Constraint::Unique(claims))),
             Some(SqlError { message, .. }) => tracing::warn!(
@@ -55,6 +56,9 @@ async fn mend(cluster: &Cluster, engine: &Engine, catalog: &Catalog) -> SqlResul
         }
         next.unvalidated.retain(|entry| !sound.contains(entry));
         next.end_doubt_of_claims();
+        if sound.len() == uniques.len() {
+            next.rule_out_duplicates();
+        }
         if cluster.swap_catalog(next.version, next).await.is_ok() {
             return Ok(());
         }

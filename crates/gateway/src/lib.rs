@@ -19,6 +19,7 @@ mod relay;
 mod sampler;
 mod session;
 mod uncached;
+pub mod upgrade;
 mod wire;
 
 use std::sync::Arc;

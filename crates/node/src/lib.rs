@@ -9,7 +9,7 @@ use std::time::Duration;
 use tributary_dashboard::Dashboard;
 use tributary_epoch::{Cluster, Refusal};
 use tributary_fleet::Fleet;
-use tributary_gateway::Gateway;
+use tributary_gateway::{Gateway, upgrade};
 use tributary_host::Host;
 use tributary_replica::{Log, Replicas};
 use tributary_shard::{MirrorConfig, Shards};
@@ -85,6 +85,7 @@ impl Node {
             thresholds: config.thresholds,
         };
         let views = Views::start(host.clone(), cluster.clone(), shards.clone(), views);
+        upgrade::begin(&cluster).await;
         let gateway = Gateway::new(
             host.clone(),
             cluster.clone(),
@@ -92,6 +93,8 @@ impl Node {
             views.clone(),
             config.gateway,
         );
+        upgrade::await_end(&cluster).await;
+        cluster.take_clients();
         let dashboard = Dashboard::start(host.clone(), cluster.clone(), views, gateway.clone());
         tributary_backup::serve(host.clone(), cluster.clone(), shards.clone());
         Ok(Node { host, cluster, replicas, shards, gateway, dashboard })

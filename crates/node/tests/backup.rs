@@ -550,6 +550,35 @@ async fn a_backup_of_every_earlier_format_restores() {
     }
 }
 
+/// An earlier release may have accepted a loss, and left claims that its rows do not make.
+#[tokio::test(start_paused = true)]
+async fn the_claims_in_an_earlier_releases_backup_are_mended() {
+    let world = World::start(0, 3, 2).await;
+    world.query("CREATE TABLE people (id int PRIMARY KEY, mail int UNIQUE)").await;
+    world.query("INSERT INTO people VALUES (1, 1)").await;
+    let cluster = &world.nodes[0].cluster;
+    let whole = cluster.catalog().table_named("people").unwrap().clone();
+    let mut bare = whole.clone();
+    Arc::make_mut(&mut bare).uniques.clear();
+    for (table, sql) in [(bare, "UPDATE people SET mail = 2"), (whole, "SELECT")] {
+        let mut next = Arc::unwrap_or_clone(cluster.catalog());
+        next.tables.insert(table.id, table);
+        next.texts.constraints = Default::default();
+        cluster.swap_catalog(next.version, next).await.unwrap();
+        world.query(sql).await;
+    }
+    let file = world.backup(None).await.unwrap();
+    world.network.shut_down();
+
+    let world = World::start(0, 3, 2).await;
+    world.restore(&file, || {}).await.unwrap();
+    assert_eq!(world.number("SELECT count(*) FROM people WHERE mail = 2").await, 1);
+    world.query("INSERT INTO people VALUES (2, 1)").await;
+    let mut session = world.nodes[0].gateway.session();
+    let again = session.execute("INSERT INTO people VALUES (3, 2)", &[]).await;
+    assert_eq!(again.unwrap_err().state, SqlState::UNIQUE_VIOLATION);
+}
+
 /// Until then it is not enforced, and says so.
 async fn declare_the_old_key_again(world: &World) {
     let valid = "SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND convalidated";

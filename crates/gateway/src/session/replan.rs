@@ -20,7 +20,8 @@ pub async fn renew_older_plans(cluster: Cluster) {
     let mut schema = cluster.watch_schema();
     loop {
         let catalog = cluster.catalog();
-        if catalog.has_older_plans() {
+        // A plan that is made while claims are in doubt would do without them for good.
+        if catalog.has_older_plans() && catalog.doubt_of_claims().is_none() {
             // By name, since a cache whose sources start afresh gets another id.
             for name in catalog.caches.values().map(|cache| &cache.name) {
                 while !renew(&cluster, name).await {
@@ -28,7 +29,7 @@ pub async fn renew_older_plans(cluster: Cluster) {
                 }
                 tokio::task::yield_now().await;
             }
-            while !vouch(&cluster).await {
+            while !vouch(&cluster, &catalog).await {
                 tokio::time::sleep(RETRY).await;
             }
         }
@@ -60,8 +61,13 @@ fn planned_again(catalog: &Catalog, name: &str) -> SqlResult<(Catalog, bool)> {
     Ok(next.flatten().map_or_else(|| (catalog.clone(), false), |next| (next, true)))
 }
 
-async fn vouch(cluster: &Cluster) -> bool {
+/// Unless a constraint has fallen into doubt since `first`, on which the first plans may rely. That was a
+/// change of the schema, so all are then planned once more.
+async fn vouch(cluster: &Cluster, first: &Catalog) -> bool {
     let current = cluster.catalog();
+    if !current.unvalidated.is_subset(&first.unvalidated) {
+        return true;
+    }
     let mut next = Catalog::clone(&current);
     next.vouch_for_plans();
     !current.has_older_plans() || cluster.swap_catalog(current.version, next).await.is_ok()

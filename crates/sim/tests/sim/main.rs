@@ -37,3 +37,4 @@ mod stragglers;
 mod sweeps;
 mod ties;
 mod untold;
+mod upgrades;

@@ -82,6 +82,9 @@ impl Editor {
             return Ok(());
         }
         self.check_not_enum(name)?;
+        if self.catalog.tables.values().all(|table| table.hidden) {
+            self.catalog.vouch_for_derived();
+        }
         let id = TableId(self.catalog.next_id());
         self.catalog.tables.insert(id, Arc::new(empty_table(id, name)));
         let mut constraints = Vec::new();
