@@ -28,7 +28,8 @@ const ENTRIES_PER_READ: u64 = 16;
 pub struct LogState {
     pub term: u64,
     pub vote: u64,
-    /// A lower bound, which covers every membership entry but the last.
+    /// A lower bound, which covers every membership entry but the last. A shard's is at most a tick
+    /// behind, since only what it has committed keeps a late replica from being [overwritten](crate::leaps).
     pub commit: u64,
     /// The last entry that was discarded. The store holds it, flushed or as a staged snapshot.
     pub base: EntryId,
@@ -63,6 +64,8 @@ pub struct Storage {
     node: Arc<Node>,
     group: GroupId,
     state: LogState,
+    /// Whether the commit index is kept up on disk. What the sequencer loses is made up for.
+    keeps_commit: bool,
     initial_conf: ConfState,
     last_index: u64,
     /// Where each term starts, the first at or before the base.
@@ -100,6 +103,7 @@ impl Storage {
         let mut storage = Self {
             last_index: node.log.last_index(group).unwrap_or(0).max(state.base.index),
             terms: vec![state.base],
+            keeps_commit: !replica.urgent,
             initial_conf: membership.conf_state(),
             recent: VecDeque::new(),
             recent_bytes: 0,
@@ -220,6 +224,7 @@ impl Storage {
         if !state_matters && entries.is_empty() {
             return None;
         }
+        let state_matters = state_matters || self.keeps_commit && hard.commit > self.state.commit;
         if let Some(base) = snapshot {
             self.reset(base);
         }
@@ -232,6 +237,14 @@ impl Storage {
             discard_through: None,
             entries,
             state,
+        })
+    }
+
+    /// The write for a commit that no later entries have taken to the disk. Nothing waits for it.
+    pub fn save_commit(&mut self, index: u64) -> Option<LogWrite> {
+        (self.keeps_commit && index > self.state.commit).then(|| {
+            self.state.commit = index;
+            self.state_write()
         })
     }
 

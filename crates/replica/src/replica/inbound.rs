@@ -238,7 +238,10 @@ impl Replica {
         let in_touch = self.peers.values().filter(|peer| peer.in_touch(self.now, SILENCE_TICKS));
         let others = in_touch.map(|peer| &peer.address).chain(&witnesses);
         if let Some(mut term) = self.recovery.conclude(others, evidence, disk) {
-            if (overlooks || self.recovery.has_excused()) && self.leader().is_none() {
+            // A shard's leader may have been deposed by the member that is excused, and not know it.
+            let is_led = self.leader().is_some();
+            if overlooks && !is_led || self.recovery.has_excused() && !(is_led && self.group.urgent)
+            {
                 term = self.leap(term, self.may_be_losing());
             }
             if term > self.raft.raft.term {

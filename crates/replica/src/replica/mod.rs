@@ -233,6 +233,7 @@ impl Replica {
         self.now += 1;
         self.group.applier.wake();
         self.publish_seats();
+        turn.writes.extend(self.raft.mut_store().save_commit(self.applied.entry.index));
         if self.has_departed {
             return;
         }

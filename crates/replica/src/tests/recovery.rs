@@ -482,6 +482,36 @@ fn a_farewell_is_not_for_five_who_can_go_on_without_its_leader() {
     });
 }
 
+/// The leader stands still while the others elect another and write. One of those is then missing, and
+/// an operator vouches for the other's old disk, which follows the first leader when that wakes.
+#[test]
+fn a_deposed_leader_does_not_go_on_in_its_term_on_an_operators_word() {
+    for seed in 0..20 {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            let [deposed, forgetful, late] = cluster.roles();
+            let old = cluster.nodes[forgetful].disk.image();
+            cluster.network.pause(cluster.address(deposed));
+            cluster.write(5).await;
+            sleep(SECOND).await;
+            cluster.crash(late);
+            cluster.restart_on(forgetful, old);
+            cluster.running(forgetful).replicas.trust_disk();
+            sleep(3 * SECOND).await;
+            cluster.network.resume(cluster.address(deposed));
+            sleep(3 * SECOND).await;
+            // The oracle objects to the loss, so it is not asked.
+            _ = cluster.propose(deposed, 0);
+            _ = cluster.propose(forgetful, 0);
+            sleep(SECOND).await;
+            cluster.start(late);
+            sleep(10 * SECOND).await;
+            let stopped = Vec::from_iter(cluster.network.failures().into_iter().map(|it| it.0));
+            assert_eq!(stopped, [cluster.address(late).clone()], "seed {seed}");
+        });
+    }
+}
+
 #[test]
 fn a_trusted_disk_needs_only_a_majority_unless_it_is_plainly_not_current() {
     simulate(async {

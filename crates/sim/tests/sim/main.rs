@@ -26,6 +26,7 @@ mod outages;
 mod panics;
 mod parking;
 mod pools;
+mod resumes;
 mod rolls;
 mod sameness;
 mod seeds;
