@@ -6,7 +6,7 @@
 //!
 //! Invariant: the history gets every epoch, whole and in order. The exception is one that passed
 //! retention while no node could be asked. The observer then compares whole tables to get past it.
-//! It does the same where a truncation has made one of its own sources lapse.
+//! It does the same where a truncation has made one of its own sources lapse, or a loss has renewed them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -136,6 +136,11 @@ impl<'a> Observer<'a> {
         }
     }
 
+    /// Under `--accept-data-loss`, a sequencer that is rebuilt renews every source, and not only indexes.
+    fn may_lose_sources(&self) -> bool {
+        self.world.scenario.wipes || self.world.fleet.layout.config.replicas.accepts_loss
+    }
+
     fn check_budget(&self, node: &Node) -> Verdict {
         let used = node.host.metrics().gauge("tributary_cache_bytes", "").get();
         let budget = self.world.scenario.layout.config.cache_memory;
@@ -192,8 +197,8 @@ impl<'a> Observer<'a> {
             let Ok(Some(Ok(Ok((keys, wiped))))) = answer else {
                 tracing::trace!("the observer still wants {span:?} of {epoch:?}: {answer:?}");
                 self.is_stranded |= matches!(answer, Ok(Some(Ok(Err(ReadError::TooOld)))));
-                self.is_stranded |= self.world.scenario.wipes
-                    && matches!(answer, Ok(Some(Ok(Err(ReadError::Gone)))));
+                self.is_stranded |=
+                    self.may_lose_sources() && matches!(answer, Ok(Some(Ok(Err(ReadError::Gone)))));
                 is_complete = false;
                 continue;
             };
@@ -210,7 +215,7 @@ impl<'a> Observer<'a> {
     async fn leap(&mut self, node: &Node) -> Verdict {
         let (epoch, catalog) = (node.cluster.newest(), node.cluster.catalog());
         let (mut tables, mut sources) = (Vec::new(), self.sources.clone());
-        if self.world.scenario.wipes {
+        if self.may_lose_sources() {
             sources = self::sources(&catalog);
             if node.cluster.schema().published(&sources).is_none_or(|from| from > epoch) {
                 return Ok(());
