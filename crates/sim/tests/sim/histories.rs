@@ -538,8 +538,8 @@ async fn a_witness_is_heard_that_joined_in_the_lost_epochs() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses() {
+/// Restarts every node under the flag, after the operator has asked what is wrong, or has even `resumed`.
+async fn choose_between_two_histories(resumed: bool) -> Stage {
     let (mut stage, cast) = start_a_second_history().await;
     let fleet = &stage.fleet;
     let mut connection = fleet.connect(cast.losers[0]).unwrap();
@@ -547,12 +547,36 @@ async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_ope
     fleet.members().into_iter().for_each(|node| fleet.boot(node));
     sleep(LONG).await;
     assert!(fleet.node(cast.client).is_none());
-    let inquiry = fleet.resume_service(cast.losers[0]).await.unwrap();
+    let (operator, peer) = (fleet.network.start("inquirer"), fleet.address(cast.losers[0]));
+    let inquiry = match resumed {
+        true => tributary_fleet::resume(&operator, &peer).await.unwrap(),
+        false => tributary_fleet::inquire(&operator, &peer).await.unwrap(),
+    };
     assert!(format!("{inquiry:?}").contains("Two histories"), "{inquiry:?}");
 
     stage.fleet.layout.config.replicas.accepts_loss = true;
     stage.fleet.members().into_iter().for_each(|node| stage.fleet.kill(node));
+    stage.fleet.members().into_iter().for_each(|node| stage.fleet.boot(node));
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses() {
+    let stage = choose_between_two_histories(false).await;
     boot_all(&stage.fleet).await;
+    stage.expect("SELECT count(*) FROM orders", "0").await;
+}
+
+/// The disks were not current, so a shard has gone on without what a node that was kept out had committed.
+#[tokio::test(start_paused = true)]
+async fn a_resume_between_two_histories_stops_only_the_nodes_whose_entries_it_lost() {
+    let stage = choose_between_two_histories(true).await;
+    let fleet = &stage.fleet;
+    sleep(LONG).await;
+    let [(stopped, why)] = &fleet.network.take_failures()[..] else { panic!("one is to stop") };
+    assert!(why.starts_with("group 1 went on without this node"), "{why}");
+    fleet.empty_disk((0..8).find(|node| fleet.address(*node) == *stopped).unwrap());
+    boot_all(fleet).await;
     stage.expect("SELECT count(*) FROM orders", "0").await;
 }
 
