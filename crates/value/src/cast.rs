@@ -5,7 +5,8 @@ use crate::resolve::Coercion;
 use crate::types::MODIFIER_BIAS;
 use crate::value::{DAY, NAN};
 use crate::{
-    Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datetime, json::Json, wire,
+    Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datetime, earlier, json::Json,
+    wire,
 };
 
 /// A number converts implicitly to any type later in this list.
@@ -227,6 +228,9 @@ fn constrain(value: Value, modifier: i32, explicit: bool) -> SqlResult<Value> {
         }
         Value::Numeric(number) => Value::Numeric(number.fit(modifier)?),
         Value::Time(micros) => Value::Time(datetime::round_micros(*micros, modifier)),
+        Value::Timestamp(at) if earlier::apply() => {
+            Value::Timestamp(datetime::round_micros(*at, modifier))
+        }
         Value::Timestamp(at) if !datetime::is_infinite(*at) => {
             Value::Timestamp(datetime::timestamp(0, datetime::round_micros(*at, modifier))?)
         }

@@ -10,6 +10,7 @@
 mod ambient;
 mod cast;
 mod datetime;
+pub mod earlier;
 mod enumeration;
 mod error;
 mod eval;

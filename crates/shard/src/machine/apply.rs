@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
+use tributary_value::earlier;
 
 use super::allowance::{Allowance, Effort};
 use super::derive;
@@ -65,6 +66,11 @@ impl<'a> Applier<'a> {
         let mut commands = commands.into_iter().peekable();
         while let Some(command) = commands.next() {
             self.state.rehearsal.take_if(|_| !Rehearsal::outlasts(&command));
+            if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
+                self.allow_untold();
+            }
+            // All that comes before the first of those is an earlier release's.
+            let _rules = earlier::Rules::apply_if(!self.state.status.may_leave_untold);
             match command {
                 Command::Write(first) => {
                     let mut writes = vec![first];
@@ -92,9 +98,6 @@ impl<'a> Applier<'a> {
     }
 
     fn housekeep(&mut self, command: Command) -> Result<()> {
-        if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
-            self.allow_untold();
-        }
         match command {
             Command::Resolve(outcomes) => outcomes.iter().try_for_each(|it| self.resolve(it)),
             Command::WriteOff(known) => self.write_off(&known),

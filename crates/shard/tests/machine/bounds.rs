@@ -9,7 +9,9 @@ use tributary_epoch::{
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::MemoryStore;
-use tributary_value::{Comparison, Expr, Row, SqlState, Value, key, row};
+use tributary_value::{
+    Comparison, Expr, Function, PatternOp, Row, SqlState, Type, Value, key, row,
+};
 
 use crate::fixture::*;
 
@@ -274,6 +276,71 @@ fn the_entries_of_an_earlier_release_do_what_they_did_then() {
     replica.restart();
     replica.write(vec![truncate(&threads)]).unwrap();
     assert_eq!(read(&replica, late.0, &moment(replica.last())), Err(ReadFailure::Untold));
+}
+
+fn install_as_earlier(catalog: &Catalog) -> Replica {
+    let mut replica = Replica::new(1, 0..=u32::MAX, Arc::new(MemoryStore::new()));
+    replica.commit(Command::EarlierCatalog(Arc::new(catalog.clone())));
+    replica
+}
+
+/// What the first release gave is beside what this one does. `None` is an error.
+#[test]
+fn the_expressions_of_an_earlier_release_give_what_they_gave_then() {
+    let cast = |input: Expr, from, to, modifier| Expr::Cast {
+        input: Box::new(input),
+        from,
+        to,
+        modifier,
+        explicit: true,
+    };
+    let text = |text: &str| Expr::Const(text.into());
+    let print = |input, ty| cast(input, ty, Type::Text, -1);
+    let read = |input, ty| print(cast(text(input), Type::Text, ty, -1), ty);
+    let matches = Function::Pattern(PatternOp::Extract);
+    let last = cast(text("294276-12-31 23:59:59.9"), Type::Text, Type::Timestamp, 0);
+    let cases = [
+        (read("1e23", Type::Float8), "1e+23", Some("9.999999999999999e+22")),
+        (Expr::Call(matches, vec![text("a"), text("a{ 1}")]), "a", None),
+        (read("2020-001-02", Type::Date), "2020-01-02", None),
+        (read("2020-01-02-03", Type::Date), "2020-01-02", None),
+        (read("2020-01-02 03:00+00:60", Type::Timestamptz), "2020-01-02 02:00:00+00", None),
+        (read("1-2-3", Type::Interval), "1 year 2 mons -00:00:03", None),
+        (read(r"\101", Type::Char), r"\", Some("A")),
+        (print(last, Type::Timestamp), "294277-01-01 00:00:00", None),
+    ];
+    let notes = table(1, 1, 2);
+    let catalog = catalog(std::slice::from_ref(&notes), &[]);
+    for (expr, then, now) in cases {
+        let mut replica = install_as_earlier(&catalog);
+        replica.write(vec![insert(&notes, &[1, 1])]).unwrap();
+        for expected in [Some(then), now] {
+            let result = replica.write(vec![update(&notes, 1, None, vec![(1, expr.clone())])]);
+            let stored = rows(&replica, &notes, &moment(replica.last())).unwrap().remove(0);
+            assert_eq!(result.ok().and(stored[1].as_str()), expected, "{expr:?}");
+            replica.commit(Command::Catalog(Arc::new(catalog.clone())));
+        }
+    }
+}
+
+/// Adding up numerics was free, so one step filled this tally on the replicas that applied it then.
+#[test]
+fn a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then() {
+    let votes = table(1, 2, 3);
+    let mut catalog = catalog(std::slice::from_ref(&votes), &[]);
+    let mut replica = install_as_earlier(&catalog);
+    for voter in 0..500 {
+        let digits = if voter == 0 { "9".repeat(5000) } else { "1".into() };
+        let weight = tributary_value::wire::parse(&digits, Type::Numeric).unwrap();
+        let row = vec![Value::Int(7), Value::Int(voter), weight];
+        let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Fail };
+        replica.write(vec![Op::new(&votes, insert)]).unwrap();
+    }
+    add_source(&mut catalog, tally_of(&votes, &[2]));
+    catalog.version += 1;
+    replica.commit(Command::EarlierCatalog(Arc::new(catalog)));
+    replica.commit(Command::Backfill { rows: 1024 });
+    assert!(!replica.reader.status().is_backfilling());
 }
 
 /// A table whose row 1 has a text of 8 MiB in its second column.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{check_size, mistyped};
 use crate::json::{self, Json};
-use crate::{SqlError, SqlResult, Type, Value, meter, wire};
+use crate::{SqlError, SqlResult, Type, Value, earlier, meter, wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JsonOp {
@@ -170,7 +170,9 @@ fn get<'a>(mut document: &'a str, step: &Value) -> SqlResult<Option<&'a str>> {
     for step in path {
         let level = Json::read(document)?;
         let index = || {
-            level.get(&Value::Int(step.as_str()?.trim_ascii_start().parse::<i32>().ok()?.into()))
+            let text = step.as_str()?;
+            let digits = if earlier::apply() { text } else { text.trim_ascii_start() };
+            level.get(&Value::Int(digits.parse::<i32>().ok()?.into()))
         };
         let Some(inner) = level.get(step).or_else(index) else { return Ok(None) };
         document = inner;

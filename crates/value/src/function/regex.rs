@@ -10,7 +10,7 @@ use std::rc::Rc;
 use regex_lite::RegexBuilder;
 
 use crate::meter::{self, Receipt};
-use crate::{SqlError, SqlResult, SqlState};
+use crate::{SqlError, SqlResult, SqlState, earlier};
 
 /// The most that a pattern's size times its groups may be. A search then holds about 2 MiB.
 const MAX_CELLS: u64 = 1 << 16;
@@ -18,6 +18,8 @@ const MAX_CELLS: u64 = 1 << 16;
 pub(super) struct Regex {
     compiled: regex_lite::Regex,
     any_case: bool,
+    /// It was let in by the [`earlier`] rules, and no evaluation by today's may find it.
+    is_earlier: bool,
     shape: Shape,
 }
 
@@ -29,8 +31,11 @@ impl Regex {
         const KEPT: usize = 8;
         thread_local!(static RECENT: RefCell<Vec<(Rc<Regex>, Receipt)>> = RefCell::default());
         RECENT.with_borrow_mut(|recent| {
-            let is_it =
-                |known: &Regex| (known.any_case, known.compiled.as_str()) == (any_case, pattern);
+            let is_earlier = earlier::apply();
+            let is_it = |known: &Regex| {
+                (known.any_case, known.is_earlier, known.compiled.as_str())
+                    == (any_case, is_earlier, pattern)
+            };
             if let Some(at) = recent.iter().position(|(known, _)| is_it(known)) {
                 let (known, receipt) = &mut recent[at];
                 receipt.pay(known.shape.steps_to_compile())?;
@@ -39,7 +44,8 @@ impl Regex {
                 let (shape, mut receipt) = (Shape::of(pattern)?, Receipt::default());
                 receipt.pay(shape.steps_to_compile())?;
                 let compiled = compile(pattern, any_case)?;
-                recent.insert(0, (Rc::new(Regex { compiled, any_case, shape }), receipt));
+                let regex = Regex { compiled, any_case, is_earlier, shape };
+                recent.insert(0, (Rc::new(regex), receipt));
                 recent.truncate(KEPT);
             }
             Ok(recent[0].0.clone())
@@ -255,8 +261,10 @@ fn check_quantifiers(pattern: &str) -> SqlResult<()> {
 
 fn compile(pattern: &str, any_case: bool) -> SqlResult<regex_lite::Regex> {
     check_dialect(pattern)?;
-    check_quantifiers(pattern)?;
-    check_ranges(pattern)?;
+    if !earlier::apply() {
+        check_quantifiers(pattern)?;
+        check_ranges(pattern)?;
+    }
     RegexBuilder::new(pattern)
         .case_insensitive(any_case)
         .dot_matches_new_line(true)
