@@ -323,20 +323,16 @@ fn the_expressions_of_an_earlier_release_give_what_they_gave_then() {
     }
 }
 
-/// Adding up numerics was free, so one step filled this tally on the replicas that applied it then.
+/// Trailing spaces were cheaper to compare, so one step filled this tally on the replicas that applied it then.
 #[test]
 fn a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then() {
     let votes = table(1, 2, 3);
     let mut catalog = catalog(std::slice::from_ref(&votes), &[]);
     let mut replica = install_as_earlier(&catalog);
-    for voter in 0..500 {
-        let digits = if voter == 0 { "9".repeat(5000) } else { "1".into() };
-        let weight = tributary_value::wire::parse(&digits, Type::Numeric).unwrap();
-        let row = vec![Value::Int(7), Value::Int(voter), weight];
-        let insert = Verb::Insert { row, on_duplicate: OnDuplicate::Fail };
-        replica.write(vec![Op::new(&votes, insert)]).unwrap();
-    }
-    add_source(&mut catalog, tally_of(&votes, &[2]));
+    replica.write((0..500).map(|voter| insert(&votes, &[7, voter, 0])).collect()).unwrap();
+    let spaces = Box::new(Expr::Const(Value::Padded(" ".repeat(5000).into())));
+    let filter = Some(Expr::Compare(Comparison::Eq, spaces.clone(), spaces));
+    add_source(&mut catalog, Definition { filter, ..tally_of(&votes, &[]) });
     catalog.version += 1;
     replica.commit(Command::EarlierCatalog(Arc::new(catalog)));
     replica.commit(Command::Backfill { rows: 1024 });
