@@ -59,7 +59,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A role that may only read [cannot import](bugs/import-by-a-reader-left-out-generated-columns.md) another role's table whose generated column uses a function, type or collation that is not built in.
 - A node [reads its whole store](bugs/x90-up-beside-unread-damage.md) before it is `up`, and serves meanwhile. With 1.9 GB in memory that took 2.6 s, where it was 1 s. On a disk it takes longer.
 - If most nodes' logs are [cut short, missing](bugs/z21-logs-that-all-fell-short-went-on.md) or older than their stores, the cluster stops until it is given `--accept-data-loss`, even if another node has everything.
-- After an accepted loss, [all caches and indexes are built again](bugs/indexes-outlived-an-accepted-loss.md), and writes that need a `UNIQUE` get `40001` meanwhile. A cluster that accepted one under an earlier version does that once.
+- After an accepted loss, [all caches and indexes are built again](bugs/indexes-outlived-an-accepted-loss.md), and writes that need a `UNIQUE` get `40001` meanwhile. So it is [once after an upgrade](bugs/an-upgrade-kept-what-a-loss-had-left-wrong.md), when nodes also take no clients for up to ten seconds.
   While a `UNIQUE` is then not valid, [giving up a value scans the table](bugs/duplicated-value-was-freed.md). A node that was missing [stops if its log is the better](bugs/late-log-was-erased-after-a-loss.md), even by writes that were never acknowledged.
 - Writes [wait for up to 3 s](bugs/hits-waited-beside-a-very-large-write.md) behind a very large one, and for up to 4 s for [a lagging node that goes deaf](bugs/x12-overload-made-results-stale.md).
   They take [one more round trip](bugs/p9-cutoffs-named-no-clock.md) just after the sequencer's election. One across shards [gets `40001` at once](bugs/z1-a-lost-shard-stopped-the-others.md) when one of them is lost.
@@ -74,6 +74,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - Writes wait at most 4 s for [a node whose link is too narrow](bugs/a-narrow-link-stopped-all-writes.md), which then counts as cut off. A drained node [is retired 1.5 s later](bugs/a-short-cut-ended-a-drained-node.md).
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
+- A shard's log [keeps its commit index](bugs/a-late-node-forgot-what-it-had-committed.md): a small record with most writes, and up to ten more syncs a second on each node.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). One that cannot, because it locks rows, gets `0A000` if its transaction writes to its table before `Execute`. No cache serves a query with `current_schema`.
 

@@ -19,4 +19,4 @@ until its loss is noted, and a statement that reads, takes or refers to a claim 
 `an_index_has_none_of_the_rows_that_a_parent_gives_up` passes without the fix too, so no test shows that the note must wait for lost splits.
 
 **Cost.** After a loss, all caches and indexes are built again, and writes that need a `UNIQUE` are refused until every one has been mended, which reads their tables and claims.
-`ON CONFLICT` cannot name one that stays not valid. A cluster that accepted a loss under an earlier version goes through this once when it starts, if a shard wrote that loss off. `cad0be8` kept no such record, and its terms did not leap. To rebuild on every upgrade from it would refuse those writes in every cluster, for the sake of one that the runbook already said to copy out and give up. The notes are entries of an existing map, so no format changes.
+`ON CONFLICT` cannot name one that stays not valid. A cluster that accepted a loss under an earlier version goes through this once when it starts, if a shard wrote that loss off. `cad0be8` kept no such record, so [every upgrade now does the same](an-upgrade-kept-what-a-loss-had-left-wrong.md). The notes are entries of an existing map, so no format changes.

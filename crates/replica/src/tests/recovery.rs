@@ -491,6 +491,7 @@ fn a_deposed_leader_does_not_go_on_in_its_term_on_an_operators_word() {
             let mut cluster = Cluster::settled(seed, 3).await;
             let [deposed, forgetful, late] = cluster.roles();
             let old = cluster.nodes[forgetful].disk.image();
+            cluster.network.isolate(cluster.address(deposed));
             cluster.network.pause(cluster.address(deposed));
             cluster.write(5).await;
             sleep(SECOND).await;
@@ -498,8 +499,10 @@ fn a_deposed_leader_does_not_go_on_in_its_term_on_an_operators_word() {
             cluster.restart_on(forgetful, old);
             cluster.running(forgetful).replicas.trust_disk();
             sleep(3 * SECOND).await;
+            cluster.network.heal();
             cluster.network.resume(cluster.address(deposed));
-            sleep(3 * SECOND).await;
+            // An election after a leap may take five seconds.
+            sleep(10 * SECOND).await;
             // The oracle objects to the loss, so it is not asked.
             _ = cluster.propose(deposed, 0);
             _ = cluster.propose(forgetful, 0);
