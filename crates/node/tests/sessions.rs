@@ -406,6 +406,7 @@ const FRESH_JOBS: &str = "DELETE FROM jobs; DELETE FROM teams; INSERT INTO teams
     INSERT INTO jobs VALUES (1, 1, 1), (2, 2, 1), (3, 3, 1)";
 const PLAIN: &str = "SELECT n FROM jobs ORDER BY n";
 const LOCKING: &str = "SELECT n FROM jobs ORDER BY n FOR UPDATE";
+const VOLATILE: &str = "SELECT n, random() FROM jobs ORDER BY n FOR UPDATE";
 
 #[tokio::test(start_paused = true)]
 async fn a_portal_that_runs_late_shows_no_later_state_than_the_next() {
@@ -416,7 +417,6 @@ async fn a_portal_that_runs_late_shows_no_later_state_than_the_next() {
         LOCKING,
         "SELECT n, nextval('s') FROM jobs ORDER BY n",
         "SELECT n, current_setting('timezone') FROM jobs ORDER BY n",
-        "SELECT n, random() FROM jobs ORDER BY n FOR UPDATE",
     ] {
         for (write, queries) in [
             ("INSERT INTO jobs VALUES (0, 0)", &[query][..]),
@@ -446,6 +446,8 @@ async fn a_locking_portal_follows_a_changed_row_and_guards_what_it_gave() {
         (&[LOCKING], insert, "1 2 3", "", ""),
         (&[LOCKING], insert, "1 2 3", change, "40001"),
         (&[LOCKING, PLAIN], change, "1 2 3", "", "40001"),
+        (&[VOLATILE], change, "1 2 13", "", ""),
+        (&[VOLATILE, PLAIN], change, "1 2 3", "", "40001"),
     ] {
         assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
         begin_with(&mut client, queries).await;
@@ -507,7 +509,7 @@ async fn a_locking_portal_outlives_the_savepoint_of_its_first_fetch() {
     assert_eq!(state_of(&mut client, &format!("{JOBS}; {FRESH_JOBS}")).await, "");
     let (delete, spend) = ("DELETE FROM jobs WHERE id = 2", "UPDATE teams SET spent = 1");
     for (query, undone, write, rest) in [
-        ("SELECT n, random() FROM jobs ORDER BY n FOR UPDATE", spend, delete, "3"),
+        (VOLATILE, spend, delete, "3"),
         // The row was not there to be locked.
         (LOCKING, delete, spend, "0A000"),
     ] {

@@ -136,6 +136,8 @@ pub async fn catch_up(
             }
         }
         _ if is_stale => Err(refuse_after_write()),
+        // It has no early rows to tell by, and must not give one that another has changed or deleted.
+        _ if is_last && portal.locks() => run_aside(portal, session).await,
         _ => run_late(portal, moment, is_last, session).await,
     };
     // A later mark could be rolled back while the portal lives on.
