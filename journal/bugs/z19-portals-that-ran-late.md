@@ -12,14 +12,26 @@
 **Cost.** A query with `FOR UPDATE` runs twice if anything comes between its `Bind` and its `Execute`. A portal that runs late is not served by a cache. It gets `40001` if
 its epoch is forgotten while a later portal waits. A connection's portals may hold up to twice as much as before, within the node's room.
 
-**Test.** `crates/node/tests/sessions.rs`: `a_portal_that_runs_late_shows_no_later_state_than_the_next`, and the six that follow it. The copying was only measured.
+**Test.** `crates/node/tests/sessions.rs`: `a_portal_that_runs_late_shows_no_later_state_than_the_next`, and the seven that follow it. `gateway/src/wire/rows.rs`: `an_unfetched_row_does_not_keep_the_whole_result_alive`.
 
 **Tried against it.** Random exchanges of `Bind`, `Execute` with and without a limit, savepoints and writes, over joins, views and `WITH`, were compared with PostgreSQL message for message. With
 the transaction's own writes, they differed only by `0A000`: 6% of them, where it had been 23%, and another 3% had given other rows. With another's writes, they differed as below, and in when a conflict is told.
 
-**Still open.** `tests/known/z19_small_differences.py` shows the first two.
+A second attack found these in the fixes themselves. The same tests show them.
 
-- If another changes a row that a locking portal would give, PostgreSQL shows that much of the write and no more. Here it sees all of it, or [none](../../docs/sql.md#sessions). It also sees a change to a table that it only joins.
-- Changed rows are not skipped for a `FOR UPDATE` in a subquery, for a table that is both locked and only read, or for a subquery in `FROM` beside `OF` or `WITH`.
+| How it showed | Fix |
+| --- | --- |
+| With a limit, `coalesce(n, (SELECT …))` over a view raised the error of the subquery that it skips. | Tracing adds columns, and no operator. |
+| Rows were skipped that a sorted view had locked already. None were for a self-join, or a `FOR UPDATE` in a subquery of `FROM` or `WITH`. | Each place that reads a table is traced for itself. Where the keys cannot tell, a write before the first `Execute` gets `0A000` as it used to. |
+| A portal with a later one waiting got `40001` after unrelated DDL. | Only its own tables have to be unchanged. One that locks first tries the tables as they are. |
+| `FOR UPDATE` beside `random()` or `clock_timestamp()` gave a row that another had deleted, and its `COMMIT` failed. | It reads the tables as they are, unless a later portal is waiting. |
+
+**Still open.** `tests/known/z19_small_differences.py` shows each.
+
+- If another changes a row that a locking portal would give, PostgreSQL shows that much of the write and no more. That is half a write, which no read may show. Here it sees all of it, or [none](../../docs/sql.md#sessions).
+- It also sees a change to a table that it only joins. Its commit checks those rows too, as they were at `Execute`, so it must not give older ones.
+- One that calls the likes of `random()` sees all that others commit before its `Execute`. Reading as of `Bind` was tried, and was worse (above).
+- A subquery with `FOR UPDATE` in an expression, or beneath a sort or a join, counts as run by the first fetch. In PostgreSQL that depends on the plan.
 - The shards remember an epoch for about five seconds of writes. After that, or after DDL on its tables, a portal that runs late reads them as they are, unless a later one is waiting.
-- A portal that runs late still gets `0A000` after its own transaction has written to its tables. So does a locking one whose `LIMIT` would let in another row, that has an `OFFSET`, or that shows what was written to a table that it does not lock.
+  The snapshots of `COPY TO` last longer, but serve only scans and involve every node.
+- A portal that runs late still gets `0A000` after its own transaction has written to its tables. So does a locking one whose `LIMIT` would let in another row, that has an `OFFSET`, that locks in a subquery, or that shows what was written to a table that it does not lock.
