@@ -9,9 +9,13 @@ ranks of boots only when something was read from it, and a paused process sends 
 dialled to that name and has heard nothing on. The next message opens a new one. The old ones stay open, so the old process is still told if it wakes and speaks.
 Whose packets are heeded has not changed. The same `follow` now takes 0.1 s.
 
-**Test.** `crates/host/tests/peers.rs`: `a_link_that_an_earlier_boot_opened_is_given_up_on_word_of_a_later` and `a_link_on_which_an_earlier_boot_only_listened_is_given_up_too`.
+That missed a process that was paused between the handshake of a connection that it dialled and its first packet. Only that packet says which boot is calling, and
+the other node sent on the connection from the handshake on, for as long as it kept using it. It now waits for that packet (`Sender::hear`, in `host/src/tcp.rs`).
 
-**Cost.** When a node restarts, a peer that has just dialled it may dial once more for each lane. The spare connection falls idle. No message has changed.
+**Test.** `crates/host/tests/peers.rs`: `a_link_that_an_earlier_boot_opened_is_given_up_on_word_of_a_later`, `a_link_on_which_an_earlier_boot_only_listened_is_given_up_too`
+and `a_link_that_an_earlier_boot_opened_and_never_spoke_on_is_not_used`.
 
-**What is left.** A call that was sent before the news waits for its timeout, as any call to a paused node does. A connection is also missed if the old process was paused between
-opening it and sending its first packet.
+**Cost.** When a node restarts, a peer that has just dialled it may dial once more for each lane. So may a node that sends to a peer in the round trip between that peer's handshake and its first packet.
+The spare connection falls idle. No message has changed.
+
+**What is left.** A call that was sent before the news waits for its timeout, as any call to a paused node does.

@@ -244,13 +244,14 @@ impl Link {
         self.state.lock().established = true;
     }
 
-    pub fn set_boot(&self, boot: u64) {
-        self.state.lock().boot = Some(boot);
+    /// Says whether this is its first word.
+    pub fn set_boot(&self, boot: u64) -> bool {
+        self.state.lock().boot.replace(boot).is_none()
     }
 
-    /// A peer that was dialled need never speak. One that dials has something to say.
+    /// A peer that was dialled need never speak.
     pub fn may_lead_to(&self, boot: u64) -> bool {
-        self.state.lock().boot.map_or(self.is_dialled, |it| it == boot)
+        self.state.lock().boot.is_none_or(|it| it == boot)
     }
 
     /// Something has arrived, so the other end is using the link.

@@ -300,10 +300,6 @@ async fn answer(
     send_hello(host, (&hello.from, hello.lane), &mut stream).await?;
     check_cluster(host, hello.cluster)?;
     let link = Arc::new(Link::accepted(hello.from.clone(), hello.lane));
-    // Otherwise the caller would take what we send for another node's.
-    if hello.to == *host.address() {
-        host.0.peers.adopt(host.address(), &link);
-    }
     let (reader, writer) = tokio::io::split(stream);
     // Only the end that dialled closes an idle link. This one stops sending on it well before.
     let give_up = async {
@@ -490,7 +486,7 @@ async fn read_frames(
 
 /// Who is at the other end of a connection, as of the last packet that was read.
 struct Sender<'a> {
-    name: &'a Address,
+    hello: &'a Hello,
     tidings: Tidings,
     /// The version of this node's knowledge by which it was last judged, or zero.
     judged: u64,
@@ -499,13 +495,18 @@ struct Sender<'a> {
 
 impl Sender<'_> {
     fn new(hello: &Hello) -> Sender<'_> {
-        Sender { name: &hello.from, tidings: Tidings::default(), judged: 0, is_outranked: false }
+        Sender { hello, tidings: Tidings::default(), judged: 0, is_outranked: false }
     }
 
-    fn hear(&mut self, host: &Host, link: &Link, body: &[u8]) -> io::Result<()> {
+    fn hear(&mut self, host: &Host, link: &Arc<Link>, body: &[u8]) -> io::Result<()> {
         self.tidings = postcard::from_bytes(body).map_err(|_| invalid("malformed tidings"))?;
         check_cluster(host, self.tidings.cluster)?;
-        link.set_boot(self.tidings.boot());
+        let is_first = link.set_boot(self.tidings.boot());
+        // Until now there was no telling whether the caller has been replaced. One that dialled another
+        // name would take what we send for another node's.
+        if is_first && !link.is_dialled && self.hello.to == *host.address() {
+            host.0.peers.adopt(host.address(), link);
+        }
         for (name, boot) in host.0.boots.hear(&mut self.tidings) {
             host.0.peers.forget_boot(&name, boot);
         }
@@ -518,7 +519,7 @@ impl Sender<'_> {
         let version = host.0.boots.version();
         if std::mem::replace(&mut self.judged, version) != version {
             check_cluster(host, self.tidings.cluster)?;
-            self.is_outranked = host.0.boots.is_outranked(self.name, &self.tidings);
+            self.is_outranked = host.0.boots.is_outranked(&self.hello.from, &self.tidings);
             if self.is_outranked {
                 // The link stays open to tell it so. One that is still joining then raises its rank.
                 host.0.peers.forget(link);

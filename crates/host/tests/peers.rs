@@ -300,6 +300,37 @@ async fn a_link_on_which_an_earlier_boot_only_listened_is_given_up_too() {
     expect_to_reach(echoing(tcp::serve(door, name.into()).unwrap()), &c, &a).await;
 }
 
+/// Has `old` open a link to `peer`, of which only the handshake gets through, as if it were paused then.
+/// The link lasts as long as what is returned.
+async fn shake_hands_only(old: &Host, peer: &Host) -> TcpStream {
+    let name = |host: &Host| host.address().clone();
+    let hello = postcard::to_stdvec(&(name(old), name(peer), Lane::Reads, 1_u64)).unwrap();
+    // The protocol's name and version are whatever a real node sends.
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    old.send(&Address::new(door.local_addr().unwrap().to_string()), echo(0));
+    let mut magic = [0; 8];
+    door.accept().await.unwrap().0.read_exact(&mut magic).await.unwrap();
+
+    let mut stream = TcpStream::connect(peer.address().as_str()).await.unwrap();
+    let length = (hello.len() as u16).to_be_bytes();
+    stream.write_all(&[&magic[..], &length, &hello].concat()).await.unwrap();
+    stream.read_exact(&mut magic).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn a_link_that_an_earlier_boot_opened_and_never_spoke_on_is_not_used() {
+    let (a, c, new) = (member().await, member().await, member().await);
+    let old = boot_as(new.address().as_str()).await;
+    old.set_admitted(1, 5);
+    assert_eq!(old.call(c.address(), echo(0), PATIENCE).await, Ok(echo(0)));
+    assert_eq!(c.call(a.address(), echo(0), PATIENCE).await, Ok(echo(0)));
+    let _before_the_news = shake_hands_only(&old, &a).await;
+    expect_to_reach(new, &c, &a).await;
+    let _after_the_news = shake_hands_only(&old, &a).await;
+    assert_eq!(a.call(old.address(), echo(5), PATIENCE).await, Ok(echo(5)));
+}
+
 #[tokio::test]
 async fn a_boot_that_was_forgotten_gives_way_to_the_one_that_stood_in_for_it() {
     let (old, forgotten) = (boot_as("b:1").await, boot_as("b:1").await);
