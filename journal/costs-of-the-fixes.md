@@ -76,6 +76,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
   a node that is cut off needs one more connection to acknowledge a commit. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). One that cannot, because it locks rows, gets `0A000` if its transaction writes to its table before `Execute`. No cache serves a query with `current_schema`.
+- A statement of over 32 KiB [gets `40001` if parsing it outlasts its timeout](bugs/a-long-statement-waited-for-its-parser.md), even if it is DDL under the default one.
 
 ## Formats
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tributary_gateway::Session;
-use tributary_host::memory::Network;
+use tributary_host::memory::{Network, Stalls};
 use tributary_node::{Config, Node};
 use tributary_value::{SqlState, Value};
 
@@ -230,9 +230,13 @@ async fn a_node_that_resigns_is_given_nothing_back_and_still_takes_writes() {
 }
 
 async fn connect(node: &Node) -> DuplexStream {
-    let (mut client, server) = tokio::io::duplex(1 << 16);
+    let (client, server) = tokio::io::duplex(1 << 16);
     let gateway = node.gateway.clone();
     node.host.spawn(async move { gateway.serve(server).await });
+    log_in(client).await
+}
+
+async fn log_in(mut client: DuplexStream) -> DuplexStream {
     client.write_all(b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0").await.unwrap();
     receive(&mut client, b"Z").await;
     client
@@ -751,4 +755,48 @@ async fn a_costly_result_catches_up_for_its_readers_while_writes_go_on() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     tokio::join!(writing, reading);
     assert!(figure(reader, "misses").await <= 3);
+}
+
+/// Long enough to be parsed and bound on another thread.
+fn long_insert(voter: &str) -> String {
+    format!("INSERT INTO votes VALUES {}(1, {voter})", "(1, 1), ".repeat(5000))
+}
+
+/// From now on each of the nodes' tasks waits for a core, for up to a day. A test's own do not.
+fn starve(network: &Network) {
+    let longest = Duration::from_secs(24 * 60 * 60);
+    network.set_stalls(Stalls { probability: 1.0, longest, ..Stalls::default() });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_statement_times_out_while_its_parsing_or_binding_waits_for_a_core() {
+    for is_parsed in [false, true] {
+        let (network, nodes) = start(12).await;
+        let (mut session, insert) = (nodes[0].gateway.session(), long_insert("length(';')"));
+        run(&mut session, "SET statement_timeout = 1000").await;
+        let mut failed = std::pin::pin!(failure(&mut session, &insert));
+        if is_parsed {
+            assert!(futures::poll!(&mut failed).is_pending());
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        starve(&network);
+        let failed = tokio::time::timeout(Duration::from_millis(1100), failed).await;
+        assert_eq!(failed, Ok(SqlState::REFUSED), "{is_parsed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parsing_of_a_long_simple_query_times_out_unless_it_is_a_script() {
+    for (rest, expected) in [("", Some("40001")), (";\n", Some("40001")), ("; SELECT 1", None)] {
+        let (network, nodes) = start(12).await;
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let gateway = nodes[0].gateway.clone();
+        tokio::spawn(async move { gateway.serve(server).await });
+        let mut client = log_in(client).await;
+        assert_eq!(state_of(&mut client, "SET statement_timeout = 1000").await, "");
+        starve(&network);
+        let sql = long_insert("2") + rest;
+        let state = tokio::time::timeout(Duration::from_millis(1100), state_of(&mut client, &sql));
+        assert_eq!(state.await.ok().as_deref(), expected, "{rest}");
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::heap::{self, Claim};
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone, planning};
@@ -17,7 +17,7 @@ use super::block::Blocks;
 use super::caller::{Caller, Locals};
 use super::catalog::catch_up_to_bind;
 use super::cursors::Cursors;
-use super::interrupts::{cancelled, check_deadline};
+use super::interrupts::{cancelled, check_deadline, timed_out};
 use super::settings::{self, NO_TIMEOUT};
 use crate::Shared;
 use crate::codec::Tag;
@@ -213,12 +213,19 @@ impl<'a> Binder<'a> {
         Ok(self.common().get(text, declared))
     }
 
+    /// For a simple query. That may be a script, each of whose statements has a timeout of its own.
     pub async fn parse(&mut self, text: &str) -> SqlResult<Vec<Parsed>> {
+        let may_be_script = text.trim_ascii_end().trim_end_matches(';').contains(';');
+        let deadline =
+            if may_be_script { Instant::now() + NO_TIMEOUT } else { self.caller.locals.deadline };
+        self.parse_until(deadline, text).await
+    }
+
+    async fn parse_until(&mut self, deadline: Instant, text: &str) -> SqlResult<Vec<Parsed>> {
         if text.len() <= INLINE_PARSE_BYTES {
             return tributary_sql::parse_in_passing(text);
         }
-        // It may be a script, each of whose statements has a timeout of its own.
-        let (text, deadline) = (text.to_owned(), Instant::now() + NO_TIMEOUT);
+        let text = text.to_owned();
         let parse = move || tributary_sql::parse(&text);
         self.off_the_worker(&self.shared.parsing_turns, deadline, parse).await
     }
@@ -237,7 +244,9 @@ impl<'a> Binder<'a> {
         let waiter = Arc::downgrade(&waiting);
         let watch = move |_| waiter.upgrade().ok_or_else(cancelled).and(check_deadline(deadline));
         let work = move || (planning::watched(&watch, work), drop(turn)).0;
-        self.caller.interrupts.cancellable(shared.host.blocking(work)).await?
+        // The work may be long in noticing: the parser cannot, and its thread may be short of a core.
+        let done = timeout_at(deadline, shared.host.blocking(work));
+        self.caller.interrupts.cancellable(done).await?.map_err(|_| timed_out())?
     }
 
     pub async fn prepare(
@@ -248,7 +257,7 @@ impl<'a> Binder<'a> {
         if let Some(prepared) = self.known(text, declared).await? {
             return Ok(prepared);
         }
-        let mut statements = self.parse(text).await?;
+        let mut statements = self.parse_until(self.caller.locals.deadline, text).await?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
