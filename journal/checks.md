@@ -723,8 +723,22 @@ No seed was repeated. Three ran at a time, and the last alone, on twelve cores t
 | history | 48123 | 40 | 60 | `--joins` | 45 | kept |
 
 In 48101, writes to one shard resumed 2.08 s after a node was killed, where 2 s are allowed. The cluster was overloaded before that. Those writes have a timeout of 0.5 s, and from 4 to 2 s before
-the kill, in good health, their median was 0.35 s, against 0.03 s early in the run, and 25 of 91 failed. A bare `BEGIN` took 6 ms, against 1. The node had also answered nothing for 0.3 s before the kill. The other five shards had each acknowledged a write within 1.2 s. The record does not
-show when that shard had a leader again, so overload is the likely cause, and not a certain one.
+the kill, in good health, their median was 0.35 s, against 0.03 s early in the run, and 25 of 91 failed. A bare `BEGIN` took 6 ms, against 1. The node had also answered nothing for 0.3 s before the kill. The other five shards had each acknowledged a write within 1.2 s.
+
+The history shows what the 2.08 s were spent on. Times are from the kill, and each shard's writes are increments of one counter, by one client on each node.
+
+| time | that shard's counter |
+| --- | --- |
+| -0.53 s | The last increment before the kill is acknowledged, with 407. The three sent next are not. |
+| 0 to 1.18 s | Four more are sent, and fail after 0.5 s each. A read shows 407 at 0.43 s, and the next, at 1.18 s, shows 408. So one of the seven was committed, and the shard had a leader by then. |
+| 1.16 to 1.75 s | Two more are sent, and time out. Neither is ever applied. |
+| 1.75 to 2.08 s | The next is acknowledged, with 409. |
+| up to 3.5 s | The six sent after it all time out too, with no new fault. Three of them were applied. |
+
+So at most 1.18 s went on the loss of the node, and the rest on one more round of writes that timed out, and on the 0.33 s of the one that did not. Timing out was common by then: on all shards together, 22 of the 40
+increments of the second before the kill were acknowledged, and 6 of the 22 from 2 to 3 s after it. A write that reaches its leader in the last tenth of its time [is not applied](bugs/p9-timed-out-write-landed-later.md),
+which would explain those two. The logs add only that node 2 led the sequencer throughout, and marked node 3 down. They do not record shards' elections, so whether node 3 led that shard, and how much of the 1.18 s was an election, is not known.
+Nothing was changed for this run, and it stands as broken.
 
 Otherwise writes resumed within 1.50 s. Freshness was at most 71 ms at p99, and 130 ms in front of a PostgreSQL. One backup ended in an error, amid the faults of 48108. The others were right.
 
@@ -744,7 +758,7 @@ None of these gave a wrong answer or lost a write that it had to keep. Each *swe
 | 48242 | 3 | the same writes on six cores | small writes took at most 1.5 s, and one of 200,000 rows took 2.7 s |
 
 1. Every node was `up`, but each `SHOW CACHES` on the peer waited 2 s for the replaced one. Reads and writes went on. A node sends on an accepted connection from its handshake on, and learns whose it is
-   only from its first packet (`answer`, in `host/src/tcp.rs`). It goes on doing so for as long as it keeps using that lane and the new process does not dial it.
+   only from its first packet (`answer`, in `host/src/tcp.rs`). It goes on doing so for as long as it keeps using that lane and the new process does not dial it. This has since been fixed, and the same case then kept the promise.
 2. `SELECT 1`, and a small write of one row that reads nothing, took at most 1.8 s. Other small writes took up to 7.9 s, or 9.7 s in a run with other priorities, and an `INSERT` with 20,000 rows in its text took 18.8 s. The node's threads were looked at twice while a small write was 2 s overdue.
    Both times it was reading the node's own replica, which a statement does on its own task, where no timer can end it. Once it was scanning a page. Once the readers waited for the store's `layers` lock, whose holder waited for RocksDB's mutex, which a
-   flush of low priority seemed to have. 48223, 48224 and 48240 ran twice, side by side, and 48241 once, to try ordinary priorities for the threads aside or for the store's. Neither ended it. The long `INSERT` was not looked into; [parsing is finished first](../docs/limits.md#stopping-a-statement).
+   flush of low priority seemed to have. 48223, 48224 and 48240 ran twice, side by side, and 48241 once, to try ordinary priorities for the threads aside or for the store's. Neither ended it. That [is open](bugs/x84-a-starved-node-outlives-the-timeout.md). The long `INSERT` [waited for its parser](bugs/a-long-statement-waited-for-its-parser.md), which has since been fixed.
