@@ -13,3 +13,4 @@ The threads were looked at twice while a write was 2 s overdue. Once it was scan
 - Every read of a replica could go to another thread. That puts a change of threads into each miss and each write that reads.
 
 **Test.** `tests/known/x84_a_starved_node_outlives_the_timeout.py`, an expected failure. It rests on timing and fills a core with busy loops, so it runs only when asked for.
+It ends at the first small write that is over a second late, and cannot tell what that one waited for.
