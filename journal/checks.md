@@ -761,4 +761,4 @@ None of these gave a wrong answer or lost a write that it had to keep. Each *swe
    only from its first packet (`answer`, in `host/src/tcp.rs`). It goes on doing so for as long as it keeps using that lane and the new process does not dial it. This has since been fixed, and the same case then kept the promise.
 2. `SELECT 1`, and a small write of one row that reads nothing, took at most 1.8 s. Other small writes took up to 7.9 s, or 9.7 s in a run with other priorities, and an `INSERT` with 20,000 rows in its text took 18.8 s. The node's threads were looked at twice while a small write was 2 s overdue.
    Both times it was reading the node's own replica, which a statement does on its own task, where no timer can end it. Once it was scanning a page. Once the readers waited for the store's `layers` lock, whose holder waited for RocksDB's mutex, which a
-   flush of low priority seemed to have. 48223, 48224 and 48240 ran twice, side by side, and 48241 once, to try ordinary priorities for the threads aside or for the store's. Neither ended it. That [is open](bugs/x84-a-starved-node-outlives-the-timeout.md). The long `INSERT` [waited for its parser](bugs/a-long-statement-waited-for-its-parser.md), which has since been fixed.
+   flush of low priority seemed to have. 48223, 48224 and 48240 ran twice, side by side, and 48241 once, to try ordinary priorities for the threads aside or for the store's. Neither ended it. That [is open](bugs/x92-a-starved-node-outlives-the-timeout.md). The long `INSERT` [waited for its parser](bugs/a-long-statement-waited-for-its-parser.md), which has since been fixed.

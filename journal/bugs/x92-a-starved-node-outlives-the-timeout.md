@@ -12,5 +12,5 @@ The threads were looked at twice while a write was 2 s overdue. Once it was scan
 - A scan could make its iterator outside the lock. But taking the buffers and the disk under one lock is what makes it see whole batches, and the scan itself would still wait for the mutex.
 - Every read of a replica could go to another thread. That puts a change of threads into each miss and each write that reads.
 
-**Test.** `tests/known/x84_a_starved_node_outlives_the_timeout.py`, an expected failure. It rests on timing and fills a core with busy loops, so it runs only when asked for.
+**Test.** `tests/known/x92_a_starved_node_outlives_the_timeout.py`, an expected failure. It rests on timing and fills a core with busy loops, so it runs only when asked for.
 It ends at the first small write that is over a second late, and cannot tell what that one waited for.
