@@ -7,8 +7,10 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{
     BEING_MENDED, Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window,
@@ -22,6 +24,8 @@ use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
 
 /// A larger filter is not sent to the shards.
 const MOST_FILTER_BYTES: usize = 256 << 10;
+/// How long a shard may take to find that it cannot catch an index up, and to ask for a spare.
+const SPARE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Stored<'a> {
     pub cluster: &'a Cluster,
@@ -207,9 +211,15 @@ impl Tables for Stored<'_> {
     fn search<'a>(&'a self, _: &Selection, index: &'a Index, ranges: &'a [KeyRange]) -> Pages<'a> {
         let pages = async move {
             let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
-            let windows =
-                self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await?;
-            pages(windows, row::decode)
+            let windows = self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await;
+            if matches!(windows, Err(ReadError::Untold)) {
+                // It was only a cache's when a write was too much for it. The table is about to get
+                // another, and with a new catalog the statement starts again.
+                let mut schema = self.cluster.watch_schema();
+                let changed = schema.wait_for(|it| it.catalog.version != self.catalog.version);
+                _ = Box::pin(timeout(SPARE_PATIENCE, changed)).await;
+            }
+            pages(windows?, row::decode)
         };
         exposed(pages.boxed())
     }

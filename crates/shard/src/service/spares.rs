@@ -50,7 +50,11 @@ pub(super) async fn restore(
     };
     let Some(next) = next else { return false };
     let (source, shard) = (index.0, shard.id.0);
-    tracing::warn!(source, shard, "an index fell too far behind, and will be rebuilt");
+    tracing::warn!(
+        source,
+        shard,
+        "an index will be rebuilt, after a very large write, a TRUNCATE or a long outage"
+    );
     // If this fails, the next batch finds the index as it was.
     cluster.swap_catalog(catalog.version, next).await.is_ok()
 }

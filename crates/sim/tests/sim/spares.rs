@@ -280,3 +280,27 @@ async fn an_index_that_no_cache_reads_is_replaced_instead() {
         assert!(forum.read(author).await);
     }
 }
+
+/// The cache's index is just what `CREATE INDEX` asks for. It comes before the spare does, or after.
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_created_during_the_mending_can_be_searched_at_once() {
+    const INDEX: &str = "CREATE INDEX ON threads (author, id DESC)";
+    const LOAD: &str = "INSERT INTO threads SELECT n, n, 0 FROM generate_series(1, 30000) n";
+    for (within, after) in [(INDEX, "SELECT 1"), ("SELECT 1", INDEX)] {
+        let stage = Stage::with(Layout { shards: 2, ..Layout::default() }).await;
+        stage.run(&format!("{LOAD}; CREATE CACHE c AS {}", QUERIES[0])).await;
+        stage.run(&format!("BEGIN; TRUNCATE threads; {LOAD}; {within}; COMMIT")).await;
+        while after == INDEX && !has_equal_sources(&stage) {
+            sleep(MS).await;
+        }
+        stage.run(after).await;
+        for n in (1..100).map(|n| n.to_string()) {
+            let update = format!("UPDATE threads SET score = 1 WHERE author = {n} RETURNING id");
+            stage.expect(&update, &n).await;
+            stage.expect(&format!("SELECT id * score FROM threads WHERE author = {n}"), &n).await;
+            stage.expect(&QUERIES[0].replace("$1", &n), &n).await;
+        }
+        sleep(5000 * MS).await;
+        assert!(!has_equal_sources(&stage));
+    }
+}

@@ -151,12 +151,12 @@ impl Editor {
         Ok(())
     }
 
-    /// Equal indexes share one.
+    /// Equal indexes share one. If a cache's is being mended, only its spare can be searched.
     fn source(&mut self, definition: Definition) -> SourceId {
         if let Some(source) =
             self.catalog.sources.values().find(|source| source.definition == definition)
         {
-            return source.id;
+            return self.catalog.spare_of(source.id).unwrap_or(source.id);
         }
         let id = SourceId(self.catalog.next_id());
         self.catalog.sources.insert(id, Arc::new(Source { id, definition }));
