@@ -136,6 +136,8 @@ async fn expect_to_outlast_short_cuts(latency: Duration) {
     }
     assert!(was_down);
     (0..5).for_each(|node| fleet.slow_disk(node, Duration::ZERO));
+    // Disks that slow cost the sequencer its leader, and the syncs that are under way stay slow.
+    sleep(2 * latency).await;
     insert(&stage, 5).await;
     fleet.kill(5);
     sleep(Duration::from_secs(3)).await;
