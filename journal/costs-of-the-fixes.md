@@ -72,6 +72,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A `TRUNCATE` [first reads up to 32 MiB on each shard](bugs/x55-a-truncate-took-a-caches-keys.md), which takes no other write meanwhile.
 - A read that is refused for overload [is so a round trip later](bugs/a-key-was-refused-while-another-node-had-it.md), once the other nodes have been asked for its key.
 - Writes wait at most 4 s for [a node whose link is too narrow](bugs/a-narrow-link-stopped-all-writes.md), which then counts as cut off. A drained node [is retired 1.5 s later](bugs/a-short-cut-ended-a-drained-node.md).
+- A leader whose followers are late [measures its link](bugs/a-narrow-link-stopped-all-writes.md#the-narrow-node-led), with up to 700 KB each way every 5 to 30 s, on a connection of its own. One that is found narrow stands for election 2 s later.
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).

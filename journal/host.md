@@ -18,7 +18,7 @@ machines, and that code also carries every forwarded read.
   for an earlier boot cannot be matched to a new call, with no boot ids on the wire.
 - One timer per connection serves all its calls. It moves only for a deadline earlier than the next.
 - `NotDelivered` is kept apart from `Lost` and `TimedOut`: only the first lets a write say `40001`.
-- Four lanes, each its own connection, so that a snapshot cannot delay a heartbeat. All but the control
+- Four lanes, each its own connection, so that a snapshot cannot delay a heartbeat. (A fifth was added for [measuring a link](bugs/a-narrow-link-stopped-all-writes.md).) All but the control
   lane yield once before writing, so that tasks which are ready add to the same system call.
 - TCP doubles its retransmission timer during a cut, and can then stay silent for seconds after it
   heals. A connection with data unacknowledged for 1.5 s is dropped, and new attempts start every 250 ms.

@@ -402,9 +402,15 @@ impl Cluster {
     /// An epoch that shows every write that was visible anywhere when this was called, however far
     /// behind this node is. The sequencer confirms it. Returns once it is here, and has settled.
     pub async fn confirmed(&self) -> Result<Epoch, Unreachable> {
+        let epoch = self.confirmed_unsettled().await?;
+        self.wait_settled(epoch).await;
+        Ok(epoch)
+    }
+
+    /// The same, but it returns once the epoch is here.
+    pub async fn confirmed_unsettled(&self) -> Result<Epoch, Unreachable> {
         let epoch = self.node().confirmations.next().await?;
         self.wait_epoch(epoch).await;
-        self.wait_settled(epoch).await;
         Ok(epoch)
     }
 

@@ -68,6 +68,8 @@ pub enum Lane {
     Reads,
     /// Snapshots and backfills.
     Bulk,
+    /// Measurements of the link, which would otherwise measure a lane's queue. It is seldom open.
+    Soundings,
 }
 
 /// Something that one node sends to another, encoded with `postcard`.

@@ -26,8 +26,8 @@ use crate::{
 
 /// A node's calls to itself are bounded like those on a link.
 const MAX_QUEUED_TO_SELF: usize = 1 << 17;
-/// `Bulk` is the last.
-const LANES: usize = Lane::Bulk as usize + 1;
+/// `Soundings` is the last.
+const LANES: usize = Lane::Soundings as usize + 1;
 
 type OnMessage<M> = Arc<dyn Fn(&Address, M) + Send + Sync>;
 type OnRequest<R> = Arc<dyn Fn(&Address, R, Responder<R>) + Send + Sync>;

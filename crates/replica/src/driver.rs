@@ -25,7 +25,7 @@ use crate::snapshot::{Applied, CONCURRENT_TRANSFERS, Chunk};
 use crate::stalls::Stalls;
 use crate::storage::LogState;
 use crate::wire::{Body, Bundle, Envelope, Standing};
-use crate::{EntryId, GroupId, Log, LogWrite, Options};
+use crate::{EntryId, GroupId, Log, LogWrite, Options, soundings};
 
 /// Leaders send a heartbeat on every tick.
 const TICK: Duration = Duration::from_millis(100);
@@ -98,6 +98,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     let (events, event_receiver) = mpsc::unbounded_channel();
     let (bundles, packet_receiver) = mpsc::channel(MAX_WAITING_BUNDLES);
     let (writer, writes) = mpsc::unbounded_channel();
+    let (kept_waiting, slow_groups) = mpsc::channel(1);
     host.on_message(move |from, bundle: Bundle| _ = bundles.try_send((from.clone(), bundle)));
     let notes = Notes::load(&*log);
     let node = Arc::new(Node {
@@ -106,6 +107,8 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         leaving: false.into(),
         company: Arc::default(),
         stalling: false.into(),
+        narrow: false.into(),
+        kept_waiting,
         leeway: Mutex::default(),
         has_lost_log: notes.is_refilling().into(),
         notes,
@@ -135,6 +138,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         gathering: None,
         flushing: false,
     };
+    soundings::start(node.clone(), slow_groups);
     let (driving, writing) = (node.clone(), node.clone());
     node.host
         .spawn(async move { driving.supervise(driver.run(event_receiver, packet_receiver)).await });

@@ -30,6 +30,7 @@ mod rounds;
 mod salvage;
 mod shared;
 mod snapshot;
+mod soundings;
 mod stalls;
 mod storage;
 #[cfg(test)]

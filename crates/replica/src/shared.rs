@@ -15,6 +15,7 @@ use crate::apply::{Applier, Job};
 use crate::driver::Event;
 use crate::leaps::Leap;
 use crate::rounds::Company;
+use crate::soundings::Followers;
 use crate::{EntryId, Goal, GroupId, Haste, Log, Obstacle, Options, ProposeError, Status};
 
 /// Past this, a group's proposals are refused.
@@ -38,6 +39,10 @@ pub struct Node {
     pub leaving: AtomicBool,
     pub company: Arc<Company>,
     pub stalling: AtomicBool,
+    /// Whether [soundings](crate::soundings) have found its link far narrower than others'.
+    pub narrow: AtomicBool,
+    /// Asks for one, unless that has been done.
+    pub kept_waiting: mpsc::Sender<Followers>,
     /// See [`Replicas::tolerate_pauses`](crate::Replicas::tolerate_pauses).
     pub leeway: Mutex<std::time::Duration>,
     /// Whether the log was blank or some group's part of it did not meet the store, at this boot or
@@ -51,8 +56,13 @@ impl Node {
         self.leaving.load(Ordering::Relaxed)
     }
 
+    pub fn is_narrow(&self) -> bool {
+        self.narrow.load(Ordering::Relaxed)
+    }
+
+    /// Whether what it leads would keep stalling, through its pauses or its link.
     pub fn is_stalling(&self) -> bool {
-        self.stalling.load(Ordering::Relaxed)
+        self.stalling.load(Ordering::Relaxed) || self.is_narrow()
     }
 
     /// Tells the driver of `event` once all that the store now holds is durable.

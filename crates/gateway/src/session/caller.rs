@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_epoch::{Cluster, Epoch};
+use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_host::{Bug, Host};
 use tributary_query::{Context, Engine, Outcome, SessionState};
 use tributary_schema::{Catalog, TableId};
@@ -142,6 +142,19 @@ impl Caller {
     pub async fn confirm(&mut self, deadline: Instant) -> SqlResult<Epoch> {
         let deadline = self.interrupts.within_limit(deadline);
         let confirmed = self.interrupts.guard(deadline, Box::pin(self.cluster.confirmed())).await?;
+        self.rise_to(confirmed)
+    }
+
+    /// The same for a write that reveals nothing before it is [acknowledged](Self::acknowledge). That
+    /// waits for the epoch to settle, which may take seconds, so this does not.
+    pub async fn confirm_unsettled(&mut self) -> SqlResult<Epoch> {
+        let deadline = self.interrupts.within_limit(self.locals.deadline);
+        let confirmed = Box::pin(self.cluster.confirmed_unsettled());
+        let confirmed = self.interrupts.guard(deadline, confirmed).await?;
+        self.rise_to(confirmed)
+    }
+
+    fn rise_to(&mut self, confirmed: Result<Epoch, Unreachable>) -> SqlResult<Epoch> {
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
         confirmed.map_err(refused).inspect(|epoch| self.progress.raise(*epoch))
     }

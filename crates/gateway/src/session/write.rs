@@ -302,7 +302,7 @@ impl Writer<'_> {
     async fn send_writes(&mut self, deferred: &mut Deferred) -> (SqlResult<Vec<Affected>>, usize) {
         let mut confirms = deferred.writes.iter().any(|(write, _)| write.searches());
         loop {
-            if confirms && let Err(error) = self.caller.confirm(self.caller.locals.deadline).await {
+            if confirms && let Err(error) = self.caller.confirm_unsettled().await {
                 return (Err(error), 0);
             }
             let catalog = match self.prepare_to_send(deferred).await {

@@ -12,6 +12,8 @@ use crate::membership::{Seat, raft_id};
 
 /// How soon a failed election is tried again. No leader is there to disturb, so it is short.
 const RETRY_TICKS: usize = 3;
+/// A [narrow](crate::soundings) node waits so much longer, and so leads only if no other can.
+const NARROW_TICKS: usize = 4 * LEASE_TICKS;
 
 #[derive(Default)]
 pub struct Timer {
@@ -49,7 +51,8 @@ impl Replica {
                 return;
             }
         }
-        if raft.election_elapsed < self.patience() || raft.raft_log.has_next_entries() {
+        let patience = self.patience() + if self.node.is_narrow() { NARROW_TICKS } else { 0 };
+        if raft.election_elapsed < patience || raft.raft_log.has_next_entries() {
             return;
         }
         if self.may_campaign() {

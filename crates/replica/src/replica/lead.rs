@@ -7,7 +7,9 @@ use raft::eraftpb::{ConfChange, Entry};
 use raft::{ProgressState, SnapshotStatus};
 use tributary_host::Address;
 
-use super::{LEASE_TICKS, MAX_MESSAGE_BYTES, MAX_UNSYNCED_TURNS, Replica, SILENCE_TICKS, Transfer};
+use super::{
+    LEASE_TICKS, MAX_MESSAGE_BYTES, MAX_UNSYNCED_TURNS, Peer, Replica, SILENCE_TICKS, Transfer,
+};
 use crate::driver::{Event, Turn};
 use crate::membership::{Seat, SeatChange, raft_id};
 use crate::shared::Proposed;
@@ -25,6 +27,8 @@ const STUCK_DISK_TICKS: u64 = 30;
 pub const STRAGGLING_TICKS: usize = 3;
 /// For this long afterwards, it is not asked to lead.
 const STRAGGLER_MEMORY_TICKS: u64 = 30;
+/// An answer that takes this long may be the link's fault. A leader that is deposed has waited longer.
+const SLOW_ANSWER_TICKS: u64 = LEASE_TICKS as u64 - 1;
 /// How long a new leader stays, in case its predecessor had an older goal.
 const TENURE_TICKS: u64 = 5;
 /// Proposals wait during a hand-over, so one that failed is not soon tried again.
@@ -45,7 +49,7 @@ impl Replica {
         tracing::debug!(group = self.group.id.0, term = self.raft.raft.term, "leading");
         self.node.metrics.elections.increment();
         self.next_hand_over = self.now + TENURE_TICKS;
-        self.commits = Default::default();
+        (self.commits, self.awaited) = Default::default();
     }
 
     pub(super) fn propose_queued(&mut self, turn: &mut Turn) {
@@ -162,6 +166,7 @@ impl Replica {
         }
         self.raft.tick();
         self.pad_log();
+        self.time_answers();
         self.avoid_stragglers();
         self.steer();
     }
@@ -183,6 +188,29 @@ impl Replica {
             if let Some(heir) = voters.filter(|node| self.may_inherit(node)).map(raft_id).min() {
                 self.next_hand_over = self.now + HAND_OVER_RETRY_TICKS;
                 self.raft.transfer_leader(heir);
+            }
+        }
+    }
+
+    /// Asks for a [sounding](crate::soundings) while a voter that runs is slow to answer. One is enough,
+    /// since what fills the link may all come from that one. The time runs from our own sync.
+    fn time_answers(&mut self) {
+        let (raft, (index, since)) = (&self.raft.raft, self.awaited);
+        let voters = self.applied.membership.with(Seat::Voter);
+        let runs = |it: &Peer| it.standing.is_staying() && it.in_touch(self.now, SILENCE_TICKS);
+        let followers = voters.clone().filter(|it| self.peers.get(&raft_id(it)).is_some_and(runs));
+        let is_late = |it| raft.prs().get(raft_id(it)).is_some_and(|it| it.matched < index);
+        let followers = Vec::from_iter(followers);
+        if !followers.iter().copied().any(is_late) {
+            self.awaited = (raft.raft_log.persisted, self.now);
+        } else if self.now >= since + SLOW_ANSWER_TICKS {
+            if let Some(two) = followers.first_chunk() {
+                _ = self.node.kept_waiting.try_send(two.map(Address::clone));
+            }
+            // A hand-over needs a follower to catch up within a lease, which a full link may not allow.
+            let electors = followers.iter().filter(|it| self.is_steady(it)).count();
+            if 2 * electors > voters.count() && self.node.is_narrow() {
+                self.step_down();
             }
         }
     }

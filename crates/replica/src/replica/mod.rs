@@ -93,6 +93,8 @@ pub struct Replica {
     next_hand_over: u64,
     /// While it leads: what was committed at each of the last ticks, oldest first.
     commits: [u64; lead::STRAGGLING_TICKS],
+    /// While it leads: an index that it is timing its followers to reach, and since which tick.
+    awaited: (u64, u64),
 }
 
 struct Peer {
@@ -217,6 +219,7 @@ impl Replica {
             last_led: 0,
             next_hand_over: 0,
             commits: Default::default(),
+            awaited: (0, 0),
             group,
             node,
             raft,

@@ -20,6 +20,7 @@ mod loads;
 mod losses;
 mod majorities;
 mod mirrors;
+mod narrows;
 mod operations;
 mod orphans;
 mod outages;

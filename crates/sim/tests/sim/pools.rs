@@ -490,9 +490,8 @@ async fn writes_wait_for_a_node_that_takes_seconds_over_every_batch() {
     }
 }
 
-/// An open bug, in the README's known issues. It waits for two epochs, one after the other.
+/// It waited for two epochs to settle, one after the other.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "searches timed out")]
 async fn a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds() {
     let (stage, failures) = (&stage(3).await, &Cell::new(0));
     stage.run("INSERT INTO threads VALUES (2, 2, 2)").await;
@@ -634,9 +633,8 @@ async fn writes_go_on_without_a_node_whose_link_is_too_narrow_for_them() {
     }
 }
 
-/// An open bug, in the README's known issues. Its heartbeats get through, so no other is elected.
+/// Its heartbeats get through, so no other is elected.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "writes still fail")]
 async fn writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them() {
     let failures = failures_beside_a_narrow_link(true, 5000, 30).await;
     assert!(failures[3] == 0, "writes still fail after half a minute: {failures:?}");
