@@ -10,4 +10,6 @@ a smaller bound, so that all shards together read at most 128 MiB (`shard/src/ma
 
 **Test.** `crates/shard/tests/machine/bounds.rs`: `a_truncation_goes_through_its_rows_only_for_a_few_sources` and `many_shards_together_read_no_more_of_a_truncated_table_than_a_few`.
 
+**Attacked.** It was read for replicas that could stop at different points, as after a split or a restart. None was found. [A new index](x55-a-new-index-was-a-caches-broken-one.md) could be refused.
+
 **Cost.** More truncations take a cache's keys, as all large ones used to. A table past the bound is still read up to it in vain. Other writes waited for all of those 1.6 s, and reads of the table's caches for up to 1.3 s.

@@ -296,7 +296,8 @@ async fn an_index_that_is_created_during_the_mending_can_be_searched_at_once() {
         stage.run(after).await;
         for n in (1..100).map(|n| n.to_string()) {
             let update = format!("UPDATE threads SET score = 1 WHERE author = {n} RETURNING id");
-            stage.expect(&update, &n).await;
+            let patience = if after == INDEX { 100 * MS } else { 1000 * MS };
+            timeout(patience, stage.expect(&update, &n)).await.expect("it waited for the mending");
             stage.expect(&format!("SELECT id * score FROM threads WHERE author = {n}"), &n).await;
             stage.expect(&QUERIES[0].replace("$1", &n), &n).await;
         }
