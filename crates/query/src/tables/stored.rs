@@ -8,8 +8,10 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{
     BEING_MENDED, Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window,
@@ -23,6 +25,8 @@ use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
 
 /// A larger filter is not sent to the shards.
 const MOST_FILTER_BYTES: usize = 256 << 10;
+/// How long a shard may take to find that it cannot catch an index up, and to ask for a spare.
+const SPARE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Stored<'a> {
     pub cluster: &'a Cluster,
@@ -214,7 +218,15 @@ impl Tables for Stored<'_> {
             let windows = pin!(async {
                 self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await
             });
-            pages(exposed(windows).await?, row::decode)
+            let windows = exposed(windows).await;
+            if matches!(windows, Err(ReadError::Untold)) {
+                // It was only a cache's when a write was too much for it. The table is about to get
+                // another, and with a new catalog the statement starts again.
+                let mut schema = self.cluster.watch_schema();
+                let changed = schema.wait_for(|it| it.catalog.version != self.catalog.version);
+                _ = Box::pin(timeout(SPARE_PATIENCE, changed)).await;
+            }
+            pages(windows?, row::decode)
         };
         pages.boxed()
     }

@@ -22,6 +22,7 @@ mod losses;
 mod majorities;
 mod mirrors;
 mod names;
+mod narrows;
 mod operations;
 mod orphans;
 mod outages;
