@@ -10,6 +10,9 @@ left a restarted node at 154 MiB. The shards do not check it, so the log is repl
 **Still open.** A column that is only indexed, or by which a cache is keyed or ordered, has the same effect (`tests/known/x91_*`). A write never fails on account of those. Nor can the row be left out as too much work:
 an index that lacks one is built again, and would be for as long as the row is there. It takes a layout in which a stored key holds only the start of a long value.
 
+Unpinning the files' indexes was tried. Forty indexed values of 8 MB then took 1.8 GB, against 1.7 GB with the pins and 0.2 GB without the index. After a restart they took 1.2 GB, against 2.0.
+Refusing the write, as PostgreSQL does for a B-tree, would refuse some that it accepts. A hash or partial index is built here like any other, over all rows, and PostgreSQL knows nothing of a cache's keys.
+
 **Test.** `crates/sim/tests/sim/long_keys.rs`: `no_write_stores_a_very_long_key`. `crates/query/tests/query/constraints.rs`:
 `a_row_that_has_a_very_long_unique_value_can_still_be_changed`, since at first such a row could not be given another primary key.
 
