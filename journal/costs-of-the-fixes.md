@@ -80,8 +80,8 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 
 ## Formats
 
-- The peers' protocol went from 4 to 8, so all nodes are stopped for the upgrade.
-- Data directories went from format 3 to 7. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
+- The peers' protocol went from 4 to 9, so all nodes are stopped for the upgrade.
+- Data directories went from format 3 to 8. The old ones open, and [cannot go back](bugs/older-version-opened-newer-logs.md). Backups went from format 3 to 4, and old ones restore.
 - A store's directory has one more file, a twin of the log's end mark. `tributary restore` must be of the nodes' version.
 - A session's token is eight digits longer. Earlier ones are still taken.
 - Every node now keeps the catalog on its disk, with the roles' password verifiers.

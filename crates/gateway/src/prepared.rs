@@ -153,7 +153,7 @@ impl Prepared {
         params.extend(declared.iter().skip(params.len()).map(|ty| ty.unwrap_or(Type::Text)));
         let caches = match &statement {
             // The id of a cache that has not been committed may yet be given to another.
-            Statement::Select { query, locks: false } if !is_private(&catalog) => {
+            Statement::Select { query, locks: false, .. } if !is_private(&catalog) => {
                 matches(query, params.len(), &catalog)
             }
             _ => Vec::new(),

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tributary_schema::Catalog;
-use tributary_shard::{Expect, Op, Verb, WriteError, Written};
+use tributary_shard::{Op, Verb, WriteError, Written};
 
 use crate::Engine;
 use crate::write::Size;
@@ -106,7 +106,7 @@ impl Engine {
         for op in ops {
             let hash = op.shard_hash(catalog.tables.get(&op.table)?)?;
             all.insert(hash);
-            let pins = op.expect != Some(Expect::Referring)
+            let pins = !op.is_referring()
                 && matches!(op.verb, Verb::Read { .. } | Verb::Swap { .. } | Verb::Vacate { .. });
             pinned.extend(pins.then_some(hash));
         }

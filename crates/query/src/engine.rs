@@ -173,7 +173,7 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
         // Only a transaction checks deferred keys after an answer that was worked out beforehand.
-        if write.locks_what_it_reads() || write.is_linked() && !write.answers_late() {
+        if write.locks_what_it_reads().is_some() || write.is_linked() && !write.answers_late() {
             let batch = [(write.clone(), params.to_vec())];
             let (Outcome { result, epoch, commit }, _) =
                 Box::pin(Transaction::run_batch(self, &batch, context)).await;

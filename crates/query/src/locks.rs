@@ -6,8 +6,9 @@
 //! has committed since the statement that took the lock. Values cannot show that, since a holder may
 //! leave the row as it was. The row's shard remembers every [`Disturbance`], and decides.
 //!
-//! `FOR UPDATE` also keeps out the row's new children, whose writes lock their parent in PostgreSQL.
-//! That matters once the holder searches their table, and is [guarded](RowLocks::forbid_children) from then on.
+//! A child's write locks its parent too, but only against `FOR UPDATE` and removal. So the child's writer
+//! [relies](RowLocks::rely) on that as on any lock. The holder in turn is [guarded](RowLocks::forbid_children)
+//! against new children, from when it searches their table.
 //!
 //! Invariant: once a lock is relied on, the transaction's ops succeed only if nobody else has held it
 //! since the epoch of the statement that took it. So that row is exactly as the transaction has it.
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tributary_epoch::{Cluster, Epoch, Membership, Position, ShardId};
-use tributary_schema::{Catalog, Table, TableId};
+use tributary_schema::{Catalog, Strength, Table, TableId};
 use tributary_shard::{Disturbance, Expect, OnDuplicate, Op, Since, Verb};
 use tributary_value::{Row, SqlResult, Value, key};
 
@@ -24,17 +25,25 @@ use crate::PreparedWrite;
 use crate::exec::fetch;
 use crate::scalar::pick;
 use crate::tables::{Overlay, Tables, encoded_key, table_of};
-use crate::write::{Draft, Link};
+use crate::write::Draft;
 
 /// Why a row counts as locked.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cause {
     /// `FOR UPDATE` or `FOR SHARE`, which have no op that would tell the shard.
-    Selected,
+    Selected(Strength),
     /// An update, a delete or an upsert found it.
     Written,
     /// Its key was free. Another holder either still has that key, or has removed it.
     Inserted,
+}
+
+impl Cause {
+    const EXCLUSIVE: Cause = Cause::Selected(Strength::Exclusive);
+
+    fn is_selected(self) -> bool {
+        matches!(self, Cause::Selected(_))
+    }
 }
 
 struct Lock {
@@ -60,10 +69,12 @@ pub(crate) struct RowLocks {
     rows: Vec<Lock>,
     /// When each of them was read, once the statement has been [dated](RowLocks::date).
     taken: Vec<Since>,
+    /// The same for the parents that it has referred to, in the order of those ops.
+    referred: Vec<Since>,
     /// Whether a later statement has read other rows.
     is_relied_on: bool,
-    /// The tables that later statements have searched, and in which its rows may have children.
-    pub children_read: BTreeSet<TableId>,
+    /// The tables of anchors whose children later statements have searched for.
+    watched: BTreeSet<TableId>,
     /// On the stored tables, so they go before any of the transaction's writes.
     pub guards: Vec<Op>,
 }
@@ -111,6 +122,10 @@ impl<'a> Cut<'a> {
         })
     }
 
+    fn of_lock(&mut self, lock: &Lock) -> Since {
+        self.at(key::shard_hash_encoded(&lock.key))
+    }
+
     fn of_key(&mut self, key: &[Value]) -> Since {
         self.at(key.first().map_or(0, key::shard_hash))
     }
@@ -126,17 +141,51 @@ impl RowLocks {
         self.rows.extend(other.rows);
     }
 
-    /// Takes the rows that `guards` pin.
-    pub fn take_pinned(
+    /// Takes the rows that `guards` pin, as they are `stored`.
+    pub async fn take_pinned(
         &mut self,
         guards: &[Op],
-        (overlay, catalog): (&Overlay, &Catalog),
+        strength: Strength,
+        (stored, overlay, catalog): (&dyn Tables, &Overlay, &Catalog),
     ) -> SqlResult<()> {
+        let mut parents = BTreeMap::<TableId, Vec<Vec<u8>>>::new();
         for Op { table, verb, expect, .. } in guards {
             if let (Verb::Read { key, .. }, Some(Expect::Count(1))) = (verb, expect) {
                 // An op has to describe its table as the shards have it.
-                let table = overlay.held(*table).map_or_else(|| table_of(catalog, *table), Ok)?;
-                self.take(table, key::encode(key), Cause::Selected);
+                let held = overlay.held(*table);
+                let table = held.map_or_else(|| table_of(catalog, *table), Ok)?;
+                self.take(table, key::encode(key), Cause::Selected(strength));
+                if strength == Strength::Exclusive && held.is_none() && !table.uniques.is_empty() {
+                    parents.entry(table.id).or_default().push(key::encode(key));
+                }
+            }
+        }
+        for (parent, keys) in parents {
+            self.take_claims(table_of(catalog, parent)?, &keys, stored, catalog).await?;
+        }
+        Ok(())
+    }
+
+    /// A child that refers to a `UNIQUE` meets its parent at the claim, so that is locked with the row.
+    async fn take_claims(
+        &mut self,
+        parent: &Arc<Table>,
+        keys: &[Vec<u8>],
+        stored: &dyn Tables,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let referring = catalog.foreign_keys().filter(|key| key.parent == parent.id);
+        let uniques: BTreeMap<_, _> =
+            referring.filter_map(|key| catalog.anchor(key)).map(|it| (it.claims, it)).collect();
+        if uniques.is_empty() {
+            return Ok(());
+        }
+        for row in fetch(stored, parent, keys).await?.into_iter().flatten() {
+            for (claims, unique) in &uniques {
+                let (claims, values) = (table_of(catalog, *claims)?, pick(&row, &unique.columns));
+                if !values.iter().any(Value::is_null) {
+                    self.take(claims, encoded_key(claims, &values), Cause::EXCLUSIVE);
+                }
             }
         }
         Ok(())
@@ -144,13 +193,17 @@ impl RowLocks {
 
     /// For the tables that are locked as a whole. Others can still select their rows `FOR UPDATE`.
     pub fn forget(&mut self, is_held: impl Fn(TableId) -> bool) {
-        self.rows.retain(|lock| lock.cause == Cause::Selected || !is_held(lock.table.id));
+        self.rows.retain(|lock| lock.cause.is_selected() || !is_held(lock.table.id));
     }
 
-    /// Notes when its rows were read. By the time that it is relied on, the node may not know.
-    pub fn date(&mut self, cut: &mut Cut) {
-        let since = |lock: &Lock| cut.at(key::shard_hash_encoded(&lock.key));
-        self.taken = self.rows.iter().map(since).collect();
+    /// Notes when its rows were read, and the parents in `ops`. By the time that it is relied on, the node may not know.
+    pub fn date(&mut self, ops: &[Op], cut: &mut Cut) {
+        self.taken = self.rows.iter().map(|lock| cut.of_lock(lock)).collect();
+        let since = |op: &Op| match (&op.verb, &op.expect) {
+            (Verb::Read { key, .. }, Some(Expect::Referring)) => Some(cut.of_key(key)),
+            _ => None,
+        };
+        self.referred = ops.iter().filter_map(since).collect();
     }
 
     pub fn is_relied_on(&self) -> bool {
@@ -158,7 +211,7 @@ impl RowLocks {
     }
 
     /// Notes that other rows were read under these locks, and guards those that are dated, unless
-    /// they are `guarded` already. The guard of an inserted key is its own op, among `ops`.
+    /// they are `guarded` already. The guard of an inserted key, or of a parent, is its own op, among `ops`.
     pub fn rely(&mut self, ops: &mut [Op], guarded: &mut BTreeSet<(TableId, Vec<u8>)>) {
         self.is_relied_on = true;
         let mut inserted = BTreeMap::<TableId, (&Table, BTreeMap<&[u8], Since>)>::new();
@@ -169,6 +222,10 @@ impl RowLocks {
             } else if guarded.insert((table.id, key.clone())) {
                 self.guards.push(lock.read(undisturbed(since, Disturbance::Lock)));
             }
+        }
+        let referring = ops.iter_mut().filter(|op| op.expect == Some(Expect::Referring));
+        for (op, since) in referring.zip(std::mem::take(&mut self.referred)) {
+            op.expect = Some(Expect::ReferringSince(since));
         }
         for Op { table, verb, expect, .. } in ops {
             // Of a statement's ops for one key, the first inserts it.
@@ -182,41 +239,36 @@ impl RowLocks {
         }
     }
 
-    pub fn has_selected(&self) -> bool {
-        self.rows.iter().any(|lock| lock.cause == Cause::Selected)
+    pub fn has_exclusive(&self) -> bool {
+        self.rows.iter().any(|lock| lock.cause == Cause::EXCLUSIVE)
     }
 
-    /// Guards that the rows that it has selected get no child by `link` after the `cut`.
-    pub async fn forbid_children(
-        &mut self,
-        link: &Link,
-        stored: &dyn Tables,
-        cut: &mut Cut<'_>,
-    ) -> SqlResult<()> {
-        let is_parent = |it: &&Lock| it.cause == Cause::Selected && it.table.id == link.parent.id;
-        let keys: Vec<_> = self.rows.iter().filter(is_parent).map(|it| it.key.clone()).collect();
-        let anchors: Vec<Row> = if link.anchors.id == link.parent.id {
-            keys.iter().map(|key| key::decode(key)).collect::<SqlResult<_>>()?
-        } else {
-            let parents = fetch(stored, &link.parent, &keys).await?.into_iter().flatten();
-            parents.map(|parent| link.anchor_key(&pick(&parent, &link.referenced))).collect()
-        };
-        for key in anchors.into_iter().filter(|key| !key.iter().any(Value::is_null)) {
-            let (since, by) = (cut.of_key(&key), Disturbance::Reference);
-            // That it must count tells the shard that the parent stays, so children need not give way.
-            let expect = Some(Expect::Undisturbed { since, by, must_count: true });
-            self.guards
-                .push(Op { expect, ..Op::new(&link.anchors, Verb::Read { key, filter: None }) });
-        }
-        Ok(())
+    pub fn is_watching(&self, anchors: TableId) -> bool {
+        self.watched.contains(&anchors)
+    }
+
+    /// Guards that the `anchors` that it has selected `FOR UPDATE` get no child after the `cut`.
+    pub fn forbid_children(&mut self, anchors: TableId, cut: &mut Cut) {
+        self.watched.insert(anchors);
+        let is_parent = |it: &&Lock| it.cause == Cause::EXCLUSIVE && it.table.id == anchors;
+        self.guards.extend(self.rows.iter().filter(is_parent).map(|lock| {
+            // That it must count tells the shard that this is a holder, and that the parent stays.
+            let (since, by) = (cut.of_lock(lock), Disturbance::Reference);
+            lock.read(Expect::Undisturbed { since, by, must_count: true })
+        }));
     }
 
     /// The ops that tell other holders of this commit. A row's own write tells them itself.
     pub fn marks<'a>(all: impl Iterator<Item = &'a RowLocks>) -> Vec<Op> {
         let mut seen = BTreeSet::new();
-        let selected = all.flat_map(|locks| &locks.rows).filter(|it| it.cause == Cause::Selected);
-        let distinct = selected.filter(|lock| seen.insert((lock.table.id, &lock.key)));
-        distinct.map(|lock| lock.read(Expect::Locking)).collect()
+        let mark = |lock: &'a Lock| {
+            let Cause::Selected(strength) = lock.cause else { return None };
+            seen.insert((lock.table.id, &lock.key, strength)).then(|| match strength {
+                Strength::Weak => lock.read(Expect::Locking),
+                Strength::Exclusive => lock.read(Expect::Excluding),
+            })
+        };
+        all.flat_map(|locks| &locks.rows).filter_map(mark).collect()
     }
 }
 
@@ -267,6 +319,6 @@ pub(crate) fn forbid_rewrites(draft: &mut Draft, cut: &mut Cut) {
             _ => {}
         }
     }
-    let selected = rows.iter().filter(|lock| lock.cause == Cause::Selected);
+    let selected = rows.iter().filter(|lock| lock.cause.is_selected());
     guards.extend(selected.map(|lock| lock.read(unwritten(&lock.values()))));
 }

@@ -20,7 +20,7 @@ use confirm::Confirmation;
 pub use hold::Amended;
 use repeat::{Repeatable, Work};
 use tributary_epoch::Epoch;
-use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
+use tributary_schema::{Cache, Catalog, Query, Rel, Strength, Table, TableId};
 use tributary_shard::{Op, WriteError, Written};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
@@ -33,7 +33,7 @@ use crate::scalar::row_size;
 use crate::tables::{
     Edit, Evidence, Frozen, Later, Overlaid, Overlay, Reach, Scrutiny, Stored, Tables, Witness,
 };
-use crate::write::{Assurance, Draft, Link, Revisions, Size};
+use crate::write::{Assurance, Draft, Revisions, Size};
 use crate::{Affected, Context, Engine, Outcome, Outlet, PreparedWrite};
 
 /// A transaction's level. Each forbids at least what it does in PostgreSQL.
@@ -299,10 +299,10 @@ impl Transaction {
         &mut self,
         query: &Query,
         params: &[Value],
-        locks: bool,
+        locks: Option<Strength>,
         context: &mut Context<'_>,
     ) -> SqlResult<Vec<Row>> {
-        if locks {
+        if locks.is_some() {
             self.check_writable("SELECT FOR UPDATE")?;
         }
         let epoch = self.epoch(context.epoch);
@@ -324,9 +324,7 @@ impl Transaction {
             }
         };
         let export = Some((&outlet, &*frozen));
-        self.query((&query.rel, false), &[], Tape::default(), epoch, export, context)
-            .await
-            .map(drop)
+        self.query((&query.rel, None), &[], Tape::default(), epoch, export, context).await.map(drop)
     }
 
     /// `LOCK TABLE … IN ACCESS SHARE MODE`: scans will find every table as it is now, however late.
@@ -351,7 +349,7 @@ impl Transaction {
 
     async fn query(
         &mut self,
-        (rel, locks): (&Rel, bool),
+        (rel, strength): (&Rel, Option<Strength>),
         params: &[Value],
         tape: Tape,
         epoch: Epoch,
@@ -363,7 +361,7 @@ impl Transaction {
         let frozen = frozen.or(self.frozen.as_deref());
         let stored = Stored { frozen, ..self.engine.stored(context.catalog, epoch) };
         let may_write = !self.read_only || !self.steps.is_empty();
-        let mut locked = Evidence::default();
+        let (locks, mut locked) = (strength.is_some(), Evidence::default());
         let evidence = match self.isolation {
             _ if locks => Some(&mut locked),
             Isolation::ReadCommitted => None,
@@ -378,22 +376,26 @@ impl Transaction {
         let rows = ambience.query_into(rel, params, &tables, outlet).await;
         let (mut draft, reach) = (Draft::of_guards(tables.take_guards()), tables.reach());
         let (mut tape, searched) = (ambience.into_tape(), tables.searched());
-        draft
-            .locks
-            .take_pinned(locked.guards().unwrap_or_default(), (&self.overlay, context.catalog))?;
+        let taken = match (strength, locked.guards()) {
+            (Some(strength), Some(pins)) => {
+                let tables = (&stored as &dyn Tables, &self.overlay, context.catalog);
+                Box::pin(draft.locks.take_pinned(pins, strength, tables)).await
+            }
+            _ => Ok(()),
+        };
         self.locked.absorb(locked);
+        let (engine, rows) = (self.engine.clone(), rows.and_then(|rows| taken.map(|()| rows)));
+        let mut cut = Cut::new(engine.cluster(), epoch);
+        self.watch_children(&searched, context.catalog, &mut cut);
         if rows.is_err() && reach != Reach::Nothing && !self.steps.is_empty() {
             self.note_unguarded_answer();
             self.room_for_queries = None;
         }
         let rows = rows?;
-        if self.holds_row_locks() {
-            Box::pin(self.watch_children(searched, context.catalog, epoch)).await?;
-        }
         if locks {
             Box::pin(self.check_locked((rel, params), &rows, &mut tape, context)).await?;
         }
-        self.watch_rows(&mut draft, None, &mut Cut::new(self.engine.cluster(), epoch));
+        self.watch_rows(&mut draft, None, &mut cut);
         if reach == Reach::OtherRows {
             self.rely_on_locks();
         }
@@ -405,7 +407,8 @@ impl Transaction {
         }
         let statement = self.keep(rel, params).map(|rel| {
             draft.affected.rows = vec![vec![self.engine.digester().of_list(&rows)]];
-            Repeatable { work: Work::Select { rel, locks }, params: params.to_vec(), tape }
+            let work = Work::Select { rel, locks: strength };
+            Repeatable { work, params: params.to_vec(), tape }
         });
         if statement.is_some() || locks || !draft.ops.is_empty() {
             self.push(statement, draft)?;
@@ -441,39 +444,26 @@ impl Transaction {
         }
     }
 
-    /// Whether it may have selected rows `FOR UPDATE`, and see what others commit after that.
-    fn holds_row_locks(&self) -> bool {
-        self.has_selected_for_update && !self.has_snapshot()
-    }
-
-    /// For a search of `tables` at `epoch`: the parents that it has locked must get no further child there.
-    async fn watch_children(
-        &mut self,
-        tables: Vec<TableId>,
-        catalog: &Catalog,
-        epoch: Epoch,
-    ) -> SqlResult<()> {
-        let stored = self.engine.stored(catalog, epoch);
-        let mut cut = Cut::new(self.engine.cluster(), epoch);
-        for child in tables {
+    /// For a search of `tables` at the `cut`: the parents that it has locked must get no further child there.
+    fn watch_children(&mut self, tables: &[TableId], catalog: &Catalog, cut: &mut Cut) {
+        if !self.has_selected_for_update || self.has_snapshot() {
+            return;
+        }
+        let is_searched = |child: &Arc<Table>| {
+            let mut claims = child.uniques.iter().map(|unique| &unique.claims);
+            tables.contains(&child.id) || claims.any(|it| tables.contains(it))
+        };
+        for key in catalog.foreign_keys() {
             // Nobody else writes either side of a key while one of its tables is held.
-            let is_open = |table| self.overlay.held(table).is_none();
-            let keys = catalog.foreign_keys().filter(|key| key.child == child);
-            let keys = keys.filter(|key| is_open(child) && is_open(key.parent));
-            let links = keys.map(|key| Link::new(key, catalog)).collect::<SqlResult<Vec<_>>>()?;
-            if links.is_empty() {
-                continue;
-            }
-            let is_watched = |step: &Drafted| step.draft.locks.children_read.contains(&child);
-            let first = self.steps.partition_point(is_watched);
-            for Drafted { draft, .. } in &mut self.steps[first..] {
-                for link in &links {
-                    draft.locks.forbid_children(link, &stored, &mut cut).await?;
+            let is_open = !self.holds(key.child) && !self.holds(key.parent);
+            if is_open && catalog.tables.get(&key.child).is_some_and(is_searched) {
+                let anchors = catalog.anchor(key).map_or(key.parent, |unique| unique.claims);
+                let first = self.steps.partition_point(|it| it.draft.locks.is_watching(anchors));
+                for Drafted { draft, .. } in &mut self.steps[first..] {
+                    draft.locks.forbid_children(anchors, cut);
                 }
-                draft.locks.children_read.insert(child);
             }
         }
-        Ok(())
     }
 
     /// The client has been told something for which no op is left, by a statement that failed or was
@@ -522,12 +512,12 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> SqlResult<Draft> {
         self.revisions.check_overlay(&self.overlay, context.catalog)?;
-        let (searches, locks) = (!write.is_self_contained(), write.locks_what_it_reads());
+        let (searches, strength) = (!write.is_self_contained(), write.locks_what_it_reads());
+        let (engine, locks) = (self.engine.clone(), strength.is_some());
+        let mut cut = Cut::before(write, engine.cluster(), epoch);
         if searches {
             self.rely_on_locks();
-        }
-        if searches && self.holds_row_locks() {
-            Box::pin(self.watch_children(write.tables_searched(), context.catalog, epoch)).await?;
+            self.watch_children(&write.tables_searched(), context.catalog, &mut cut);
         }
         let (is_witnessed, assurance) = match self.isolation {
             Isolation::ReadCommitted => (locks, Assurance::Guarded),
@@ -536,8 +526,6 @@ impl Transaction {
         };
         let catalog = context.catalog;
         let stored = Stored { later, ..self.engine.stored(catalog, epoch) };
-        let engine = self.engine.clone();
-        let mut cut = Cut::before(write, engine.cluster(), epoch);
         let ambience =
             Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape));
         let mut evidence = Evidence::default();
@@ -548,9 +536,10 @@ impl Transaction {
         let mut draft =
             ambience.draft(write, params, ([base, &stored], &self.overlay), assurance).await;
         *tape = ambience.into_tape();
-        if locks && let Ok(draft) = &mut draft {
+        if let (Some(strength), Ok(draft)) = (strength, &mut draft) {
             let guards = evidence.guards().ok_or_else(read_too_much)?;
-            draft.locks.take_pinned(guards, (&self.overlay, catalog))?;
+            Box::pin(draft.locks.take_pinned(guards, strength, (&stored, &self.overlay, catalog)))
+                .await?;
             draft.locks.guards = guards.to_vec();
         }
         if self.isolation != Isolation::ReadCommitted {
@@ -573,7 +562,7 @@ impl Transaction {
     fn watch_rows(&self, draft: &mut Draft, searched: Option<TableId>, cut: &mut Cut) {
         match self.isolation {
             Isolation::ReadCommitted => {
-                draft.locks.date(cut);
+                draft.locks.date(&draft.ops, cut);
                 searched.into_iter().for_each(|table| forbid_moves(&mut draft.ops, table, cut));
             }
             Isolation::RepeatableRead => forbid_rewrites(draft, cut),
@@ -590,7 +579,7 @@ impl Transaction {
         let holding = self.engine.holdings().resize(&mut self.hold, 2 * total.footprint());
         holding.map_err(SqlError::refused)?;
         self.overlay.apply(&draft.edits);
-        self.has_selected_for_update |= draft.locks.has_selected();
+        self.has_selected_for_update |= draft.locks.has_exclusive();
         self.steps.push(Drafted { statement, draft, total });
         Ok(&self.steps[self.steps.len() - 1].draft.affected)
     }

@@ -112,6 +112,10 @@ pub enum Expect {
     Late,
     /// For a read of one row, which must count it. It is a [`Disturbance::Reference`] to that row.
     Referring,
+    /// For a read of one row. It expects nothing, and is a [`Disturbance::Exclusion`] of that row.
+    Excluding,
+    /// `Referring`, and the row has had no [`Disturbance::Exclusion`] since then. The shard's leader decides that.
+    ReferringSince(Since),
 }
 
 /// An epoch, and where that is in one shard's log.
@@ -135,17 +139,23 @@ pub enum Disturbance {
     Move,
     /// A foreign key has come to refer to it. That matters only to a write that looked for its children.
     Reference,
+    /// A lock that would have kept new children out, as a removal does and an update does not.
+    Exclusion,
 }
 
 impl Disturbance {
-    const ALL: [Self; 5] = [Self::Lock, Self::Write, Self::Removal, Self::Move, Self::Reference];
-
     /// Those that fail an op which watches for this one.
     pub fn and_graver(self) -> impl Iterator<Item = Self> {
-        let is_reference = |it| it == Self::Reference;
-        Self::ALL
-            .into_iter()
-            .filter(move |it| *it >= self && is_reference(*it) == is_reference(self))
+        use Disturbance::*;
+        let all: &[Self] = match self {
+            Lock => &[Lock, Exclusion, Write, Removal, Move],
+            Exclusion => &[Exclusion, Removal, Move],
+            Write => &[Write, Removal, Move],
+            Removal => &[Removal, Move],
+            Move => &[Move],
+            Reference => &[Reference],
+        };
+        all.iter().copied()
     }
 }
 
@@ -163,13 +173,18 @@ impl Op {
             && self.expect.is_none()
     }
 
+    /// Whether it gives its row a child.
+    pub fn is_referring(&self) -> bool {
+        matches!(self.expect, Some(Expect::Referring | Expect::ReferringSince(_)))
+    }
+
     /// What it does to the rows that it names, if it `counts` any and if not.
     pub fn disturbance(&self, counts: bool) -> Option<Disturbance> {
         match &self.verb {
             Verb::Read { .. } => match self.expect {
                 Some(Expect::Locking) => Some(Disturbance::Lock),
-                Some(Expect::Referring) => Some(Disturbance::Reference),
-                _ => None,
+                Some(Expect::Excluding) => Some(Disturbance::Exclusion),
+                _ => self.is_referring().then_some(Disturbance::Reference),
             },
             Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. } => {
                 Some(if counts { Disturbance::Write } else { Disturbance::Lock })
@@ -192,6 +207,7 @@ impl Op {
                 Some((Since { shard, position, epoch }, Disturbance::Write))
             }
             Some(Expect::Undisturbed { since, by, .. }) => Some((since, by)),
+            Some(Expect::ReferringSince(since)) => Some((since, Disturbance::Exclusion)),
             _ => None,
         }
     }

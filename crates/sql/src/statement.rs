@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId};
+use tributary_schema::{
+    CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, Strength, TableId,
+};
 use tributary_value::{Expr, Type};
 
 use crate::{Arguments, Ddl, Parsed, RoleChange};
@@ -14,6 +16,8 @@ pub enum Statement {
         query: Query,
         /// `FOR UPDATE` or `FOR SHARE`: what it returns must still hold at commit.
         locks: bool,
+        /// Of its strongest lock, if it has any.
+        strength: Strength,
     },
     Mutation(Mutation),
     /// An unconditional delete for each table, to be run as one write, and the sequences that

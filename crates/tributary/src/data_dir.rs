@@ -16,7 +16,7 @@ use tributary_replica::{DiskLog, Log, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
 
 /// Changes whenever the store or the log holds something that an earlier version would misread.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 /// Formats from this one on are read too, and then labelled anew, so that the versions which wrote
 /// them keep out.
 const EARLIEST_FORMAT: u32 = 3;

@@ -118,7 +118,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Statement::Set { name, value, .. } if name == "tributary.token" => {
                 Command::SetToken(value)
             }
-            Statement::Select { query, locks: false } if !reads_tables(&query.rel) => {
+            Statement::Select { query, locks: false, .. } if !reads_tables(&query.rel) => {
                 Command::Select
             }
             _ => return Err(Stop::RelayedSession),

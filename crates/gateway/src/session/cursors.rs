@@ -97,7 +97,7 @@ impl Cursors {
                 "DECLARE CURSOR can only be used in transaction blocks",
             ));
         }
-        let rows = reader.evaluate(query, call.params, false, &call.prepared.catalog).await?;
+        let rows = reader.evaluate(query, call.params, &call.prepared.catalog).await?;
         let size = |row: &Row| {
             size_of::<Row>()
                 + row.iter().map(|value| size_of::<Value>() + value.heap_size()).sum::<usize>()

@@ -288,7 +288,7 @@ impl Session {
         }
         self.writer().undefer().await?;
         match &call.prepared.statement {
-            Statement::Select { query, locks } => {
+            Statement::Select { query, locks, .. } => {
                 match self.reader().select(call, query, *locks, try_hit).await {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
                     Err(error) if !locks && self.is_outdated(call.prepared, &error) => {

@@ -13,8 +13,9 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
 use tributary_query::Context;
-use tributary_schema::{Cache, Catalog, Query};
+use tributary_schema::{Cache, Catalog, Query, Strength};
 use tributary_shard::{ReadError, Work, Worth};
+use tributary_sql::Statement;
 use tributary_value::wire::Format;
 use tributary_value::{Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
@@ -239,7 +240,12 @@ impl Reader<'_> {
     ) -> SqlResult<(Epoch, Vec<Row>)> {
         let started = Instant::now();
         let (shards, reads_tables) = (&self.shared.shards, reads_tables(&query.rel));
-        let rows = self.evaluate_dated(query, call.params, locks, &call.prepared.catalog, snapshot);
+        let catalog = &call.prepared.catalog;
+        let strength = match &call.prepared.statement {
+            Statement::Select { strength, .. } => *strength,
+            _ => Strength::Weak,
+        };
+        let rows = self.evaluate_dated(query, call.params, (locks, strength), catalog, snapshot);
         // What asks only about the cluster itself is most needed when that is overloaded.
         let rows = if reads_tables {
             shards.admission().run(Work::Read(Worth::OneRead), rows).await?
@@ -262,10 +268,9 @@ impl Reader<'_> {
         &mut self,
         query: &Query,
         params: &[Value],
-        locks: bool,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Vec<Row>> {
-        Ok(self.evaluate_dated(query, params, locks, catalog, None).await?.1)
+        Ok(self.evaluate_dated(query, params, (false, Strength::Weak), catalog, None).await?.1)
     }
 
     /// The same, with the epoch that it reads at unless its transaction has a snapshot. A statement that has
@@ -274,7 +279,7 @@ impl Reader<'_> {
         &mut self,
         query: &Query,
         params: &[Value],
-        locks: bool,
+        (locks, strength): (bool, Strength),
         catalog: &Arc<Catalog>,
         snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
@@ -293,6 +298,7 @@ impl Reader<'_> {
         };
         let (deadline, started) = (self.caller.locals.deadline, Some(&self.blocks.started()));
         let mut context = Context { started, ..self.caller.locals.context(catalog, epoch) };
+        let locks = locks.then_some(strength);
         let rows = async {
             match &mut self.blocks.open {
                 Some(block) => block.transaction.select(query, params, locks, &mut context).await,

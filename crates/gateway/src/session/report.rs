@@ -196,7 +196,7 @@ impl Reports<'_> {
 
     fn explain(&self, statement: &Statement, catalog: &Catalog) -> SqlResult<Vec<String>> {
         match statement {
-            Statement::Select { query, locks } => self.explain_select(query, *locks, catalog),
+            Statement::Select { query, locks, .. } => self.explain_select(query, *locks, catalog),
             Statement::Mutation(mutation) => {
                 let write = tributary_query::PreparedWrite::new(mutation.clone(), catalog)?;
                 self.shared.engine.explain_write(&write, catalog)

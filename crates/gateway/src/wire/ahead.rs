@@ -31,7 +31,7 @@ fn may_run_early(statement: &Statement) -> bool {
     use AmbientCall::{CurrVal, CurrentSetting, LastVal};
     let shows =
         |call: AmbientCall| call.has_effect() || matches!(call, CurrVal | LastVal | CurrentSetting);
-    matches!(statement, Statement::Select { query, locks: false } if !query.rel.calls(shows))
+    matches!(statement, Statement::Select { query, locks: false, .. } if !query.rel.calls(shows))
 }
 
 /// For each query that has only been bound, in that order, so that results move forward.

@@ -1,6 +1,11 @@
 //! What a row's lock keeps out besides other holders, and what counts as a change of a row.
 
+use std::time::Duration;
+
+use tokio::time::sleep;
+
 use crate::stories::tell;
+use crate::wire::{self, Connection};
 
 const FOLDERS: &str = "CREATE TABLE folders (id int PRIMARY KEY, name text UNIQUE); \
     CREATE TABLE files (id int PRIMARY KEY, folder int REFERENCES folders ON DELETE CASCADE, \
@@ -45,6 +50,121 @@ async fn a_new_child_that_changes_no_answer_costs_the_holder_no_retry() {
         ))
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_child_that_was_not_found_by_a_whole_key_is_noticed_too() {
+    for look in ["folder = 1", "name = 'x'"] {
+        tell(&format!(
+            "a {FOLDERS}
+             a CREATE TABLE pins (folder int PRIMARY KEY REFERENCES folders ON DELETE CASCADE, name text UNIQUE)
+             a BEGIN; {LOCK} => 1
+             a SELECT folder FROM pins WHERE {look}
+             b INSERT INTO pins VALUES (1, 'x')
+             a DELETE FROM folders WHERE id = 1; COMMIT => 40001"
+        ))
+        .await;
+    }
+}
+
+const WEAK: [&str; 3] = ["SHARE", "KEY SHARE", "NO KEY UPDATE"];
+
+#[tokio::test(start_paused = true)]
+async fn the_weaker_locks_let_children_in() {
+    for strength in WEAK {
+        tell(&format!(
+            "a {FOLDERS}
+             a BEGIN; SELECT id FROM folders WHERE id = 1 FOR {strength} => 1
+             a SELECT count(*) FROM files => 0
+             b INSERT INTO files VALUES (1, 1, 'x')
+             a INSERT INTO entries VALUES (1, 1); COMMIT"
+        ))
+        .await;
+    }
+}
+
+/// A child's writer reads a balance that `other` then changes, and is `told` this at its commit.
+async fn read_after_adding_a_child(add: &str, other: &str, told: &str) {
+    tell(&format!(
+        "a {FOLDERS}; ALTER TABLE folders ADD size int
+         a CREATE TABLE tags (id int PRIMARY KEY, folder int REFERENCES folders INITIALLY DEFERRED)
+         a BEGIN; {add}
+         a SELECT balance FROM accounts WHERE id = 1 => 100
+         b BEGIN; {other}; UPDATE accounts SET balance = 0; COMMIT
+         a COMMIT => {told}"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_childs_writer_reads_is_kept_from_a_holder_of_the_parent() {
+    let lock = "SELECT FROM folders WHERE id = 1 FOR UPDATE";
+    let in_a_write = "INSERT INTO entries SELECT id, 0 FROM folders WHERE id = 1 FOR UPDATE";
+    for add in [
+        "INSERT INTO files VALUES (1, 1, NULL)",
+        "INSERT INTO files VALUES (1, NULL, 'x')",
+        "INSERT INTO files VALUES (1); UPDATE files SET folder = 1",
+        "INSERT INTO tags VALUES (1, 1); SET CONSTRAINTS ALL IMMEDIATE",
+    ] {
+        for other in [
+            lock,
+            &format!("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; {lock}"),
+            &format!("SELECT FROM folders WHERE id = 1 FOR SHARE; {in_a_write}"),
+            in_a_write,
+            "DELETE FROM folders WHERE id = 1; INSERT INTO folders VALUES (1, 'x')",
+        ] {
+            read_after_adding_a_child(add, other, "40001").await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_childs_writer_fails_for_nothing_that_postgresql_would_have_let_past() {
+    let weak = WEAK.map(|strength| format!("SELECT FROM folders WHERE id = 1 FOR {strength}"));
+    for other in weak.iter().map(String::as_str).chain([
+        "UPDATE folders SET size = 1",
+        "INSERT INTO folders VALUES (1) ON CONFLICT (id) DO UPDATE SET size = 1 WHERE false",
+        "INSERT INTO files VALUES (2, 1, 'x')",
+        "SELECT FROM folders WHERE id = 2 FOR UPDATE",
+    ]) {
+        read_after_adding_a_child("INSERT INTO files VALUES (1, 1, 'x')", other, "").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_changes_no_answer_costs_a_childs_writer_no_retry() {
+    tell(&format!(
+        "a {FOLDERS}
+         a BEGIN; INSERT INTO files VALUES (1, 1, 'x'); SELECT count(*) FROM accounts => 2
+         b BEGIN; INSERT INTO entries VALUES (1, 1); {LOCK}; COMMIT => 1
+         a COMMIT; SELECT count(*) FROM files => 1"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_gets_through_a_steady_stream_of_children() {
+    let (_network, nodes) = wire::start(0).await;
+    let (mut holder, mut adder) =
+        (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    holder.ok(FOLDERS).await;
+    sleep(Duration::from_millis(100)).await;
+    let add = async {
+        for id in 0.. {
+            adder.ok(&format!("INSERT INTO files VALUES ({id}, 1, 'x')")).await;
+        }
+    };
+    let hold = async {
+        for _ in 0..5 {
+            holder.ok(&format!("BEGIN; {LOCK}; SELECT count(*) FROM files")).await;
+            sleep(Duration::from_millis(200)).await;
+            if holder.query("INSERT INTO folders VALUES (3, 'z'); COMMIT").await.is_ok() {
+                return;
+            }
+        }
+        panic!("the holder keeps losing");
+    };
+    tokio::select! { biased; () = add => {}, () = hold => {} }
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tributary_schema::{Index, SourceId, Table, TableId};
 use tributary_shard::{Expect, KeyRange, Op, Verb};
@@ -175,7 +175,7 @@ impl<'a> Overlaid<'a> {
         *self.reach.lock()
     }
 
-    /// The tables that have been read other than by whole keys.
+    /// The tables that have been read other than by whole keys that have rows. A new row may change the answer.
     pub fn searched(&self) -> Vec<TableId> {
         self.searched.lock().iter().copied().collect()
     }
@@ -277,10 +277,15 @@ impl Tables for Overlaid<'_> {
         } else {
             Reach::OtherRows
         });
-        if order.prefix < selection.table.key.len() {
-            self.searched.lock().insert(selection.table.id);
-        }
-        let Some(layer) = layer else { return self.base.lookup(selection, order, ranges) };
+        let note_misses = move |pages: &Vec<Page>| {
+            let is_whole = order.prefix >= selection.table.key.len();
+            if !is_whole || pages.iter().any(|page| page.rows.is_empty()) {
+                self.searched.lock().insert(selection.table.id);
+            }
+        };
+        let Some(layer) = layer else {
+            return self.base.lookup(selection, order, ranges).inspect_ok(note_misses).boxed();
+        };
         async move {
             let mut pages = match layer.opaque {
                 true => ranges.iter().map(|_| Page::default()).collect(),
@@ -289,6 +294,7 @@ impl Tables for Overlaid<'_> {
             for (range, page) in ranges.iter().zip(&mut pages) {
                 self.merge(layer, (selection, order), range, page)?;
             }
+            note_misses(&pages);
             Ok(pages)
         }
         .boxed()

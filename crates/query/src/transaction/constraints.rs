@@ -112,6 +112,9 @@ impl Transaction {
         let mut draft = ambience.draft_checks(schedule, ([base, &stored], &self.overlay)).await?;
         self.forbid_new_children(&mut draft, &mut cut);
         self.settle(&mut draft);
+        if !self.has_snapshot() {
+            draft.locks.date(&draft.ops, &mut cut);
+        }
         Ok(draft)
     }
 }

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use tributary_epoch::Epoch;
-use tributary_schema::Rel;
+use tributary_schema::{Rel, Strength};
 use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
 use super::{Drafted, Isolation, MAX_KEPT_QUERY_BYTES, Transaction};
@@ -31,7 +31,7 @@ pub(super) enum Work {
     Write(Arc<PreparedWrite>),
     Select {
         rel: Rel,
-        locks: bool,
+        locks: Option<Strength>,
     },
     /// `SET CONSTRAINTS`, or the checks that were put off until the end of a `COPY`.
     Checks(Option<Schedule>),

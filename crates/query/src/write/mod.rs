@@ -22,7 +22,7 @@ pub(crate) use enforce::{Enforcer, Views};
 pub(crate) use link::Link;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
-    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
+    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Strength, Table, TableId, Unique, Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
 use tributary_value::{
@@ -69,7 +69,7 @@ struct RowWrite {
     /// If that filter names one row: its primary key.
     key: Option<Vec<Expr>>,
     direct: Option<direct::Direct>,
-    locks: bool,
+    locks: Option<Strength>,
     sets_config: bool,
     /// The tables that foreign keys may make it read or write. Empty if none has a say in it.
     linked: BTreeSet<TableId>,
@@ -377,9 +377,10 @@ impl PreparedWrite {
         searches.then_some(write.target.table.id)
     }
 
-    /// Whether it reads rows `FOR UPDATE` or `FOR SHARE`. Every row that it reads then counts so.
-    pub(crate) fn locks_what_it_reads(&self) -> bool {
-        matches!(&self.0, Kind::Rows(write) if write.locks) && !self.is_self_contained()
+    /// If it reads rows `FOR UPDATE` or `FOR SHARE`. Every row that it reads then counts so.
+    pub(crate) fn locks_what_it_reads(&self) -> Option<Strength> {
+        let Kind::Rows(write) = &self.0 else { return None };
+        write.locks.filter(|_| !self.is_self_contained())
     }
 
     /// Whether its answer can be worked out after it has committed, without the risk of an error.
@@ -451,7 +452,7 @@ impl RowWrite {
             filter: None,
             key: None,
             direct: None,
-            locks: false,
+            locks: None,
             sets_config: false,
             linked: [table].into(),
             is_partial: false,

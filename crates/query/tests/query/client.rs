@@ -144,7 +144,8 @@ impl Client {
         let catalog = self.catch_up().await;
         let mut context = context(&catalog, self.epoch, &mut self.session);
         match bind(sql, &catalog)? {
-            Statement::Select { query, locks } => {
+            Statement::Select { query, locks, strength } => {
+                let locks = locks.then_some(strength);
                 let rows = match &mut self.transaction {
                     Some(transaction) => transaction.select(&query, &[], locks, &mut context).await,
                     None => self.engine.select(&query, &[], &mut context).await,

@@ -1,4 +1,4 @@
-//! Lets the delete of a parent through a steady stream of new children.
+//! Lets the delete of a parent, or a holder of its lock, through a steady stream of new children.
 //!
 //! That write fails if a child has come since it searched for them, and so might fail for ever. Once it has
 //! failed twice, new references to its row fail instead, for about as long as it needs to try again.
@@ -19,8 +19,16 @@ const LONGEST: Duration = Duration::from_secs(2);
 /// A row, by the hash of its key.
 type Parent = (TableId, u64);
 
+/// Who it is that children give way to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Owed {
+    Remover,
+    /// It has selected the parent `FOR UPDATE`.
+    Holder,
+}
+
 #[derive(Default)]
-pub(super) struct Courtesy(FxHashMap<Parent, Setback>);
+pub(super) struct Courtesy(FxHashMap<(Parent, Owed), Setback>);
 
 struct Setback {
     at: Instant,
@@ -29,19 +37,22 @@ struct Setback {
 
 impl Courtesy {
     /// A write has failed because of a new child of `parent`.
-    pub fn note_setback(&mut self, parent: Parent) {
-        let at = Instant::now();
-        let attempt = self.0.get(&parent).map(|last| at - last.at).filter(|it| *it < LONGEST);
+    pub fn note_setback(&mut self, parent: Parent, owed: Owed) {
+        let (at, key) = (Instant::now(), (parent, owed));
+        let attempt = self.0.get(&key).map(|last| at - last.at).filter(|it| *it < LONGEST);
         let bar = attempt.map_or(Duration::ZERO, |it| (2 * it).clamp(SHORTEST, LONGEST));
-        self.0.insert(parent, Setback { at, bars_until: at + bar });
+        self.0.insert(key, Setback { at, bars_until: at + bar });
     }
 
-    pub fn note_removal(&mut self, parent: Parent) {
-        self.0.remove(&parent);
+    pub fn note_success(&mut self, parent: Parent, owed: Owed) {
+        self.0.remove(&(parent, owed));
     }
 
-    pub fn bars(&self, parent: Parent) -> bool {
-        self.0.get(&parent).is_some_and(|it| Instant::now() < it.bars_until)
+    /// Whether a new child has to wait. Holders insert children too, and must not bar themselves.
+    pub fn bars(&self, parent: Parent, is_holder: bool) -> bool {
+        let waits_for =
+            |owed| self.0.get(&(parent, owed)).is_some_and(|it| Instant::now() < it.bars_until);
+        waits_for(Owed::Remover) || !is_holder && waits_for(Owed::Holder)
     }
 
     pub fn prune(&mut self) {

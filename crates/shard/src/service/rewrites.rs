@@ -10,7 +10,7 @@
 //! has disturbed its row. Whatever is unknown or forgotten counts as such a write, and so does one
 //! whose key has the same hash.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -21,7 +21,7 @@ use tributary_epoch::{
 use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
-use super::courtesy::Courtesy;
+use super::courtesy::{Courtesy, Owed};
 use crate::{Command, Disturbance, Expect, Op, Since, Status, Verb, WriteResult};
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
@@ -94,6 +94,14 @@ fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4
 /// The rows that `op` may disturb, and the most that it may do to them.
 fn rewritten_by(op: &Op, catalog: &Catalog) -> Option<RowRange> {
     Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)))
+}
+
+/// Who it is that fails by `op` if its row has had a new child.
+fn who_is_owed(op: &Op) -> Option<Owed> {
+    let Some(Expect::Undisturbed { by: Disturbance::Reference, must_count, .. }) = op.expect else {
+        return None;
+    };
+    Some(if must_count { Owed::Holder } else { Owed::Remover })
 }
 
 impl Rewrites {
@@ -182,29 +190,40 @@ impl Rewrites {
     /// Makes the first op fail whose row has been disturbed since its snapshot. `true` if none has.
     fn judge(&mut self, ops: &mut [Op], catalog: &Catalog) -> bool {
         let row = |op: &Op| Some((op.table, hash(prefix_of(op, catalog)?)));
+        let held: BTreeSet<_> =
+            ops.iter().filter(|op| who_is_owed(op) == Some(Owed::Holder)).filter_map(row).collect();
         let is_barred = |op: &Op| {
-            op.expect == Some(Expect::Referring) && row(op).is_some_and(|it| self.courtesy.bars(it))
+            op.is_referring()
+                && row(op).is_some_and(|it| self.courtesy.bars(it, held.contains(&it)))
         };
         let first = ops.iter().position(|op| self.is_outdated(op, catalog) || is_barred(op));
-        let Some(first) = first else { return true };
-        for op in &ops[first..] {
-            // A write that only holds the parent's lock must count it, and is owed no courtesy.
-            if let Some(Expect::Undisturbed {
-                by: Disturbance::Reference, must_count: false, ..
-            }) = op.expect
-                && self.is_outdated(op, catalog)
-            {
-                row(op).into_iter().for_each(|parent| self.courtesy.note_setback(parent));
-            }
+        let Some(first) = first else {
+            held.into_iter().for_each(|parent| self.courtesy.note_success(parent, Owed::Holder));
+            return true;
+        };
+        let setback = |op: &Op| {
+            let (owed, (since, by)) = (who_is_owed(op)?, op.watch()?);
+            let has_met = |it| self.is_disturbed(op, (since, it), catalog);
+            // Holders that insert children set each other back all the time, and yet one of them always wins.
+            let is_rivalry = owed == Owed::Holder && has_met(Disturbance::Exclusion);
+            row(op).filter(|_| has_met(by) && !is_rivalry).map(|parent| (parent, owed))
+        };
+        for (parent, owed) in ops[first..].iter().filter_map(setback).collect::<BTreeSet<_>>() {
+            self.courtesy.note_setback(parent, owed);
         }
         ops[first].expect = Some(Expect::Never);
         false
     }
 
     fn is_outdated(&self, op: &Op, catalog: &Catalog) -> bool {
-        let Some((Since { shard, position, epoch }, least)) = op.watch() else {
-            return op.expect == Some(Expect::Never);
-        };
+        match op.watch() {
+            Some(watch) => self.is_disturbed(op, watch, catalog),
+            None => op.expect == Some(Expect::Never),
+        }
+    }
+
+    fn is_disturbed(&self, op: &Op, watch: (Since, Disturbance), catalog: &Catalog) -> bool {
+        let (Since { shard, position, epoch }, least) = watch;
         let Some(key) = prefix_of(op, catalog) else { return true };
         let is_later = |shown: &ShownFrom| shown.position > position || shown.epoch > epoch;
         let is_rewritten = |rows| {
@@ -221,7 +240,7 @@ impl Rewrites {
 
     fn note(&mut self, rows: RowRange, shown: ShownFrom) {
         if let (table, Disturbance::Removal | Disturbance::Move, hash) = rows {
-            self.courtesy.note_removal((table, hash));
+            self.courtesy.note_success((table, hash), Owed::Remover);
         }
         if self.young.len() == GENERATION {
             for ((table, done, _), shown) in self.old.drain() {

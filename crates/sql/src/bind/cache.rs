@@ -17,7 +17,7 @@ pub(super) fn create(
     select: &Parsed,
     catalog: &Catalog,
 ) -> SqlResult<Statement> {
-    let Statement::Select { mut query, locks: false } = bind(select, catalog, &[])? else {
+    let Statement::Select { mut query, locks: false, .. } = bind(select, catalog, &[])? else {
         return unsupported("FOR UPDATE in a cached query");
     };
     query.rel.each_expression_mut(0, &mut |expr, _| assume_default_path(expr));

@@ -27,7 +27,7 @@ mod zone;
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Catalog, Column, Query, Rel, Table, View};
+use tributary_schema::{Catalog, Column, Query, Rel, Strength, Table, View};
 use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
 
@@ -119,6 +119,7 @@ pub(crate) struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     views: BTreeSet<String>,
+    strength: Strength,
     wording: Wording,
     locks: bool,
     copied: usize,
@@ -146,6 +147,7 @@ impl<'a> Binder<'a> {
             levels,
             ctes,
             views,
+            strength: Strength::Weak,
             wording: Wording::default(),
             locks: false,
             copied: 0,
@@ -190,7 +192,8 @@ impl<'a> Binder<'a> {
         Ok(match node {
             N::SelectStmt(select) => {
                 self.selects = true;
-                Statement::Select { query: self.query(select)?, locks: self.locks }
+                let query = self.query(select)?;
+                Statement::Select { query, locks: self.locks, strength: self.strength }
             }
             N::InsertStmt(insert) => Statement::Mutation(self.insert(insert)?),
             N::UpdateStmt(update) => Statement::Mutation(self.update(update)?),

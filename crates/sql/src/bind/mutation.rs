@@ -117,7 +117,7 @@ impl<'a> Binder<'a> {
             Some(returning) => self.returning(target, returning)?,
             None => Vec::new(),
         };
-        let (params, locks) = (self.param_types()?, self.locks);
+        let (params, locks) = (self.param_types()?, self.locks.then_some(self.strength));
         Ok(Mutation { table: target.table.id, action, params, returning, locks })
     }
 
@@ -440,7 +440,7 @@ impl<'a> Binder<'a> {
                 action,
                 params: Vec::new(),
                 returning: Vec::new(),
-                locks: false,
+                locks: None,
             });
         }
         self.check_truncation(&deletes)?;

@@ -8,7 +8,7 @@
 
 use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls};
-use tributary_schema::{Rel, SortKey};
+use tributary_schema::{Rel, SortKey, Strength};
 use tributary_value::{
     AmbientCall, CatalogCall, Direction, Expr, Function, SqlResult, Type, Value,
 };
@@ -127,6 +127,9 @@ impl Binder<'_> {
                 (lock.wait_policy() == LockWaitPolicy::LockWaitError, "NOWAIT"),
             ])?;
             self.locks = true;
+            if lock.strength() == pg::LockClauseStrength::LcsForupdate {
+                self.strength = Strength::Exclusive;
+            }
         }
         self.with(select.with_clause.as_ref(), |binder| {
             if select.op() != SetOperation::SetopNone {

@@ -54,7 +54,7 @@ fn describe(database: &mut Database, parsed: &Parsed) -> SqlResult<Vec<String>> 
         Statement::Select { query, .. } if !database.catalog.caches.is_empty() => {
             vec![served(database, query, parsed)]
         }
-        Statement::Select { query, locks } => {
+        Statement::Select { query, locks, .. } => {
             let header =
                 signature(&query.params, &query.columns) + if *locks { " locks" } else { "" };
             [vec![header], print::rel(&query.rel, &database.catalog)].concat()
