@@ -1,22 +1,35 @@
 # A parent that was locked `FOR UPDATE` got children, and took them with it
 
 **How it showed.** A transaction locked a folder, found it empty, and deleted it. A file that was inserted and acknowledged between the last two steps
-went with the cascade. In PostgreSQL that insert waits for the lock, and then fails. Also, under `REPEATABLE READ`, an upsert whose
+went with the cascade. In PostgreSQL that insert waits for the lock, and then fails. The other way round, a transaction added a line to an order and saw it open, while another locked the
+order, found no line and closed it. Both committed. Also, under `REPEATABLE READ`, an upsert whose
 condition did not hold missed a write to the row that it locked.
 
 **Cause.** A child's write locks its parent in PostgreSQL. Here it counted only against a delete, and only from the delete's own search on. The upsert had no op that
 watched its row.
 
-**Fix.** Under `READ COMMITTED`, a statement that searches a table adds a guard to each parent of it that the transaction has selected `FOR UPDATE`: no new
-reference from then on (`forbid_children` in `query/src/locks.rs`). If there is one, the commit runs its statements again, and fails if an answer differs. Unlike a
-delete's, this guard never makes children give way, since holders that insert children would bar themselves. The upsert has a guard too.
+**Fix.** Under `READ COMMITTED` each side has a guard (`query/src/locks.rs`). If one fails, the commit runs its statements again, and fails if an answer differs.
 
-**Still open.** The other way round, a child's writer does not notice that a holder has committed since its insert. The existing guard would also fail it for every plain update of
-the parent, which is how counters are kept. One that does not needs a new kind of entry in the shards' logs, and has not been built. `tests/known/z61_a_childs_writer_misses_its_parents_holder.py` shows it.
+- A statement that searches a table, or misses a row of it by a whole key, guards that the parents which the transaction has selected `FOR UPDATE` get no new reference.
+- A `FOR UPDATE` leaves a mark of its own kind at its commit, an *exclusion*. A child's writer that goes on to read fails if its parent has had one, or was removed. Updates and the weaker locks leave none, so
+  counters on a parent cost nothing.
+- Children give way to a holder that has lost to them twice, as they do to a delete (`shard/src/service/courtesy.rs`). Without that, a holder beside three writers of children committed 0 times in 133. They
+  give way at all of its rows, or a holder of thousands would lose at another each time. Holders that insert children do not give way to each other.
 
-**Test.** `crates/node/tests/isolation/locks.rs`: `a_locked_parent_gets_no_child_behind_the_back_of_its_holder` and
+The upsert has a guard too.
+
+**Still open.** A holder that never searches the children's table misses what a child's writer wrote elsewhere, if that commits first. A guard on every lock that is relied on was tried, against only
+those writers that read after their insert. It halved the commits of a holder of one row. One of 3,000 rows went from 33 commits in 7 s to a timeout, and stalled the children's writers for a second at a time, though no
+answer had changed. So it was left out. `tests/known/z61_a_holder_misses_what_a_childs_writer_wrote_elsewhere.py` shows it.
+
+**Test.** `crates/node/tests/isolation/locks.rs`: `a_locked_parent_gets_no_child_behind_the_back_of_its_holder`, `a_child_that_was_not_found_by_a_whole_key_is_noticed_too`,
+`what_a_childs_writer_reads_is_kept_from_a_holder_of_the_parent`, `a_holder_gets_through_a_steady_stream_of_children`, `the_weaker_locks_let_children_in` and
 `repeatable_read_notices_a_write_to_a_row_that_an_upsert_only_locks`.
 
-**Cost.** A transaction that locks a parent and then searches its children's table conflicts with new children of that parent, and may keep losing to a steady stream of them: beside
-20 a second, 5% of those that counted the children got `40001`. That goes for `FOR SHARE` and the other kinds too, which in
-PostgreSQL let children in. A key that refers to a `UNIQUE` takes one more lookup.
+**Cost.** Measured on one hot parent, with three clients writing children without a pause, on a debug build:
+
+- A holder that counts the children gets `40001` twice for each commit, and takes about 0.1 s. The children's rate falls by 40%. If holders do not retry, children may wait up to 2 s, and
+  one above `READ COMMITTED` gets `40001` instead of waiting.
+- Children's writers that read after their insert commit at 40% of their rate beside a holder that commits 20 times a second.
+- `FOR UPDATE` of a row whose `UNIQUE` a key refers to takes one more lookup, and locks that value too, often on another shard.
+- The logs have two new kinds of expectation, so directories are of format 8 and the peers' protocol is 9.

@@ -144,27 +144,34 @@ async fn a_holder_that_changes_no_answer_costs_a_childs_writer_no_retry() {
 
 #[tokio::test(start_paused = true)]
 async fn a_holder_gets_through_a_steady_stream_of_children() {
-    let (_network, nodes) = wire::start(0).await;
-    let (mut holder, mut adder) =
-        (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
-    holder.ok(FOLDERS).await;
-    sleep(Duration::from_millis(100)).await;
-    let add = async {
-        for id in 0.. {
-            adder.ok(&format!("INSERT INTO files VALUES ({id}, 1, 'x')")).await;
-        }
-    };
-    let hold = async {
-        for _ in 0..5 {
-            holder.ok(&format!("BEGIN; {LOCK}; SELECT count(*) FROM files")).await;
-            sleep(Duration::from_millis(200)).await;
-            if holder.query("INSERT INTO folders VALUES (3, 'z'); COMMIT").await.is_ok() {
-                return;
+    for parents in [1, 1000] {
+        let (_network, nodes) = wire::start(0).await;
+        let mut holder = Connection::to(&nodes[0]).await;
+        let mut adder = Connection::to(&nodes[1]).await;
+        holder.ok(FOLDERS).await;
+        holder
+            .ok(&format!("INSERT INTO folders SELECT -n FROM generate_series(1, {parents}) n"))
+            .await;
+        sleep(Duration::from_millis(100)).await;
+        let add = async {
+            for id in 0.. {
+                adder.ok(&format!("INSERT INTO files VALUES ({id}, -{})", 1 + id % parents)).await;
             }
-        }
-        panic!("the holder keeps losing");
-    };
-    tokio::select! { biased; () = add => {}, () = hold => {} }
+        };
+        let hold = async {
+            for _ in 0..5 {
+                holder
+                    .ok("BEGIN; SELECT FROM folders FOR UPDATE; SELECT count(*) FROM files")
+                    .await;
+                sleep(Duration::from_millis(200)).await;
+                if holder.query("INSERT INTO folders VALUES (3, 'z'); COMMIT").await.is_ok() {
+                    return;
+                }
+            }
+            panic!("the holder of {parents} parents keeps losing");
+        };
+        tokio::select! { biased; () = add => {}, () = hold => {} }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -198,19 +198,31 @@ impl Rewrites {
         };
         let first = ops.iter().position(|op| self.is_outdated(op, catalog) || is_barred(op));
         let Some(first) = first else {
-            held.into_iter().for_each(|parent| self.courtesy.note_success(parent, Owed::Holder));
+            // Another shard may yet fail it, but one that writes nothing leaves no later sign of success.
+            if !held.is_empty() && !ops.iter().any(|op| op.expect == Some(Expect::Excluding)) {
+                held.into_iter().for_each(|it| self.courtesy.note_success(it, Owed::Holder));
+            }
             return true;
         };
-        let setback = |op: &Op| {
-            let (owed, (since, by)) = (who_is_owed(op)?, op.watch()?);
-            let has_met = |it| self.is_disturbed(op, (since, it), catalog);
-            // Holders that insert children set each other back all the time, and yet one of them always wins.
-            let is_rivalry = owed == Owed::Holder && has_met(Disturbance::Exclusion);
-            row(op).filter(|_| has_met(by) && !is_rivalry).map(|parent| (parent, owed))
+        let have_met = |owed, by| {
+            let (this, guards) = (&*self, ops[first..].iter());
+            guards.filter(move |op| {
+                who_is_owed(op) == Some(owed)
+                    && op
+                        .watch()
+                        .is_some_and(|(since, _)| this.is_disturbed(op, (since, by), catalog))
+            })
         };
-        for (parent, owed) in ops[first..].iter().filter_map(setback).collect::<BTreeSet<_>>() {
-            self.courtesy.note_setback(parent, owed);
+        let kept: Vec<_> =
+            have_met(Owed::Remover, Disturbance::Reference).filter_map(row).collect();
+        // Holders that insert children set each other back all the time, and yet one of them always wins.
+        if have_met(Owed::Holder, Disturbance::Reference).next().is_some()
+            && have_met(Owed::Holder, Disturbance::Exclusion).next().is_none()
+        {
+            // For all its rows, or the next attempt would fail for another of them.
+            held.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Holder));
         }
+        kept.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Remover));
         ops[first].expect = Some(Expect::Never);
         false
     }
@@ -239,8 +251,13 @@ impl Rewrites {
     }
 
     fn note(&mut self, rows: RowRange, shown: ShownFrom) {
-        if let (table, Disturbance::Removal | Disturbance::Move, hash) = rows {
-            self.courtesy.note_success((table, hash), Owed::Remover);
+        let (table, done, hash) = rows;
+        match done {
+            Disturbance::Exclusion => self.courtesy.note_success((table, hash), Owed::Holder),
+            Disturbance::Removal | Disturbance::Move => {
+                self.courtesy.note_success((table, hash), Owed::Remover)
+            }
+            _ => {}
         }
         if self.young.len() == GENERATION {
             for ((table, done, _), shown) in self.old.drain() {
