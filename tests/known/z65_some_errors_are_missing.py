@@ -2,16 +2,9 @@
 from lib import *
 
 CASES = [
-    # value/src/expr.rs: a constant that cannot be folded fails only for a row that reaches it.
+    # value/src/eval.rs: a constant that cannot be folded fails only for a row that reaches it.
     ("UPDATE t SET name = 'too long' WHERE id = 9", "22001"),
     ("SELECT 1 / 0 FROM t", "22012"),
-    # sql/src/bind/select.rs: every table is locked, so the names are not looked up.
-    ("SELECT id FROM t FOR UPDATE OF missing", "42P01"),
-    # sql/src/bind/mutation.rs: the table that is written is joined like any other.
-    ("UPDATE t SET name = '' FROM LATERAL (SELECT t.id) own", "42P10"),
-    # These need no transaction of their own here.
-    ("DELETE FROM t; VACUUM", "25001"),
-    ("DELETE FROM t; CREATE INDEX CONCURRENTLY ON t (name)", "25001"),
 ]
 c = Cluster(1).conn(0); c.q("CREATE TABLE t (id int PRIMARY KEY, name varchar(2))")
 wrong = [sql for sql, state in CASES if not str(c.t(sql)).startswith(f"ERROR {state}")]

@@ -11,7 +11,9 @@ use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
 use tributary_sql::{Bound, Parsed, Statement};
 use tributary_value::heap::{self, Claim};
-use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics, planning};
+use tributary_value::{
+    Expr, Meter, SqlError, SqlResult, SqlState, Type, Value, Zone, meter, panics, planning,
+};
 use tributary_view::{CacheHandle, Views};
 
 use crate::codec::{RowDescription, is_instant};
@@ -188,6 +190,17 @@ impl Prepared {
             self.statement,
             Ddl(_) | Role(_) | LockTables(_) | CreateCache { .. } | DropCache { .. }
         )
+    }
+
+    /// Fails if PostgreSQL would run it only outside `BEGIN`, and as its query's only statement.
+    pub fn check_fits_a_block(&self) -> SqlResult<()> {
+        let command = match &self.statement {
+            Statement::Nothing { tag: tag @ "VACUUM" } => (*tag).to_owned(),
+            Statement::Ddl(ddl) if ddl.is_concurrent() => format!("{} CONCURRENTLY", ddl.tag()),
+            _ => return Ok(()),
+        };
+        let message = format!("{command} cannot run inside a transaction block");
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
     }
 
     pub fn fields(&self) -> &[Field] {

@@ -357,6 +357,9 @@ impl Session {
     }
 
     async fn run_other(&mut self, call: Call<'_>) -> SqlResult<Done> {
+        if self.blocks.is_explicit() {
+            call.prepared.check_fits_a_block()?;
+        }
         self.blocks.open.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
         if call.prepared.changes_catalog() {
             self.caller.begin_long_statement();

@@ -312,6 +312,7 @@ impl Protocol {
             self.session.caller.start_clock();
             self.session.writer().limit_deferred().await?;
             let prepared = self.session.binder().bind(Some(parsed), &[]).await?;
+            prepared.check_fits_a_block()?;
             if prepared.changes_catalog() && self.script.as_ref().is_some_and(|it| !it.is_empty()) {
                 self.session.expect_more().await?;
             }

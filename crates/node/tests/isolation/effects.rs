@@ -147,3 +147,23 @@ async fn writes_that_follow_a_query_in_its_batch_have_its_now() {
         client.ok("DELETE FROM t").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_postgresql_keeps_out_of_a_transaction_is_refused_in_one() {
+    let (create, drop) =
+        ("CREATE INDEX CONCURRENTLY i ON entries (amount)", "DROP INDEX CONCURRENTLY IF EXISTS i");
+    for sql in ["VACUUM", create, drop] {
+        tell(&format!(
+            "a DELETE FROM accounts; {sql} => 25001
+             a BEGIN; ANALYZE
+             a {sql} => 25001
+             a ROLLBACK
+             a SELECT count(*) FROM accounts => 2
+             a |{sql}
+             a |
+             a {drop}
+             a {sql};;"
+        ))
+        .await;
+    }
+}

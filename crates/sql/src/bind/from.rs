@@ -27,11 +27,12 @@ impl Binder<'_> {
     /// Joins `items` onto `first`, if there is one.
     pub(super) fn relations(&mut self, first: Option<Named>, items: &[Node]) -> SqlResult<Named> {
         let siblings = self.levels.len();
+        let written = first.as_ref().map_or(0, |table| table.rel.width());
         let mut joined = first;
         for item in items {
             joined = Some(match joined {
                 None => self.relation(item, siblings)?,
-                Some(left) => self.cross_join(left, item, siblings)?,
+                Some(left) => self.cross_join(left, item, (siblings, written))?,
             });
         }
         Ok(joined.unwrap_or_else(|| Named { rel: build::unit(), scope: Scope::default() }))

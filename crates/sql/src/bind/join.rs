@@ -13,7 +13,7 @@ use super::{Binder, check_depth};
 use crate::ast::{self, N, Node, pg, required};
 use crate::build;
 use crate::error::{bail, error, refuse};
-use crate::reference::{keep_lateral, lift, reference, rewrite, shift};
+use crate::reference::{correlated_columns, keep_lateral, lift, reference, rewrite, shift};
 
 /// PostgreSQL's limit.
 const MAX_WIDTH: usize = 32767;
@@ -55,13 +55,21 @@ impl Binder<'_> {
         Ok((right, lateral))
     }
 
+    /// The first so many columns are those of a table that is `written`, which `LATERAL` must not read.
     pub(super) fn cross_join(
         &mut self,
         left: Named,
         node: &Node,
-        siblings: usize,
+        (siblings, written): (usize, usize),
     ) -> SqlResult<Named> {
         let (right, lateral) = self.right_side(&left.scope, node, siblings)?;
+        if lateral && correlated_columns(&right.rel).iter().any(|column| *column < written) {
+            let table = &left.scope.items[0].name;
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "invalid reference to FROM-clause entry for table \"{table}\""
+            );
+        }
         let scope = left.scope.merge(right.scope.offset(left.rel.width()))?;
         checked(Named {
             rel: build::join(JoinKind::Inner, left.rel, right.rel, Expr::TRUE, lateral),

@@ -96,6 +96,35 @@ pub(crate) fn direction(by: &pg::SortBy) -> SqlResult<Direction> {
     Ok(Direction { descending, nulls_first })
 }
 
+/// The names after `FOR UPDATE OF` have to be those of its own `FROM`.
+fn check_locked_names(lock: &pg::LockingClause, from: &[Node]) -> SqlResult<()> {
+    for pg::RangeVar { schemaname, relname, location, .. } in each!(RangeVar, lock.locked_rels) {
+        if !schemaname.is_empty() {
+            let message = "FOR UPDATE must specify unqualified relation names";
+            return Err(error!(SYNTAX_ERROR, "{message}")).at(*location);
+        } else if !from.iter().any(|item| may_be_named(item, relname)) {
+            let place = "in FOR UPDATE clause not found in FROM clause";
+            return Err(error!(UNDEFINED_TABLE, "relation \"{relname}\" {place}")).at(*location);
+        }
+    }
+    Ok(())
+}
+
+/// Unlike a column's qualifier, such a name reaches into a join that has an alias.
+fn may_be_named(item: &Node, name: &str) -> bool {
+    let is_alias =
+        |alias: &Option<pg::Alias>| alias.as_ref().is_some_and(|it| it.aliasname == name);
+    match &item.node {
+        Some(N::RangeVar(it)) => is_alias(&it.alias) || it.alias.is_none() && it.relname == name,
+        Some(N::RangeSubselect(it)) => is_alias(&it.alias),
+        Some(N::JoinExpr(it)) => {
+            let mut sides = it.larg.iter().chain(&it.rarg);
+            is_alias(&it.alias) || sides.any(|side| may_be_named(side, name))
+        }
+        _ => true,
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
         if self.marks_padding || !self.levels.is_empty() || !self.ctes.is_empty() {
@@ -121,6 +150,7 @@ impl Binder<'_> {
             (select.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES"),
         ])?;
         for lock in each!(LockingClause, select.locking_clause) {
+            check_locked_names(lock, &select.from_clause)?;
             // Both ask whether another transaction has the row, which nothing here knows.
             refuse(&[
                 (lock.wait_policy() == LockWaitPolicy::LockWaitSkip, "SKIP LOCKED"),

@@ -97,6 +97,14 @@ impl Ddl {
             if foreign::binds_foreign_key(alter))
     }
 
+    pub fn is_concurrent(&self) -> bool {
+        match &*self.parsed.syntax {
+            Syntax::Postgres(N::IndexStmt(index)) => index.concurrent,
+            Syntax::Postgres(N::DropStmt(drop)) => drop.concurrent,
+            _ => false,
+        }
+    }
+
     /// The command tag, such as `CREATE TABLE`.
     pub fn tag(&self) -> &'static str {
         self.tag

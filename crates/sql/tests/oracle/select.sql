@@ -91,6 +91,13 @@ WITH users AS (SELECT id + 1 AS id FROM users), b (x) AS (SELECT * FROM users) S
 SELECT id FROM users WHERE id NOT IN (SELECT author FROM posts)
 SELECT id, id IN (SELECT author FROM posts), id > ALL (SELECT author FROM posts WHERE author = 1) FROM users
 SELECT id FROM users WHERE id = 1 FOR UPDATE
+SELECT id FROM users FOR UPDATE OF missing
+SELECT id FROM users u FOR SHARE OF users
+SELECT id FROM public.users FOR UPDATE OF public.users
+SELECT id FROM users WHERE EXISTS (SELECT FROM votes FOR UPDATE OF users)
+SELECT id FROM public.users FOR UPDATE OF users
+SELECT u.id FROM users u JOIN (TABLE posts) p ON author = u.id FOR UPDATE OF u, p
+SELECT voter FROM (users JOIN votes v ON voter = id) j FOR UPDATE OF users FOR SHARE OF v
 
 -- Parameters.
 SELECT $1, $2::int, $3 + 1, lower($4), $5::varchar(3), $6 = $7

@@ -63,3 +63,7 @@ UPDATE items SET stock = sum(stock)
 UPDATE items SET (stock, price) = (1, 2, 3)
 UPDATE items SET sku = sku || 'long'
 DELETE FROM items RETURNING count(*)
+UPDATE items SET stock = 1 FROM LATERAL (SELECT items.id) own
+UPDATE items SET stock = 1 FROM log, generate_series(1, stock) n
+DELETE FROM items USING log JOIN LATERAL (SELECT sku) own ON true
+UPDATE items SET stock = n FROM log, LATERAL (SELECT log.item + 1 AS n) own WHERE id = -item

@@ -1,0 +1,17 @@
+# Some statements ran that PostgreSQL rejects
+
+**How it showed.** `FOR UPDATE OF` a name that is not in `FROM`, a `LATERAL` that reads the table being written, and `VACUUM` or an index's `CONCURRENTLY` inside a
+transaction all succeeded.
+
+**Cause.** None of them means anything special here, so nothing looked.
+
+**Fix.** They get PostgreSQL's errors (`check_locked_names` and `cross_join` in `sql/src/bind/`, and `Prepared::check_fits_a_block`). The last two are refused after `BEGIN` and in a simple
+query of several statements. A pipeline may still have them.
+
+**Still open.** A constant that cannot be worked out, such as `1 / 0`, fails only once a row reaches it. In PostgreSQL that depends on the plan. It accepts such a constant in `PREPARE`, in a subquery's
+unused column, under `EXISTS` and after a function like `concat`, and such a parameter under a generic plan. So failing at binding would refuse what it accepts. A check at execution, of only what
+it is sure to fold, has not been built. `tests/known/z65_some_errors_are_missing.py` shows it.
+
+**Test.** `crates/sql/tests/oracle/select.sql` and `write.sql`, and `crates/node/tests/isolation/effects.rs`: `what_postgresql_keeps_out_of_a_transaction_is_refused_in_one`.
+
+**Cost.** A migration that relied on one of these now fails, as it would in PostgreSQL.
