@@ -2,20 +2,10 @@
 from lib import *
 
 CASES = [
-    # value/src/resolve/overloads/catalog.rs: a dump loads under this path, and the texts of definitions are not qualified.
-    (["SET search_path = ''", "SELECT current_schemas(false)"], [("{}",)]),
-    # sql/src/ddl/literals.rs: these are looked up only when they are used, and a dump with one does not load. Older dumps name what they make later.
+    # value/src/resolve/overloads/catalog.rs: these are the settings of `pg_dump`. Its dump loads under the answer, and the texts of definitions are not qualified.
+    (["SELECT set_config('search_path', '', false)", "SET synchronize_seqscans = off", "SELECT current_schemas(false)"], [("{}",)]),
+    # sql/src/ddl/literals.rs: older dumps name what they make later, and have to load.
     (["SET check_function_bodies = off", "CREATE VIEW v AS SELECT 'missing'::regclass::text"], "42P01"),
-    (["CREATE VIEW w AS SELECT 'missing'::regtype::text"], "42704"),
-    (["CREATE TYPE mood AS ENUM ('ok')", "CREATE VIEW x AS SELECT 'mood'::regtype::text", "DROP TYPE mood"], "2BP01"),
-    # schema/src/names.rs: any name of three parts or more is bad syntax, unless it starts with this database's.
-    (["SELECT nextval('a.b.c')"], "0A000"),
-    # gateway/src/session/settings.rs: a path is kept as text, so one quoted name with a comma is two.
-    (["SET search_path = 'public, x'", "SELECT current_schema"], [(None,)]),
-    # value/src/function/regex.rs: this prefix is not known.
-    (["SELECT 'a' ~ '***=a'"], [("t",)]),
-    # query/src/ambient.rs: a sequence is stored by its next value, which has to be a `bigint`.
-    (["CREATE SEQUENCE a", "SELECT setval('a', 9223372036854775807)"], [("9223372036854775807",)]),
 ]
 cluster, wrong = Cluster(1), []
 for statements, expected in CASES:
@@ -25,16 +15,30 @@ for statements, expected in CASES:
     except Err as e: got = e.code
     if got != expected: wrong.append(statements[-1])
 
-# gateway/src/wire/ahead.rs: a query that locks, has an effect or asks about its session cannot run before its `Execute`.
-c = cluster.conn(0); c.q("CREATE TABLE e (id int)"); c.q("BEGIN")
-c.send(b"P", b"\0TABLE e FOR UPDATE\0\0\0"); c.send(b"B", b"p" + b"\0" * 8); c.send(b"S", b""); c.results()
-cluster.conn(0).q("INSERT INTO e VALUES (1)")
-c.send(b"E", b"p" + b"\0" * 5); c.send(b"S", b"")
-if c.results(): wrong.append("a locking portal that was bound before another's write")
-
-# gateway/src/wire/protocol.rs: all rows are read at the first `Execute`. PostgreSQL locks each as it is fetched, and skips one that has gone.
-c.q("INSERT INTO e VALUES (2)"); c.send(b"P", b"\0TABLE e FOR UPDATE\0\0\0"); c.send(b"B", b"q" + b"\0" * 8)
-c.send(b"E", b"q\0\0\0\0\1"); c.send(b"S", b""); c.results(); c.q("DELETE FROM e")
-c.send(b"E", b"q" + b"\0" * 5); c.send(b"S", b"")
-if c.results(): wrong.append("a locking portal whose transaction deletes rows that it has yet to fetch")
-verdict(wrong, f"{len(wrong)} of {len(CASES) + 2} differ: {wrong}")
+# Portals: the query, how many rows are fetched first, whose writes come next, and what PostgreSQL then gives.
+PORTALS = [
+    # gateway/src/wire/ahead.rs: once a row that it would give has changed, the query reads all as it is. PostgreSQL shows that row's change alone.
+    ("TABLE e FOR UPDATE", 0, "other", ["UPDATE e SET id = 3 WHERE id = 2; INSERT INTO e VALUES (4)"], ["1", "3"]),
+    ("SELECT f.id FROM e, f FOR UPDATE OF e", 0, "other", ["UPDATE f SET id = 3"], ["1", "1"]),
+    # The same: it cannot run twice to compare.
+    ("SELECT id, random() FROM e FOR UPDATE", 0, "other", ["INSERT INTO e VALUES (3)"], ["1", "2"]),
+    # The same: it runs late, and the shards have forgotten its moment.
+    ("SELECT id, current_setting('timezone') FROM e", 0, "other", ["UPDATE e SET id = 3"] * 40, ["1", "2"]),
+    # The same: it is refused, since it would show its own transaction's write.
+    ("SELECT id, current_setting('timezone') FROM e", 0, "own", ["DELETE FROM e"], ["1", "2"]),
+    # sql/src/trace.rs: all subqueries have run by the first fetch.
+    ("SELECT (SELECT id FROM e WHERE id = n FOR UPDATE) FROM generate_series(1, 2) n", 1, "own", ["DELETE FROM e"], ["None"]),
+]
+own, other = cluster.conn(0), cluster.conn(0)
+other.q("CREATE TABLE e (id int); CREATE TABLE f (id int)")
+def fetch(limit): own.send(b"E", b"p\0" + struct.pack("!I", limit)); own.send(b"S", b""); return own.results()
+for query, first, writer, writes, expected in PORTALS:
+    own.q("DELETE FROM e; DELETE FROM f; INSERT INTO e VALUES (1), (2); INSERT INTO f VALUES (1)"); own.q("BEGIN")
+    own.send(b"P", b"\0" + query.encode() + b"\0\0\0"); own.send(b"B", b"p" + b"\0" * 8); own.send(b"S", b""); own.results()
+    if first: fetch(first)
+    for sql in writes: (own if writer == "own" else other).q(sql); time.sleep(.25)
+    try: got = sorted(str(row[0]) for row in fetch(0))
+    except Err as e: got = e.code
+    if got != expected: wrong.append(f"{query} after {writes[0]}")
+    own.q("ROLLBACK")
+verdict(wrong, f"{len(wrong)} of {len(CASES) + len(PORTALS)} differ: {wrong}")

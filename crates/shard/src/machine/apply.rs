@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
+use tributary_value::earlier;
 
-use super::allowance::{Allowance, Effort};
+use super::allowance::{Allowance, Effort, Prices};
 use super::derive;
 use super::edits::{Edit, Edited, Edits, HotRows};
 use super::lapse::{Following, Missed};
@@ -60,11 +61,17 @@ impl<'a> Applier<'a> {
     }
 
     pub fn run(mut self, commands: Vec<Command>) -> Result<Vec<Applied>> {
+        let commands: Vec<_> = commands.into_iter().map(|it| self.up_to_date(it)).collect();
         let alone = commands.len() == 1;
         let mut replies = Vec::with_capacity(commands.len());
         let mut commands = commands.into_iter().peekable();
         while let Some(command) = commands.next() {
             self.state.rehearsal.take_if(|_| !Rehearsal::outlasts(&command));
+            if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
+                self.allow_untold();
+            }
+            // All that comes before the first of those is an earlier release's.
+            let _rules = earlier::Rules::apply_if(!self.state.status.may_leave_untold);
             match command {
                 Command::Write(first) => {
                     let mut writes = vec![first];
@@ -91,10 +98,18 @@ impl<'a> Applier<'a> {
         Ok(replies)
     }
 
+    /// One leader makes all of an entry, so its writes have the same prices.
+    fn up_to_date(&mut self, command: Command) -> Command {
+        let command = match command {
+            Command::EarlierWrite(requests) => Command::Write(requests),
+            Command::EarlierPrepare(prepare) => Command::Prepare(prepare),
+            other => return other,
+        };
+        self.allowance.prices = Prices::Earlier;
+        command
+    }
+
     fn housekeep(&mut self, command: Command) -> Result<()> {
-        if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
-            self.allow_untold();
-        }
         match command {
             Command::Resolve(outcomes) => outcomes.iter().try_for_each(|it| self.resolve(it)),
             Command::WriteOff(known) => self.write_off(&known),
@@ -110,7 +125,9 @@ impl<'a> Applier<'a> {
                 self.trim_log(log)
             }
             Command::Write(_)
+            | Command::EarlierWrite(_)
             | Command::Prepare(_)
+            | Command::EarlierPrepare(_)
             | Command::Refuse(_)
             | Command::Split(_)
             | Command::Cede(_) => {

@@ -9,7 +9,9 @@ use tributary_epoch::{
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::MemoryStore;
-use tributary_value::{Comparison, Expr, Row, SqlState, Value, key, row};
+use tributary_value::{
+    Comparison, Expr, Function, PatternOp, Row, SqlState, Type, Value, key, meter, row,
+};
 
 use crate::fixture::*;
 
@@ -276,6 +278,67 @@ fn the_entries_of_an_earlier_release_do_what_they_did_then() {
     assert_eq!(read(&replica, late.0, &moment(replica.last())), Err(ReadFailure::Untold));
 }
 
+fn install_as_earlier(catalog: &Catalog) -> Replica {
+    let mut replica = Replica::new(1, 0..=u32::MAX, Arc::new(MemoryStore::new()));
+    replica.commit(Command::EarlierCatalog(Arc::new(catalog.clone())));
+    replica
+}
+
+/// What the first release gave is beside what this one does. `None` is an error.
+#[test]
+fn the_expressions_of_an_earlier_release_give_what_they_gave_then() {
+    let cast = |input: Expr, from, to, modifier| Expr::Cast {
+        input: Box::new(input),
+        from,
+        to,
+        modifier,
+        explicit: true,
+    };
+    let text = |text: &str| Expr::Const(text.into());
+    let print = |input, ty| cast(input, ty, Type::Text, -1);
+    let read = |input, ty| print(cast(text(input), Type::Text, ty, -1), ty);
+    let matches = Function::Pattern(PatternOp::Extract);
+    let last = cast(text("294276-12-31 23:59:59.9"), Type::Text, Type::Timestamp, 0);
+    let cases = [
+        (read("1e23", Type::Float8), "1e+23", Some("9.999999999999999e+22")),
+        (Expr::Call(matches, vec![text("a"), text("a{ 1}")]), "a", None),
+        (read("2020-001-02", Type::Date), "2020-01-02", None),
+        (read("2020-01-02-03", Type::Date), "2020-01-02", None),
+        (read("2020-01-02 03:00+00:60", Type::Timestamptz), "2020-01-02 02:00:00+00", None),
+        (read("1-2-3", Type::Interval), "1 year 2 mons -00:00:03", None),
+        (read(r"\101", Type::Char), r"\", Some("A")),
+        (print(last, Type::Timestamp), "294277-01-01 00:00:00", None),
+    ];
+    let notes = table(1, 1, 2);
+    let catalog = catalog(std::slice::from_ref(&notes), &[]);
+    for (expr, then, now) in cases {
+        let mut replica = install_as_earlier(&catalog);
+        replica.write(vec![insert(&notes, &[1, 1])]).unwrap();
+        for expected in [Some(then), now] {
+            let result = replica.write(vec![update(&notes, 1, None, vec![(1, expr.clone())])]);
+            let stored = rows(&replica, &notes, &moment(replica.last())).unwrap().remove(0);
+            assert_eq!(result.ok().and(stored[1].as_str()), expected, "{expr:?}");
+            replica.commit(Command::Catalog(Arc::new(catalog.clone())));
+        }
+    }
+}
+
+/// Trailing spaces were cheaper to compare, so one step filled this tally on the replicas that applied it then.
+#[test]
+fn a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then() {
+    let votes = table(1, 2, 3);
+    let mut catalog = catalog(std::slice::from_ref(&votes), &[]);
+    let mut replica = install_as_earlier(&catalog);
+    replica.write((0..500).map(|voter| insert(&votes, &[7, voter, 0])).collect()).unwrap();
+    let spaces = Box::new(Expr::Const(Value::Padded(" ".repeat(5000).into())));
+    let filter = Some(Expr::Compare(Comparison::Eq, spaces.clone(), spaces));
+    add_source(&mut catalog, Definition { filter, ..tally_of(&votes, &[]) });
+    catalog.version += 1;
+    replica.commit(Command::EarlierCatalog(Arc::new(catalog)));
+    replica.commit(Command::Backfill { rows: 1024 });
+    assert!(!replica.reader.status().is_backfilling());
+}
+
 /// A table whose row 1 has a text of 8 MiB in its second column.
 fn with_long_text() -> (Replica, Table) {
     let notes = table(1, 1, 12);
@@ -356,4 +419,78 @@ fn what_an_added_column_gives_older_rows_counts_as_read() {
     let delete = Op::new(&votes, Verb::Delete { key: ints(&[7]), filter: None });
     let result = replica.write(vec![Op { returning: true, ..delete }]);
     assert_eq!(state(&result), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}
+
+/// Printing every copy whole would take minutes.
+#[test]
+fn the_error_for_a_broken_constraint_prints_only_what_it_shows() {
+    let mut wide = table(1, 1, 1600);
+    wide.columns[2].not_null = true;
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&wide), &[]));
+    replica.write(vec![insert(&wide, &[1; 1600])]).unwrap();
+    let long_number = Value::Numeric("7".repeat(5000).parse().unwrap());
+    // Each of these floats counts a thousand steps when it is printed.
+    let floats = Value::array(vec![Value::float(1e23); 1000]);
+    for (value, shown) in [(long_number, "(1, ..., null, ..., "), (floats, "(1, {9.9999999")] {
+        replica.write(vec![update(&wide, 1, None, vec![(1, Expr::Const(value))])]).unwrap();
+        let copies = (3..1600).map(|column| (column, Expr::Column(1)));
+        let broken = update(&wide, 1, None, copies.chain([(2, Expr::NULL)]).collect());
+        let before = meter::taken();
+        let Err(Failure::Error { error, .. }) = replica.write(vec![broken]) else { panic!() };
+        assert!(meter::taken() - before < 10_000_000);
+        assert_eq!(error.state, SqlState::NOT_NULL_VIOLATION);
+        assert!(error.detail.unwrap().contains(shown));
+    }
+}
+
+/// Rows of two columns under the key 7, in a table that has come to have 1,600.
+fn widened() -> (Replica, Table) {
+    let (narrow, wide) = (table(1, 2, 2), table(1, 2, 1600));
+    let mut replica = Replica::with(&catalog(std::slice::from_ref(&narrow), &[]));
+    replica.write((0..MANY).map(|id| insert(&narrow, &[7, id])).collect()).unwrap();
+    let widened = Catalog { version: 2, ..catalog(std::slice::from_ref(&wide), &[]) };
+    replica.commit(Command::Catalog(Arc::new(widened)));
+    (replica, wide)
+}
+
+#[test]
+fn a_write_cannot_hold_gigabytes_of_rows_that_are_stored_in_far_less() {
+    let (mut replica, wide) = widened();
+    let limit = Some(SqlState::PROGRAM_LIMIT_EXCEEDED);
+    let search = Op::new(&wide, Verb::Read { key: ints(&[7]), filter: None });
+    assert_eq!(state(&replica.write(vec![search])), limit);
+
+    let delete = |id| Op::new(&wide, Verb::Delete { key: ints(&[7, id]), filter: None });
+    let returning = (0..MANY).map(|id| Op { returning: true, ..delete(id) });
+    assert_eq!(state(&replica.write(returning.collect())), limit);
+    assert_eq!(state(&replica.write((0..MANY).map(delete).collect())), None);
+}
+
+/// A client has been told what they did, and another replica may have applied them before the upgrade.
+#[test]
+fn the_writes_of_an_earlier_release_are_counted_as_they_were() {
+    let logged = |stored: Vec<u8>| postcard::from_bytes::<Command>(&stored).unwrap();
+    let write = |replica: &mut Replica, ops| {
+        let requests = vec![request(0, replica.last().0, vec![ops])];
+        let applied = replica.commit(logged(postcard::to_stdvec(&(0_u8, requests)).unwrap()));
+        let Applied::Written { mut results, .. } = applied else { panic!() };
+        results.remove(0).remove(0)
+    };
+    let (mut replica, wide) = widened();
+    let search = Op::new(&wide, Verb::Read { key: ints(&[7]), filter: Some(Expr::FALSE) });
+    let searches = vec![search; 3];
+    assert_eq!(state(&replica.write(searches.clone())), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    assert_eq!(state(&write(&mut replica, searches.clone())), None);
+
+    // Each of these floats counts a thousand steps when it is printed.
+    let mut row = ints(&[8; 1600]);
+    row[1] = Value::array(vec![Value::float(1e23); 1000]);
+    let insert = Op::new(&wide, Verb::Insert { row, on_duplicate: OnDuplicate::Fail });
+    let before = meter::taken();
+    assert_eq!(state(&write(&mut replica, vec![insert; 2])), Some(SqlState::UNIQUE_VIOLATION));
+    assert!(meter::taken() - before > 1_000_000);
+
+    let prepare = Prepare { transaction: transaction(1), last_try: true, ops: searches };
+    let vote = replica.commit(logged(postcard::to_stdvec(&(1_u8, prepare)).unwrap()));
+    assert!(matches!(vote, Applied::Voted { result: Ok(_), .. }), "{vote:?}");
 }

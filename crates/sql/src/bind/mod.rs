@@ -29,7 +29,7 @@ use std::collections::BTreeSet;
 
 use tributary_schema::{Catalog, Column, Query, Rel, Strength, Table, View};
 use tributary_value::resolve::Coercion;
-use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
+use tributary_value::{Expr, Named, SqlResult, Type, Zone, panics, planning};
 
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
@@ -45,7 +45,7 @@ pub(crate) use self::zone::{ZoneUse, outside_utc};
 use crate::ast::{N, Node, pg};
 use crate::error::{bail, too_complex, unsupported};
 use crate::parse::Syntax;
-use crate::{Ddl, Parsed, Statement};
+use crate::{Ddl, LockedTables, Parsed, Statement};
 
 /// Operators from the root of a relation to any leaf.
 const MAX_DEPTH: usize = 128;
@@ -64,6 +64,7 @@ pub struct Bound {
     pub has_local_literal: bool,
     /// What follows each `AT TIME ZONE`, even one that has been folded into a constant.
     pub named_zones: Vec<Expr>,
+    pub locked_tables: LockedTables,
 }
 
 /// [`bind`] for a session in `zone`, or else in UTC. Caches are always bound in UTC.
@@ -79,7 +80,8 @@ pub fn bind_in(
     let statement = binder.parsed(parsed, declared)?;
     let ZoneUse { literal, computed } = binder.zone_use;
     let (reads_zone, named_zones) = (literal || computed, binder.named_zones);
-    Ok(Bound { statement, reads_zone, has_local_literal: literal, named_zones })
+    let locked_tables = binder.locked_tables;
+    Ok(Bound { statement, reads_zone, has_local_literal: literal, named_zones, locked_tables })
 }
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
@@ -102,13 +104,21 @@ pub(crate) struct Star {
     pub columns: Vec<(Option<String>, String)>,
 }
 
+/// A string that is read as a `regclass`, `regtype` or `regnamespace` at once, rather than by way of `text`.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Literal {
+    pub named: Named,
+    pub text: String,
+}
+
 /// What the text of a definition says that may stop being true when a relation is altered.
 #[derive(Default)]
 pub(crate) struct Wording {
     pub mentions: Vec<Mention>,
     pub stars: Vec<Star>,
-    /// The strings that are read as a `regclass` at once, rather than by way of `text`.
-    pub relation_literals: Vec<String>,
+    pub literals: Vec<Literal>,
+    /// The oids of the enums that it casts to.
+    pub enums: BTreeSet<u32>,
 }
 
 pub(crate) struct Binder<'a> {
@@ -122,6 +132,9 @@ pub(crate) struct Binder<'a> {
     strength: Strength,
     wording: Wording,
     locks: bool,
+    locked_tables: LockedTables,
+    /// How many queries with a `FOR UPDATE` have been bound.
+    locking: usize,
     copied: usize,
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
     zone: Option<Zone>,
@@ -150,6 +163,8 @@ impl<'a> Binder<'a> {
             strength: Strength::Weak,
             wording: Wording::default(),
             locks: false,
+            locked_tables: LockedTables::default(),
+            locking: 0,
             copied: 0,
             zone: None,
             zone_use: ZoneUse::default(),
@@ -193,6 +208,10 @@ impl<'a> Binder<'a> {
             N::SelectStmt(select) => {
                 self.selects = true;
                 let query = self.query(select)?;
+                if self.locks {
+                    self.locked_tables =
+                        LockedTables::of(select, &query.rel, self.locking, self.catalog);
+                }
                 Statement::Select { query, locks: self.locks, strength: self.strength }
             }
             N::InsertStmt(insert) => Statement::Mutation(self.insert(insert)?),

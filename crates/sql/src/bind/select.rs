@@ -161,6 +161,7 @@ impl Binder<'_> {
                 self.strength = Strength::Exclusive;
             }
         }
+        self.locking += usize::from(!select.locking_clause.is_empty());
         self.with(select.with_clause.as_ref(), |binder| {
             if select.op() != SetOperation::SetopNone {
                 let rows = binder.set_operation(select)?;

@@ -82,6 +82,9 @@ impl Editor {
             return Ok(());
         }
         self.check_not_enum(name)?;
+        if self.catalog.tables.values().all(|table| table.hidden) {
+            self.catalog.vouch_for_derived();
+        }
         let id = TableId(self.catalog.next_id());
         self.catalog.tables.insert(id, Arc::new(empty_table(id, name)));
         let mut constraints = Vec::new();
@@ -249,7 +252,7 @@ impl Editor {
         let default = node.map(|node| binder.column_default(node, column)).transpose()?;
         if let Some(node) = node {
             let ZoneUse { literal, computed: reads_zone } = binder.zone_use();
-            let literals = binder.into_wording().relation_literals;
+            let literals = binder.into_wording().literals;
             let construct = "a default with a timestamptz that has no offset";
             self.require_utc(literal, construct)?;
             // Each writer binds such a default again, and would read the literal in its own zone.
