@@ -11,7 +11,9 @@ use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
 use tributary_sql::{Bound, LockedTables, Parsed, Statement};
 use tributary_value::heap::{self, Claim};
-use tributary_value::{Expr, Meter, SqlResult, Type, Value, Zone, meter, panics, planning};
+use tributary_value::{
+    Expr, Meter, SqlError, SqlResult, SqlState, Type, Value, Zone, meter, panics, planning,
+};
 use tributary_view::{CacheHandle, Views};
 
 use crate::codec::{RowDescription, is_instant};
@@ -158,7 +160,7 @@ impl Prepared {
         params.extend(declared.iter().skip(params.len()).map(|ty| ty.unwrap_or(Type::Text)));
         let caches = match &statement {
             // The id of a cache that has not been committed may yet be given to another.
-            Statement::Select { query, locks: false } if !is_private(&catalog) => {
+            Statement::Select { query, locks: false, .. } if !is_private(&catalog) => {
                 matches(query, params.len(), &catalog)
             }
             _ => Vec::new(),
@@ -199,6 +201,17 @@ impl Prepared {
             self.statement,
             Ddl(_) | Role(_) | LockTables(_) | CreateCache { .. } | DropCache { .. }
         )
+    }
+
+    /// Fails if PostgreSQL would run it only outside `BEGIN`, and as its query's only statement.
+    pub fn check_fits_a_block(&self) -> SqlResult<()> {
+        let command = match &self.statement {
+            Statement::Nothing { tag: tag @ "VACUUM" } => (*tag).to_owned(),
+            Statement::Ddl(ddl) if ddl.is_concurrent() => format!("{} CONCURRENTLY", ddl.tag()),
+            _ => return Ok(()),
+        };
+        let message = format!("{command} cannot run inside a transaction block");
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
     }
 
     pub fn fields(&self) -> &[Field] {

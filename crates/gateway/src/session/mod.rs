@@ -293,7 +293,7 @@ impl Session {
         }
         self.writer().undefer().await?;
         match &call.prepared.statement {
-            Statement::Select { query, locks } => {
+            Statement::Select { query, locks, .. } => {
                 match self.reader().select(call, query, *locks, try_hit).await {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
                     Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
@@ -362,6 +362,9 @@ impl Session {
     }
 
     async fn run_other(&mut self, call: Call<'_>) -> SqlResult<Done> {
+        if self.blocks.is_explicit() {
+            call.prepared.check_fits_a_block()?;
+        }
         self.blocks.open.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
         if call.prepared.changes_catalog() {
             self.caller.begin_long_statement();

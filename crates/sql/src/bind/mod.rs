@@ -27,7 +27,7 @@ mod zone;
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Catalog, Column, Query, Rel, Table, View};
+use tributary_schema::{Catalog, Column, Query, Rel, Strength, Table, View};
 use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, Named, SqlResult, Type, Zone, panics, planning};
 
@@ -129,6 +129,7 @@ pub(crate) struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     views: BTreeSet<String>,
+    strength: Strength,
     wording: Wording,
     locks: bool,
     locked_tables: LockedTables,
@@ -159,6 +160,7 @@ impl<'a> Binder<'a> {
             levels,
             ctes,
             views,
+            strength: Strength::Weak,
             wording: Wording::default(),
             locks: false,
             locked_tables: LockedTables::default(),
@@ -210,7 +212,7 @@ impl<'a> Binder<'a> {
                     self.locked_tables =
                         LockedTables::of(select, &query.rel, self.locking, self.catalog);
                 }
-                Statement::Select { query, locks: self.locks }
+                Statement::Select { query, locks: self.locks, strength: self.strength }
             }
             N::InsertStmt(insert) => Statement::Mutation(self.insert(insert)?),
             N::UpdateStmt(update) => Statement::Mutation(self.update(update)?),
