@@ -31,7 +31,7 @@ A drained node is retired once it is silent, though it may only be cut off. It t
 [A roll in PostgreSQL](x41-a-drained-node-went-on-acknowledging.md) has since settled that, and the part of this that rested on a barrier alone.
 
 **What is left.** While PostgreSQL is running but cut off from every node, caches lack what is written straight to it. Such an answer is whole, goes only forward and has every commit
-that a member acknowledged, but it is over a second old. If that PostgreSQL has also gone back to before a process was struck off, what that process acknowledges counts as written straight to it.
+that a member acknowledged, but it is over a second old. If a process is replaced meanwhile, or that PostgreSQL has gone back to before it was struck off, what that process acknowledges counts as written straight to it.
 `tests/known/x40_a_postgresql_that_is_cut_off_counts_as_stopped.py` shows it.
 
 **Why no fix keeps reads through an outage.** A node can go only by what it receives. For each way in which PostgreSQL stops, there is one in which it goes on committing, and

@@ -18,8 +18,8 @@ cannot put itself back. The roll is written again for each lineage, since a new 
 Two simpler rules were passed over. If a node acknowledged nothing without the sequencer, the last one that is running would take no writes, though PostgreSQL is well.
 If the rest waited for the word of every node that was ever drained, replacing one dead machine would end reads in outages for good.
 
-A node that starts *during* an outage can strike off nobody. It is still believed if all agreed when it started, and no member has reached PostgreSQL since. An earlier process of its
-name could then commit only to a PostgreSQL that is running but cut off from every member, which is [the case that stays open](x40-caches-lacked-acknowledged-commits.md).
+A node that starts *during* an outage can strike off nobody. Each member still believes it if all agreed when it started, until that member reaches PostgreSQL. What an earlier process of its
+name commits is then hidden only while every member is cut off from a PostgreSQL that is running, which is [the case that stays open](x40-caches-lacked-acknowledged-commits.md).
 
 **Attempts to break it** found five faults, each with a test in the same file as those below.
 
@@ -34,6 +34,7 @@ name could then commit only to a PostgreSQL that is running but cut off from eve
 **A roll that was lost admitted everybody,** until it was written again. A process that had been struck off then acknowledged commits, which an outage could hide.
 Now every node enters itself, and a process is admitted only if the roll has its name, on the publication that it last knew as a member. A name is put on the roll only by the sequencer's word,
 so a roll that has it has lost no strike of it. A publication that Tributary's role has never been able to comment on needs no entry.
+Nor does a member that PostgreSQL has refused the comment, as an event trigger can. At first that was overlooked, and the last node's commits ended their sessions.
 
 A promoted standby or a snapshot may have an older roll instead. That was checked only when the follower started, which it cannot on a standby that refuses replication.
 Now a member also checks as soon as it reaches a server that has started anew, and serves no outage on the old strikes meanwhile. While *no* member reaches that server, a process that is struck off
@@ -45,7 +46,8 @@ Two clusters on one database, an event trigger that logs the `COMMENT`, and a Po
 `a_machine_that_is_replaced_while_it_is_cut_off_acknowledges_no_commit`, `a_roll_that_is_lost_with_the_publication_is_written_again` and
 `no_outage_is_served_without_a_node_that_could_not_be_struck_off`. `a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_an_outage` holds what worked before.
 For the lost roll, `a_node_that_is_struck_off_acknowledges_no_commit_while_the_roll_is_lost` and `a_strike_that_a_promoted_standby_lacks_is_written_again_once_a_member_reaches_it`.
-The two that begin with `the_last_node_commits` hold what worked before that. `failover.rs` promotes synchronous and asynchronous standbys under the caches, and found nothing.
+The three that begin with `the_last_node_commits` hold what worked before that.
+`a_roll_that_is_lost_before_the_follower_has_seen_it_is_written_again` is for the second check. `failover.rs` promotes synchronous and asynchronous standbys under the caches, and found nothing.
 
 **Cost.** A commit that the caches lack also waits for one answer from the sequencer. A node that is cut off asks PostgreSQL instead, on a connection of its own. With 40 writers
 on such a node that was one connection a second, and the median commit took 1.002 s, as before. If it cannot log in for five seconds, as when PostgreSQL has no connection to spare,

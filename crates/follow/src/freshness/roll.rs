@@ -16,6 +16,8 @@
 //! member. So a roll that has a process's name has lost no strike of that process.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -72,14 +74,17 @@ impl Roll {
         !self.retired.contains(&node) && self.started.get(&node) == Some(&started)
     }
 
-    /// For a process that is admitted or is a member. If it is struck off, the roll is of a history that the cluster
-    /// has lost, as when its disks are put back. Returns its entry, which is above every earlier one.
-    fn enter(&mut self, node: NodeId, started: Epoch) -> Epoch {
+    /// Only for a process that is admitted or is a member. If that is struck off, the roll is of a history that the
+    /// cluster has lost, as when its disks are put back. Returns its entry, which is above every earlier one.
+    fn enter(&mut self, node: NodeId, started: Epoch, is_member: bool) -> Option<Epoch> {
+        if !is_member && !self.admits(node, started) {
+            return None;
+        }
         let latest = self.started.get(&node).map_or(started, |it| started.max(*it));
         let entry = if self.strikes_off(node, started) { latest.next() } else { started };
         self.retired.remove(&node);
         self.started.insert(node, entry);
-        entry
+        Some(entry)
     }
 
     /// `None` if there is no such publication.
@@ -113,6 +118,8 @@ pub struct Enrolment {
     has_past: bool,
     /// The first that this process saw, or the last since that it saw as a member.
     publication: Mutex<Option<Publication>>,
+    /// Whether PostgreSQL refused it the comment as a member, and it has not been entered since.
+    is_barred: AtomicBool,
     struck: Mutex<Option<Struck>>,
     /// The roll admitted this process at some time after this. It is locked while the roll is read.
     admitted: tokio::sync::Mutex<LocalTime>,
@@ -120,8 +127,9 @@ pub struct Enrolment {
 
 impl Enrolment {
     pub fn new(started: Epoch, has_past: bool) -> Enrolment {
-        let (publication, struck, admitted) = Default::default();
-        Enrolment { started: Mutex::new(started), has_past, publication, struck, admitted }
+        let (publication, is_barred, struck, admitted) = Default::default();
+        let started = Mutex::new(started);
+        Enrolment { started, has_past, publication, is_barred, struck, admitted }
     }
 
     fn knows(&self, publication: &Publication) -> bool {
@@ -131,7 +139,8 @@ impl Enrolment {
     /// A roll that no node can write has lost nothing that the rest rely on, so it needs no entry.
     fn is_admitted(&self, node: NodeId, publication: &Publication, roll: &Roll) -> bool {
         let started = *self.started.lock();
-        let is_excused = !publication.is_ours && !roll.strikes_off(node, started);
+        let is_unwritable = !publication.is_ours || self.is_barred.load(Acquire);
+        let is_excused = is_unwritable && !roll.strikes_off(node, started);
         self.knows(publication) && (roll.admits(node, started) || is_excused)
     }
 
@@ -274,6 +283,7 @@ impl Freshness {
             let struck = timeout(PATIENCE, self.strike(&upstream.server, &retired)).await;
             match struck {
                 Ok(Ok(true)) => {
+                    roll.is_barred.store(false, Release);
                     unwatched_since = is_news(&upstream).then(|| self.now());
                     roll.note_struck(&upstream, retired.len(), self.now());
                     pause = PAUSE;
@@ -282,6 +292,11 @@ impl Freshness {
                 // The follower changes the catalog once it has made the publication.
                 Ok(Ok(false)) => _ = timeout(PAUSE, schema.changed()).await,
                 Ok(Err(error)) if !is_outage(&error) => {
+                    if is_prohibition(&error)
+                        && timeout(PATIENCE, self.is_member()).await == Ok(true)
+                    {
+                        roll.is_barred.store(true, Release);
+                    }
                     tracing::warn!(%error, "cannot comment on the publication; caches may not be served in an outage");
                     sleep(pause).await;
                     pause = LONGEST_PAUSE.min(2 * pause);
@@ -325,15 +340,18 @@ impl Freshness {
         };
         new.retired.extend(retired);
         // Nobody can write the roll meanwhile, so whoever strikes this process off does so afterwards.
-        if !new.admits(node, started) && !is_confirmed().await {
-            return Ok(false);
-        }
-        let started = new.enter(node, started);
+        let is_member = !new.admits(node, started) && is_confirmed().await;
+        let Some(started) = new.enter(node, started, is_member) else { return Ok(false) };
         let text = literal(&serde_json::to_string(&new).expect("its keys are numbers"));
         connection.query(&format!("COMMENT ON PUBLICATION {name} IS {text}; COMMIT")).await?;
         *roll.started.lock() = started;
         Ok(true)
     }
+}
+
+/// As by a missing right, a role that is read-only, or an event trigger. Trying again will not help.
+fn is_prohibition(error: &SqlError) -> bool {
+    matches!(&error.state.0, b"25006" | [b'4', b'2', ..] | [b'P', b'0', ..] | [b'0', b'A', ..])
 }
 
 #[cfg(test)]
@@ -344,13 +362,25 @@ mod tests {
     fn a_member_enters_itself_above_every_earlier_process() {
         let mut roll = Roll { retired: [NodeId(4)].into(), ..Roll::default() };
         let node = NodeId(2);
-        assert_eq!(roll.enter(node, Epoch(9)), Epoch(9));
+        assert_eq!(roll.enter(node, Epoch(9), true), Some(Epoch(9)));
         let text = serde_json::to_string(&roll).unwrap();
         assert_eq!(text, r#"{"retired":[4],"started":{"2":9}}"#);
         assert!(roll.has(node, Epoch(9)) && roll.strikes_off(node, Epoch(3)));
         assert!(roll.strikes_off(NodeId(4), Epoch(20)) && !roll.strikes_off(node, Epoch(10)));
-        assert_eq!(roll.enter(node, Epoch(3)), Epoch(10));
+        assert_eq!(roll.enter(node, Epoch(3), true), Some(Epoch(10)));
         assert!(roll.strikes_off(node, Epoch(9)));
+    }
+
+    #[test]
+    fn a_process_that_is_struck_off_cannot_put_itself_back() {
+        let before = Roll::parse(r#"{"retired":[4],"started":{"2":9,"4":1}}"#);
+        let mut roll = before.clone();
+        for (node, started) in [(2, 3), (4, 20), (1, 1)] {
+            assert_eq!(roll.enter(NodeId(node), Epoch(started), false), None);
+            assert!(roll == before && !roll.admits(NodeId(node), Epoch(started)));
+        }
+        assert!(roll.admits(NodeId(2), Epoch(9)));
+        assert_eq!(roll.enter(NodeId(2), Epoch(10), false), Some(Epoch(10)));
     }
 
     #[test]

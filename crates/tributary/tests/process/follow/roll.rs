@@ -404,3 +404,36 @@ async fn a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_
         sleep(Duration::from_secs(1)).await;
     }
 }
+
+/// The follower is held up before its first look, so it never sees the comment that is erased.
+#[tokio::test]
+async fn a_roll_that_is_lost_before_the_follower_has_seen_it_is_written_again() {
+    let pair = Pair::start(1).await;
+    let (admin, locker) = (pair.direct("postgres").await, pair.direct("postgres").await);
+    run(&pair.through(0, "app").await, TABLE).await;
+    let before = until_all_are_entered(&pair, 1).await;
+    pair.cluster.kill(0);
+    run(&locker, "BEGIN; LOCK pg_enum").await;
+    let _restarted = Running(pair.cluster.start_node(0));
+    until_roll(&pair, |roll| *roll != before).await;
+    // Time for the check that the new term brings. A busy machine can only hide the fault.
+    sleep(Duration::from_secs(2)).await;
+    let name = publication(&admin).await;
+    run(&admin, &format!("COMMENT ON PUBLICATION {name} IS NULL")).await;
+    run(&locker, "COMMIT").await;
+    until_all_are_entered(&pair, 1).await;
+}
+
+#[tokio::test]
+async fn the_last_node_commits_if_the_owner_of_the_publication_may_not_comment() {
+    let pair = Pair::prepare(3, "").await;
+    let bar = "CREATE FUNCTION bar() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''barred''; END';
+        CREATE EVENT TRIGGER bar ON ddl_command_start WHEN TAG IN ('COMMENT') EXECUTE FUNCTION bar()";
+    run(&pair.direct("postgres").await, bar).await;
+    succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+    let writer = pair.through(2, "app").await;
+    run(&writer, TABLE).await;
+    let log = pair.cluster.describe(2, "data_dir") + ".log";
+    until("the refusal", async || read_to_string(&log).unwrap().contains("barred")).await;
+    expect_acknowledgement(&pair, &writer).await;
+}
